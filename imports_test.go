@@ -30,7 +30,7 @@ var layers = []struct {
 	packages string
 }{
 	{pure, "code/internal/gf code/internal/simplex"},
-	{pure, "code base/units release base/versioned cluster/report cluster/health base/buffer base/pace meta/guard deploy"},
+	{pure, "code base/units release base/versioned cluster/report cluster/health base/buffer base/pace base/random meta/guard deploy"},
 	{described, "cluster/topology"},
 	{pure, "cluster/volume gateway/memory gateway/admission ops/monitor"},
 	{pure, "cluster/stripe"},

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/base/random"
 	"github.com/regrow-archive/regrow/internal/check"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
@@ -53,6 +54,7 @@ type Config struct {
 	S3       s3.Options // with the catalog and the keys; the gateway adds the rest
 	Wall     clock.Wall
 	Dir      string // for backups, the logbook and receipts
+	Seed     random.Seed
 	Log      *slog.Logger
 }
 
@@ -87,7 +89,7 @@ func New(c Config) *Gateway {
 	g.S3.Catalog = c.S3.Catalog.WithClock(g.clock)
 	g.watcher = fence.NewWatcher(fence.Config{
 		Cluster: c.Cluster, Site: c.Self.Site, Ask: census.Ask(g.client), Map: c.Map, Catalog: g.S3.Catalog.Fences(),
-		Now: g.clock.AtLeast, Log: c.Log, Standby: true,
+		Now: g.clock.AtLeast, Log: c.Log, Standby: true, Seed: c.Seed.For("fence"),
 	})
 	g.S3.Catalog.RequireToken(g.watcher.Current)
 	g.receipts = receipts.New(c.Dir, len(c.Groups)-1, c.Log)
@@ -97,13 +99,13 @@ func New(c Config) *Gateway {
 	g.relay = relay.New(relay.Config{
 		Cluster: c.Cluster, Site: c.Self.Site, Name: c.Self.Name, Client: g.client, Map: c.Map, Log: c.Log,
 		Refusing: func() float32 { return g.S3.Gate.State().Refusing }, Silenced: g.S3.Gate.Stalled,
-		Requests: g.S3.Counter.Requests, Failing: g.failing,
+		Requests: g.S3.Counter.Requests, Failing: g.failing, Seed: c.Seed.For("relay"),
 	}, g.server)
 	g.disputes = dispute.NewQueue()
 	archiveFor := func(class pace.Class) *object.Archive {
 		return object.New(object.Config{
 			Cluster: c.Cluster, Map: c.Map, Sites: g.relay, Ledger: g.S3.Catalog, Class: class, Dispute: g.disputes.Add, Log: c.Log,
-			Secret: pki.MACSecret(c.S3.RootAccess, c.S3.RootSecret), Discard: g.discard,
+			Secret: pki.MACSecret(c.S3.RootAccess, c.S3.RootSecret), Discard: g.discard, Seed: c.Seed.For("archive", class),
 		})
 	}
 	g.archive = archiveFor(pace.Foreground)

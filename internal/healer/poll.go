@@ -3,11 +3,11 @@ package healer
 import (
 	"context"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/base/random"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -59,6 +59,7 @@ func (h *leader) enrol(ctx context.Context) {
 }
 
 func (h *leader) watch(ctx context.Context, w *polled) {
+	jitter := h.Seed.For("poll", w.Name).Rand()
 	for ctx.Err() == nil {
 		if w.Role == topology.Node {
 			h.pollNode(ctx, w)
@@ -67,7 +68,7 @@ func (h *leader) watch(ctx context.Context, w *polled) {
 		}
 		select {
 		case <-w.poke:
-		case <-time.After(pollEvery*3/4 + rand.N(pollEvery/2)):
+		case <-time.After(pollEvery*3/4 + random.Duration(jitter, pollEvery/2)):
 		case <-ctx.Done():
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/base/random"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/control/clock"
@@ -46,6 +47,7 @@ type Config struct {
 	Wall         clock.Wall                          // nil is the machine's
 	Inventory    func(node.Inventory) node.Inventory // for a node of a full-size lab
 	ProcessorUse func() float32                      // for a node; nil if they take no time
+	Seed         random.Seed                         // zero, unless it is simulated
 	Log          *slog.Logger
 }
 
@@ -185,7 +187,7 @@ func (p *Process) gateway(ctx context.Context) error {
 	}
 	g := gateway.New(gateway.Config{
 		Cluster: p.Cluster, Self: p.Self, Identity: p.Identity, Groups: groups, Map: clusterMap, S3: face, Wall: p.Wall, Log: p.Log,
-		Dir: p.Dir,
+		Dir: p.Dir, Seed: p.Seed,
 	})
 	p.Metrics.SetHealth(g.Ready)
 	p.Metrics.Unlogged(g.Unlogged)
@@ -214,7 +216,7 @@ func (p *Process) healer(ctx context.Context) error {
 	})
 	return healer.Run(ctx, l, healer.Config{
 		Cluster: p.Cluster, Self: p.Self, Identity: p.Identity, Map: clusterMap, Catalog: objects, Wall: p.Wall, Log: p.Log,
-		Dir: p.Dir, Desk: edition.NewDesk(p.held),
+		Dir: p.Dir, Desk: edition.NewDesk(p.held), Seed: p.Seed,
 	})
 }
 
@@ -254,5 +256,5 @@ func (p *Process) metadata() (groups meta.Conns, _ *clustermap.Map, _ *catalog.C
 	clusterMap := clustermap.New(clients[0], p.Log)
 	clusterMap.RequireStamp(p.Cluster(), p.stop)
 	clusterMap.OnEdition(p.takeEdition)
-	return groups, clusterMap, catalog.New(clients[1:]), nil
+	return groups, clusterMap, catalog.New(clients[1:]).WithSeed(p.Seed.For("blobs")), nil
 }

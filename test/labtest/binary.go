@@ -6,6 +6,7 @@
 //
 // The environment changes how they run:
 //
+//	REGROW_TEST_SEED=n   give every cluster other placement, ids and data
 //	REGROW_TEST_RACE=1   build the binary under test with the race detector
 //	REGROW_TEST_REAL=1   give simulated tests real processes; those that use Cluster.Sim then fail
 //	REGROW_TEST_LABS=n   run n labs at once; the default follows the number of cores
@@ -21,28 +22,15 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
-	"strconv"
 	"sync"
 	"testing"
-
-	"golang.org/x/sync/semaphore"
 )
 
-// The cores that a cluster keeps busy. A lab is about a hundred processes, which mostly wait, but must not wait for a core.
-// It takes up to two with no clients at all.
-const labCores, simulationCores = 6, 2
-
-var (
-	binDir string
-	// cores is shared out to the clusters that run at once.
-	cores = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))
-	// nextSimulation keeps all simulations but one out of the queue for them.
-	nextSimulation sync.Mutex
-)
+var binDir string
 
 // Main is the TestMain of a package that starts labs.
 func Main(m *testing.M) {
-	// Unless -parallel is given, cores is the only limit. Tests that wait for it would otherwise keep others from it.
+	// Unless -parallel is given, the places are the only limit. Tests that wait for one would otherwise keep others from theirs.
 	flag.Set("test.parallel", "1000")
 	var err error
 	if binDir, err = os.MkdirTemp("", "regrow-bin-"); err != nil {
@@ -88,8 +76,7 @@ var build = sync.OnceValues(func() (string, error) { return compile("regrow") })
 
 func compile(name string, flags ...string) (string, error) {
 	// The test cache tracks the folders that a test reads, and knows nothing of what a subprocess builds.
-	_, here, _, _ := runtime.Caller(0)
-	root := filepath.Join(here, "../../..")
+	root := repository()
 	for _, dir := range []string{"cmd", "code", "internal"} {
 		visit := func(_ string, _ fs.DirEntry, err error) error { return err }
 		if err := filepath.WalkDir(filepath.Join(root, dir), visit); err != nil {
@@ -107,37 +94,7 @@ func compile(name string, flags ...string) (string, error) {
 	return path, nil
 }
 
-// Reserve makes the test parallel, and waits until there is room for one more lab.
-func Reserve(t *testing.T) {
-	t.Parallel()
-	// REGROW_TEST_LABS is off because the cores usually say how many labs fit. Set it on a shared machine. No gain was measured. No
-	// journal entry covers it; see docs/testing.md.
-	if labs, _ := strconv.Atoi(os.Getenv("REGROW_TEST_LABS")); labs > 0 {
-		reserve(t, max(runtime.GOMAXPROCS(0)/labs, 1))
-	} else {
-		reserve(t, withDetector(labCores))
-	}
-}
-
-// reserveSimulation lets the labs go first. They are the longest tests, and one that began last would run alone.
-func reserveSimulation(t *testing.T) {
-	t.Parallel()
-	nextSimulation.Lock()
-	defer nextSimulation.Unlock()
-	reserve(t, withDetector(simulationCores))
-}
-
-func withDetector(cores int) int {
-	if Raced() {
-		return min(3*cores, 12) // a lab then keeps up to 13 cores busy, and one simulation took 14 GB
-	}
-	return cores
-}
-
-func reserve(t *testing.T, want int) {
-	n := int64(min(want, runtime.GOMAXPROCS(0)))
-	if err := cores.Acquire(t.Context(), n); err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { cores.Release(n) })
+func repository() string {
+	_, here, _, _ := runtime.Caller(0)
+	return filepath.Join(here, "../../..")
 }

@@ -32,14 +32,15 @@ func Simulate(t *testing.T, flags string, body func(*testing.T, *Cluster)) {
 	}
 	inBubble(t, func(t *testing.T) {
 		c := newCluster(t)
-		var o sim.Options
+		o := sim.Options{Seed: Seed(t)}
 		_, err := kong.Must(&o).Parse(append(strings.Fields(flags), "--dir", c.Dir))
 		c.Must(err)
 		c.Sim, err = sim.Up(o)
 		c.Must(err)
 		t.Cleanup(c.stop)
 		c.Await("", func(s *report.Status) bool { return s.Healthy && s.WritableVolumes > 0 && s.WritesRefused == "" })
-		time.Sleep(time.Second) // for the other gateways to hear of it
+		// The other gateways get a second to hear of it. The body begins on a whole second, the same in nearly every run.
+		time.Sleep(time.Until(time.Now().Add(2 * time.Second).Truncate(time.Second)))
 		c.connect()
 		body(t, c)
 	})

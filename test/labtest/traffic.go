@@ -24,7 +24,7 @@ var (
 // Fresh names objects that no earlier step of the test has used.
 func (c *Cluster) Fresh(total int64, sizes load.Sizes) []load.Object {
 	c.batches++
-	return load.Dataset(fmt.Sprint("fill-", c.batches), c.batches, total, sizes)
+	return load.Dataset(fmt.Sprint("fill-", c.batches), RunSeed(c.t)+c.batches, total, sizes)
 }
 
 // Fill writes fresh objects through all gateways, and remembers them for Verify.
@@ -76,7 +76,7 @@ func (c *Cluster) Load(clients load.Clients) Traffic {
 		scale = 8
 	}
 	return Traffic{c, clients.Start(c.t.Context(), load.Mix{
-		Seed:     c.batches,
+		Seed:     RunSeed(c.t) + c.batches,
 		ReadRate: 3 * scale, Objects: c.Stored, Zipf: 1.1, Range: Ranges,
 		WriteRate: scale / 2, Prefix: "live", Sizes: load.Sizes{Large: 500 << 10, SmallShare: 0.7},
 	})}

@@ -2,9 +2,9 @@ package stripe
 
 import (
 	"bytes"
-	"crypto/rand"
 	"encoding/binary"
 	"encoding/hex"
+	"math/rand/v2"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -22,10 +22,13 @@ type Group uint16
 type Blob [16]byte
 
 // NewBlob returns a name that was never used before.
-func NewBlob(owner Group, now time.Time) Blob {
+func NewBlob(owner Group, now time.Time) Blob { return MakeBlob(owner, now, rand.Uint64()) }
+
+// MakeBlob is NewBlob with a random number that the caller has drawn.
+func MakeBlob(owner Group, now time.Time, random uint64) Blob {
 	var b Blob
 	binary.BigEndian.PutUint64(b[:], uint64(now.UnixMilli())<<16|uint64(owner))
-	rand.Read(b[8:])
+	binary.BigEndian.PutUint64(b[8:], random)
 	b[15] &^= 1
 	return b
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/base/buffer"
 	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/base/random"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
@@ -61,6 +62,7 @@ type Config struct {
 	Class   pace.Class                      // of all its reads and writes
 	Dispute func(*volume.Volume, stripe.ID) // is told of a stripe that was right only without fragments that look good
 	Discard func(*volume.Volume, stripe.ID) // if it is not nil, has the room of an attempt freed that a full node refused
+	Seed    random.Seed
 	Log     *slog.Logger
 }
 
@@ -69,6 +71,7 @@ type Archive struct {
 	Config
 	gatherer             *gather.Gatherer
 	key                  stripe.Key
+	jitter               *rand.Rand
 	tables               *tables
 	packer               *packer
 	cache                *cache           // nil if there is none
@@ -107,7 +110,8 @@ func New(c Config) *Archive {
 		reads: buffer.NewBudget(m.Downloads), largeReads: buffer.NewBudget(m.LargeDownloads),
 		smallWrites: admission.NewShare(m.SmallUploads), smallReads: buffer.NewBudget(m.SmallDownloads),
 		smallPeerReads: buffer.NewBudget(m.PeerSmall), largePeerReads: buffer.NewBudget(m.PeerLarge),
-		rotation: rand.N(1 << 20), // or gateways behind one load balancer would all write to the same volume at once
+		jitter:   c.Seed.For("jitter").Rand(),
+		rotation: c.Seed.Rand().IntN(1 << 20), // or gateways behind one load balancer would all write to the same volume at once
 	}
 	a.packer = &packer{
 		longest: func() int { return longestRun(c.Cluster()) }, free: m.Packs, packs: make(map[string]*pack),

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -205,7 +204,7 @@ func (r *Relay) begin(ctx context.Context, p *peer, extraWait time.Duration) (_ 
 // the caller has no other way, and the site may just have come back. It needs the mutex.
 func (r *Relay) pick(site topology.SiteID, tried map[*peer]bool) (best *peer) {
 	gateways := r.Cluster().Sites[site].Gateways
-	for i, first := 0, rand.IntN(len(gateways)); i < len(gateways); i++ {
+	for i, first := 0, r.random.IntN(len(gateways)); i < len(gateways); i++ {
 		p := r.peers[gateways[(first+i)%len(gateways)].Name]
 		if p == nil || tried[p] || !r.Answers(p.Name) && (best != nil || len(tried) > 0) {
 			continue

@@ -55,6 +55,7 @@ package catalog
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -75,6 +76,7 @@ type Catalog struct {
 	gauges       *lru.Cache[string, *gauge]
 	writeOnce    *lru.Cache[string, struct{}] // buckets; only a hint
 	now          func() time.Time
+	draw         func() uint64               // see WithSeed
 	reclaimAfter time.Duration               // see WithReclaimAfter
 	awaitClock   func(context.Context) error // nil if now is the machine's
 	full         func(stripe.Group) bool     // optional
@@ -82,7 +84,7 @@ type Catalog struct {
 
 // New returns the catalog kept in these etcd groups. Their number and order must never change.
 func New(groups []*clientv3.Client) *Catalog {
-	c := &Catalog{now: time.Now}
+	c := &Catalog{now: time.Now, draw: rand.Uint64}
 	for i, client := range groups {
 		stamp := encode(stampRecord{Group: i, Of: len(groups)})
 		f := FenceOf(client.KV)

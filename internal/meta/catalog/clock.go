@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/base/random"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 
@@ -22,6 +23,13 @@ func (c *Catalog) WithClock(clock Clock) *Catalog {
 	return &dated
 }
 
+// WithSeed gives the same catalog, drawing the names of writes from seed.
+func (c *Catalog) WithSeed(seed random.Seed) *Catalog {
+	seeded := *c
+	seeded.draw = seed.Rand().Uint64
+	return &seeded
+}
+
 // NewBlob names a write that begins now. If a write has been refused by a floor in the future, which takes the
 // clocks of several sites to be wrong, the name is dated after that floor, so that writes go on.
 func (c *Catalog) NewBlob(ctx context.Context, owner stripe.Group) (stripe.Blob, error) {
@@ -32,5 +40,5 @@ func (c *Catalog) NewBlob(ctx context.Context, owner stripe.Group) (stripe.Blob,
 			return stripe.Blob{}, fmt.Errorf("%w: too few sites answer to tell the time", ErrUnavailable)
 		}
 	}
-	return stripe.NewBlob(owner, fromMillis(max(c.now().UnixMilli(), c.groups[owner].floor.Load()+1))), nil
+	return stripe.MakeBlob(owner, fromMillis(max(c.now().UnixMilli(), c.groups[owner].floor.Load()+1)), c.draw()), nil
 }

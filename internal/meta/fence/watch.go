@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/base/random"
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 )
 
@@ -30,8 +31,9 @@ const (
 // watch is that on one etcd group.
 type watch struct {
 	*Watcher
-	id   lineage.Group
-	etcd *Group
+	id     lineage.Group
+	etcd   *Group
+	jitter *rand.Rand
 
 	mu            sync.Mutex
 	seen          *lineage.History // nil until the first look
@@ -61,7 +63,7 @@ func (g *watch) run(ctx context.Context) {
 			g.warn(slog.LevelWarn, "cannot check the history of an etcd group", "error", err)
 		}
 	}
-	pace.Sleep(ctx, rand.N(lookEvery))
+	pace.Sleep(ctx, random.Duration(g.jitter, lookEvery))
 	pace.Every(ctx, lookEvery, func() {
 		said, enough := g.nodes.testimonies() // before the group is read, or a new token would seem lost
 		h, err := g.look(ctx, said, enough)
@@ -155,7 +157,7 @@ func (g *watch) look(ctx context.Context, said lineage.Testimonies, enough bool)
 		if g.Standby {
 			g.actAt = g.actAt.Add(standbyDelay)
 		}
-		g.mintAt = g.actAt.Add(leastPause + rand.N(pauseSpread))
+		g.mintAt = g.actAt.Add(leastPause + random.Duration(g.jitter, pauseSpread))
 	}
 	if old == nil || time.Since(g.seenAt) >= gapLimit || h.Fence != "" {
 		g.since, g.wanted = h.Head, h.Head

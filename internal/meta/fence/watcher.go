@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/regrow-archive/regrow/internal/base/random"
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -41,6 +42,7 @@ type Config struct {
 	Map     Map
 	Catalog []*Group
 	Now     func() time.Time // for the tokens
+	Seed    random.Seed
 	Log     *slog.Logger
 	Standby bool // it makes, hands out and vouches for tokens only when nobody else has for a while
 }
@@ -67,6 +69,7 @@ func NewWatcher(c Config) *Watcher {
 		}
 		w.groups = append(w.groups, &watch{
 			Watcher: w, id: lineage.Group(name), etcd: etcd, warnAt: make(map[slog.Level]time.Time), changed: make(chan struct{}),
+			jitter: c.Seed.For(name).Rand(),
 		})
 	}
 	c.Map.RequireToken(w.groups[0].trusted)

@@ -2,7 +2,6 @@ package fence
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -39,7 +38,7 @@ type witness struct {
 }
 
 func newWitnesses(c Config) *witnesses {
-	w := &witnesses{Config: c, every: askEvery, nodes: make(map[topology.NodeID]*witness), rotation: rand.N(1 << 16)}
+	w := &witnesses{Config: c, every: askEvery, nodes: make(map[topology.NodeID]*witness), rotation: c.Seed.Rand().IntN(1 << 16)}
 	if c.Standby {
 		w.every = standbyAskEvery
 	}

@@ -1,6 +1,7 @@
 package faults_test
 
 import (
+	"fmt"
 	"strings"
 	"syscall"
 	"testing"
@@ -33,7 +34,7 @@ func TestPromisesHoldUnderFaultsAndALightLoad(t *testing.T) {
 // The requests and faults that the runs above leave out, so that their seeds keep their schedules.
 func TestPromisesHoldUnderCopiesMergesAndPartialFaults(t *testing.T) {
 	labtest.Reserve(t)
-	out, err := labtest.Regrow(t, strings.Fields("bench faults --rate=50 --seed=8 --profile=local --rounds=0 --partial=2 --copies --merge")...)
+	out, err := labtest.Regrow(t, faultsCommand(t, "--rate=50 --seed=8 --profile=local --rounds=0 --partial=2 --copies --merge")...)
 	t.Logf("%s", out)
 	if err != nil && strings.Contains(err.Error(), lab.ErrCannotHang.Error()) {
 		t.Skip(err)
@@ -42,9 +43,17 @@ func TestPromisesHoldUnderCopiesMergesAndPartialFaults(t *testing.T) {
 	}
 }
 
+// faultsCommand keeps the seed that the flags have, except in a soak.
+func faultsCommand(t *testing.T, flags string) []string {
+	if labtest.RunSeed(t) != 0 {
+		flags += fmt.Sprint(" --seed=", uint32(labtest.Seed(t)))
+	}
+	return strings.Fields("bench faults " + flags)
+}
+
 func runFaults(t *testing.T, flags string) {
 	labtest.Reserve(t)
-	out, err := labtest.Regrow(t, strings.Fields("bench faults "+flags)...)
+	out, err := labtest.Regrow(t, faultsCommand(t, flags)...)
 	t.Logf("%s", out)
 	if err != nil {
 		t.Error(err)
