@@ -2,7 +2,7 @@ package planted
 
 import "slices"
 
-// catchers gives one bug for each of the tests in ./test that must catch it, as pairs of a test and what it says.
+// catchers gives one bug for each of the cluster tests that must catch it, as pairs of a test and what it says.
 func catchers(name, file, old, new string, pairs ...string) (all []bug) {
 	for i := 0; i < len(pairs); i += 2 {
 		all = append(all, bug{name: name + "/" + pairs[i], file: file, old: old, new: new, pkg: clusters, test: pairs[i], says: pairs[i+1]})

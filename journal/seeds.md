@@ -1,0 +1,28 @@
+# Seeds for the simulations
+
+**Problem.** Tests failed now and then, and a failure could not be repeated: placement, stripe ids and every jitter came from the runtime's generator. [About half of such failures](random-failures.md) were real bugs, so the randomness is worth keeping, but not in the gate.
+
+We measured with a probe: a default cluster that takes writes one at a time and then eight at once, loses a rack and heals. At each stage it prints a hash of the map and of each node's bytes, to the nearest 20 kB. The load average was about 20.
+
+| step | runs that agreed at the start | after the heal |
+|---|---|---|
+| A seed for each run of each process, and a stream for each purpose | 4 of 6 | 3 of 6 |
+| Processes also start up to 10 ms apart, by their seeds, and the test's body begins on a whole second | 20 of 20, over two seeds | 20 of 20 |
+
+Seeds alone were not enough, which we had not expected. Two healers that start in one instant race for the election, and the winner lays out the volumes.
+
+| option that was left out | why |
+|---|---|
+| One seeded generator for the whole simulation | Goroutines would draw from it in the scheduler's order. |
+| A different delay on each connection, so that no two things happen in one instant | The network rounds arrivals to 100 µs on purpose, so that a simulation can use several cores. |
+| A patched Go runtime, with a seeded scheduler, `select` and map order | It alone would replay exactly. It would tie the tests to one version of Go. |
+| Seeds in real processes | Their timing differs anyway, and a restarted process must never draw its old stripe ids. |
+
+Boot numbers, nonces, tokens and tickets are still unseeded. They only tell things apart, and no choice depends on their values.
+
+## Folders and packing
+
+The 384 cluster tests were one package. A program moved each test, with all that only it used, to a folder for its subject, and put it under `lab` if anything that it calls starts a real process. What several folders use became package `fixture`.
+Packages are separate processes, so the count of free cores became a set of abstract sockets that they share.
+
+The simulations used to wait for the labs, and the labs for the unit tests. A simulation cannot be starved into failing, so they now run from the start under the idle policy.
