@@ -19,7 +19,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
-	"github.com/regrow-archive/regrow/internal/gateway/s3"
+	"github.com/regrow-archive/regrow/internal/gateway/checksum"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
@@ -97,6 +97,7 @@ type write struct {
 	released bool             // the backup says that it, or a write in the same stripe, was garbage
 	lacks    int              // positions, in the stripe that lacks most
 	leftover bool             // as its stripe is
+	torn     bool             // as one of its stripes is
 	disowned bool             // it may not become current: its group has let go of it, or of its key, without releasing it
 
 	committed bool // by a verdict
@@ -125,7 +126,7 @@ func (w *write) compare(other *write) int {
 type assembly struct {
 	pieces map[int64]piece // by start
 	hash   hash.Hash
-	summer *s3.Summer // nil unless the label names an algorithm that there is
+	summer *checksum.Summer // nil unless the label names an algorithm that there is
 	hashed int64
 	trace  []byte
 }
@@ -163,7 +164,7 @@ func readBlob(sources []source, read func(source) ([]run, error)) (writes []*wri
 			if a == nil {
 				a = &assembly{pieces: make(map[int64]piece), hash: md5.New()}
 				if r.label.Sum != "" {
-					a.summer, _ = s3.NewSummer(r.label.Sum)
+					a.summer, _ = checksum.NewSummer(r.label.Sum)
 				}
 				assemblies[r.extent.Offset] = a
 			}
