@@ -11,40 +11,59 @@ type loss struct {
 	lost Set
 }
 
-var decodable = newCache[loss, bool](4096)
+var decodable = newCache[loss, bool](1 << 15) // room for a pattern in every volume
 
 // Decodable reports whether the data can be read without the lost fragments: whether what is left has full rank.
-//
-// For "local" the rank is that of the layered code, after each site with no more losses than parities has repaired itself.
-// That is what the planner can do. The parities of a site with more losses are not counted.
 func (c *Code) Decodable(lost Set) bool {
-	return decodable.get(loss{c, lost}, func() bool {
-		counts := c.countBySite(lost)
-		gone := func(s symbol) bool {
-			p, _ := c.locate(c.addressOf(s, 0))
-			return lost.Has(p) && !(c.design.parities && counts[c.Site(p)] <= c.design.spare)
-		}
-		var missing []int
-		for i, s := range c.outer.data {
-			if gone(s) {
-				missing = append(missing, i)
-			}
-		}
-		var parities gf.Matrix
-		for i, v := range c.outer.vectors {
-			if _, isData := slices.BinarySearch(c.outer.data, symbol(i)); !isData && !gone(symbol(i)) {
-				parities = append(parities, v)
-			}
-		}
-		basis, _ := parities.Columns(missing).Reduced()
-		return len(basis) == len(missing)
-	})
+	gone := c.gone(lost)
+	return decodable.get(loss{c, gone}, func() bool { return c.layersDecode(gone) || c.design.parities && c.newSystem(gone) != nil })
 }
 
-// Margin returns how many more losses, anywhere, the stripe is sure to survive, or -1 if it is not sure to have
-// survived these. A pattern is sure if it is within Tolerance(), or within a site plus two nodes, where a site
-// that can repair itself counts as having lost nothing.
+// gone leaves out the losses of each site whose parities can repair them.
+func (c *Code) gone(lost Set) Set {
+	for site, count := range c.countBySite(lost) {
+		if c.design.parities && count > 0 && count <= c.design.spare {
+			lost = lost.Minus(c.SiteSet(site))
+		}
+	}
+	return lost
+}
+
+// layersDecode reports whether the layered code has full rank by itself.
+func (c *Code) layersDecode(gone Set) bool {
+	isGone := func(s symbol) bool {
+		p, _ := c.locate(c.addressOf(s, 0))
+		return gone.Has(p)
+	}
+	var missing []int
+	for i, s := range c.outer.data {
+		if isGone(s) {
+			missing = append(missing, i)
+		}
+	}
+	var parities gf.Matrix
+	for i, v := range c.outer.vectors {
+		if _, isData := slices.BinarySearch(c.outer.data, symbol(i)); !isData && !isGone(symbol(i)) {
+			parities = append(parities, v)
+		}
+	}
+	basis, _ := parities.Columns(missing).Reduced()
+	return len(basis) == len(missing)
+}
+
+// Margin returns how many more losses, anywhere, the stripe is sure to survive, or -1 if it has not survived these.
+// Where the counts of losses promise nothing, the rank decides between 0 and -1. To promise more would take hundreds of ranks.
 func (c *Code) Margin(lost Set) int {
+	margin := c.MarginByCount(lost)
+	if margin < 0 && c.Decodable(lost) {
+		return 0
+	}
+	return margin
+}
+
+// MarginByCount is the margin that the code promises. It takes a pattern for sure if it is within Tolerance(), or within a site plus two nodes, where a site
+// that can repair itself counts as having lost nothing.
+func (c *Code) MarginByCount(lost Set) int {
 	all := c.countBySite(lost)
 	counts := all[:c.shape.Sites]
 	slices.Sort(counts)

@@ -151,8 +151,12 @@ func TestMarginMatchesItsDefinition(t *testing.T) {
 			if total > c.Tolerance() && total-slices.Max(serious) > 2 {
 				m = -1
 			}
-			if got := c.Margin(lost); got != m {
-				t.Fatalf("Margin of %v lost is %d, want %d", counts, got, m)
+			want := m
+			if m < 0 && c.Decodable(lost) {
+				want = 0
+			}
+			if got := c.Margin(lost); got != want || c.MarginByCount(lost) != m {
+				t.Fatalf("Margin of %v lost is %d, and %d by count; want %d and %d", counts, got, c.MarginByCount(lost), want, m)
 			}
 			known[counts] = m
 			return m

@@ -26,6 +26,8 @@ type Plan struct {
 	Sources []*Source // still to fetch
 	Finish  *Program  // from the rows of each of Situation.Have and then of each of Sources, to what is wanted
 	Cost    Cost      // of Sources
+	// Joint marks the last resort, which may take in all of a stripe's data parts however few are wanted.
+	Joint bool
 
 	ends []ends // of a read's sources, those in hand first
 }
@@ -76,11 +78,17 @@ var (
 	readPlans   = newWeighedCache[planKey](16<<20, planFootprint)
 )
 
+// kernelFootprint counts only for a joint solve. Other plans share their kernels.
+const kernelFootprint = 1 << 10
+
 // planFootprint estimates the bytes that a cached plan keeps alive.
 func planFootprint(r result[*Plan]) int {
 	size := 1 << 10 // mostly the key
 	if r.err == nil {
 		size += r.value.Finish.footprint()
+		if r.value.Joint {
+			size += kernelFootprint * len(r.value.Finish.steps)
+		}
 		for _, s := range r.value.Sources {
 			size += s.footprint()
 		}

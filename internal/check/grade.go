@@ -32,7 +32,7 @@ func gradeExtent(c *code.Code, e stripe.Extent, lost code.Set) Grade {
 	switch margin := c.Margin(lost); {
 	case margin > report.ThinMargin:
 		return Degraded
-	case margin >= 0 || c.Decodable(lost):
+	case margin >= 0:
 		return InDanger
 	}
 	// A small object may lie wholly in what is left of its stripe.

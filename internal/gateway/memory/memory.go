@@ -29,6 +29,7 @@ type Shares struct {
 	Downloads      int // up to 16 MiB at a time for each client
 	LargeDownloads int // more than that, and reading ahead
 	SmallDownloads int
+	JointReads     int // the rest of a stripe that has lost so much that a range needs all of it
 	PeerSmall      int // reads through this gateway's cache, for the site's other gateways
 	PeerLarge      int
 	MACs           int // of the extents that were read of late
@@ -48,7 +49,7 @@ func Of(c *topology.Cluster) Shares {
 	var s Shares
 	weights := map[*int]int{
 		&s.Uploads: 12, &s.LargeUploads: 18, &s.SmallUploads: 1, &s.Packs: 12, &s.Coded: 20, &s.SmallCoded: 4, &s.Received: 20,
-		&s.Downloads: 12, &s.SmallDownloads: 2, &s.LargeDownloads: 20, &s.PeerSmall: 2, &s.PeerLarge: 4,
+		&s.Downloads: 11, &s.JointReads: 1, &s.SmallDownloads: 2, &s.LargeDownloads: 20, &s.PeerSmall: 2, &s.PeerLarge: 4,
 		&s.XMLText: 1, &s.XMLParsed: 2, &s.Sums: 4, &s.Answers: 7, &s.MACs: 1,
 		&s.RepairSums: 4, &s.RepairAnswers: 2, &s.RecentPieces: 2, &s.Recoding: 8, &s.RecodeSums: 2,
 	}

@@ -306,7 +306,7 @@ func (r *reviewer) checkMargins() {
 		if removed.Empty() && moved.Empty() {
 			continue
 		}
-		switch margin := v.Code().Margin(r.lost(v).Union(moved)); {
+		switch margin := v.Code().MarginByCount(r.lost(v).Union(moved)); {
 		case margin < schedule.SafeMargin && !removed.Union(moved).Minus(v.Where(r.dead)).Empty():
 			endangered++
 		case margin < 0:
@@ -317,7 +317,7 @@ func (r *reviewer) checkMargins() {
 		r.refuse("Without the nodes that are removed or get a new address, %d of %d volumes would be unreadable, or sure to survive "+
 			"fewer than %d more losses. Drain nodes before you remove them, and move a rack at a time.", endangered, len(r.Volumes), schedule.SafeMargin)
 	} else if unreadable > 0 {
-		r.refuse("%d volumes cannot be read without the dead nodes that this removes. Start them: on an empty disk, if theirs is lost for good.", unreadable)
+		r.refuse("%d volumes cannot be read without the dead nodes that this removes, or only just. Start them: on an empty disk, if theirs is lost for good.", unreadable)
 	}
 }
 

@@ -62,7 +62,13 @@ func TestAReadOutlastsAsManyEmptyDisksAsItsShapeTolerates(t *testing.T) {
 
 // readPastEmptyDisks reads a whole stripe, whose lost positions say that they lack it.
 func readPastEmptyDisks(t *testing.T, v *volume.Volume, reader topology.SiteID, lost code.Set) error {
-	const partSize = 8
+	return readParts(t, v, reader, lost, v.Code().DataParts(), func(*gather.Gatherer, *gather.Task) {})
+}
+
+const partSize = 8
+
+// readParts does that for the stripe's first data parts.
+func readParts(t *testing.T, v *volume.Volume, reader topology.SiteID, lost code.Set, count int, adjust func(*gather.Gatherer, *gather.Task)) error {
 	c, cluster := v.Code(), simulate.Uniform("rs", len(v.Sites), 3, 1, 1, 0)
 	data, coded := make([]byte, c.DataParts()*partSize), make([]byte, c.Fragments()*c.Parts()*partSize)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
@@ -95,13 +101,15 @@ func readPastEmptyDisks(t *testing.T, v *volume.Volume, reader topology.SiteID, 
 			return pieces, err
 		},
 	}
-	out := make([]byte, len(data))
-	result := g.Run(t.Context(), gather.Task{
+	out := make([]byte, count*partSize)
+	task := gather.Task{
 		Volume: v, Out: [][]byte{out},
 		Batch: protocol.Batch{Cuts: []protocol.Cut{{PartSize: partSize, Length: partSize}}},
-		Plan:  func(s code.Situation) (*code.Plan, error) { return c.PlanRead(0, c.DataParts(), s) },
-	})
-	if result.Errs[0] == nil && !bytes.Equal(out, data) {
+		Plan:  func(s code.Situation) (*code.Plan, error) { return c.PlanRead(0, count, s) },
+	}
+	adjust(&g, &task)
+	result := g.Run(t.Context(), task)
+	if result.Errs[0] == nil && !bytes.Equal(out, data[:len(out)]) {
 		t.Fatal("the read gave wrong bytes")
 	}
 	return result.Errs[0]

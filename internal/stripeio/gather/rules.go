@@ -20,7 +20,10 @@ func (plan Planner) AvoidSlow(s code.Situation, slow code.Set, class pace.Class)
 	}
 	s.Unusable = s.Unusable.Union(slow)
 	quick, err := plan(s)
-	if err == nil && (class == pace.Foreground || quick.Cost.CrossSite <= cheapest.Cost.CrossSite+1e-9) {
+	if err != nil || quick.Joint && !cheapest.Joint {
+		return cheapest, nil
+	}
+	if class == pace.Foreground || quick.Cost.CrossSite <= cheapest.Cost.CrossSite+1e-9 {
 		return quick, nil
 	}
 	return cheapest, nil
