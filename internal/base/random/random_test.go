@@ -5,7 +5,7 @@ import "testing"
 func TestASeedGivesEachPartItsOwnStreamAgain(t *testing.T) {
 	first := func(s Seed) uint64 { return s.Rand().Uint64() }
 	s := Named("TestSomething")
-	if first(s.For("a", 1)) != first(s.For("a", 1)) {
+	if once := first(s.For("a", 1)); first(s.For("a", 1)) != once {
 		t.Error("one part has two streams")
 	}
 	if first(s.For("a", 1)) == first(s.For("a1")) || first(s.For("a")) == first(Named("TestOther").For("a")) {
@@ -14,7 +14,7 @@ func TestASeedGivesEachPartItsOwnStreamAgain(t *testing.T) {
 }
 
 func TestWithoutASeedNoStreamRepeats(t *testing.T) {
-	if Seed(0).For("a").Rand().Uint64() == Seed(0).For("a").Rand().Uint64() {
+	if once := Seed(0).For("a").Rand().Uint64(); Seed(0).For("a").Rand().Uint64() == once {
 		t.Error("two real processes would draw the same numbers")
 	}
 }
