@@ -1,9 +1,7 @@
 package s3
 
 import (
-	"bytes"
 	"context"
-	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -27,14 +26,11 @@ import (
 )
 
 const (
-	maxKeyBytes  = 1024
-	maxXMLBytes  = 4 << 20 // enough to name 10,000 parts with their checksums
-	maxXMLMarks  = 1 << 19 // tags and attributes
-	bytesPerMark = 128     // of memory, to parse one
-	prefetched   = 8 << 10 // the HTTP server has read this much of a body before it calls us
+	maxKeyBytes = 1024
+	prefetched  = 8 << 10 // the HTTP server has read this much of a body before it calls us
 )
 
-// request is one exchange. It must not be used after its handler returns.
+// request is one exchange. It must not be used after its answer is complete.
 type request struct {
 	http  *fasthttp.RequestCtx
 	fiber fiber.Ctx
@@ -42,6 +38,10 @@ type request struct {
 	ctx   context.Context // ends when the client has gone
 	// commit is for changes to the catalog. None is sent once the client has gone, but one that was sent is seen through.
 	commit context.Context
+
+	response   *fasthttp.Response // that of http, until keepAlive
+	finishCORS func()
+	working    chan struct{} // is closed by keepAlive; nil if the answer may not begin early
 
 	op          string
 	bucket, key string
@@ -57,12 +57,22 @@ type request struct {
 }
 
 func (s *server) handle(c *fasthttp.RequestCtx) {
-	start, id := time.Now(), utils.NewS3RequestID()
-	view := s.fiber.AcquireCtx(c)
-	defer s.fiber.ReleaseCtx(view)
 	conn := underlying(c.Conn())
-	r := &request{http: c, fiber: view, conn: conn, ctx: conn.ctx, op: unrouted, body: payload{err: io.EOF}}
-	c.Response.Header.DisableNormalizing() // clients keep the case of user metadata's names
+	r := &request{http: c, response: &c.Response, conn: conn, ctx: conn.ctx, op: unrouted, body: payload{err: io.EOF}}
+	if r.mayBeKeptAlive() {
+		s.serveKeptAlive(r)
+	} else {
+		s.serve(r)
+	}
+	s.detachDocument(r)
+}
+
+// serve makes a request's response, and records it.
+func (s *server) serve(r *request) {
+	start, id := time.Now(), utils.NewS3RequestID()
+	r.fiber = s.fiber.AcquireCtx(r.http)
+	defer s.fiber.ReleaseCtx(r.fiber)
+	r.response.Header.DisableNormalizing() // clients keep the case of user metadata's names
 	r.set("x-amz-request-id", id)
 
 	result := succeeded
@@ -74,7 +84,8 @@ func (s *server) handle(c *fasthttp.RequestCtx) {
 		if told.StatusCode() >= 500 && told.StatusCode() != http.StatusNotImplemented && !errors.Is(err, admission.ErrOverloaded) {
 			s.complain(r.op, r.bucket, r.key, err)
 		}
-		writeError(c, told, id)
+		writeError(r.response, told, id)
+		r.set("x-amz-bucket-region", s.Region) // a client that has signed for another finds ours here, since a HEAD gets no body
 		result = told.BaseError().Code
 		// Overload and a full archive are refusals by design, which the status shows in other ways.
 		broken := told.StatusCode() == http.StatusInternalServerError || told.StatusCode() == http.StatusServiceUnavailable
@@ -85,20 +96,19 @@ func (s *server) handle(c *fasthttp.RequestCtx) {
 	if w := r.body.wire; w != nil && w.seated {
 		s.stallSeats.Release(1)
 	}
-	if n := c.Request.Header.ContentLength(); r.hasBody() && (n < 0 || n > prefetched) && !r.body.complete() {
-		c.SetConnectionClose()
-		conn.unread.Store(true)
+	if n := r.http.Request.Header.ContentLength(); r.hasBody() && (n < 0 || n > prefetched) && !r.body.complete() {
+		r.response.SetConnectionClose()
+		r.conn.unread.Store(true)
 	}
 	if s.Record != nil && r.op != "" {
 		s.record(r, id, result, time.Since(start))
 	}
 	if s.Counter != nil && r.op != "" {
-		s.Counter.count(r.began, c.Response.StatusCode())
+		s.Counter.count(r.began, r.response.StatusCode())
 	}
 	if s.Observe != nil && r.op != "" {
-		s.Observe(r.op, c.Response.StatusCode(), time.Since(start))
+		s.Observe(r.op, r.response.StatusCode(), time.Since(start))
 	}
-	s.detachDocument(r)
 }
 
 func (s *server) answer(r *request) (err error) {
@@ -135,7 +145,8 @@ func (s *server) answer(r *request) (err error) {
 	if err != nil {
 		return err
 	}
-	defer finishCORS()
+	r.finishCORS = sync.OnceFunc(finishCORS)
+	defer r.finishCORS()
 	if err := s.authenticate(r); err != nil {
 		return err
 	}
@@ -206,13 +217,13 @@ func (s *server) healthCheck(r *request) func() error {
 }
 
 func (r *request) health(err error) {
-	r.http.SetContentType("text/plain; charset=utf-8")
+	r.response.Header.SetContentType("text/plain; charset=utf-8")
 	if err != nil {
-		r.http.SetStatusCode(http.StatusServiceUnavailable)
-		fmt.Fprintln(r.http, err)
+		r.response.SetStatusCode(http.StatusServiceUnavailable)
+		fmt.Fprintln(r.response.BodyWriter(), err)
 		return
 	}
-	fmt.Fprintln(r.http, "ok")
+	fmt.Fprintln(r.response.BodyWriter(), "ok")
 }
 
 // ValidBucketName says whether S3 allows a bucket to have this name.
@@ -246,7 +257,7 @@ func (r *request) joinLines() {
 	lines := make(map[string][]string)
 	for name, value := range h.All() {
 		lower := strings.ToLower(string(name))
-		if slices.ContainsFunc(joinedHeaders, func(prefix string) bool { return strings.HasPrefix(lower, prefix) }) {
+		if hasAnyPrefix(lower, joinedHeaders...) {
 			lines[lower] = append(lines[lower], string(value))
 		}
 	}
@@ -288,62 +299,13 @@ func parseCount(name, text string, most int) (int, error) {
 // set adds a header to the answer, unless its value is empty.
 func (r *request) set(name, value string) {
 	if value != "" {
-		r.http.Response.Header.Set(name, value)
+		r.response.Header.Set(name, value)
 	}
-}
-
-// readXML decodes the body, which must match its Content-MD5 and the checksum, if there are any.
-func (s *server) readXML(r *request, into any, checksum claim) error {
-	if r.body.size > maxXMLBytes {
-		return s3err.GetMaxMessageLengthExceeded(maxXMLBytes)
-	}
-	body, err := r.checkedBody(checksum)
-	if err != nil {
-		return err
-	}
-	defer body.finish()
-	size := int(r.body.size)
-	release, err := s.xmlText.Take(r.ctx, admission.Need{Bytes: size + bytes.MinRead})
-	if err != nil {
-		return err
-	}
-	defer release()
-	text := bytes.NewBuffer(make([]byte, 0, size+bytes.MinRead)) // which never has to grow
-	if _, err := text.ReadFrom(body); err != nil {
-		return err
-	}
-	marks := bytes.Count(text.Bytes(), []byte("<")) + bytes.Count(text.Bytes(), []byte("="))
-	if marks > maxXMLMarks {
-		return errMalformedXML
-	}
-	if r.releaseXML, err = s.xmlParsed.Take(r.ctx, admission.Need{Bytes: 2*size + marks*bytesPerMark}); err != nil {
-		return err
-	}
-	document := text.Bytes()
-	if _, namesKeys := into.(*deletions); namesKeys {
-		document = shield(document)
-	}
-	if xml.Unmarshal(document, into) != nil {
-		return errMalformedXML
-	}
-	return nil
-}
-
-// writeXML answers with a document whose root has the given name.
-func (r *request) writeXML(root string, document any) error {
-	r.http.SetContentType("application/xml")
-	r.http.SetBodyString(xml.Header)
-	e := xml.NewEncoder(r.http)
-	name := xml.Name{Space: "http://s3.amazonaws.com/doc/2006-03-01/", Local: root}
-	return errors.Join(e.EncodeElement(document, xml.StartElement{Name: name}), e.Close())
 }
 
 func (r *request) noContent() error {
-	r.http.SetStatusCode(http.StatusNoContent)
+	r.response.SetStatusCode(http.StatusNoContent)
 	return nil
 }
 
 func quoted(etag string) string { return `"` + etag + `"` }
-
-// xmlTime keeps whole seconds only, so that listings agree with Last-Modified.
-func xmlTime(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05") + ".000Z" }
