@@ -29,7 +29,7 @@ var layers = []struct {
 	kind     kind
 	packages string
 }{
-	{pure, "code/internal/gf code/internal/simplex"},
+	{pure, "code/internal/gf code/internal/simplex ledger/consensus"},
 	{pure, "code base/units release base/versioned cluster/report cluster/health base/buffer base/pace base/random meta/guard deploy"},
 	{described, "cluster/topology"},
 	{pure, "cluster/volume gateway/memory gateway/admission ops/monitor"},
@@ -38,9 +38,9 @@ var layers = []struct {
 	{pure, "healer/schedule healer/progress ops/forecast cluster/outlook"},
 	{pure, "healer/core ops/change cluster/maintenance"},
 
-	{edge, "meta/fence node/queue node/witness"},
-	{edge, "base/atomicfile rpc/route ops/web node/store meta/catalog ops/metrics"},
-	{edge, "rpc/pki meta/disk ops/explain gateway/recode logbook gateway/receipts gateway/checksum"},
+	{edge, "meta/fence node/queue node/witness ledger/lsm"},
+	{edge, "base/atomicfile rpc/route ops/web node/store meta/catalog ops/metrics ledger/kv ledger/wal"},
+	{edge, "rpc/pki meta/disk ops/explain gateway/recode logbook gateway/receipts gateway/checksum ledger ledger/etcdapi"},
 	{edge, "rpc/wire meta gateway/s3 ops/console"},
 	{edge, "rpc/protocol"},
 	{edge, "control/clock control/edition stripeio/gather stripeio/listing stripeio/census meta/clustermap"},
@@ -50,6 +50,7 @@ var layers = []struct {
 	{edge, "gateway ops/admin"},
 	{edge, "role"},
 
+	{scaffolding, "ledger/ledgertest"},
 	{scaffolding, "testbed/bug testbed/syncs testbed/disk testbed/thin testbed/phantom testbed/link testbed/sim/network testbed/bench/load testbed/bench/keys meta/metatest rpc/wire/wiretest"},
 	{scaffolding, "testbed/lab testbed/sim/etcd testbed/simulate"},
 	{scaffolding, "testbed/sim"},

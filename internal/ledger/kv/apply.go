@@ -1,0 +1,131 @@
+package kv
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/regrow-archive/regrow/internal/ledger/consensus"
+)
+
+// Result is what became of a command.
+type Result struct {
+	Txn      *pb.TxnResponse
+	Lease    Lease // as a LeaseCommand left it
+	Err      error // the command changed nothing
+	Revision int64 // of the store after it
+	digest   uint64
+}
+
+// batch is the store while commands are applied: a view, and what has changed since.
+type batch struct {
+	state
+	base          *view
+	prefetched    map[span][]*row // all of the view's rows in each
+	written       tree
+	events        []event
+	leases        leases
+	leasesChanged bool
+	fault         error // of this ledger's disk, so no result can be trusted
+}
+
+// run runs commands in order, and notes that the store then reflects the log through an entry.
+func (s *Store) run(commands []Command, through consensus.Prefix) ([]Result, error) {
+	v, err := s.acquire()
+	if err != nil {
+		return nil, err
+	}
+	defer s.release(v)
+	b := &batch{state: v.state, base: v, written: newTree(), leases: v.leases}
+	b.Applied = through
+	b.prefetch(commands)
+	results := make([]Result, len(commands))
+	for i, c := range commands {
+		results[i] = b.apply(c)
+	}
+	if b.fault != nil {
+		return nil, b.fault
+	}
+	if err := b.save(s.db.NewBatch()); err != nil {
+		return nil, err
+	}
+	s.publish(b)
+	return results, nil
+}
+
+func (b *batch) apply(c Command) (result Result) {
+	t, first, leases := txn{batch: b}, len(b.events), b.leases
+	if c.Lease != nil {
+		result.Lease = t.changeLease(c.Lease)
+	} else {
+		result.Txn = t.run(c.Txn)
+	}
+	if t.err != nil {
+		for _, e := range slices.Backward(b.events[first:]) {
+			b.written.ReplaceOrInsert(string(e.key), e.before)
+		}
+		b.events, b.leases = slices.Delete(b.events, first, len(b.events)), leases
+		return Result{Err: t.err, Revision: b.Revision, digest: b.digest()}
+	}
+	for _, e := range b.events[first:] {
+		b.Rows += e.after.hash() - e.before.hash()
+	}
+	b.Revision = t.revision()
+	result.Revision, result.digest = b.Revision, b.digest()
+	return result
+}
+
+func (b *batch) save(to *pebble.Batch) (err error) {
+	defer to.Close()
+	var onDisk, stored []byte
+	for key, r := range b.written.within(everything) {
+		onDisk = append(append(onDisk[:0], keySpace...), key...)
+		if r == nil {
+			err = errors.Join(err, to.Delete(onDisk, nil))
+		} else {
+			stored = append(r.appendHead(stored[:0]), r.Value...)
+			err = errors.Join(err, to.Set(onDisk, stored, nil))
+		}
+	}
+	if b.leasesChanged {
+		err = errors.Join(err, to.Set([]byte(leasesKey), format.Encode(b.leases), nil))
+	}
+	totals := sums{}
+	for _, e := range b.events {
+		totals.add(e.before, -1)
+		totals.add(e.after, 1)
+	}
+	if err := errors.Join(err, totals.save(b.base.disk, to), to.Set([]byte(stateKey), format.Encode(b.state), nil)); err != nil {
+		return err
+	}
+	return to.Commit(pebble.NoSync)
+}
+
+// publish shows readers a batch that has been saved.
+func (s *Store) publish(b *batch) {
+	old := b.base
+	v := &view{
+		state: b.state, disk: s.db.NewSnapshot(), leases: b.leases, superseded: make(chan struct{}),
+		resident: tree{old.resident.Clone()}, residentSpans: old.residentSpans,
+	}
+	v.users.Add(1)
+	for _, keys := range v.residentSpans {
+		for key, r := range b.written.within(keys) {
+			if r == nil {
+				v.resident.Delete(key)
+			} else {
+				v.resident.ReplaceOrInsert(key, r)
+			}
+		}
+	}
+	s.mu.Lock()
+	s.current = v
+	if len(b.events) > 0 {
+		s.history.add(newStep(b.events))
+	}
+	s.mu.Unlock()
+	close(old.superseded)
+	old.drop()
+}

@@ -1,0 +1,119 @@
+package kv
+
+import (
+	"fmt"
+	"runtime"
+	"slices"
+
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/regrow-archive/regrow/internal/ledger/consensus"
+)
+
+const (
+	// entryFormat covers the meaning of commands as well as their bytes.
+	entryFormat = 1
+
+	mostUnpackedBytes = 16 << 20 // of one entry
+	appliedAtOnce     = 8 << 20  // of unpacked commands, about
+)
+
+// Packer makes the data of entries. It is not safe for concurrent use.
+type Packer struct{ zstd *zstd.Encoder }
+
+// NewPacker gives a Packer.
+func NewPacker() Packer {
+	// The options are constant and valid. A single segment states its size, and the entry's hash does the checksum's job.
+	encoder, _ := zstd.NewWriter(nil,
+		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithSingleSegment(true), zstd.WithEncoderCRC(false))
+	return Packer{encoder}
+}
+
+// Pack takes commands that have been encoded and joined.
+func (p Packer) Pack(joined []byte) []byte {
+	if len(joined) == 0 {
+		return nil
+	}
+	return p.zstd.EncodeAll(joined, []byte{entryFormat})
+}
+
+func newUnpacker() *zstd.Decoder {
+	decoder, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(mostUnpackedBytes)) // whose option is valid
+	return decoder
+}
+
+func (s *Store) unpack(data []byte) ([]Command, error) {
+	if data[0] != entryFormat {
+		return nil, fmt.Errorf("it has format %d, and this version of regrow reads only %d; use the one that wrote it", data[0], entryFormat)
+	}
+	joined, err := s.unpacker.DecodeAll(data[1:], nil)
+	if err != nil {
+		return nil, err
+	}
+	return decode(joined)
+}
+
+// firstFew gives as many entries as may be unpacked together.
+func firstFew(entries []consensus.Entry) []consensus.Entry {
+	var bytes uint64
+	for i, e := range entries {
+		var frame zstd.Header
+		if len(e.Data) > 0 && frame.Decode(e.Data[1:]) == nil {
+			bytes += frame.FrameContentSize
+		}
+		if bytes >= appliedAtOnce {
+			return entries[:i+1]
+		}
+	}
+	return entries
+}
+
+// Outcome is what an entry did.
+type Outcome struct {
+	Results []Result // of its commands
+	Digest  uint64   // of the store after it
+}
+
+// Apply runs the log's next entries, or as many of the first as suit its memory, and gives an outcome for each of those.
+// Readers see all of them or none. After an error nothing has changed, and the store cannot go on: its disk has failed, or an
+// entry is damaged, out of turn or from a later release. To skip that would make this copy differ from the others.
+func (s *Store) Apply(entries []consensus.Entry) ([]Outcome, error) {
+	entries = firstFew(entries)
+	through, digest := s.Applied(), s.Digest()
+	commands := make([][]Command, len(entries))
+	var unpackers errgroup.Group
+	unpackers.SetLimit(runtime.GOMAXPROCS(0))
+	for i, e := range entries {
+		previous := through.Position
+		through = through.With(e)
+		unpackers.Go(func() (err error) {
+			if !e.Follows(previous) {
+				return fmt.Errorf("%v is damaged, or does not follow %v", e.Position, previous)
+			}
+			if len(e.Data) == 0 {
+				return nil
+			}
+			if commands[i], err = s.unpack(e.Data); err != nil {
+				return fmt.Errorf("%v: %w", e.Position, err)
+			}
+			return nil
+		})
+	}
+	if err := unpackers.Wait(); err != nil {
+		return nil, err
+	}
+	results, err := s.run(slices.Concat(commands...), through)
+	if err != nil {
+		return nil, err
+	}
+	outcomes := make([]Outcome, len(entries))
+	for i := range outcomes {
+		n := len(commands[i])
+		if n > 0 {
+			digest = results[n-1].digest
+		}
+		outcomes[i], results = Outcome{results[:n], digest}, results[n:]
+	}
+	return outcomes, nil
+}

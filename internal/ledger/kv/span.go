@@ -1,0 +1,84 @@
+package kv
+
+import (
+	"iter"
+	"strings"
+
+	"github.com/RaduBerinde/btreemap"
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// span is a range of keys as etcd's requests write it: from alone if there is no end, and all from there on if the end
+// is endless.
+type span struct{ from, end string }
+
+const endless = "\x00"
+
+var everything = span{"", endless}
+
+func spanOf(from, end []byte) span { return span{string(from), string(end)} }
+
+// under is the span of all keys with a prefix.
+func under(prefix string) span {
+	for i := len(prefix) - 1; i >= 0; i-- {
+		if prefix[i] != 0xff {
+			return span{prefix, prefix[:i] + string([]byte{prefix[i] + 1})}
+		}
+	}
+	return span{prefix, endless}
+}
+
+func (s span) single() bool { return s.end == "" }
+
+func (s span) contains(key string) bool {
+	if s.single() {
+		return key == s.from
+	}
+	return key >= s.from && (s.end == endless || key < s.end)
+}
+
+// covers takes a span that is not single.
+func (s span) covers(inner span) bool {
+	endsWithin := s.end == endless || inner.end != endless && inner.end <= s.end
+	return s.contains(inner.from) && endsWithin
+}
+
+func (s span) bounds(space string) *pebble.IterOptions {
+	end := space + s.end
+	switch {
+	case s.single():
+		end = space + s.from + "\x00"
+	case s.end == endless:
+		end = under(space).end
+	}
+	return &pebble.IterOptions{LowerBound: []byte(min(space+s.from, end)), UpperBound: []byte(end)}
+}
+
+// tree holds rows in order. A copy costs nothing until one of the two changes.
+type tree struct {
+	*btreemap.BTreeMap[string, *row]
+}
+
+func newTree() tree { return tree{btreemap.New[string, *row](8, strings.Compare)} }
+
+func (t tree) within(s span) iter.Seq2[string, *row] {
+	end := btreemap.LT(s.end)
+	switch {
+	case s.single():
+		end = btreemap.LE(s.from)
+	case s.end == endless:
+		end = btreemap.Max[string]()
+	}
+	return t.Ascend(btreemap.GE(s.from), end)
+}
+
+// collect takes the zero tree for an empty one.
+func (t tree) collect(s span) (keys []string, rows []*row) {
+	if t.BTreeMap == nil || s.single() && !t.Has(s.from) {
+		return nil, nil
+	}
+	for key, r := range t.within(s) {
+		keys, rows = append(keys, key), append(rows, r)
+	}
+	return keys, rows
+}
