@@ -33,7 +33,8 @@
 // their new history. Its ledger follows that, unless it has fetched the old one meanwhile. Only one branch can have a
 // majority, but it may be the shorter. So a ledger leaves its branch only for a stable entry or a later epoch, half of the
 // voters must be on the branch that opens an epoch, and no ledger recovers from a peer on another. If no branch has half,
-// the log waits: for the absent voters, or for an operator if it has forked more than once or an old disk hides the answer.
+// the log waits: for the absent voters, or for an operator if it has forked twice. Ledgers that restart before any of them
+// knows which branch won wait for Machine.Trust.
 //
 // # Old disks
 //

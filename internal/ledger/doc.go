@@ -1,0 +1,28 @@
+// Package ledger runs one full copy of the catalog. Each site has one or more.
+//
+//	Commit ─ queue ─ etcd (one key) ─ watch ─ consensus ─ wal ─ apply ─ kv ─ answer
+//	                                              ║ reports and fetches
+//	                                        the other ledgers
+//
+// Calls wait in a bounded queue. At most every 5 ms, those that wait are compressed into one proposal and put into etcd,
+// which only gives them an order. Every ledger watches that key, syncs the entries to its own log, and tells the others.
+// Package consensus decides which are stable. Each ledger applies those to its store, and answers its own calls.
+//
+// # Invariants
+//
+//   - A command is answered only once it is synced by a majority of the voters, which spans two sites, and is applied at most once.
+//   - A command that fails with ErrBusy or ErrNotReady, or is refused as invalid, was not logged and never will apply.
+//     After any other error it may have applied, or may yet.
+//   - A linearizable read waits for an entry that was proposed after it began. It does not ask etcd how far the log has
+//     come, since a group that has gone back would answer that too.
+//   - After a start, a ledger answers nothing until it has applied an entry of its own, and so all that came before.
+//   - If etcd is lost, calls that were under way are proposed again in the next epoch. Their callers see only a delay.
+//   - A ledger stops if its disk fails, if its log conflicts with another's, or if its store differs from two others'.
+//
+// # Formats
+//
+// The folder holds log (see package wal) and store (see package kv). The value in etcd, and each message between ledgers,
+// is a format byte, CBOR and a CRC-32C.
+//
+// The package keeps to the rules for virtual time: it holds no mutex across I/O, and opens no connection itself.
+package ledger

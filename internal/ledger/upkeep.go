@@ -1,0 +1,74 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/ledger/kv"
+)
+
+const (
+	upkeepEvery = 500 * time.Millisecond
+	keptPast    = time.Minute // for watches, and for a client that looks back at a write whose answer it lost
+)
+
+// upkeep does what goes by the clock. It never waits for the disk or the log.
+func (l *Ledger) upkeep(ctx context.Context) error {
+	var revisions []int64 // one for each round
+	var terms leaseTerms
+	for pace.Sleep(ctx, upkeepEvery) == nil {
+		l.queue.expire(time.Now().Add(-patience))
+		revisions = append(revisions, l.store.Revision())
+		if len(revisions) > int(keptPast/upkeepEvery) {
+			l.store.Forget(revisions[0])
+			revisions = revisions[1:]
+		}
+		if closed(l.ready) {
+			terms = l.expireLeases(terms)
+		} else {
+			l.queue.barrier() // which makes an entry of this ledger's own
+		}
+	}
+	return nil
+}
+
+// leaseTerms has the command that would end each lease's present term, and when to propose it.
+type leaseTerms map[kv.LeaseCommand]time.Time
+
+// expireLeases counts a term from when this ledger first saw it, so a lease may end late but never early.
+func (l *Ledger) expireLeases(before leaseTerms) leaseTerms {
+	terms, now := leaseTerms{}, time.Now()
+	for id, lease := range l.store.Leases() {
+		expire := kv.LeaseCommand{Action: kv.Expire, ID: id, Term: lease.Term}
+		due, seen := before[expire]
+		if !seen {
+			due = now.Add(time.Duration(lease.Seconds) * time.Second)
+		}
+		if now.After(due) {
+			_, _ = l.enqueue(nil, kv.Command{Lease: &expire}) // or else it is tried again
+			due = now.Add(patience)
+		}
+		terms[expire] = due
+	}
+	return terms
+}
+
+// trim keeps the log to its size. It drops an eighth at a time, since the store must be flushed first.
+func (l *Ledger) trim(ctx context.Context) error {
+	most := cmp.Or(l.config.LogBytes, 16<<30)
+	for pace.Sleep(ctx, upkeepEvery) == nil {
+		if l.log.Bytes() <= most {
+			continue
+		}
+		durable, err := l.store.Flush(ctx)
+		if err == nil {
+			err = l.ask(ctx, func(*driver) error { return l.log.Trim(most-most/8, durable.Index) })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
