@@ -40,7 +40,7 @@ var layers = []struct {
 
 	{edge, "meta/fence node/queue node/witness ledger/lsm"},
 	{edge, "base/atomicfile rpc/route ops/web node/store meta/catalog ops/metrics ledger/kv ledger/wal"},
-	{edge, "rpc/pki meta/disk ops/explain gateway/recode logbook gateway/receipts gateway/checksum ledger ledger/etcdapi"},
+	{edge, "rpc/pki meta/disk ops/explain gateway/recode logbook gateway/receipts gateway/checksum ledger ledger/etcdapi ledger/archive"},
 	{edge, "rpc/wire meta gateway/s3 ops/console"},
 	{edge, "rpc/protocol"},
 	{edge, "control/clock control/edition stripeio/gather stripeio/listing stripeio/census meta/clustermap"},

@@ -18,6 +18,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/regrow-archive/regrow/internal/ledger/archive"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
 	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
@@ -251,9 +252,10 @@ func TestALedgerThatTheLogHasLeftBehindGoesOnFromACopy(t *testing.T) {
 		eventually(t, "it was stranded", func() bool { return b.ledger().Status().Stranded })
 		b.stop(nil)
 
-		must(t, a.ledger().store.Checkpoint(t.Context(), "copy"))
+		_, err := a.ledger().store.Checkpoint(t.Context(), "copy")
+		must(t, err)
 		must(t, b.config.FS.RemoveAll("ledger/"+StoreFolder))
-		_, err := vfs.Clone(a.config.FS, b.config.FS, "copy", "ledger/"+StoreFolder)
+		_, err = vfs.Clone(a.config.FS, b.config.FS, "copy", "ledger/"+StoreFolder)
 		must(t, err)
 		cutPower(a) // whose store must have all that its log has dropped
 		a.start()
@@ -315,5 +317,57 @@ func TestMessagesMustBeWholeAndFromWhomTheySay(t *testing.T) {
 				t.Errorf("message %d was taken", i)
 			}
 		}
+	})
+}
+
+// shelf is an archive's storage.
+type shelf struct{ files sync.Map }
+
+func (s *shelf) Put(_ context.Context, name string, content []byte) error {
+	s.files.Store(name, content)
+	return nil
+}
+
+func (s *shelf) Get(_ context.Context, name string) ([]byte, error) {
+	content, _ := s.files.Load(name)
+	return content.([]byte), nil
+}
+
+func (s *shelf) List(context.Context) (names []string, _ error) {
+	for name := range s.files.Range {
+		names = append(names, name.(string))
+	}
+	return names, nil
+}
+
+func (s *shelf) Delete(context.Context, string) error { return errors.ErrUnsupported }
+
+func TestLedgersGoOnFromAnArchiveWhenEveryDiskIsLost(t *testing.T) {
+	simulate(t, 3, 0, func(t *testing.T, c *cluster) {
+		c.run()
+		r, source := c.race(), c.machines[0]
+		r.goesOn("the start")
+		shelved, err := archive.New(new(shelf), make([]byte, 32))
+		must(t, err)
+		at, err := shelved.Checkpoint(t.Context(), source.ledger().store, source.config.FS, "scratch")
+		must(t, err)
+		r.goesOn("the checkpoint")
+		r.check()
+		time.Sleep(time.Second)
+		entries, err := source.ledger().log.Stable(at.Index, 1<<30)
+		must(t, errors.Join(err, shelved.Append(t.Context(), at, entries, source.ledger().store.Digest())))
+
+		cutPower(c.machines...)
+		c.replaceEtcd(c.machines...)
+		for _, m := range c.machines {
+			m.config.FS = vfs.NewCrashableMem()
+			must(t, m.config.FS.MkdirAll("ledger", 0o700))
+			_, err := shelved.Restore(t.Context(), m.config.FS, "ledger/"+StoreFolder, m.config.Log, m.config.Store)
+			must(t, err)
+			m.start()
+		}
+		source.awaitReady()
+		must(t, source.put("k", "v"))
+		r.check()
 	})
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/zstd"
-	"github.com/zeebo/xxh3"
 
 	"github.com/regrow-archive/regrow/internal/base/versioned"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
@@ -31,11 +30,14 @@ type Options struct {
 	HistoryBytes int64
 	// Resident are the prefixes of keys to keep in memory, all of them. Name the few that nearly every transaction touches.
 	Resident []string
+
+	readOnly bool
 }
 
 func (o Options) pebble() *pebble.Options {
 	cache := cmp.Or(o.CacheBytes, 256<<20)
 	p := &pebble.Options{
+		ReadOnly:                    o.readOnly,
 		DisableWAL:                  true,
 		CacheSize:                   cache,
 		MemTableSize:                uint64(min(cache/8, 128<<20)),
@@ -67,6 +69,8 @@ func (s state) digest() uint64 { return s.Rows + uint64(s.Revision) }
 // The caller must not change a request that it has passed in, nor any answer.
 type Store struct {
 	db       *lsm.DB
+	fs       vfs.FS
+	log      *slog.Logger
 	unpacker *zstd.Decoder
 
 	mu      sync.Mutex // never held across I/O
@@ -87,7 +91,7 @@ func Open(fs vfs.FS, dir string, log *slog.Logger, options Options) (*Store, err
 		return nil, errors.Join(fmt.Errorf("open %s: %w", dir, err), db.Close())
 	}
 	past := history{oldest: v.Revision, room: cmp.Or(options.HistoryBytes, 64<<20)}
-	return &Store{db: db, unpacker: newUnpacker(), current: v, history: past}, nil
+	return &Store{db: db, fs: fs, log: log, unpacker: newUnpacker(), current: v, history: past}, nil
 }
 
 func (v *view) load(resident []string) error {
@@ -116,10 +120,14 @@ func (v *view) load(resident []string) error {
 // Close flushes the store, and waits for the calls that are under way.
 func (s *Store) Close() error {
 	_, err := s.Flush(context.Background())
+	return errors.Join(err, s.close())
+}
+
+func (s *Store) close() error {
 	s.db.Drain()
 	s.current.drop()
 	close(s.current.superseded)
-	return errors.Join(err, s.db.Close())
+	return s.db.Close()
 }
 
 func (s *Store) acquire() (*view, error) {
@@ -166,50 +174,4 @@ func (s *Store) DiskBytes() (uint64, error) {
 func (s *Store) Flush(ctx context.Context) (consensus.Position, error) {
 	applied := s.Applied().Position
 	return applied, s.db.Flush(ctx)
-}
-
-// Checkpoint makes a copy of the store in a new folder on the same file system. The two share their tables, by hard links.
-func (s *Store) Checkpoint(ctx context.Context, dir string) error {
-	if err := s.db.Use(); err != nil {
-		return err
-	}
-	defer s.db.Done()
-	if err := s.db.Flush(ctx); err != nil {
-		return err
-	}
-	return s.db.Checkpoint(dir)
-}
-
-// Verify reads every row, and checks that they add up to the digest and to the totals.
-func (s *Store) Verify(ctx context.Context) error {
-	v, err := s.acquire()
-	if err != nil {
-		return err
-	}
-	defer s.release(v)
-	// This is linear, so an account's rows give the same sum as its total, and no account has to be remembered.
-	fingerprint := func(account []byte, keys, amount uint64) uint64 {
-		h := xxh3.Hash128(account)
-		return (h.Hi|1)*keys + (h.Lo|1)*amount
-	}
-	var rows, unaccounted uint64
-	rowsErr := v.scanDisk(everything, func(r *row) bool {
-		rows += r.hash()
-		if r.weight.Account != 0 {
-			unaccounted += fingerprint(r.Key[:r.weight.Account], 1, r.weight.Amount)
-		}
-		return ctx.Err() == nil
-	})
-	totalsErr := v.walk(totalSpace, everything, func(account, stored []byte) (bool, error) {
-		t, err := decodeTotal(string(account), stored)
-		unaccounted -= fingerprint(account, t.Keys, t.Amount)
-		return ctx.Err() == nil, err
-	})
-	if err := cmp.Or(rowsErr, totalsErr, ctx.Err()); err != nil {
-		return err
-	}
-	if rows != v.Rows || unaccounted != 0 {
-		return fmt.Errorf("%w: its rows do not add up to its digest and totals", ErrDamaged)
-	}
-	return nil
 }

@@ -74,6 +74,18 @@ func (db *DB) Flush(ctx context.Context) error {
 	}
 }
 
+// Checkpoint makes a copy in a new folder. It flushes first, in case the database has no write-ahead log.
+func (db *DB) Checkpoint(ctx context.Context, dir string) error {
+	if err := db.Use(); err != nil {
+		return err
+	}
+	defer db.Done()
+	if err := db.Flush(ctx); err != nil {
+		return err
+	}
+	return db.DB.Checkpoint(dir)
+}
+
 // Drain refuses new users, and waits for the others.
 func (db *DB) Drain() {
 	db.refuse(ErrClosed)
@@ -107,16 +119,21 @@ func Get(from pebble.Reader, key []byte) ([]byte, error) {
 	return value, closer.Close()
 }
 
+// SyncDir makes the names in a folder durable.
+func SyncDir(fs vfs.FS, path string) error {
+	dir, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
 // orderedFS makes a new manifest's name durable before Pebble points to it, which Pebble itself does not.
 type orderedFS struct{ vfs.FS }
 
 func (fs orderedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if strings.HasPrefix(fs.PathBase(name), "marker.manifest.") {
-		dir, err := fs.OpenDir(fs.PathDir(name))
-		if err != nil {
-			return nil, err
-		}
-		if err := errors.Join(dir.Sync(), dir.Close()); err != nil {
+		if err := SyncDir(fs, fs.PathDir(name)); err != nil {
 			return nil, err
 		}
 	}
