@@ -34,13 +34,16 @@ func (l *Ledger) put(ctx context.Context, p consensus.Proposal) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	_, err := pb.NewKVClient(l.config.Etcd).Put(ctx, &pb.PutRequest{Key: []byte(Key), Value: format.EncodeFile(p)}, grpc.WaitForReady(true))
+	l.etcdErr.Store(&err)
 	return err
 }
 
 // watch keeps one stream open. It does not use etcd's client, which would hide that a stream has broken.
 func (l *Ledger) watch(ctx context.Context) error {
 	for ctx.Err() == nil {
-		if opened, err := l.watchOnce(ctx); opened && ctx.Err() == nil {
+		opened, err := l.watchOnce(ctx)
+		l.etcdErr.Store(&err)
+		if opened && ctx.Err() == nil {
 			l.config.Log.Warn("the watch on etcd has ended", "error", err)
 			l.tell(ctx, func(d *driver) { d.machine.WatchClosed() })
 		}

@@ -4,7 +4,7 @@
 // # What it promises
 //
 //   - All stable entries lie on one chain, so an entry that has been applied is never undone.
-//   - A proposal's data is in that chain at most once, and only in the epoch that the proposal names.
+//   - A proposal's data is in that chain at most once: in the entry, if any, that has both its ID and its epoch.
 //
 // Both hold if messages are lost, repeated or late, if any ledgers crash, and if some or all of etcd is erased, goes back
 // to an old copy, or splits into two groups that both run. They hold if a ledger starts on an old or empty disk, provided

@@ -136,7 +136,8 @@ func (m *Machine) nonce() Nonce {
 }
 
 func (m *Machine) put(p Proposal) Proposal {
-	p.ID, p.Epoch = m.nonce(), m.promised
+	// Not the promised epoch: its first entry may yet stand for this proposal, and that has no data.
+	p.ID, p.Epoch = m.nonce(), m.end().Epoch
 	m.out.Proposals = append(m.out.Proposals, p)
 	return p
 }

@@ -83,7 +83,7 @@ type world struct {
 	last      Prefix         // of the chain
 	chain     []Entry        // all that any ledger has called stable
 	opened    map[Epoch]disk // the log with which each epoch began
-	proposed  []Epoch        // by the number in the data
+	proposed  []Proposal     // by the number in the data
 	committed map[uint64]bool
 }
 
@@ -147,7 +147,7 @@ func (l *ledger) hear(most int) {
 
 func (w *world) propose(l *ledger) (number uint64) {
 	number = uint64(len(w.proposed))
-	w.proposed = append(w.proposed, l.Propose(binary.BigEndian.AppendUint64(nil, number)).Epoch)
+	w.proposed = append(w.proposed, l.Propose(binary.BigEndian.AppendUint64(nil, number)))
 	return number
 }
 
@@ -258,10 +258,13 @@ func (w *world) commit(e Entry) {
 	}
 	w.chain = append(w.chain, e)
 	if len(e.Data) == 0 {
+		if slices.ContainsFunc(w.proposed, func(p Proposal) bool { return p.ID == e.Event.Proposal && p.Epoch == e.Epoch }) {
+			w.broken("%v stands for a proposal of its own epoch, but lacks the data", e.Position)
+		}
 		return
 	}
 	number := binary.BigEndian.Uint64(e.Data)
-	if w.committed[number] || w.proposed[number] != e.Epoch {
+	if w.committed[number] || w.proposed[number].Epoch != e.Epoch {
 		w.broken("proposal %d is stable twice, or outside its epoch", number)
 	}
 	w.committed[number] = true
