@@ -5,11 +5,15 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 )
 
-const keptDigests = 4096
+const (
+	keptDigests     = 4096
+	comparisonLasts = 10 * time.Second
+)
 
 // ErrStoreDiffers stops a ledger whose store was damaged in a way that no checksum showed, or that runs a faulty program.
 var ErrStoreDiffers = errors.New("this ledger's store differs from the others' after the same entries")
@@ -32,6 +36,7 @@ type comparison struct {
 	peer    consensus.ID
 	pending digest // until this ledger has come as far
 	differs bool
+	made    time.Time
 }
 
 func (d *digests) latest() digest {
@@ -67,26 +72,32 @@ func (d *digests) compare(c *comparison) {
 		return
 	}
 	if own := d.own[c.pending.Index%keptDigests]; own.Index == c.pending.Index {
-		c.differs = own != c.pending
+		c.differs, c.made = own != c.pending, time.Now()
 	}
 	c.pending = digest{}
 }
 
-func (d *digests) differing() (peers []consensus.ID) {
+// vote sorts the voters that have been compared lately by whether their stores differ from this one.
+func (d *digests) vote(voters []consensus.ID) (agreeing, differing []consensus.ID) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, c := range d.peers {
-		if c.differs {
-			peers = append(peers, c.peer)
+		switch {
+		case !slices.Contains(voters, c.peer) || time.Since(c.made) > comparisonLasts:
+		case c.differs:
+			differing = append(differing, c.peer)
+		default:
+			agreeing = append(agreeing, c.peer)
 		}
 	}
-	return peers
+	return agreeing, differing
 }
 
-// check lets one other differ, since that may be the one at fault. It then differs from two itself.
-func (d *digests) check() error {
-	if peers := d.differing(); len(peers) > 1 {
-		return fmt.Errorf("%w (ledgers %v): replace it with a copy of theirs", ErrStoreDiffers, peers)
+// checkDigests stops a ledger that is not on the larger side. One against one proves nothing.
+func (l *Ledger) checkDigests() error {
+	agreeing, differing := l.digests.vote(l.consensus.Load().Members.Voters)
+	if len(differing) > max(1, len(agreeing)) {
+		return fmt.Errorf("%w (ledgers %v): replace it with a copy of theirs", ErrStoreDiffers, differing)
 	}
 	return nil
 }

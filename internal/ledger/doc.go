@@ -17,7 +17,7 @@
 //     come, since a group that has gone back would answer that too.
 //   - After a start, a ledger answers nothing until it has applied an entry of its own, and so all that came before.
 //   - If etcd is lost, calls that were under way are proposed again in the next epoch. Their callers see only a delay.
-//   - A ledger stops if its disk fails, if its log conflicts with another's, or if its store differs from two others'.
+//   - A ledger stops if its disk fails, if its log conflicts with another's, or if the others outvote its store's digest.
 //
 // # Formats
 //

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc"
@@ -65,6 +67,7 @@ type cluster struct {
 	t         testing.TB
 	machines  []*machine
 	oneWay    time.Duration
+	syncTime  time.Duration // of the log
 	messages  sync.WaitGroup
 	peerBytes atomic.Int64
 }
@@ -105,7 +108,14 @@ func (c *cluster) run() {
 
 func (m *machine) start() {
 	m.t.Helper()
-	l, err := Open(m.config)
+	config := m.config
+	config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".log") && m.running.Load() != nil {
+			time.Sleep(m.syncTime)
+		}
+		return nil
+	}))
+	l, err := Open(config)
 	must(m.t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	p := &process{l, cancel, make(chan error, 1)}

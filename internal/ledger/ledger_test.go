@@ -45,6 +45,26 @@ func TestLosingEtcdAndASiteOnlyDelaysAWrite(t *testing.T) {
 	})
 }
 
+// Some batches are taken while a promise is being synced, and some reach etcd just before the epoch opens.
+func TestSteadyWritesPassIntoANewEpochOnceEach(t *testing.T) {
+	simulate(t, 3, 0, func(t *testing.T, c *cluster) {
+		c.syncTime = 8 * time.Millisecond
+		c.run()
+		var writes errgroup.Group
+		for n := range 600 {
+			if n == 50 {
+				c.replaceEtcd(c.machines...)
+			}
+			writes.Go(func() error { return c.machines[n%3].put("k", "v") })
+			time.Sleep(2 * time.Millisecond)
+		}
+		must(t, writes.Wait())
+		if n := c.machines[0].versions("k"); n != 600 {
+			t.Errorf("600 writes applied %d times", n)
+		}
+	})
+}
+
 func TestALostProposalDelaysAReadAndLeavesAWriteInDoubt(t *testing.T) {
 	simulate(t, 3, 0, func(t *testing.T, c *cluster) {
 		c.run()
@@ -72,6 +92,9 @@ func TestALedgerWithAnEtcdOfItsOwnConfirmsNothing(t *testing.T) {
 		_, readErr := alone.ledger().Latest(t.Context())
 		if writeErr := alone.put("k", "w"); readErr == nil || writeErr == nil {
 			t.Errorf("a read gives %v, and a write %v", readErr, writeErr)
+		}
+		if alone.ledger().Connected() || !c.machines[1].ledger().Connected() {
+			t.Error("they do not know who is cut off")
 		}
 		alone.cut.Store(false)
 		c.replaceEtcd(c.machines...)
@@ -167,6 +190,7 @@ func TestWhatIsInvalidOrAbandonedIsNotLogged(t *testing.T) {
 func TestCallsThatWaitTogetherShareAnEntry(t *testing.T) {
 	simulate(t, 3, 0, func(t *testing.T, c *cluster) {
 		c.run()
+		time.Sleep(time.Second) // for all to follow
 		m := c.machines[0]
 		before := m.ledger().Status().End.Index
 		var calls sync.WaitGroup
@@ -271,6 +295,7 @@ func TestAStandbyServesAndTakesOver(t *testing.T) {
 	simulate(t, 3, 1, func(t *testing.T, c *cluster) {
 		c.run()
 		standby := c.machines[3]
+		time.Sleep(time.Second) // for all to hear that all have recovered
 		c.machines[0].stop(nil)
 		must(t, standby.put("k", "v"))
 		voters := []consensus.ID{c.machines[1].config.Self, c.machines[2].config.Self, standby.config.Self}
@@ -301,6 +326,24 @@ func TestALedgerWhoseStoreDiffersStops(t *testing.T) {
 		}
 		a.stop(ErrStoreDiffers)
 		must(t, b.put("key", "x"))
+	})
+}
+
+func TestOnlyVotersThatAreHeardCanOutvoteAStore(t *testing.T) {
+	simulate(t, 4, 0, func(t *testing.T, c *cluster) {
+		c.run()
+		m := c.machines[0]
+		m.cut.Store(true)
+		time.Sleep(time.Second)
+		for _, from := range [][]consensus.ID{{m.config.Voters[1], consensus.NewID(1, 1), consensus.NewID(2, 1)}, m.config.Voters[2:3]} {
+			time.Sleep(comparisonLasts + time.Second)
+			for _, id := range from {
+				m.ledger().digests.heard(id, digest{Index: m.ledger().digests.latest().Index})
+			}
+			if got := m.ledger().Status().Differing; !slices.Equal(got, from[:1]) {
+				t.Errorf("it differs from %v, want %v", got, from[:1])
+			}
+		}
 	})
 }
 

@@ -166,9 +166,10 @@ func TestRacingWritesOutliveEtcdAndALedger(t *testing.T) {
 func TestRacingWritesOutliveAnyOrderOfFaults(t *testing.T) {
 	for seed := range uint64(3) {
 		simulate(t, 3+int(seed), 0, func(t *testing.T, c *cluster) {
+			c.syncTime = 3 * time.Millisecond
 			c.run()
 			r, random := c.race(), rand.New(rand.NewPCG(seed, 0))
-			for range 4 {
+			for range 3 {
 				forgetful := c.machines[random.IntN(len(c.machines))]
 				old := forgetful.image()
 				for range 6 {

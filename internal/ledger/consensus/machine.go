@@ -115,6 +115,7 @@ type Status struct {
 	Recovering  bool
 	Following   bool // its own watch feeds its log
 	Open        bool // its log is in the latest epoch that it knows of, so a proposal can succeed
+	Connected   bool // it hears a majority whose word counts
 	Stranded    bool // every peer that is ahead has dropped the entries that it needs
 }
 
@@ -123,6 +124,7 @@ func (m *Machine) Status() Status {
 	return Status{
 		End: m.end(), Stable: m.log.stable.Position, Members: m.log.stable.Members,
 		Recovering: m.recovering, Following: m.following(), Open: m.open(), Stranded: m.stranded(),
+		Connected: m.members().majority(m.available),
 	}
 }
 

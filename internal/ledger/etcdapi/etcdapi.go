@@ -8,16 +8,19 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
 )
 
 // Ledger is the part of ledger.Ledger that answers clients.
 type Ledger interface {
+	Connected() bool
 	Local() (*kv.Store, error)
 	Latest(context.Context) (*kv.Store, error)
 	Commit(context.Context, kv.Command) (kv.Result, error)
@@ -40,7 +43,20 @@ func Register(to grpc.ServiceRegistrar, l Ledger) {
 
 func header(revision int64) *pb.ResponseHeader { return &pb.ResponseHeader{Revision: revision} }
 
+// local refuses a client that requires a leader while the ledger is cut off, so that it can try another.
+func (s *server) local(ctx context.Context) (*kv.Store, error) {
+	required := metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataRequireLeaderKey)
+	if slices.Contains(required, rpctypes.MetadataHasLeader) && !s.ledger.Connected() {
+		return nil, rpctypes.ErrGRPCNoLeader
+	}
+	return s.ledger.Local()
+}
+
 func (s *server) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	store, err := s.local(ctx)
+	if err != nil {
+		return nil, err
+	}
 	class := kv.Classify(request)
 	if class == kv.Writes {
 		r, err := s.ledger.Commit(ctx, kv.Command{Txn: request})
@@ -49,12 +65,10 @@ func (s *server) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnRespon
 	if err := kv.Validate(request); err != nil {
 		return nil, err
 	}
-	store, err := s.ledger.Local()
 	if class == kv.Linearizable {
-		store, err = s.ledger.Latest(ctx)
-	}
-	if err != nil {
-		return nil, err
+		if store, err = s.ledger.Latest(ctx); err != nil {
+			return nil, err
+		}
 	}
 	return store.Read(request)
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -15,6 +16,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/regrow-archive/regrow/internal/ledger/etcdapi"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
 	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 	"github.com/regrow-archive/regrow/internal/meta/metatest"
@@ -146,5 +148,26 @@ func TestAWatchSaysHowFarItHasComeAndWhatItHasMissed(t *testing.T) {
 	}
 	if r := <-ledger.Watch(ctx, "large", clientv3.WithFilterPut()); r.Err() == nil {
 		t.Error("a filter was ignored")
+	}
+}
+
+type severable struct {
+	etcdapi.Ledger
+	cut atomic.Bool
+}
+
+func (s *severable) Connected() bool { return !s.cut.Load() }
+
+func TestALedgerThatIsCutOffRefusesWhoeverRequiresALeader(t *testing.T) {
+	t.Parallel()
+	ledger := &severable{Ledger: ledgertest.Alone(t)}
+	client, strict := ledgertest.Serve(t, ledger), clientv3.WithRequireLeader(t.Context())
+	changes := client.Watch(strict, "k", clientv3.WithCreatedNotify())
+	<-changes
+	ledger.cut.Store(true)
+	_, lenientErr := client.Get(t.Context(), "k", clientv3.WithSerializable())
+	_, strictErr := client.Put(strict, "k", "")
+	if r := <-changes; lenientErr != nil || !errors.Is(strictErr, rpctypes.ErrNoLeader) || !errors.Is(r.Err(), rpctypes.ErrNoLeader) {
+		t.Errorf("a local read gives %v, a strict write %v, and the watch %v", lenientErr, strictErr, r.Err())
 	}
 }

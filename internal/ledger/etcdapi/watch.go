@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -49,7 +50,7 @@ func (s *server) Watch(stream pb.Watch_WatchServer) error {
 	w := &watcher{Watch_WatchServer: stream}
 	for {
 		var err error
-		if w.store, err = s.ledger.Local(); err != nil {
+		if w.store, err = s.local(ctx); err != nil {
 			return err
 		}
 		more, err := w.sendEvents()
@@ -60,6 +61,7 @@ func (s *server) Watch(stream pb.Watch_WatchServer) error {
 		case q := <-requests:
 			err = w.answer(q)
 		case <-more:
+		case <-time.After(time.Second): // to see whether the ledger is cut off
 		case err = <-broken:
 		case <-ctx.Done():
 			err = ctx.Err()

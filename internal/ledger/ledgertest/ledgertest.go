@@ -20,7 +20,7 @@ import (
 )
 
 // Start runs an empty store until the test ends, and returns a client of it.
-func Start(t testing.TB) *clientv3.Client { return serve(t, Alone(t)) }
+func Start(t testing.TB) *clientv3.Client { return Serve(t, Alone(t)) }
 
 // Alone gives an empty store that stands in for a ledger until the test ends. Its leases never run out.
 func Alone(t testing.TB) etcdapi.Ledger {
@@ -40,7 +40,8 @@ func Alone(t testing.TB) etcdapi.Ledger {
 	return &alone{store: store, log: NewLog(consensus.Position{})}
 }
 
-func serve(t testing.TB, l etcdapi.Ledger) *clientv3.Client {
+// Serve returns a client of a ledger, until the test ends.
+func Serve(t testing.TB, l etcdapi.Ledger) *clientv3.Client {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -86,6 +87,7 @@ type alone struct {
 	log   *Log
 }
 
+func (a *alone) Connected() bool                           { return true }
 func (a *alone) Local() (*kv.Store, error)                 { return a.store, nil }
 func (a *alone) Latest(context.Context) (*kv.Store, error) { return a.store, nil }
 
