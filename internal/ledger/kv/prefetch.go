@@ -71,6 +71,17 @@ func eachSpan(request *pb.TxnRequest, visit func(from, end []byte)) {
 	}
 }
 
+func (b *batch) getBase(key string) (r *row) {
+	rows, prefetched := b.prefetched[span{from: key}]
+	if len(rows) > 0 {
+		return rows[0]
+	}
+	if !prefetched && b.fault == nil {
+		r, b.fault = b.base.get(key)
+	}
+	return r
+}
+
 func (b *batch) scanBase(s span, visit func(*row) bool) {
 	rows, prefetched := b.prefetched[s]
 	if !prefetched && b.fault == nil {

@@ -36,12 +36,17 @@ func (t *txn) charge(r *row) bool {
 	return t.err == nil
 }
 
-func (t *txn) get(key []byte) (found *row) {
-	t.scan(spanOf(key, nil), t.written, func(r *row) bool {
-		found = r
-		return false
-	})
-	return found
+// get is scan for one key, which is most of what a commit does.
+func (t *txn) get(key []byte) *row {
+	name := string(key)
+	r, written := t.written.get(name)
+	if !written {
+		r = t.getBase(name)
+	}
+	if r == nil || !t.charge(r) {
+		return nil
+	}
+	return r
 }
 
 // scan visits a span's rows in order. Those in overlay take the place of the view's.
@@ -69,18 +74,25 @@ func (t *txn) scan(s span, overlay tree, visit func(*row) bool) {
 }
 
 func (t *txn) holds(c *pb.Compare) bool {
+	if len(c.RangeEnd) == 0 {
+		return compare(c, t.get(c.Key).keyValue())
+	}
 	all, empty := true, true
 	t.scan(spanOf(c.Key, c.RangeEnd), t.written, func(r *row) bool {
 		all, empty = compare(c, r.keyValue()), false
 		return all
 	})
 	if empty {
-		return c.Target != pb.Compare_VALUE && compare(c, nil)
+		return compare(c, nil)
 	}
 	return all
 }
 
+// compare takes nil for an absent key, whose numbers are all zero and which has no value to compare.
 func compare(c *pb.Compare, kv *mvccpb.KeyValue) bool {
+	if kv == nil && c.Target == pb.Compare_VALUE {
+		return false
+	}
 	var order int
 	switch c.Target {
 	case pb.Compare_VERSION:

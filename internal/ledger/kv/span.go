@@ -54,14 +54,25 @@ func (s span) bounds(space string) *pebble.IterOptions {
 	return &pebble.IterOptions{LowerBound: []byte(min(space+s.from, end)), UpperBound: []byte(end)}
 }
 
-// tree holds rows in order. A copy costs nothing until one of the two changes.
+// tree holds rows in order. A copy costs nothing until one of the two changes. The zero value can be read.
 type tree struct {
 	*btreemap.BTreeMap[string, *row]
 }
 
 func newTree() tree { return tree{btreemap.New[string, *row](8, strings.Compare)} }
 
-func (t tree) within(s span) iter.Seq2[string, *row] {
+func (t tree) get(key string) (r *row, found bool) {
+	if t.BTreeMap != nil {
+		_, r, found = t.Get(key)
+	}
+	return r, found
+}
+
+// each visits a span's rows for as long as visit says.
+func (t tree) each(s span, visit func(string, *row) bool) {
+	if t.BTreeMap == nil {
+		return
+	}
 	end := btreemap.LT(s.end)
 	switch {
 	case s.single():
@@ -69,14 +80,14 @@ func (t tree) within(s span) iter.Seq2[string, *row] {
 	case s.end == endless:
 		end = btreemap.Max[string]()
 	}
-	return t.Ascend(btreemap.GE(s.from), end)
+	t.AscendFunc(btreemap.GE(s.from), end, visit)
 }
 
-// collect takes the zero tree for an empty one.
+func (t tree) within(s span) iter.Seq2[string, *row] {
+	return func(visit func(string, *row) bool) { t.each(s, visit) }
+}
+
 func (t tree) collect(s span) (keys []string, rows []*row) {
-	if t.BTreeMap == nil || s.single() && !t.Has(s.from) {
-		return nil, nil
-	}
 	for key, r := range t.within(s) {
 		keys, rows = append(keys, key), append(rows, r)
 	}

@@ -34,7 +34,7 @@ func (v *view) isResident(s span) bool {
 
 func (v *view) get(key string) (*row, error) {
 	if v.isResident(span{from: key}) {
-		_, r, _ := v.resident.Get(key)
+		r, _ := v.resident.get(key)
 		return r, nil
 	}
 	onDisk := []byte(keySpace + key)
@@ -55,7 +55,7 @@ func (v *view) scan(s span, visit func(*row) bool) error {
 		}
 		return err
 	case v.isResident(s):
-		v.resident.within(s)(func(_ string, r *row) bool { return visit(r) })
+		v.resident.each(s, func(_ string, r *row) bool { return visit(r) })
 		return nil
 	}
 	return v.scanDisk(s, visit)
