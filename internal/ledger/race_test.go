@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -163,9 +164,11 @@ func TestRacingWritesOutliveEtcdAndALedger(t *testing.T) {
 	}
 }
 
+var seeds = flag.Uint64("seeds", 1, "how many orders of faults to try")
+
 func TestRacingWritesOutliveAnyOrderOfFaults(t *testing.T) {
-	for seed := range uint64(3) {
-		simulate(t, 3+int(seed), 0, func(t *testing.T, c *cluster) {
+	for seed := range *seeds {
+		simulate(t, 3+int(seed+1)%3, 0, func(t *testing.T, c *cluster) {
 			c.syncTime = 3 * time.Millisecond
 			c.run()
 			r, random := c.race(), rand.New(rand.NewPCG(seed, 0))

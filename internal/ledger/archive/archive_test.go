@@ -339,3 +339,37 @@ func TestARestoreRefusesWhatItCannotBeSureOf(t *testing.T) {
 		t.Errorf("an empty archive gives %v, a folder in use %v, and an unknown file %v", empty, occupied, unknown)
 	}
 }
+
+// overtaken is a Storage whose first list misses the last segment, as one may that runs beside a merge.
+type overtaken struct {
+	*memory
+	once sync.Once
+}
+
+func (o *overtaken) List(ctx context.Context) ([]string, error) {
+	names, err := o.memory.List(ctx)
+	o.once.Do(func() { names = slices.Sorted(slices.Values(names))[:len(names)-1] })
+	return names, err
+}
+
+func TestARestoreListsUntilTheEndStandsStill(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 12)
+	w.grow(2)
+	w.storage = &overtaken{memory: w.memory}
+	must(t, w.restore())
+}
+
+func TestACheckpointThatRottedOnItsWayIsPassedOver(t *testing.T) {
+	t.Parallel()
+	w, noise := newWorld(t, 13), make([]byte, 100_000)
+	rand.NewChaCha8([32]byte{}).Read(noise)
+	w.commit(kv.Command{Txn: ledgertest.Txn(ledgertest.Put("k", string(noise)))})
+	w.segment(1, 1)
+	must(t, w.checkpoint())
+	table, err := parseName(slices.MaxFunc(w.named("piece"), func(a, b string) int { return len(w.files[a]) - len(w.files[b]) }))
+	var content []byte
+	must(t, errors.Join(err, w.get(t.Context(), table, &content)))
+	content[len(noise)/2] ^= 1
+	must(t, errors.Join(w.put(t.Context(), table, content), w.restore()))
+}

@@ -15,6 +15,8 @@ import (
 	"github.com/regrow-archive/regrow/internal/ledger/lsm"
 )
 
+const mostLists = 5
+
 // Restore builds a store from the newest checkpoint that can be read and the log after it, and says how far that has come.
 // It works in the folder above dir, and gives the store its name only when it is whole and durable.
 func (a *Archive) Restore(ctx context.Context, fs vfs.FS, dir string, log *slog.Logger, options kv.Options) (end consensus.Position, _ error) {
@@ -35,7 +37,7 @@ func (a *Archive) Restore(ctx context.Context, fs vfs.FS, dir string, log *slog.
 	if err != nil {
 		return end, err
 	}
-	if err := errors.Join(r.replay(ctx, store), store.Close()); err != nil {
+	if err := errors.Join(r.replayAll(ctx, store), store.Close()); err != nil {
 		return end, err
 	}
 	if err := fs.Rename(r.dir, dir); err != nil {
@@ -77,7 +79,14 @@ func (r restore) load(ctx context.Context, c checkpoint) (*kv.Store, error) {
 	if err := errors.Join(each(ctx, c.Files, r.fetch), lsm.SyncDir(r.fs, r.dir)); err != nil {
 		return nil, err
 	}
-	return kv.Open(r.fs, r.dir, r.log, r.options)
+	store, err := kv.Open(r.fs, r.dir, r.log, r.options)
+	if err != nil {
+		return nil, err
+	}
+	if err := store.Verify(ctx); err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	return store, nil
 }
 
 func (r restore) fetch(ctx context.Context, _ int, f file) (err error) {
@@ -98,13 +107,30 @@ func (r restore) fetch(ctx context.Context, _ int, f file) (err error) {
 	return out.Sync()
 }
 
-func (r restore) replay(ctx context.Context, store *kv.Store) error {
-	var last uint64
+// replayAll lists again at the end, since a list that runs beside a Merge may miss both the long segment and the short ones.
+func (r restore) replayAll(ctx context.Context, store *kv.Store) (err error) {
+	for range mostLists {
+		if err := r.replay(ctx, store); err != nil {
+			return err
+		}
+		r.files, err = r.list(ctx)
+		if err != nil || r.lastIndex() <= store.Applied().Index {
+			return err
+		}
+	}
+	return errors.New("the archive keeps growing: stop the ledgers before a restore")
+}
+
+func (r restore) lastIndex() (last uint64) {
 	for _, n := range slices.Concat(r.files[segmentKind], r.files[checkpointKind]) {
 		last = max(last, n.last)
 	}
+	return last
+}
+
+func (r restore) replay(ctx context.Context, store *kv.Store) error {
 	w, err := r.walk(r.files, store.Applied().Position)
-	for err == nil && w.at.Index < last {
+	for last := r.lastIndex(); err == nil && w.at.Index < last; {
 		var s segment
 		if s, err = w.next(ctx); err == nil {
 			err = s.applyTo(store)

@@ -33,6 +33,7 @@ func (s segment) name() name {
 }
 
 // Append stores the stable entries that follow a position, and the digest of a store that has applied them.
+// All entries up to that position must be stored already, or a crash would leave a gap. To have several under way, overlap them.
 func (a *Archive) Append(ctx context.Context, after consensus.Position, entries []consensus.Entry, digest uint64) error {
 	if len(entries) == 0 || len(entries) > MostEntries {
 		return fmt.Errorf("a segment takes 1 to %d entries, not %d", MostEntries, len(entries))

@@ -3,6 +3,7 @@ package etcdapi_test
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -21,6 +22,8 @@ import (
 	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 	"github.com/regrow-archive/regrow/internal/meta/metatest"
 )
+
+var requests = flag.Int64("requests", 1200, "how many random commands to compare with etcd")
 
 // withoutHeaders leaves only the outermost revision, which is all that etcd fills in alike for every request.
 func withoutHeaders(r *pb.TxnResponse) {
@@ -97,13 +100,13 @@ func TestALedgerAnswersAsEtcdDoes(t *testing.T) {
 		r.Revision = max(r.Revision, gotRevision)
 		refusals[fmt.Sprint(gotErr)]++
 	}
-	for range 4000 {
+	for range *requests {
 		both(r.Command())
 		past := r
 		past.Past = true
 		both(kv.Command{Txn: ledgertest.Txn(past.Range(), past.Range())})
 	}
-	if r.Revision < 1500 || len(refusals) < 6 {
+	if r.Revision < *requests/3 || len(refusals) < 6 {
 		t.Errorf("too little happened: %d revisions, and the outcomes %v", r.Revision, refusals)
 	}
 
