@@ -46,13 +46,30 @@ func truncate(file vfs.File, size int64) error {
 	return unix.Ftruncate(int(file.Fd()), size)
 }
 
-// uncache sees to it that the next read of a file goes to the disk.
-func uncache(file vfs.File) {
+// largestFolio is the most that the kernel caches as one piece: what one table of pages maps, or 2 MiB on x86.
+var largestFolio = int64(unix.Getpagesize()) * int64(unix.Getpagesize()/8)
+
+// uncache sees to it that the next read of a range goes to the disk. The kernel keeps a folio that lies partly
+// outside the range, so that is rounded out.
+func uncache(file vfs.File, offset, length int64) {
 	if own, ok := file.(interface{ Uncache() }); ok {
 		own.Uncache()
 	} else if file.Fd() != vfs.InvalidFd {
-		_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+		from, to := offset&^(largestFolio-1), (offset+length+largestFolio-1)&^(largestFolio-1)
+		_ = unix.Fadvise(int(file.Fd()), from, to-from, unix.FADV_DONTNEED) // it fails only for a pipe or a closed file
 	}
+}
+
+// writeOut returns when the disk has taken the file up to end, which does not yet make that durable. If it only began that, the
+// queue would think the disk free, and clients would wait behind two slices. Pebble's SyncTo is a whole fdatasync except on ext4.
+func writeOut(file vfs.File, end int64) error {
+	if own, ok := file.(interface{ WriteOut(end int64) error }); ok {
+		return own.WriteOut(end)
+	}
+	if file.Fd() == vfs.InvalidFd {
+		return nil
+	}
+	return unix.SyncFileRange(int(file.Fd()), 0, end, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
 }
 
 func idOf(info fs.FileInfo) fileID {

@@ -218,7 +218,7 @@ func (s *Store) replay(c *change, lengths map[segmentID]int64, dead map[position
 		}
 		// A killed process leaves records in the page cache that it never made durable. After a failed
 		// sync, its or ours, they stay there and look clean. So only what the disk itself gives counts.
-		if err := s.folder.try(scan.name, func(f vfs.File) error { defer uncache(f); return f.SyncData() }); err != nil {
+		if err := s.folder.try(scan.name, func(f vfs.File) error { defer uncache(f, 0, scan.size); return f.SyncData() }); err != nil {
 			s.fail(err)
 		}
 		r, p, err := scan.next()

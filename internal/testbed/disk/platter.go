@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"sort"
-	"time"
 )
 
 const (
@@ -29,7 +28,6 @@ type inode struct {
 	extents   []extent // by offset
 	allocated int64
 	dirty     []run
-	written   time.Time // when the write that SyncTo started ends
 
 	size      int64
 	filled    []run // the blocks that have been written, by offset in the file
