@@ -45,7 +45,7 @@ func (*applyCmd) Help() string {
 func (c *applyCmd) keys() pki.Folder {
 	flags := c.clusterFlags
 	if flags.Dir == "" {
-		flags.Cluster = cmp.Or(flags.Cluster, os.Getenv("REGROW_CLUSTER"), c.File)
+		flags.Cluster = cmp.Or(flags.Cluster, os.Getenv(clusterVariable), c.File)
 	}
 	return flags.keys()
 }

@@ -2,12 +2,17 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"strings"
+
+	"github.com/alecthomas/kong"
 
 	"github.com/regrow-archive/regrow/internal/base/buffer"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -19,6 +24,9 @@ import (
 	"github.com/regrow-archive/regrow/internal/rpc/route"
 )
 
+// clusterVariable names the cluster file of commands that are given none.
+const clusterVariable = "REGROW_CLUSTER"
+
 // clusterFlags says which cluster an operator's command is about.
 type clusterFlags struct {
 	Dir     string `help:"A lab's folder." placeholder:"D" type:"path" xor:"cluster"`
@@ -26,9 +34,12 @@ type clusterFlags struct {
 	outputFlags
 }
 
+// An operation is a command that has clusterFlags.
+type operation interface{ keys() pki.Folder }
+
 // path gives the cluster file.
 func (f clusterFlags) path() string {
-	switch env := os.Getenv("REGROW_CLUSTER"); {
+	switch env := os.Getenv(clusterVariable); {
 	case f.Cluster != "":
 		return f.Cluster
 	case f.Dir == "" && env != "":
@@ -39,6 +50,20 @@ func (f clusterFlags) path() string {
 
 // keys gives the pki folder. Commands take the topology from there, and never from a file that may have been edited.
 func (f clusterFlags) keys() pki.Folder { return pki.Beside(f.path()) }
+
+// explainNoCluster rewords the error of a command that has been pointed at no cluster, which would otherwise name one missing file.
+func explainNoCluster(command *kong.Context, err error) error {
+	flags, operates := command.Selected().Target.Addr().Interface().(operation)
+	missing, ok := errors.AsType[*fs.PathError](err)
+	if !operates || !ok || !strings.HasPrefix(missing.Path, string(flags.keys())) {
+		return err
+	}
+	if _, absent := os.Stat(string(flags.keys())); !errors.Is(absent, fs.ErrNotExist) {
+		return err
+	}
+	return fmt.Errorf("no cluster was found, since there is no folder %s; name a lab with --dir, or the file of a cluster "+
+		"that has been set up with --cluster or $%s", flags.keys(), clusterVariable)
+}
 
 func (f clusterFlags) applied() (*topology.Cluster, error) { return edition.Read(f.keys()) }
 

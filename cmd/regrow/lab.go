@@ -17,7 +17,7 @@ import (
 type labCmd struct {
 	Up    labUpCmd    `cmd:"" help:"Start a lab, or restart the one in a folder."`
 	Down  labDownCmd  `cmd:"" help:"Stop every process, and keep the data."`
-	Env   labEnvCmd   `cmd:"" help:"Print exports for the aws CLI."`
+	Env   labEnvCmd   `cmd:"" help:"Print exports that point the aws CLI and regrow at the lab."`
 	Ps    labPsCmd    `cmd:"" help:"List the processes."`
 	Links labLinksCmd `cmd:"" help:"Show the bytes that have crossed between sites."`
 	Run   labRunCmd   `cmd:"" hidden:"" help:"Be one of a lab's processes."`
@@ -109,7 +109,7 @@ func (c *labUpCmd) Run(ctx context.Context) error {
 		for _, g := range info.Gateways {
 			fmt.Fprintf(w, "%s\t%s\t%s\n", g.Site, g.Name, g.URL)
 		}
-		fmt.Fprintf(w, "\nFor the aws CLI:\teval \"$(regrow lab env --dir %s)\"\n", l.Dir)
+		fmt.Fprintf(w, "\nFor aws and regrow:\teval \"$(regrow lab env --dir %s)\"\n", l.Dir)
 		fmt.Fprintf(w, "To stop it:\tregrow lab down --dir %s\n", l.Dir)
 	})
 }
@@ -137,7 +137,7 @@ type labEnvCmd struct {
 }
 
 func (*labEnvCmd) Help() string {
-	return example(`eval "$(regrow lab env --dir /tmp/lab --site b)"`, `aws --endpoint-url "$AWS_ENDPOINT_URL" s3 ls`)
+	return example(`eval "$(regrow lab env --dir /tmp/lab --site b)"`, `aws --endpoint-url "$AWS_ENDPOINT_URL" s3 ls`, "regrow status")
 }
 
 func (c *labEnvCmd) Run() error {
@@ -160,10 +160,11 @@ func (c *labEnvCmd) Run() error {
 	env := map[string]string{
 		"AWS_ACCESS_KEY_ID": info.AccessKey, "AWS_SECRET_ACCESS_KEY": info.SecretKey,
 		"AWS_REGION": info.Region, "AWS_DEFAULT_REGION": info.Region, "AWS_ENDPOINT_URL": info.Gateways[i].URL,
+		clusterVariable: l.ClusterFile(),
 	}
 	return c.print(env, func(w io.Writer) {
 		for _, name := range slices.Sorted(maps.Keys(env)) {
-			fmt.Fprintf(w, "export %s=%s\n", name, env[name])
+			fmt.Fprintf(w, "export %s=%s\n", name, shellWord(env[name]))
 		}
 	})
 }

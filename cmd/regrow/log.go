@@ -16,14 +16,13 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/logbook"
 	"github.com/regrow-archive/regrow/internal/ops/admin"
-	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
 // runLogged runs a command. One that has clusterFlags goes into that cluster's log, before it starts and when it has
 // ended, unless it is tagged log:"no" because it only looks. A cluster in trouble must be operable, so it runs either way.
 func runLogged(ctx context.Context, command *kong.Context) error {
 	selected := command.Selected()
-	flags, operates := selected.Target.Addr().Interface().(interface{ keys() pki.Folder })
+	flags, operates := selected.Target.Addr().Interface().(operation)
 	if !operates || selected.Tag.Get("log") == "no" {
 		return command.Run()
 	}

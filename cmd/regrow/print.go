@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"regexp"
 	"strings"
 	"text/tabwriter"
 	"unicode/utf8"
@@ -46,4 +47,14 @@ func (f outputFlags) print(result any, human func(w io.Writer)) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	human(table)
 	return errors.Join(table.Flush(), out.Flush())
+}
+
+var plainWord = regexp.MustCompile(`^[\w@%+=:,./-]+$`)
+
+// shellWord quotes a text, if need be, so that a shell reads it back unchanged.
+func shellWord(text string) string {
+	if plainWord.MatchString(text) {
+		return text
+	}
+	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
 }
