@@ -133,6 +133,11 @@ func cuts(sites, width int, data float64, t int) map[mask]float64 {
 // fragments of one site: when it fetches whole fragments, and when each site sends partial sums. That profile
 // keeps whole copies too, and repairs them in the same way.
 func (c *Code) ReedSolomon(lostInSite int) (whole, withSums float64) {
+	return c.ReedSolomonPrice(0, lostInSite, Prices{})
+}
+
+// ReedSolomonPrice is ReedSolomon for a loss in the given site, by the cheapest plans, with each fragment at its link's price.
+func (c *Code) ReedSolomonPrice(site, lostInSite int, p Prices) (whole, withSums float64) {
 	rs := c
 	if !c.shape.Whole() {
 		var err error
@@ -142,14 +147,19 @@ func (c *Code) ReedSolomon(lostInSite int) (whole, withSums float64) {
 	}
 	var lost Set
 	for node := range min(lostInSite, rs.width) {
-		lost = lost.With(Position(node))
+		lost = lost.With(Position(site*rs.width + node))
 	}
-	traffic := func(style style) float64 {
-		plan, err := rs.planRepair(lost, Situation{Unusable: lost}, style)
+	traffic := func(style style) (price float64) {
+		plan, err := rs.planRepair(lost, Situation{Site: site, Unusable: lost, Prices: p}, style)
 		if err != nil {
 			panic(err) // every code survives a site
 		}
-		return plan.Cost.CrossSite
+		for _, source := range plan.Sources {
+			if source.Site != site {
+				price += float64(source.Rows()) * p.of(source.Site, site)
+			}
+		}
+		return price / float64(rs.Parts())
 	}
 	return traffic(style{noSums: true}), traffic(style{})
 }

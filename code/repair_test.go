@@ -110,6 +110,22 @@ func TestReedSolomonYardstick(t *testing.T) {
 	}
 }
 
+// Of the 19 fragments, one site can give 10. So one dear link is avoided, and of two the cheaper carries 9.
+func TestReedSolomonYardstickAtEachLinksPrice(t *testing.T) {
+	c := mustNew(t, Shape{"local", 4, 10, 0})
+	for from, want := range map[[4]float64][2]float64{{60, 1, 1}: {19, 2}, {60, 10, 1}: {100, 11}} {
+		prices := NewPrices(4, func(site, to int) float64 {
+			if to != 3 {
+				return 0
+			}
+			return from[site]
+		})
+		if whole, withSums := c.ReedSolomonPrice(3, 1, prices); [2]float64{whole, withSums} != want {
+			t.Errorf("at %v: %v whole and %v with sums, want %v", from, whole, withSums, want)
+		}
+	}
+}
+
 // Each source in turn fails, with those before it in hand. By default a loss of two or three tries only one step.
 func TestHelperWithdrawnAtEachStep(t *testing.T) {
 	eachCode(t, func(t *testing.T, c *Code) {

@@ -55,12 +55,9 @@ func (c *statusCmd) Run(ctx context.Context) error {
 			return c.show(sample)
 		case ctx.Err() != nil:
 			return nil
-		case sample.Err != nil:
-			fmt.Fprintf(os.Stderr, "%s no answer: %v\n", time.Now().Format(time.TimeOnly), sample.Err)
-		default:
-			if err := c.show(sample); err != nil {
-				return err
-			}
+		}
+		if err := c.show(sample); err != nil {
+			return err
 		}
 		select {
 		case <-ctx.Done():
@@ -72,6 +69,9 @@ func (c *statusCmd) Run(ctx context.Context) error {
 
 func (c *statusCmd) show(sample monitor.Sample) error {
 	s := sample.Status
+	if sample.Err != nil {
+		s = monitor.Unknown(sample.Err)
+	}
 	return c.print(s, func(w io.Writer) {
 		if c.Watch {
 			if out, err := os.Stdout.Stat(); err == nil && out.Mode()&os.ModeCharDevice != 0 {
@@ -79,16 +79,20 @@ func (c *statusCmd) show(sample monitor.Sample) error {
 			}
 			fmt.Fprintf(w, "\n%s  ", sample.At.Format(time.TimeOnly))
 		}
-		verdict := monitor.Judge(s)
+		verdict := sample.Verdict()
 		paragraph(w, "", verdict.Headline+". "+strings.Join(verdict.Facts, " "))
+		if sample.Err != nil {
+			printProblems(w, s.Problems)
+			return
+		}
 		printProgress(w, s.Repair)
-		fmt.Fprintf(w, "%s stored. Profile %s survives any %d nodes.\n", units.Bytes(s.StoredBytes), s.Profile, s.ToleratedFailures)
+		fmt.Fprintf(w, "Stored: %s. %s\n", monitor.Stored(s), monitor.Tolerance(s))
 		if s.CopiedBytes > 0 {
 			fmt.Fprintf(w, "%s of it is small objects, kept as whole copies. With them it takes %.3f times its size.\n",
 				units.Bytes(s.CopiedBytes), float64(s.FragmentBytes)/float64(s.StoredBytes))
 		}
 		printProblems(w, s.Problems)
-		printSites(w, s.Sites)
+		printSites(w, s)
 		printDiskTime(w, s.Sites)
 		printMetadata(w, s.Metadata)
 		printBackup(w, s.Backup)
@@ -132,12 +136,13 @@ func printProblems(w io.Writer, problems []report.Problem) {
 	}
 }
 
-func printSites(w io.Writer, sites []report.Site) {
+func printSites(w io.Writer, status *report.Status) {
+	sites := status.Sites
 	fmt.Fprintln(w, "\nSites")
 	row(w, "site", "nodes", "used", "room, less a rack", "gateways", "healer", "clock skew", "unreferenced")
 	for _, s := range sites {
 		if !s.Reachable {
-			row(w, s.Name, "cannot be reached", "", "", "", "", "", "")
+			row(w, s.Name, monitor.Silence(status, s.Name), "", "", "", "", "", "")
 			continue
 		}
 		room := units.Bytes(s.Room)
@@ -187,7 +192,7 @@ func printRacks(w io.Writer, sites []report.Site) {
 				states[n.State]++
 				used += n.Used
 				if n.State != "up" {
-					unwell = append(unwell, fmt.Sprintf("%s (%s)", n.Name, monitor.Plural(n.Slots, "slot")))
+					unwell = append(unwell, fmt.Sprintf("%s (%s, %s)", n.Name, n.State, monitor.Plural(n.Slots, "slot")))
 				}
 			}
 			if len(unwell) > named {
@@ -206,7 +211,7 @@ func printMargins(w io.Writer, s *report.Status) {
 	row(w, "margin", "stripes")
 	for _, margin := range slices.Sorted(maps.Keys(s.StripesByMargin)) {
 		if n := s.StripesByMargin[margin]; n > 0 {
-			row(w, units.Count(margin), units.Count(n))
+			row(w, monitor.Margin(margin), units.Count(n))
 		}
 	}
 }
@@ -233,7 +238,7 @@ func printRepairs(w io.Writer, s *report.Status) {
 	}
 	const shown = 12
 	for _, j := range r.Queue[:min(shown, len(r.Queue))] {
-		row(w, j.Site, fmt.Sprint(j.Volume), units.Count(j.Missing), units.Count(j.Margin), units.Bytes(j.Bytes), j.State)
+		row(w, j.Site, fmt.Sprint(j.Volume), units.Count(j.Missing), monitor.Margin(j.Margin), units.Bytes(j.Bytes), j.State)
 	}
 	if len(r.Queue) > shown {
 		fmt.Fprintln(w, "  These are the most urgent. --json lists more.")
@@ -242,10 +247,10 @@ func printRepairs(w io.Writer, s *report.Status) {
 		fmt.Fprintf(w, "\nRepair traffic between sites, for %s rebuilt so far\n", units.Bytes(r.RebuiltBytes))
 		row(w, "", "per byte", "sent", "cost")
 		for _, c := range monitor.Bill(s) {
-			row(w, c.Name, units.Figure(c.PerRebuilt), units.Bytes(c.Bytes), units.Dollars(c.Dollars))
+			row(w, c.Name, units.Figure(c.PerRebuilt), units.Bytes(c.Bytes), c.Cost)
 		}
-		if r.RemainingBytes > 0 {
-			fmt.Fprintln(w, "  Measured includes pieces of stripes that are still being rebuilt.")
+		for _, note := range monitor.BillNotes(s) {
+			paragraph(w, "  ", note)
 		}
 	}
 }
@@ -257,7 +262,7 @@ func printLinks(w io.Writer, flows []monitor.Flow, watching bool) {
 	} else {
 		fmt.Fprintln(w, "\nLinks, since the gateways started")
 	}
-	row(w, "link", "clients", "repair", "repair budget", "rate")
+	row(w, "link", "state", "clients", "repair", "repair budget", "rate")
 	limit := func(rate int64) string {
 		if rate == 0 {
 			return "no cap"
@@ -269,9 +274,9 @@ func printLinks(w io.Writer, flows []monitor.Flow, watching bool) {
 		switch {
 		case f.Known:
 			clients, repair = units.Rate(f.Foreground), units.Rate(f.Repair)
-		case watching:
+		case watching || !f.Counted:
 			clients, repair = "-", "-"
 		}
-		row(w, f.From+" to "+f.To, clients, repair, limit(f.RepairBudget), limit(f.Rate))
+		row(w, f.From+" to "+f.To, string(f.State), clients, repair, limit(f.RepairBudget), limit(f.Rate))
 	}
 }

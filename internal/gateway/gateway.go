@@ -130,6 +130,8 @@ func New(c Config) *Gateway {
 	protocol.Announce.Handle(g.server, g.archive.ServeAnnouncement)
 	protocol.Pack.HandleApart(g.server, m.Packs, g.archive.ServePack) // the packer has made room for each
 	protocol.Status.Handle(g.server, g.status)
+	protocol.Reach.Handle(g.server, g.serveReach)
+	protocol.SiteStatusOf.Handle(g.server, g.serveSiteStatus)
 	return g
 }
 

@@ -18,8 +18,8 @@ func (g *Gateway) newRecoder(archive recode.Archive) *recode.Recoder {
 		Narrow: g.narrow, Shards: g.shards, Timing: func() topology.Timing { return g.Cluster().Timing }, Log: g.Log,
 		SitesIn: func() bool { return g.relay.Health().Sites() >= placement.FullWidth(g.Cluster()) },
 		Work: func(ctx context.Context) bool {
-			reports, reached := g.gather(ctx, protocol.StatusRequest{})
-			return compose(g.Cluster(), g.Map.Snapshot(), reports, reached).ThreeSiteBytes > 0
+			sites := &survey{reports: g.askSites(ctx, protocol.StatusRequest{ExtraWait: g.extraWait()})}
+			return compose(g.Cluster(), g.Map.Snapshot(), sites).ThreeSiteBytes > 0
 		},
 	}
 }

@@ -7,10 +7,8 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/regrow-archive/regrow/code"
-	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
@@ -18,12 +16,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
-	"github.com/regrow-archive/regrow/internal/rpc/wire"
-)
-
-const (
-	reportLimit   = 2500 * time.Millisecond
-	mostExtraWait = 3 * time.Second // so that an operator's command still gets its answer
 )
 
 func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*report.Status, error) {
@@ -31,9 +23,9 @@ func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*repor
 	var examined sync.WaitGroup
 	examined.Go(func() { groups = g.examineGroups(ctx) })
 	look := func(q protocol.StatusRequest) *report.Status {
-		reports, reached := g.gather(ctx, q)
+		sites := g.survey(ctx, q)
 		c := g.Cluster()
-		s := compose(c, g.Map.Snapshot(), reports, reached)
+		s := compose(c, g.Map.Snapshot(), sites)
 		now := g.clock.Now()
 		s.Time = now.UnixMilli()
 		g.Map.Snapshot().Maintenance.Open(now).Report(c, s)
@@ -42,11 +34,11 @@ func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*repor
 		for _, group := range groups {
 			s.Add(group.Problems()...)
 		}
-		addHalfSites(s, reached)
+		addHalfSites(s, sites)
 		g.addRecords(ctx, s)
 		naming, cancel := context.WithTimeout(ctx, reportLimit)
 		defer cancel()
-		g.doomed.Report(naming, reports, s)
+		g.doomed.Report(naming, sites.reports, s)
 		return s
 	}
 	s := look(*q)
@@ -69,6 +61,8 @@ func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*repor
 	s.WritableVolumes, err = g.writable()
 	if err != nil {
 		s.WritesRefused = err.Error()
+	} else {
+		s.WriteSites = g.relay.Health().Sites()
 	}
 	if errors.Is(err, stripe.ErrNoSpace) {
 		rest, action := "Reads and deletes go on.", "Add nodes with `regrow apply`, or delete objects. `regrow status` shows each site's room."
@@ -85,53 +79,17 @@ func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*repor
 	return s, nil
 }
 
-// gather gives each site's report, and whether this gateway reaches one of that site's.
-func (g *Gateway) gather(ctx context.Context, q protocol.StatusRequest) ([]*protocol.SiteReport, []bool) {
-	c := g.Cluster()
-	q.ExtraWait = min(g.relay.Peers().ProbeLimit(time.Now())-health.LeastProbeLimit, mostExtraWait)
-	reports, reached := make([]*protocol.SiteReport, len(c.Sites)), make([]bool, len(c.Sites))
-	var wg sync.WaitGroup
-	for _, site := range c.Sites {
-		wg.Go(func() { reports[site.ID] = g.ask(ctx, site, &q) })
-		wg.Go(func() { reached[site.ID] = g.reaches(ctx, site, q.ExtraWait) })
-	}
-	wg.Wait()
-	return reports, reached
-}
-
-// reaches asks again if the last probes failed, since a gateway may have just started.
-func (g *Gateway) reaches(ctx context.Context, site *topology.Site, extraWait time.Duration) bool {
-	if g.relay.Health().Reaches(site.ID) {
-		return true
-	}
-	ctx, cancel := context.WithTimeout(ctx, reportLimit+extraWait)
-	defer cancel()
-	answers := make(chan error, len(site.Gateways))
-	for _, p := range site.Gateways {
-		go func() {
-			_, err := protocol.Probe.Call(ctx, g.client, wire.Control, p, new(wire.Empty))
-			answers <- err
-		}()
-	}
-	for range site.Gateways {
-		if err := <-answers; err == nil {
-			return true
-		}
-	}
-	return false
-}
-
 // addHalfSites names the sites that have lost their gateways or their healers, but not both.
-func addHalfSites(s *report.Status, reached []bool) {
+func addHalfSites(s *report.Status, sites *survey) {
 	for id, site := range s.Sites {
-		switch {
-		case site.Reachable && (site.Gateways == 0 || !reached[id]):
+		switch reached := sites.reached(topology.SiteID(id)); {
+		case site.Reachable && (site.Gateways == 0 || !reached):
 			s.Add(report.Problem{
 				Kind: "no-gateway", Severity: report.Error, Subject: site.Name,
 				Text:   fmt.Sprintf("No gateway of site %s answers, so its fragments are out of reach and it counts as out.", site.Name),
 				Action: "Start one with `regrow gateway`. If they run, look at their logs, and at the network between them and the others.",
 			})
-		case !site.Reachable && reached[id] && s.Metadata[0].Quorum:
+		case !site.Reachable && reached && s.Metadata[0].Quorum:
 			s.Add(report.Problem{
 				Kind: "no-healer", Severity: report.Warning, Subject: site.Name,
 				Text:   fmt.Sprintf("No healer leads site %s, so nothing is repaired or freed there and it counts as out.", site.Name),
@@ -141,36 +99,20 @@ func addHalfSites(s *report.Status, reached []bool) {
 	}
 }
 
-// ask gives nil if no healer of the site leads and answers.
-func (g *Gateway) ask(ctx context.Context, site *topology.Site, q *protocol.StatusRequest) *protocol.SiteReport {
-	first := int(g.leaders[site.ID].Load())
-	for i := first; i < first+len(site.Healers); i++ {
-		limited, cancel := context.WithTimeout(ctx, reportLimit+2*q.ExtraWait) // the call itself may be as late
-		r, err := protocol.SiteStatus.Call(limited, g.client, wire.Control, site.Healers[i%len(site.Healers)], q)
-		cancel()
-		if err == nil {
-			g.leaders[site.ID].Store(int32(i % len(site.Healers)))
-			return r
-		}
-		if limited.Err() == context.DeadlineExceeded && !g.relay.Health().Reaches(site.ID) {
-			break
-		}
-	}
-	return nil
-}
-
 // compose makes one status of the sites' reports. A site without one, or without a gateway, counts as having lost everything.
-func compose(c *topology.Cluster, m *clustermap.Snapshot, reports []*protocol.SiteReport, reached []bool) *report.Status {
+func compose(c *topology.Cluster, m *clustermap.Snapshot, sites *survey) *report.Status {
+	reports := sites.reports
 	out := make([]bool, len(reports))
 	for id, r := range reports {
-		out[id] = r == nil || r.Site.Gateways == 0 || !reached[id]
+		out[id] = r == nil || r.Site.Gateways == 0 || !sites.reached(topology.SiteID(id))
 	}
-	s := &report.Status{Profile: c.Profile, Healthy: !slices.Contains(out, true), Problems: []report.Problem{}}
+	s := &report.Status{Profile: c.Profile, Healthy: !slices.Contains(out, true), Problems: []report.Problem{}, SeenFrom: c.Sites[sites.from].Name}
 	shape := c.Shape(placement.FullWidth(c))
 	if cd, err := code.New(shape); err == nil {
 		s.ToleratedFailures = cd.Tolerance()
 	}
 	countStripes(s, m, reports, out, shape.Sites)
+	s.Uncounted = uncounted(m, reports)
 	countLost(s, reports)
 	var linkWait float32
 	for id, r := range reports {
@@ -178,6 +120,7 @@ func compose(c *topology.Cluster, m *clustermap.Snapshot, reports []*protocol.Si
 		if r == nil {
 			r = &protocol.SiteReport{Site: report.Site{Name: c.Sites[id].Name}, Repair: report.Repair{Totals: m.Totals[from]}}
 		}
+		r.Site.NodeCount = len(c.Sites[id].Nodes)
 		s.Sites = append(s.Sites, r.Site)
 		s.Add(r.Problems...)
 		addRepair(&s.Repair, &r.Repair)
@@ -185,7 +128,7 @@ func compose(c *topology.Cluster, m *clustermap.Snapshot, reports []*protocol.Si
 		for _, to := range c.Sites {
 			l := report.Link{
 				From: r.Site.Name, To: to.Name, Rate: c.Links[from][to.ID].Rate, PricePerGB: c.Links[from][to.ID].PricePerGB,
-				RepairBudget: m.Budget(c, clustermap.Link{From: from, To: to.ID}),
+				RepairBudget: m.Budget(c, clustermap.Link{From: from, To: to.ID}), State: sites.link(from, to.ID),
 			}
 			if int(to.ID) < len(r.Sent) {
 				l.ForegroundBytes, l.RepairBytes = r.Sent[to.ID].Foreground, r.Sent[to.ID].Repair
@@ -195,6 +138,7 @@ func compose(c *topology.Cluster, m *clustermap.Snapshot, reports []*protocol.Si
 			}
 		}
 	}
+	s.JudgeLinks()
 	s.JudgeRunning(uint64(c.Edition.Version))
 	slices.SortStableFunc(s.Repair.Queue, func(a, b report.Job) int { return a.Margin - b.Margin })
 	if r := &s.Repair; r.LimitedBy == "" && r.RemainingBytes > 0 {
@@ -205,6 +149,7 @@ func compose(c *topology.Cluster, m *clustermap.Snapshot, reports []*protocol.Si
 
 func addRepair(sum, r *report.Repair) {
 	sum.Totals = sum.Totals.Plus(r.Totals)
+	estimated := (sum.RemainingBytes == 0 || sum.SecondsLeft > 0) && r.SecondsLeft > 0
 	sum.RemainingBytes += r.RemainingBytes
 	sum.Queue, sum.Done = append(sum.Queue, r.Queue...), append(sum.Done, r.Done...)
 	if sum.LimitedBy == "" {
@@ -213,7 +158,33 @@ func addRepair(sum, r *report.Repair) {
 	if r.RemainingBytes > 0 {
 		sum.BytesPerSecond += r.BytesPerSecond
 		sum.SecondsLeft = max(sum.SecondsLeft, r.SecondsLeft)
+		if !estimated { // as in a site that is paused, whose repair is not over when the others' is
+			sum.SecondsLeft = 0
+		}
 	}
+}
+
+// uncounted says that of some volume no site knows what it holds.
+func uncounted(m *clustermap.Snapshot, reports []*protocol.SiteReport) bool {
+	counted, reporting := make(map[volume.ID]bool), false
+	for site, r := range reports {
+		if r == nil {
+			continue
+		}
+		reporting = true
+		unheard := make(map[volume.ID]int) // positions, of the volumes in which it knows of no stripe
+		for _, v := range r.Volumes {
+			if v.Stripes == 0 {
+				unheard[v.Volume] = len(v.Missing)
+			}
+		}
+		for id, v := range m.Volumes {
+			if unheard[id] < v.Positions(topology.SiteID(site)).Len() {
+				counted[id] = true
+			}
+		}
+	}
+	return !reporting || len(counted) < len(m.Volumes) // without a report, the map too may be unknown
 }
 
 func countStripes(s *report.Status, m *clustermap.Snapshot, reports []*protocol.SiteReport, out []bool, sites int) {

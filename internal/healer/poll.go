@@ -173,7 +173,7 @@ func (h *leader) noteAnswer(w *polled, asked time.Time, took time.Duration, m pr
 	}
 	claim := m.Totals.Minus(since)
 	if w.Role == topology.Node {
-		claim = w.allowed.Admit(claim, time.Since(h.began))
+		claim = w.allowed.Admit(claim, time.Since(h.began), h.cluster.HighestPrice())
 	}
 	h.totals = h.totals.Plus(claim)
 	w.askedAt, w.took, w.meter = asked, took, m

@@ -292,13 +292,11 @@ func (h *leader) reportStandstill(r *protocol.SiteReport) {
 func (h *leader) reportOperator(r *protocol.SiteReport) {
 	site := &r.Site
 	site.RepairPaused, site.RepairLimit = h.snapshot.Paused[h.site], h.snapshot.Limits[h.site]
-	except, overruled := "That does not hold for data in danger.", 0
-	for _, j := range h.core.Queue() {
-		if j.Order.InDanger() && j.Bytes > 0 {
-			except = "Some data is in danger, and is being repaired at full speed all the same."
-		}
+	queue, overruled := h.core.Queue(), 0
+	for _, j := range queue {
 		overruled += j.Order.Overruled.Len()
 	}
+	except := exception(queue)
 	if overruled > 0 {
 		r.Problems = append(r.Problems, report.Problem{
 			Kind: "maintenance-overruled", Severity: report.Warning, Subject: site.Name,
@@ -319,6 +317,19 @@ func (h *leader) reportOperator(r *protocol.SiteReport) {
 			Action: "`regrow repair limit 0` lifts the limit.",
 		})
 	}
+}
+
+// exception says what becomes of data in danger under a pause or a limit.
+func exception(queue []core.JobStatus) string {
+	endangered := slices.DeleteFunc(slices.Clone(queue), func(j core.JobStatus) bool { return !j.Order.InDanger() || j.Bytes == 0 })
+	mending := func(j core.JobStatus) bool { return j.Waits == "" && j.Margin >= 0 }
+	switch {
+	case len(endangered) == 0:
+		return "That does not hold for data in danger."
+	case slices.ContainsFunc(endangered, mending):
+		return "Some data is in danger, and what can be repaired of it is, at full speed."
+	}
+	return "Some data is in danger, but that is not what holds its repair up."
 }
 
 // speedometer gives the recent rate of repair.

@@ -64,6 +64,9 @@ func Check(c *topology.Cluster, volumes map[volume.ID]*volume.Volume, s *report.
 	for _, g := range c.Groups {
 		k.quorum(g)
 	}
+	for _, l := range s.CutLinks() {
+		k.refuse("The link between %s and %s is cut, so their clients already do without a site.", l.From, l.To)
+	}
 	k.Safe = len(k.Refusals) == 0
 	return k.Verdict
 }

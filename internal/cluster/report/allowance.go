@@ -21,8 +21,8 @@ type Allowance struct {
 func (a *Allowance) Order(bytes int64) { a.ordered += bytes }
 
 // Admit gives the figures of a claim that can be true, after the term has lasted so long. The others count as zero.
-// So do a node's bytes between sites, which only gateways carry.
-func (a *Allowance) Admit(claim Totals, term time.Duration) Totals {
+// So do a node's bytes between sites, which only gateways carry. highestPrice is that of the dearest link, in dollars a GB.
+func (a *Allowance) Admit(claim Totals, term time.Duration, highestPrice float64) Totals {
 	within := func(n, most int64) int64 {
 		if n < 0 || n > most {
 			return 0
@@ -35,6 +35,9 @@ func (a *Allowance) Admit(claim Totals, term time.Duration) Totals {
 		return n
 	}
 	rebuilt, traffic := spend(claim.RebuiltBytes, &a.made, a.ordered), int64(fastest*term.Seconds())
+	cost := func(n Nanodollars) Nanodollars {
+		return Nanodollars(within(int64(n), int64(CostOf(float64(dearest*rebuilt), highestPrice))))
+	}
 	return Totals{
 		RebuiltBytes:          rebuilt,
 		RebuiltFragments:      within(claim.RebuiltFragments, rebuilt),
@@ -45,5 +48,9 @@ func (a *Allowance) Admit(claim Totals, term time.Duration) Totals {
 		MovedBytes:            spend(claim.MovedBytes, &a.made, a.ordered),
 		SameSiteBytes:         spend(claim.SameSiteBytes, &a.carried, traffic),
 		DiskBytes:             spend(claim.DiskBytes, &a.carried, traffic),
+		PricedBytes:           within(claim.PricedBytes, rebuilt),
+		OptimumCost:           cost(claim.OptimumCost),
+		ReedSolomonCost:       cost(claim.ReedSolomonCost),
+		ReedSolomonSumsCost:   cost(claim.ReedSolomonSumsCost),
 	}
 }

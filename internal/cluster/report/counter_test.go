@@ -29,15 +29,24 @@ func TestANodeIsBelievedUpToWhatItWasOrderedToDo(t *testing.T) {
 	work := Totals{RebuiltBytes: 1 << 30, RebuiltFragments: 9, ReedSolomonBytes: 30 << 30, MovedBytes: 1 << 30, SameSiteBytes: 5 << 30, DiskBytes: 1 << 30}
 	for i := range 1000 {
 		a.Order(2 << 30)
-		if got := a.Admit(work, time.Duration(i)*time.Second); got != work {
+		if got := a.Admit(work, time.Duration(i)*time.Second, 0.02); got != work {
 			t.Fatalf("batch %d counts as %+v", i, got)
 		}
 	}
 	var unordered Totals
 	for range 1000 {
-		unordered = unordered.Plus(a.Admit(work, time.Hour))
+		unordered = unordered.Plus(a.Admit(work, time.Hour, 0.02))
 	}
 	if n := unordered.RebuiltBytes + unordered.MovedBytes; n != handedOver || unordered.ReedSolomonBytes != 30*unordered.RebuiltBytes {
 		t.Errorf("with no orders it added %+v", unordered)
+	}
+}
+
+func TestANodeIsNotBelievedOnACostThatNoLinkCouldCharge(t *testing.T) {
+	claim := Totals{RebuiltBytes: 1e9, PricedBytes: 1e9, ReedSolomonCost: CostOf(19e9, 0.02), OptimumCost: CostOf(1e12, 0.02)}
+	want := claim
+	want.OptimumCost = 0
+	if got := new(Allowance).Admit(claim, time.Hour, 0.02); got != want {
+		t.Errorf("got %+v", got)
 	}
 }

@@ -2,7 +2,10 @@
 // fields may be added, but never renamed or removed.
 package report
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 // Status is the whole cluster at one moment.
 type Status struct {
@@ -15,12 +18,14 @@ type Status struct {
 	ToleratedFailures int           `json:"tolerated_failures"`
 	StripesByMissing  map[int]int64 `json:"stripes_by_missing"`
 	StripesByMargin   map[int]int64 `json:"stripes_by_margin"`
-	LostStripes       int64         `json:"lost_stripes"`     // that repair has too few fragments of
-	StoredBytes       int64         `json:"stored_bytes"`     // before coding
-	ThreeSiteBytes    int64         `json:"three_site_bytes"` // of those, stored while a site was out
-	CopiedBytes       int64         `json:"copied_bytes"`     // of those, in small objects that are kept as whole copies
-	FragmentBytes     int64         `json:"fragment_bytes"`   // what all of them take on the nodes, with every fragment there
+	LostStripes       int64         `json:"lost_stripes"`        // that repair has too few fragments of
+	StoredBytes       int64         `json:"stored_bytes"`        // before coding
+	ThreeSiteBytes    int64         `json:"three_site_bytes"`    // of those, stored while a site was out
+	CopiedBytes       int64         `json:"copied_bytes"`        // of those, in small objects that are kept as whole copies
+	FragmentBytes     int64         `json:"fragment_bytes"`      // what all of them take on the nodes, with every fragment there
+	Uncounted         bool          `json:"uncounted,omitempty"` // the stripes and bytes above leave out volumes of which no node has been heard
 	WritableVolumes   int           `json:"writable_volumes"`
+	WriteSites        int           `json:"write_sites"`              // that a new object goes to, or 0
 	WritesRefused     string        `json:"writes_refused,omitempty"` // why, if they are
 	Repair            Repair        `json:"repair"`
 	Check             Check         `json:"check"`
@@ -29,7 +34,8 @@ type Status struct {
 	Sites             []Site        `json:"sites"`
 	Links             []Link        `json:"links"`
 	Maintenance       []Window      `json:"maintenance,omitempty"`
-	Time              int64         `json:"time_ms"` // the cluster's, in Unix milliseconds
+	SeenFrom          string        `json:"seen_from"` // the site of the gateway that gave the status, whose own are the figures on writes
+	Time              int64         `json:"time_ms"`   // the cluster's, in Unix milliseconds
 }
 
 // Window is a node, a rack or a site that is in maintenance.
@@ -54,7 +60,26 @@ type Totals struct {
 	DiskBytes            int64 `json:"disk_bytes"` // read by helpers and written by targets
 	RebuiltFragments     int64 `json:"rebuilt_fragments"`
 	MovedBytes           int64 `json:"moved_bytes"` // copied by drains and rebalancing, not rebuilt
+
+	// What the bytes between sites cost, each at the price that its link then had. Releases before 0.2.0 kept no costs, so
+	// these are for PricedBytes of RebuiltBytes.
+	PricedBytes         int64       `json:"priced_rebuilt_bytes"`
+	CrossSiteCost       Nanodollars `json:"cross_site_nanodollars"`
+	OptimumCost         Nanodollars `json:"optimum_nanodollars"`
+	ReedSolomonCost     Nanodollars `json:"reed_solomon_nanodollars"`
+	ReedSolomonSumsCost Nanodollars `json:"reed_solomon_sums_nanodollars"`
 }
+
+// Nanodollars are whole, so that totals add up and compare exactly.
+type Nanodollars int64
+
+// CostOf is what so many bytes cost at a price in dollars a GB, which is nanodollars a byte.
+func CostOf(bytes, pricePerGB float64) Nanodollars {
+	return Nanodollars(math.Round(bytes * pricePerGB))
+}
+
+// Dollars converts.
+func (n Nanodollars) Dollars() float64 { return float64(n) / 1e9 }
 
 // Plus gives the sum of two totals.
 func (t Totals) Plus(u Totals) Totals { return t.combine(u, 1) }
@@ -73,6 +98,11 @@ func (t Totals) combine(u Totals, sign int64) Totals {
 	t.DiskBytes += sign * u.DiskBytes
 	t.RebuiltFragments += sign * u.RebuiltFragments
 	t.MovedBytes += sign * u.MovedBytes
+	t.PricedBytes += sign * u.PricedBytes
+	t.CrossSiteCost += Nanodollars(sign) * u.CrossSiteCost
+	t.OptimumCost += Nanodollars(sign) * u.OptimumCost
+	t.ReedSolomonCost += Nanodollars(sign) * u.ReedSolomonCost
+	t.ReedSolomonSumsCost += Nanodollars(sign) * u.ReedSolomonSumsCost
 	return t
 }
 
@@ -106,6 +136,7 @@ type Site struct {
 	Healer     string         `json:"healer,omitempty"`
 	Gateways   int            `json:"gateways"` // that answer
 	Running    []Running      `json:"running,omitempty"`
+	NodeCount  int            `json:"node_count"` // in the topology, so it is known even if the site does not report
 	States     map[string]int `json:"nodes_by_state"`
 	Used       int64          `json:"used_bytes"`
 	Capacity   int64          `json:"capacity_bytes"`
@@ -222,15 +253,4 @@ func (n Node) Whole() bool {
 // Gone says that the node is not expected back with its disk.
 func (n Node) Gone() bool {
 	return n.Dead && n.State != "recovering" || n.State == "dead" || n.State == "failed"
-}
-
-// Link is one direction between two sites, as the sending site's gateways count it.
-type Link struct {
-	From            string  `json:"from"`
-	To              string  `json:"to"`
-	Rate            int64   `json:"rate"`          // bytes a second, or 0 for no cap
-	RepairBudget    int64   `json:"repair_budget"` // bytes a second, or 0 for no cap
-	PricePerGB      float64 `json:"price_per_gb"`
-	ForegroundBytes int64   `json:"foreground_bytes"` // since the gateways started
-	RepairBytes     int64   `json:"repair_bytes"`
 }

@@ -174,6 +174,16 @@ type Link struct {
 	PricePerGB float64 // dollars
 }
 
+// HighestPrice is that of the dearest link, in dollars a GB.
+func (c *Cluster) HighestPrice() (price float64) {
+	for _, row := range c.Links {
+		for _, l := range row {
+			price = max(price, l.PricePerGB)
+		}
+	}
+	return price
+}
+
 // Timing holds the waits that differ between a lab and production.
 type Timing struct {
 	DeadAfter    time.Duration // silence after which a node's slots are rebuilt elsewhere

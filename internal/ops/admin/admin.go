@@ -3,6 +3,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -108,7 +109,7 @@ func (c *Client) askGateways(ctx context.Context, detail bool) (*report.Status, 
 		case <-impatience:
 		case a := <-answers:
 			waiting--
-			if reached(a.status) > reached(best.status) || best.status == nil {
+			if best.status == nil || a.status != nil && seesMore(a.status, best.status) {
 				best = a
 			}
 			if 2*reached(a.status) > len(c.Cluster().Sites) {
@@ -121,6 +122,11 @@ func (c *Client) askGateways(ctx context.Context, detail bool) (*report.Status, 
 		return nil, fmt.Errorf("no gateway answers (%w); check that the cluster is running", best.err)
 	}
 	return best.status, nil
+}
+
+// seesMore compares two gateways' words. Where no healer can lead, they differ only in the sites that they are in touch with.
+func seesMore(a, b *report.Status) bool {
+	return cmp.Or(reached(a)-reached(b), len(a.Neighbours(a.SeenFrom))-len(b.Neighbours(b.SeenFrom))) > 0
 }
 
 func reached(s *report.Status) (sites int) {

@@ -29,6 +29,7 @@ func rackDown() monitor.Sample {
 			Totals: report.Totals{
 				RebuiltBytes: 120e12, CrossSiteBytes: 12e12, OptimumCrossSiteBytes: 6e12,
 				ReedSolomonBytes: 1740e12, ReedSolomonSumsBytes: 240e12,
+				PricedBytes: 120e12, CrossSiteCost: 240e9, OptimumCost: 120e9, ReedSolomonCost: 34_800e9, ReedSolomonSumsCost: 4800e9,
 			},
 			RemainingBytes: 310e12, BytesPerSecond: 3.9e9, SecondsLeft: 79_487, LimitedBy: "the disks of site0",
 			Queue: []report.Job{{Site: "site0", Volume: 77, Missing: 2, Margin: 8, Bytes: 80e9, State: "running"}},
@@ -36,7 +37,7 @@ func rackDown() monitor.Sample {
 	}
 	sample := monitor.Sample{Status: s, At: time.Unix(0, 0), Remaining: []int64{430e12, 380e12, 310e12}}
 	for i := range 4 {
-		site := report.Site{Name: fmt.Sprint("site", i), Reachable: true, Gateways: 2, States: map[string]int{}}
+		site := report.Site{Name: fmt.Sprint("site", i), Reachable: true, Gateways: 2, NodeCount: 300, States: map[string]int{}}
 		for n := range 300 {
 			node := report.Node{Name: fmt.Sprintf("site%d-%d", i, n), Rack: fmt.Sprint("rack", n/40), State: "up", Slots: 9}
 			if i == 0 && n/40 == 2 {
@@ -48,7 +49,7 @@ func rackDown() monitor.Sample {
 		for to := range 4 {
 			if link := (report.Link{From: site.Name, To: fmt.Sprint("site", to), Rate: 5e9, PricePerGB: 0.02}); to != i {
 				s.Links = append(s.Links, link)
-				sample.Flows = append(sample.Flows, monitor.Flow{Link: link, Known: true, Foreground: 1.25e9, Repair: 5e8})
+				sample.Flows = append(sample.Flows, monitor.Flow{Link: link, Counted: true, Known: true, Foreground: 1.25e9, Repair: 5e8})
 			}
 		}
 		site.Scrub, site.Disks.Mean = report.Scrub{Done: 1e15, Of: 4e15}, report.DiskUse{Clients: 0.3, Repair: 0.5, Upkeep: 0.03}

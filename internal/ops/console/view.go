@@ -18,24 +18,30 @@ const queueRows = 6
 
 // formats are the templates' functions.
 var formats = template.FuncMap{
-	"bytes":   units.Bytes[int64],
-	"rate":    units.Rate[float64],
-	"limit":   units.Rate[int64],
-	"count":   units.Count[int64],
-	"figure":  units.Figure,
-	"dollars": units.Dollars,
-	"seconds": units.Seconds,
-	"racks":   monitor.Racks,
-	"census":  monitor.Census,
-	"space":   monitor.Space,
-	"objects": monitor.Objects,
-	"rebuilt": monitor.Rebuilt,
-	"percent": func(share float32) string { return units.Percent(float64(share)) },
-	"length":  func(part, whole int64) float64 { return length(float64(part), float64(whole)) },
-	"state":   monitor.GroupState,
-	"plural":  monitor.Plural[int],
-	"clock":   func(t time.Time) string { return t.UTC().Format("15:04:05 UTC") },
-	"share":   func(part, whole int64) string { return units.Percent(float64(part) / float64(max(1, whole))) },
+	"bytes":     units.Bytes[int64],
+	"rate":      units.Rate[float64],
+	"limit":     units.Rate[int64],
+	"count":     units.Count[int64],
+	"figure":    units.Figure,
+	"stored":    monitor.Stored,
+	"tolerance": monitor.Tolerance,
+	"margin":    monitor.Margin,
+	"silence":   monitor.Silence,
+	"notes":     monitor.BillNotes,
+	"unwell":    unwell,
+	"seconds":   units.Seconds,
+	"racks":     monitor.Racks,
+	"census":    monitor.Census,
+	"space":     monitor.Space,
+	"objects":   monitor.Objects,
+	"rebuilt":   monitor.Rebuilt,
+	"percent":   func(share float32) string { return units.Percent(float64(share)) },
+	"length":    func(part, whole int64) float64 { return length(float64(part), float64(whole)) },
+	"state":     monitor.GroupState,
+	"plural":    monitor.Plural[int],
+	"clock":     func(t time.Time) string { return t.UTC().Format("15:04:05 UTC") },
+	"dated":     func(t time.Time) string { return t.UTC().Format("2 Jan at 15:04:05 UTC") },
+	"share":     func(part, whole int64) string { return units.Percent(float64(part) / float64(max(1, whole))) },
 }
 
 // view is a sample arranged for the page.
@@ -44,7 +50,10 @@ type view struct {
 	Cluster string
 	Verdict monitor.Verdict
 
+	Reporting        int // sites
 	Answering, Nodes int64
+	Unheard          int64 // the nodes of the other sites
+	Paused           bool  // in some site
 	Used, Capacity   int64
 	Lowest           marginBar
 	Finish           string
@@ -80,9 +89,9 @@ type (
 	}
 	// lossRow is the nodes of one rack that are gone.
 	lossRow struct {
-		Rack        string
-		Gone, Slots int64
-		Rebuilt     []string
+		Rack             string
+		Gone, Slots      int64
+		Waiting, Rebuilt []string
 	}
 	linkRow struct {
 		From string
@@ -103,12 +112,12 @@ func length(part, whole float64) float64 {
 }
 
 func newView(cluster string, sample monitor.Sample) *view {
-	v := &view{Sample: sample, Cluster: cluster, States: monitor.States}
+	v := &view{Sample: sample, Cluster: cluster, States: monitor.States, Verdict: sample.Verdict()}
 	s := sample.Status
 	if s == nil {
 		return v
 	}
-	v.Verdict = monitor.Judge(s)
+	v.Reporting = monitor.Reporting(s)
 	for i, site := range s.Sites {
 		v.addSite(site)
 		v.addWork(site, sample.Paces[i])
@@ -136,14 +145,32 @@ func newView(cluster string, sample monitor.Sample) *view {
 }
 
 func (v *view) addSite(site report.Site) {
+	v.Nodes += int64(site.NodeCount)
+	if !site.Reachable {
+		v.Unheard += int64(site.NodeCount)
+	}
 	for state, n := range site.States {
-		v.Nodes += int64(n)
-		if site.Reachable && monitor.Answers(state) {
+		if monitor.Answers(state) {
 			v.Answering += int64(n)
 		}
 	}
+	v.Paused = v.Paused || site.RepairPaused
 	v.Used, v.Capacity = v.Used+site.Used, v.Capacity+site.Capacity
 	v.Dense = v.Dense || len(site.Nodes) > 64
+}
+
+// unwell names a site's nodes that are not simply up, by state. Those that are gone have a table of their own.
+func unwell(site report.Site) (lines []string) {
+	names := make(map[string][]string)
+	for _, n := range site.Nodes {
+		if n.State != "up" && !monitor.Gone(n) {
+			names[n.State] = append(names[n.State], n.Name)
+		}
+	}
+	for _, state := range slices.Sorted(maps.Keys(names)) {
+		lines = append(lines, state+": "+report.Some(names[state]))
+	}
+	return lines
 }
 
 func (v *view) addWork(site report.Site, pace monitor.Pace) {
@@ -166,6 +193,8 @@ func (v *view) addLosses(site report.Site) {
 			}
 			if monitor.Rebuilt(n) {
 				row.Rebuilt = append(row.Rebuilt, n.Name)
+			} else if monitor.Gone(n) {
+				row.Waiting = append(row.Waiting, n.Name)
 			}
 		}
 		if row.Gone > 0 {

@@ -14,7 +14,7 @@ import (
 )
 
 // Cluster exports the whole cluster's status. While that cannot be had, only regrow_cluster_up is exported,
-// since old figures would pass for new ones.
+// since old figures would pass for new ones. Likewise a figure that the status does not know is left out.
 func (p *Process) Cluster(name string, latest func() monitor.Sample) {
 	c := &cluster{latest: latest, highest: map[string]int64{}}
 	prometheus.WrapRegistererWith(prometheus.Labels{"cluster": name}, p.registry).MustRegister(c)
@@ -46,7 +46,7 @@ func (c *cluster) Collect(metrics chan<- prometheus.Metric) {
 	if b := sample.Status.Backup; b != nil {
 		out.gauge("backup_age_seconds", "Time since the last backup of the metadata began.", b.AgeSeconds)
 	}
-	out.repair(sample.Status.Repair)
+	out.repair(sample.Status)
 	for _, site := range sample.Status.Sites {
 		out.site(site)
 	}
@@ -83,11 +83,15 @@ func (out sink) counter(name, help string, value int64, labels ...string) {
 
 func (out sink) data(s *report.Status) {
 	out.gauge("healthy", "1 if every stripe has all its fragments on nodes that answer, and no problem is an error.", truth(s.Healthy))
-	out.gauge("stored_bytes", "Bytes stored, before coding.", float64(s.StoredBytes))
-	out.gauge("three_site_bytes", "Bytes stored on three sites, while one was out.", float64(s.ThreeSiteBytes))
 	out.gauge("writable_volumes", "Volumes that take writes.", float64(s.WritableVolumes))
 	out.gauge("writes_refused", "1 if writes are refused.", truth(s.WritesRefused != ""))
-	out.gauge("damaged_stripes", "Stripes that lack a fragment.", float64(monitor.Damaged(s)))
+	if !s.Uncounted {
+		out.gauge("stored_bytes", "Bytes stored, before coding.", float64(s.StoredBytes))
+		out.gauge("three_site_bytes", "Bytes stored on three sites, while one was out.", float64(s.ThreeSiteBytes))
+	}
+	if damaged := monitor.Damaged(s); damaged > 0 || !s.Uncounted {
+		out.gauge("damaged_stripes", "Stripes that lack a fragment.", float64(damaged))
+	}
 	for margin, n := range s.StripesByMargin {
 		out.gauge("stripes", "Stripes, by how many more losses they are sure to survive.", float64(n),
 			"margin", strconv.Itoa(margin))
@@ -114,14 +118,21 @@ func (out sink) group(g report.Group) {
 	gauge("members_up", "Members that answer.", float64(g.MembersUp))
 	gauge("quorum", "1 if the group has its quorum.", truth(g.Quorum))
 	gauge("writable", "1 if the group took a trial write.", truth(g.Writable()))
-	gauge("objects", "Objects in the group.", float64(g.Objects))
-	gauge("used_bytes", "The size of the largest member's database.", float64(g.Used))
+	if g.Quorum {
+		gauge("objects", "Objects in the group.", float64(g.Objects))
+	}
+	if g.Used > 0 {
+		gauge("used_bytes", "The size of the largest member's database.", float64(g.Used))
+	}
 	gauge("quota_bytes", "The size at which the group refuses writes, or 0 if that is unknown.", float64(g.Quota))
 }
 
-func (out sink) repair(r report.Repair) {
-	out.gauge("repair_remaining_bytes", "Bytes left to rebuild.", float64(r.RemainingBytes))
-	out.gauge("repair_remaining_seconds", "Time left at the present rate, or 0 if there is no estimate.", r.SecondsLeft)
+func (out sink) repair(s *report.Status) {
+	r := s.Repair
+	if monitor.Reporting(s) > 0 {
+		out.gauge("repair_remaining_bytes", "Bytes left to rebuild.", float64(r.RemainingBytes))
+		out.gauge("repair_remaining_seconds", "Time left at the present rate, or 0 if there is no estimate.", r.SecondsLeft)
+	}
 	out.counter("repair_rebuilt_bytes_total", "Bytes of fragments rebuilt.", r.RebuiltBytes)
 	out.counter("repair_cross_site_bytes_total", "Bytes that repair sent between sites.", r.CrossSiteBytes)
 	out.counter("repair_same_site_bytes_total", "Bytes that repair sent inside sites.", r.SameSiteBytes)
@@ -176,6 +187,9 @@ func (out sink) site(s report.Site) {
 }
 
 func (out sink) link(l report.Link) {
+	if l.State != report.LinkUnknown {
+		out.gauge("link_up", "1 if the two sites' gateways reach each other.", truth(l.State == report.LinkUp), "from", l.From, "to", l.To)
+	}
 	if l.Rate > 0 {
 		out.gauge("link_capacity_bytes_per_second", "A link's rate.", float64(l.Rate), "from", l.From, "to", l.To)
 	}

@@ -33,6 +33,7 @@ type Sample struct {
 // Flow is a link's traffic since the answer before, in bytes a second.
 type Flow struct {
 	report.Link
+	Counted            bool // the sending site has gateways that report its bytes
 	Known              bool // false until there are two answers that can be compared
 	Foreground, Repair float64
 }
@@ -104,7 +105,11 @@ func (s Sample) next(status *report.Status, at time.Time) Sample {
 		s = Sample{}
 	}
 	kept := s.Remaining[max(0, len(s.Remaining)+1-historyLen):]
-	next := Sample{Status: status, At: at, Remaining: append(slices.Clone(kept), status.Repair.RemainingBytes)}
+	next := Sample{Status: status, At: at, Remaining: slices.Clone(kept)}
+	if s.Status != nil && Reporting(s.Status) != Reporting(status) {
+		next.Remaining = nil // a site that falls silent would look like progress
+	}
+	next.Remaining = append(next.Remaining, status.Repair.RemainingBytes)
 	next.Paces = make([]Pace, len(status.Sites))
 	for i, site := range status.Sites {
 		if s.Status != nil && i < len(s.Status.Sites) {
@@ -112,10 +117,11 @@ func (s Sample) next(status *report.Status, at time.Time) Sample {
 		}
 	}
 	for _, link := range status.Links {
-		flow := Flow{Link: link}
+		counts := func(site report.Site) bool { return site.Name == link.From && site.Gateways > 0 }
+		flow := Flow{Link: link, Counted: slices.ContainsFunc(status.Sites, counts)}
 		i := slices.IndexFunc(s.Flows, func(f Flow) bool { return f.From == link.From && f.To == link.To })
 		// The counters are sums over the gateways that answer, so they jump when one comes or goes.
-		if i >= 0 && gateways(s.Status) == gateways(status) {
+		if i >= 0 && flow.Counted && gateways(s.Status) == gateways(status) {
 			foreground, repair := link.ForegroundBytes-s.Flows[i].ForegroundBytes, link.RepairBytes-s.Flows[i].RepairBytes
 			if seconds := at.Sub(s.At).Seconds(); foreground >= 0 && repair >= 0 && seconds > 0 {
 				flow.Known, flow.Foreground, flow.Repair = true, float64(foreground)/seconds, float64(repair)/seconds

@@ -3,7 +3,7 @@ package monitor
 import (
 	"context"
 	"errors"
-	"math"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -70,6 +70,7 @@ func TestFlowsAreRatesOrUnknown(t *testing.T) {
 	for why, s := range map[string]Sample{
 		"a gateway restarted": first.next(counters(2, 10, 700), start.Add(time.Second)),
 		"a gateway came back": first.next(counters(3, 9000, 700), start.Add(time.Second)),
+		"no gateway counts":   first.next(counters(0, 0, 0), start.Add(time.Second)).next(counters(0, 0, 0), start.Add(2*time.Second)),
 		"nobody was looking":  first.next(counters(2, 3000, 700), start.Add(time.Hour)),
 	} {
 		if s.Flows[0].Known {
@@ -109,11 +110,15 @@ func TestVerdictNamesTheWorstThing(t *testing.T) {
 	}
 }
 
-func TestBillUsesTheMeanPrice(t *testing.T) {
-	s := &report.Status{Links: []report.Link{{PricePerGB: 0.01}, {PricePerGB: 0.03}}}
+func TestTheBillHasOnlyTheCostsThatWereKept(t *testing.T) {
+	s := &report.Status{Links: []report.Link{{PricePerGB: 0.01}, {PricePerGB: 60}}}
 	s.Repair.RebuiltBytes, s.Repair.CrossSiteBytes = 4e12, 1e12
-	if c := Bill(s)[0]; c.PerRebuilt != 0.25 || math.Abs(c.Dollars-20) > 1e-9 {
-		t.Errorf("got %+v", c)
+	if c := Bill(s)[0]; c.PerRebuilt != 0.25 || c.Cost != "unknown" || !strings.Contains(BillNotes(s)[0], "leave out 4 TB") {
+		t.Errorf("with the totals of 0.1.1: %+v, %q", c, BillNotes(s))
+	}
+	s.Repair.PricedBytes, s.Repair.CrossSiteCost = 4e12, report.CostOf(1e12, 0.02)
+	if c := Bill(s)[0]; c.PerRebuilt != 0.25 || c.Cost != "$20.00" || BillNotes(s) != nil {
+		t.Errorf("got %+v, %q", c, BillNotes(s))
 	}
 }
 

@@ -33,45 +33,11 @@ type Verdict struct {
 
 // Judge sums a status up. Only a status that calls itself healthy can be Good.
 func Judge(s *report.Status) Verdict {
-	v := Verdict{Level: Warning}
-	fact := func(format string, args ...any) { v.Facts = append(v.Facts, fmt.Sprintf(format, args...)) }
-	unreachable := false
-	leaderless := len(s.Metadata) > 0 && !s.Metadata[0].Quorum
-	if leaderless {
-		fact("No healer can lead without the map's quorum, so nothing is known of the nodes.")
-	}
-	for _, site := range s.Sites {
-		var gone int
-		for state, n := range site.States {
-			if !Answers(state) {
-				gone += n
-			}
-		}
-		switch {
-		case leaderless:
-		case !site.Reachable:
-			unreachable = true
-			fact("Site %s cannot be reached.", site.Name)
-		case gone > 0:
-			fact("Site %s has no answer from %s.", site.Name, Plural(gone, "node"))
-		}
-	}
+	v := Verdict{Level: Warning, Facts: slices.Concat(siteFacts(s), dataFacts(s))}
 	margin, stripes := LowestMargin(s)
-	if damaged := Damaged(s); damaged > 0 {
-		fact("Fragments are missing from %s.", Plural(damaged, "stripe"))
-	} else if s.Healthy {
-		fact("Every stripe has all its fragments.")
-	}
-	if s.WritesRefused != "" {
-		fact("Writes are refused: %s.", strings.TrimSuffix(s.WritesRefused, "."))
-	}
-	if s.ThreeSiteBytes > 0 {
-		fact("%s is stored on three sites.", units.Bytes(s.ThreeSiteBytes))
-	}
-
-	severe := func(p report.Problem) bool { return p.Severity == report.Error }
+	unreachable := Reporting(s) < len(s.Sites)
 	switch {
-	case slices.ContainsFunc(s.Metadata, func(g report.Group) bool { return !g.Writable() }):
+	case !metadataWorks(s):
 		v.Level, v.Headline = Danger, "Metadata is out of service"
 	case len(s.Check.Unreadable) > 0:
 		v.Level, v.Headline = Danger, "Some objects cannot be read"
@@ -85,6 +51,8 @@ func Judge(s *report.Status) Verdict {
 		v.Level, v.Headline = Danger, "Not healthy"
 	case unreachable:
 		v.Headline = "A site is out"
+	case len(s.CutLinks()) > 0:
+		v.Headline = "A link is cut"
 	case slices.ContainsFunc(s.Problems, func(p report.Problem) bool { return p.Kind == report.Overloaded }):
 		v.Headline = "Overloaded"
 	case s.Healthy && len(s.Problems) > 0:
@@ -97,6 +65,80 @@ func Judge(s *report.Status) Verdict {
 		v.Headline = "Degraded"
 	}
 	return v
+}
+
+// Verdict is Judge for the present. An old status says nothing of that.
+func (s Sample) Verdict() Verdict {
+	if s.Err != nil || s.Status == nil {
+		return Verdict{Danger, "No answer", []string{"Nothing is known of how the cluster is now."}}
+	}
+	return Judge(s.Status)
+}
+
+func metadataWorks(s *report.Status) bool {
+	return !slices.ContainsFunc(s.Metadata, func(g report.Group) bool { return !g.Writable() })
+}
+
+type facts []string
+
+func (f *facts) add(format string, args ...any) { *f = append(*f, fmt.Sprintf(format, args...)) }
+
+func siteFacts(s *report.Status) (f facts) {
+	leaderless := len(s.Metadata) > 0 && !s.Metadata[0].Quorum && Reporting(s) == 0
+	for _, site := range s.Sites {
+		switch silent := Silent(site); {
+		case leaderless && s.Connected(site.Name):
+		case !site.Reachable:
+			f.add("Site %s %s.", site.Name, Silence(s, site.Name))
+		case silent > 0:
+			f.add("Site %s has no answer from %s.", site.Name, Plural(silent, "node"))
+		}
+	}
+	if leaderless {
+		f.add("No healer can lead without the map's quorum, so nothing is known of the nodes.")
+	}
+	for _, l := range s.CutLinks() {
+		f.add("The link between %s and %s is cut.", l.From, l.To)
+	}
+	return f
+}
+
+func dataFacts(s *report.Status) (f facts) {
+	if damaged := Damaged(s); damaged > 0 {
+		f.add("Fragments of %s are missing or out of reach.", Plural(damaged, "stripe"))
+	} else if s.Healthy {
+		f.add("Every stripe has all its fragments.")
+	}
+	siteOut := slices.ContainsFunc(s.Sites, func(site report.Site) bool { return !site.Reachable && !s.Connected(site.Name) })
+	switch {
+	case s.WritesRefused != "":
+		f.add("Writes are refused: %s.", strings.TrimSuffix(s.WritesRefused, "."))
+	case siteOut && servesAll(s):
+		f.add("Clients of the other sites can still read, and their writes go to %s.", Plural(s.WriteSites, "site"))
+	}
+	if s.ThreeSiteBytes > 0 {
+		f.add("%s is stored on three sites.", units.Bytes(s.ThreeSiteBytes))
+	}
+	return f
+}
+
+func severe(p report.Problem) bool { return p.Severity == report.Error }
+
+// servesAll says that every stripe is known to be within reach, and that no request is known to fail.
+func servesAll(s *report.Status) bool {
+	margin, _ := LowestMargin(s)
+	withinReach := !s.Uncounted && margin >= 0 && len(s.CutLinks()) == 0
+	return withinReach && !slices.ContainsFunc(s.Problems, severe)
+}
+
+// Silent counts the nodes of a reporting site that do not answer.
+func Silent(site report.Site) (nodes int) {
+	for state, n := range site.States {
+		if !Answers(state) {
+			nodes += n
+		}
+	}
+	return nodes
 }
 
 // Unknown stands for the status of a cluster that gives none.
@@ -122,25 +164,9 @@ func GroupState(g report.Group) string {
 	return "takes writes"
 }
 
-// Objects writes a metadata group's count of objects, which is not known without its quorum.
-func Objects(g report.Group) string {
-	if !g.Quorum {
-		return "unknown"
-	}
-	return units.Count(g.Objects)
-}
-
 // DiskTime writes where a disk's time goes, as in "30% clients, 65% repair".
 func DiskTime(u report.DiskUse) string {
 	return units.Percent(float64(u.Clients)) + " clients, " + units.Percent(float64(u.Repair)) + " repair"
-}
-
-// Space writes what a metadata group uses, as in "2.1 GB of 8.6 GB".
-func Space(g report.Group) string {
-	if g.Quota == 0 {
-		return units.Bytes(g.Used)
-	}
-	return units.Bytes(g.Used) + " of " + units.Bytes(g.Quota)
 }
 
 // LowestMargin returns the margin of the most endangered stripes, and how many they are.
@@ -182,32 +208,6 @@ func Census(states map[string]int) string {
 		}
 	}
 	return strings.Join(parts, ", ")
-}
-
-// Charge is the cross-site traffic of all repairs so far, as it was or as it might have been.
-type Charge struct {
-	Name       string
-	Bytes      int64
-	PerRebuilt float64
-	Dollars    float64 // at the mean price of the links
-}
-
-// Bill sets the repair traffic that was measured, first, beside its yardsticks.
-func Bill(s *report.Status) []Charge {
-	pricePerByte := 0.0
-	for _, l := range s.Links {
-		pricePerByte += l.PricePerGB / 1e9 / float64(len(s.Links))
-	}
-	charge := func(name string, bytes int64) Charge {
-		perRebuilt := float64(bytes) / float64(max(1, s.Repair.RebuiltBytes))
-		return Charge{name, bytes, perRebuilt, float64(bytes) * pricePerByte}
-	}
-	return []Charge{
-		charge("Measured", s.Repair.CrossSiteBytes),
-		charge("Optimum", s.Repair.OptimumCrossSiteBytes),
-		charge("Reed-Solomon, summed in each site", s.Repair.ReedSolomonSumsBytes),
-		charge("Reed-Solomon", s.Repair.ReedSolomonBytes),
-	}
 }
 
 // Answers reports whether a node in this state answers when it is called.

@@ -78,3 +78,61 @@ func TestTheConsoleFollowsARackFailure(t *testing.T) {
 	stopConsole()
 	b.Await(`!document.getElementById("offline").hidden`)
 }
+
+// lacks is an expression for await.
+func lacks(pattern string) string { return fmt.Sprintf(`!/%s/.test(text("body"))`, pattern) }
+
+func openConsole(t *testing.T, c *labtest.Cluster) (_ fixture.Browser, stop func()) {
+	url, stop := startConsole(t, c)
+	b := fixture.StartBrowser(t, c)
+	b.Do(chromedp.Navigate(url))
+	b.SignIn(c.File().AccessKey, c.File().SecretKey)
+	b.Await(`text("#verdict h2") == "Healthy" && text("#verdict").includes("any 10 nodes may fail")`)
+	return b, stop
+}
+
+func TestTheConsoleStatesOnlyWhatItKnows(t *testing.T) {
+	c := labtest.Start(t, "--nodes-per-site", "14", "--dead-after", "1h")
+	c.Fill(20e6, labtest.Mixed)
+	b, _ := openConsole(t, c)
+
+	c.Lab("cut", "c", "--to", "d")
+	b.Await(`text("#verdict h2") == "A link is cut" && count(".link.down") == 2 && /56\s+of 56/.test(text("#answering"))`)
+	b.Screenshot("link")
+	c.Lab("join", "c")
+
+	c.Lab("cut", "a")
+	b.Await(`text("#verdict h2") == "A site is out" && /42\s+of 56; no word of 14/.test(text("#answering")) && count(".link.down") == 6`)
+	b.Await(`text("#verdict").includes("can still read, and their writes go to 3 sites") && ` + lacks("may fail"))
+	b.Screenshot("site")
+
+	c.Lab("cut", "b")
+	b.Await(`text("#verdict h2") == "Metadata is out of service" && ["#answering", "#stored", "#lowest", "#ends"].every(s => /unknown/.test(text(s))) && ` +
+		lacks(`[Nn]othing (is )?(stored|queued)|Nothing has been|\b0 B|0% full`))
+	b.Screenshot("two-sites")
+
+	c.Lab("join", "a")
+	c.Lab("join", "b")
+	b.Await(`text("#verdict h2") == "Healthy" && count(".link.down") == 0`)
+	c.Lab("down")
+	b.Await(`text("#verdict h2") == "No answer" && count(".board.stale") == 1 && text("#verdict").includes("are old") && ` + lacks("Healthy|may fail"))
+	b.Screenshot("down")
+}
+
+func TestTheConsoleNamesDeadNodesAndPromisesNothingBesideThem(t *testing.T) {
+	c := labtest.Start(t, "--nodes-per-site", "14")
+	c.Fill(20e6, labtest.Mixed)
+	b, stopConsole := openConsole(t, c)
+
+	c.Run("repair", "pause")
+	c.Lab("destroy", "a-node001", "a-node005", "a-node009")
+	b.Await(`text("#losses").includes("a-node005") && text("#ends").includes("paused") && ` + lacks("may fail"))
+	b.Screenshot("paused")
+
+	c.Lab("kill", labtest.Names(append(c.Processes("node", "b"), c.Processes("node", "c")...))...)
+	b.Await(`count(".node.dead[title]") == 31 && text("#lowest").includes("may be unreadable") && ` + lacks("may fail|full speed|losses survived"))
+	b.Screenshot("unreadable")
+
+	stopConsole()
+	b.Await(`!document.getElementById("offline").hidden && !document.getElementById("verdict").checkVisibility()`)
+}

@@ -38,4 +38,7 @@ async function keepFresh() {
   setTimeout(keepFresh, everyMs);
 }
 
+// A tab that comes back shows the view from when it was left, until the next one arrives.
+document.addEventListener("visibilitychange", () => document.querySelector("main").classList.add("stale"));
+
 setTimeout(keepFresh, everyMs);

@@ -1,0 +1,215 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/health"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
+)
+
+const (
+	reportLimit   = 2500 * time.Millisecond
+	mostExtraWait = 3 * time.Second // so that an operator's command still gets its answer
+)
+
+// A survey is what the sites have said when they were asked for the status.
+type survey struct {
+	from    topology.SiteID
+	reports []*protocol.SiteReport                  // by site; nil if no healer there leads and answers
+	reach   map[*topology.Process][]topology.SiteID // by gateway, of those that have said
+}
+
+// reached says that some gateway of another site reaches one of this site's.
+func (s *survey) reached(site topology.SiteID) bool {
+	return site == s.from || s.wayTo(site) != nil
+}
+
+// wayTo gives a gateway of another site that reaches this one, or nil.
+func (s *survey) wayTo(site topology.SiteID) (way *topology.Process) {
+	for gateway, sites := range s.reach {
+		leads := gateway.Site != site && slices.Contains(sites, site)
+		if leads && (way == nil || gateway.Name < way.Name) {
+			way = gateway
+		}
+	}
+	return way
+}
+
+// oneWay is a link's state by the word of the gateways at one end.
+func (s *survey) oneWay(from, to topology.SiteID) report.LinkState {
+	state := report.LinkUnknown
+	for gateway, sites := range s.reach {
+		if gateway.Site == from && slices.Contains(sites, to) {
+			return report.LinkUp
+		} else if gateway.Site == from {
+			state = report.LinkDown
+		}
+	}
+	return state
+}
+
+// link is down if either end finds it so.
+func (s *survey) link(a, b topology.SiteID) report.LinkState {
+	there, back := s.oneWay(a, b), s.oneWay(b, a)
+	if there == report.LinkUnknown || back == report.LinkDown {
+		return back
+	}
+	return there
+}
+
+// survey asks every site. One that this gateway does not reach is asked through another, so that a cut link
+// gives the same status at every gateway.
+func (g *Gateway) survey(ctx context.Context, q protocol.StatusRequest) *survey {
+	c := g.Cluster()
+	q.ExtraWait = g.extraWait()
+	s := &survey{from: g.Self.Site}
+	var own []topology.SiteID
+	var wg sync.WaitGroup
+	wg.Go(func() { own = g.reach(ctx, reportLimit+q.ExtraWait) })
+	wg.Go(func() { s.reach = g.askReach(ctx, reportLimit+q.ExtraWait) })
+	wg.Go(func() { s.reports = g.askSites(ctx, q) })
+	wg.Wait()
+	s.reach[g.Self] = own
+	for _, site := range c.Sites {
+		missed := s.reports[site.ID] == nil && !slices.Contains(own, site.ID)
+		if way := s.wayTo(site.ID); missed && way != nil {
+			wg.Go(func() { s.reports[site.ID] = g.askThrough(ctx, way, site.ID, q) })
+		}
+	}
+	wg.Wait()
+	return s
+}
+
+// extraWait is how much longer answers may take while this gateway's peers are late.
+func (g *Gateway) extraWait() time.Duration {
+	return min(g.relay.Peers().ProbeLimit(time.Now())-health.LeastProbeLimit, mostExtraWait)
+}
+
+// askSites gives each site's report.
+func (g *Gateway) askSites(ctx context.Context, q protocol.StatusRequest) []*protocol.SiteReport {
+	sites := g.Cluster().Sites
+	reports := make([]*protocol.SiteReport, len(sites))
+	var wg sync.WaitGroup
+	for _, site := range sites {
+		wg.Go(func() { reports[site.ID] = g.ask(ctx, site, &q) })
+	}
+	wg.Wait()
+	return reports
+}
+
+// askReach gives the sites that each other gateway reaches, of those that answer this one.
+func (g *Gateway) askReach(ctx context.Context, limit time.Duration) map[*topology.Process][]topology.SiteID {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	var (
+		mu  sync.Mutex
+		wg  sync.WaitGroup
+		all = make(map[*topology.Process][]topology.SiteID)
+	)
+	for _, site := range g.Cluster().Sites {
+		for _, p := range site.Gateways {
+			if p.Name == g.Self.Name || !g.relay.Answers(p.Name) {
+				continue
+			}
+			wg.Go(func() {
+				if sites, err := protocol.Reach.Call(ctx, g.client, wire.Control, p, new(limit*2/3)); err == nil {
+					mu.Lock()
+					defer mu.Unlock()
+					all[p] = *sites
+				}
+			})
+		}
+	}
+	wg.Wait()
+	return all
+}
+
+func (g *Gateway) serveReach(ctx context.Context, limit *time.Duration) (*[]topology.SiteID, error) {
+	return new(g.reach(ctx, min(*limit, reportLimit+mostExtraWait))), nil
+}
+
+// reach gives the sites of which this gateway reaches one.
+func (g *Gateway) reach(ctx context.Context, limit time.Duration) (sites []topology.SiteID) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	c := g.Cluster()
+	reached := make([]bool, len(c.Sites))
+	var wg sync.WaitGroup
+	for _, site := range c.Sites {
+		wg.Go(func() { reached[site.ID] = g.reaches(ctx, site) })
+	}
+	wg.Wait()
+	for _, site := range c.Sites {
+		if reached[site.ID] {
+			sites = append(sites, site.ID)
+		}
+	}
+	return sites
+}
+
+// reaches asks again if the last probes failed, since a gateway may have just started.
+func (g *Gateway) reaches(ctx context.Context, site *topology.Site) bool {
+	if g.relay.Health().Reaches(site.ID) {
+		return true
+	}
+	answers := make(chan error, len(site.Gateways))
+	for _, p := range site.Gateways {
+		go func() {
+			_, err := protocol.Probe.Call(ctx, g.client, wire.Control, p, new(wire.Empty))
+			answers <- err
+		}()
+	}
+	for range site.Gateways {
+		if err := <-answers; err == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// askThrough is ask by way of another gateway.
+func (g *Gateway) askThrough(ctx context.Context, way *topology.Process, site topology.SiteID, q protocol.StatusRequest) *protocol.SiteReport {
+	ctx, cancel := context.WithTimeout(ctx, reportLimit+2*q.ExtraWait)
+	defer cancel()
+	r, err := protocol.SiteStatusOf.Call(ctx, g.client, wire.Control, way, &protocol.SiteStatusRequest{Site: site, Request: q})
+	if err != nil {
+		return nil
+	}
+	return r
+}
+
+func (g *Gateway) serveSiteStatus(ctx context.Context, q *protocol.SiteStatusRequest) (*protocol.SiteReport, error) {
+	sites := g.Cluster().Sites
+	if int(q.Site) >= len(sites) {
+		return nil, errors.New("there is no such site")
+	}
+	if r := g.ask(ctx, sites[q.Site], &q.Request); r != nil {
+		return r, nil
+	}
+	return nil, errors.New("no healer of that site leads and answers")
+}
+
+// ask gives nil if no healer of the site leads and answers.
+func (g *Gateway) ask(ctx context.Context, site *topology.Site, q *protocol.StatusRequest) *protocol.SiteReport {
+	first := int(g.leaders[site.ID].Load())
+	for i := first; i < first+len(site.Healers); i++ {
+		limited, cancel := context.WithTimeout(ctx, reportLimit+2*q.ExtraWait) // the call itself may be as late
+		r, err := protocol.SiteStatus.Call(limited, g.client, wire.Control, site.Healers[i%len(site.Healers)], q)
+		cancel()
+		if err == nil {
+			g.leaders[site.ID].Store(int32(i % len(site.Healers)))
+			return r
+		}
+		if limited.Err() == context.DeadlineExceeded && !g.relay.Health().Reaches(site.ID) {
+			break
+		}
+	}
+	return nil
+}

@@ -1,0 +1,48 @@
+package monitor
+
+import (
+	"fmt"
+
+	"github.com/regrow-archive/regrow/internal/base/units"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+)
+
+// Charge is the cross-site traffic of all repairs so far, as it was or as it might have been.
+type Charge struct {
+	Name       string
+	Bytes      int64
+	PerRebuilt float64
+	Cost       string // with each byte at the price that its link then had
+}
+
+// Bill sets the repair traffic that was measured, first, beside its yardsticks.
+func Bill(s *report.Status) []Charge {
+	r := s.Repair
+	charge := func(name string, bytes int64, cost report.Nanodollars) Charge {
+		c := Charge{name, bytes, float64(bytes) / float64(max(1, r.RebuiltBytes)), units.Dollars(cost.Dollars())}
+		if r.PricedBytes == 0 && bytes > 0 {
+			c.Cost = unknown
+		}
+		return c
+	}
+	return []Charge{
+		charge("Measured", r.CrossSiteBytes, r.CrossSiteCost),
+		charge("Optimum", r.OptimumCrossSiteBytes, r.OptimumCost),
+		charge("Reed-Solomon, summed in each site", r.ReedSolomonSumsBytes, r.ReedSolomonSumsCost),
+		charge("Reed-Solomon", r.ReedSolomonBytes, r.ReedSolomonCost),
+	}
+}
+
+// BillNotes says in whole sentences where the bill is not exact.
+func BillNotes(s *report.Status) (notes []string) {
+	if s.Repair.RemainingBytes > 0 {
+		notes = append(notes, "Measured includes pieces of stripes that are still being rebuilt.")
+	}
+	if unpriced := s.Repair.RebuiltBytes - s.Repair.PricedBytes; unpriced > 0 {
+		notes = append(notes, fmt.Sprintf("The costs leave out %s rebuilt before release 0.2.0, when no prices were kept.", units.Bytes(unpriced)))
+	}
+	if Reporting(s) < len(s.Sites) {
+		notes = append(notes, "A site that does not report counts with the totals that it last saved.")
+	}
+	return notes
+}

@@ -1,0 +1,76 @@
+package monitor
+
+import (
+	"fmt"
+
+	"github.com/regrow-archive/regrow/internal/base/units"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+)
+
+// A status has a zero wherever nobody could say. The functions here write such figures, so that none passes for a fact.
+
+const unknown = "unknown"
+
+// Reporting counts the sites whose healers have given their part of the status.
+func Reporting(s *report.Status) (sites int) {
+	for _, site := range s.Sites {
+		if site.Reachable {
+			sites++
+		}
+	}
+	return sites
+}
+
+// Silence says why a site does not report, to follow its name.
+func Silence(s *report.Status, site string) string {
+	if s.Connected(site) {
+		return "has no healer that reports"
+	}
+	return "cannot be reached"
+}
+
+// Stored writes what the archive holds, before coding.
+func Stored(s *report.Status) string {
+	switch {
+	case !s.Uncounted:
+		return units.Bytes(s.StoredBytes)
+	case s.StoredBytes > 0:
+		return "at least " + units.Bytes(s.StoredBytes)
+	}
+	return unknown
+}
+
+// Tolerance says what the profile survives, which holds for the cluster only while nothing is amiss.
+func Tolerance(s *report.Status) string {
+	if s.Healthy {
+		return fmt.Sprintf("Profile %s: any %d nodes may fail.", s.Profile, s.ToleratedFailures)
+	}
+	return fmt.Sprintf("Profile %s gives a whole stripe a margin of %d.", s.Profile, s.ToleratedFailures)
+}
+
+// Margin writes a margin. One below zero counts nothing: it says only that the stripe may be unreadable.
+func Margin(margin int) string {
+	if margin < 0 {
+		return "below 0"
+	}
+	return units.Count(margin)
+}
+
+// Objects writes a metadata group's count of objects, which is not known without its quorum.
+func Objects(g report.Group) string {
+	if !g.Quorum {
+		return unknown
+	}
+	return units.Count(g.Objects)
+}
+
+// Space writes what a metadata group uses, as in "2.1 GB of 8.6 GB".
+func Space(g report.Group) string {
+	switch {
+	case g.Used == 0: // no database is empty
+		return unknown
+	case g.Quota == 0:
+		return units.Bytes(g.Used)
+	}
+	return units.Bytes(g.Used) + " of " + units.Bytes(g.Quota)
+}
