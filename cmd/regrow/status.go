@@ -149,7 +149,7 @@ func printSites(w io.Writer, status *report.Status) {
 		if s.RoomSeconds > 0 {
 			room += ", for " + units.Seconds(s.RoomSeconds)
 		}
-		row(w, s.Name, monitor.Census(s.States), units.Bytes(s.Used)+" of "+units.Bytes(s.Capacity), room, units.Count(s.Gateways), s.Healer,
+		row(w, s.Name, monitor.Census(s.States), monitor.Fill(s), room, units.Count(s.Gateways), s.Healer,
 			(time.Duration(s.ClockSkew) * time.Millisecond).Round(100*time.Millisecond).String(), units.Bytes(s.Unreferenced.Bytes))
 	}
 	for _, s := range sites {
@@ -163,7 +163,7 @@ func printDiskTime(w io.Writer, sites []report.Site) {
 	fmt.Fprintln(w, "\nDisk time, in the last few seconds")
 	row(w, "site", "on average", "the busiest disk", "")
 	for _, s := range sites {
-		if s.Reachable {
+		if s.Answering > 0 {
 			row(w, s.Name, monitor.DiskTime(s.Disks.Mean), monitor.DiskTime(s.Disks.Busiest), s.Disks.BusiestNode)
 		}
 	}
@@ -183,14 +183,16 @@ func printRacks(w io.Writer, sites []report.Site) {
 	}
 	const named = 4
 	fmt.Fprintln(w, "\nRacks")
-	row(w, "site", "rack", "nodes", "used", "not simply up")
+	row(w, "site", "rack", "nodes", "used on those that answer", "not simply up")
 	for _, site := range sites {
 		for _, rack := range monitor.Racks(site) {
 			states, used := map[string]int{}, int64(0)
 			var unwell []string
 			for _, n := range rack.Nodes {
 				states[n.State]++
-				used += n.Used
+				if !n.Absent {
+					used += n.Used
+				}
 				if n.State != "up" {
 					unwell = append(unwell, fmt.Sprintf("%s (%s, %s)", n.Name, n.State, monitor.Plural(n.Slots, "slot")))
 				}

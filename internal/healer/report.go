@@ -154,6 +154,9 @@ func (h *leader) reportProcesses(r *protocol.SiteReport, asked time.Time, detail
 		judged := h.core.Node(p.ID)
 		state := label(w, judged, asked, h.snapshot.Draining[p.ID], slots[p.ID])
 		r.Site.States[state]++
+		if judged.State.Present() && !w.missed(asked) && !w.stalled() {
+			r.Site.Answering++
+		}
 		if judged.State.Present() {
 			r.Site.Used, r.Site.Capacity = r.Site.Used+w.node.Used, r.Site.Capacity+p.Capacity
 			r.Site.Disks.Add(p.Name, w.disk)

@@ -136,7 +136,8 @@ type Site struct {
 	Healer     string         `json:"healer,omitempty"`
 	Gateways   int            `json:"gateways"` // that answer
 	Running    []Running      `json:"running,omitempty"`
-	NodeCount  int            `json:"node_count"` // in the topology, so it is known even if the site does not report
+	NodeCount  int            `json:"node_count"`      // in the topology, so it is known even if the site does not report
+	Answering  int            `json:"nodes_answering"` // the figures on disks below are of these alone
 	States     map[string]int `json:"nodes_by_state"`
 	Used       int64          `json:"used_bytes"`
 	Capacity   int64          `json:"capacity_bytes"`

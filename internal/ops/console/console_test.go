@@ -42,6 +42,8 @@ func rackDown() monitor.Sample {
 			node := report.Node{Name: fmt.Sprintf("site%d-%d", i, n), Rack: fmt.Sprint("rack", n/40), State: "up", Slots: 9}
 			if i == 0 && n/40 == 2 {
 				node.State = "dead"
+			} else {
+				site.Answering++
 			}
 			site.States[node.State]++
 			site.Nodes = append(site.Nodes, node)

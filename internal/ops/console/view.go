@@ -28,6 +28,7 @@ var formats = template.FuncMap{
 	"margin":    monitor.Margin,
 	"silence":   monitor.Silence,
 	"notes":     monitor.BillNotes,
+	"fill":      monitor.Fill,
 	"unwell":    unwell,
 	"seconds":   units.Seconds,
 	"racks":     monitor.Racks,
@@ -53,7 +54,6 @@ type view struct {
 	Reporting        int // sites
 	Answering, Nodes int64
 	Unheard          int64 // the nodes of the other sites
-	Paused           bool  // in some site
 	Used, Capacity   int64
 	Lowest           marginBar
 	Finish           string
@@ -149,12 +149,7 @@ func (v *view) addSite(site report.Site) {
 	if !site.Reachable {
 		v.Unheard += int64(site.NodeCount)
 	}
-	for state, n := range site.States {
-		if monitor.Answers(state) {
-			v.Answering += int64(n)
-		}
-	}
-	v.Paused = v.Paused || site.RepairPaused
+	v.Answering += int64(site.Answering)
 	v.Used, v.Capacity = v.Used+site.Used, v.Capacity+site.Capacity
 	v.Dense = v.Dense || len(site.Nodes) > 64
 }

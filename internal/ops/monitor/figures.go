@@ -40,6 +40,14 @@ func Stored(s *report.Status) string {
 	return unknown
 }
 
+// Fill writes what a site's answering nodes hold, as in "2 PB of 4.5 PB".
+func Fill(site report.Site) string {
+	if site.Capacity == 0 {
+		return "no disk reports"
+	}
+	return units.Bytes(site.Used) + " of " + units.Bytes(site.Capacity)
+}
+
 // Tolerance says what the profile survives, which holds for the cluster only while nothing is amiss.
 func Tolerance(s *report.Status) string {
 	if s.Healthy {

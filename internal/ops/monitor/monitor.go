@@ -48,7 +48,7 @@ type Pace struct {
 
 // next is not known if a process has come, gone or restarted, since the counters are sums over those that answer.
 func (last Pace) next(before, now report.Site, seconds float64) Pace {
-	p := Pace{Known: seconds > 0 && now.Reachable && before.Gateways == now.Gateways && maps.Equal(before.States, now.States)}
+	p := Pace{Known: seconds > 0 && now.Gateways > 0 && before.Gateways == now.Gateways && maps.Equal(before.States, now.States)}
 	rate := func(from, to int64) float64 {
 		p.Known = p.Known && to >= from
 		return float64(to-from) / seconds

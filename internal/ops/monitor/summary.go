@@ -86,7 +86,7 @@ func (f *facts) add(format string, args ...any) { *f = append(*f, fmt.Sprintf(fo
 func siteFacts(s *report.Status) (f facts) {
 	leaderless := len(s.Metadata) > 0 && !s.Metadata[0].Quorum && Reporting(s) == 0
 	for _, site := range s.Sites {
-		switch silent := Silent(site); {
+		switch silent := site.NodeCount - site.Answering; {
 		case leaderless && s.Connected(site.Name):
 		case !site.Reachable:
 			f.add("Site %s %s.", site.Name, Silence(s, site.Name))
@@ -129,16 +129,6 @@ func servesAll(s *report.Status) bool {
 	margin, _ := LowestMargin(s)
 	withinReach := !s.Uncounted && margin >= 0 && len(s.CutLinks()) == 0
 	return withinReach && !slices.ContainsFunc(s.Problems, severe)
-}
-
-// Silent counts the nodes of a reporting site that do not answer.
-func Silent(site report.Site) (nodes int) {
-	for state, n := range site.States {
-		if !Answers(state) {
-			nodes += n
-		}
-	}
-	return nodes
 }
 
 // Unknown stands for the status of a cluster that gives none.

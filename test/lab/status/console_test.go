@@ -125,12 +125,12 @@ func TestTheConsoleNamesDeadNodesAndPromisesNothingBesideThem(t *testing.T) {
 	b, stopConsole := openConsole(t, c)
 
 	c.Run("repair", "pause")
-	c.Lab("destroy", "a-node001", "a-node005", "a-node009")
+	c.Lab("destroy", "a-node001", "a-node005")
 	b.Await(`text("#losses").includes("a-node005") && text("#ends").includes("paused") && ` + lacks("may fail"))
 	b.Screenshot("paused")
 
 	c.Lab("kill", labtest.Names(append(c.Processes("node", "b"), c.Processes("node", "c")...))...)
-	b.Await(`count(".node.dead[title]") == 31 && text("#lowest").includes("may be unreadable") && ` + lacks("may fail|full speed|losses survived"))
+	b.Await(`count(".node.dead[title]") == 30 && text("#lowest").includes("may be unreadable") && ` + lacks("may fail|full speed|losses survived|of 0 B"))
 	b.Screenshot("unreadable")
 
 	stopConsole()

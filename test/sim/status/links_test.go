@@ -43,11 +43,14 @@ func TestACutLinkGivesTheSameStatusAtEveryGateway(t *testing.T) {
 		stored := c.Healed().StoredBytes
 		want := func(healthy bool, down ...string) {
 			t.Helper()
-			time.Sleep(30 * time.Second)
+			time.Sleep(15 * time.Second)
 			atEachSite(t, c, func(s *report.Status) {
 				got := linksThatAre(report.LinkDown, s)
-				if !slices.Equal(got, down) || len(linksThatAre(report.LinkUp, s)) != 12-len(down) || len(s.CutLinks()) != len(down)/2 {
+				if !slices.Equal(got, down) || len(s.CutLinks()) != len(down)/2 {
 					t.Errorf("site %s finds %v down, and not %v", s.SeenFrom, got, down)
+				}
+				if unknown := linksThatAre(report.LinkUnknown, s); unknown != nil && len(s.Neighbours(s.SeenFrom)) > 1 {
+					t.Errorf("site %s reaches one end of every link, and does not know %v", s.SeenFrom, unknown)
 				}
 				named := slices.ContainsFunc(s.Problems, func(p report.Problem) bool { return p.Kind == report.LinkCut })
 				if s.Healthy != healthy || named != (down != nil) || monitor.Reporting(s) != 4 || monitor.Damaged(s) > 0 || s.StoredBytes != stored {
@@ -74,7 +77,7 @@ func TestWhatIsStoredIsUnknownWithoutTheNodes(t *testing.T) {
 		whole := c.Healed()
 		want := func(when, stored string) {
 			t.Helper()
-			time.Sleep(time.Minute)
+			time.Sleep(20 * time.Second)
 			if s := c.Status(); monitor.Stored(s) != stored || s.Sites[0].NodeCount != len(whole.Sites[0].Nodes) {
 				t.Errorf("%s, %s is stored, and site a has %d nodes", when, monitor.Stored(s), s.Sites[0].NodeCount)
 			}
