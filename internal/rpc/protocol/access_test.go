@@ -66,6 +66,8 @@ var doors = []door{
 	opensFor(Hints, gateway),
 	opensFor(Fold, gateway, node),
 	opensFor(Missed, gateway),
+	opensFor(Reach, gateway),
+	opensFor(SiteStatusOf, gateway),
 	opensFor(Blocks, gateway),
 	opensFor(Announce, gateway),
 	opensFor(Pack, gateway),
