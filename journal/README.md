@@ -115,6 +115,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [maintenance](maintenance.md) | Nodes in maintenance do not count as dead, and only slots that a volume cannot spare are rebuilt. |
 | [logbook](logbook.md) | Each gateway keeps the access log in its own files, and one command searches them all. |
 | [releases](releases.md) | Tests keep the data and the calls of each release, so that later ones stay compatible. |
+| [formats-that-grow](formats-that-grow.md) | Records and messages have keyed fields, old layouts are migrated as they are read, and a cluster has one format version. |
 | [console](console.md) | The server renders the console, from the same code as `regrow status`. |
 
 ## How it is tested
@@ -276,7 +277,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [key-commands-miss-new-members](bug-key-commands-miss-new-members.md) | fixed | If a catalog group's members had all been replaced since `pki/trust` was copied, `regrow key revoke` and its like failed. |
 | [check-without-map](bug-check-without-map.md) | fixed | With the map erased, `regrow check` called every object unreadable. |
 | [restore-takes-unmapped-write](bug-restore-takes-unmapped-write.md) | fixed | After a restore of the map, a later restore could give a key a PUT that had got 503, in a volume that the map lacks, and set its acknowledged version aside. |
-| [old-apply-drops-removed-names](bug-old-apply-drops-removed-names.md) | **open** | If 0.1.0's `regrow apply` is used after 0.1.1's has removed a process, it drops the list of removed names. A copy of `pki` that never had that certificate then accepts the name again, and a stolen certificate would work. |
+| [old-apply-drops-removed-names](bug-old-apply-drops-removed-names.md) | fixed | If 0.1.0's `regrow apply` is used after 0.1.1's has removed a process, it drops the list of removed names. A copy of `pki` that never had that certificate then accepts the name again, and a stolen certificate would work. |
 | [restore-disowns-absent-site](bug-restore-disowns-absent-site.md) | fixed | If the cluster map was restored while a site's nodes were off, and no backup had their volumes, the site's fragments were rebuilt over the links when it returned, although it still had them. |
 | [partial-stripe-stops-a-restore](bug-partial-stripe-stops-a-restore.md) | fixed | After the loss of the map, a restore asked for `--accept-loss` if the first stripe of a volume was half freed or half written, although nothing was lost. |
 | [restore-takes-foreign-disks](bug-restore-takes-foreign-disks.md) | fixed | If disks of a pilot with the same cluster file and `pki` were running during a restore of all the metadata, its small objects became current, and one such disk could spoil the layout of a volume. |
@@ -444,7 +445,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [slow-target-loses-its-work](bug-slow-target-loses-its-work.md) | fixed | If a repair's target turned slow, fragments that it had just stored could be rebuilt again on another node. |
 | [unused-parts-look-lost](bug-unused-parts-look-lost.md) | fixed | Over 4,096 unused parts of one upload raised the alarm for lost records. |
 | [latin1-command-is-not-logged](bug-latin1-command-is-not-logged.md) | fixed | A command with an argument that was not UTF-8 was not logged. |
-| [early-verdicts](bug-early-verdicts.md) | **open** | A cluster of 0.1.0 that is upgraded in its first 10 s stores verdicts that its healers take for unreferenced data. |
+| [early-verdicts](bug-early-verdicts.md) | fixed | A cluster of 0.1.0 that is upgraded in its first 10 s stores verdicts that its healers take for unreferenced data. |
 | [diskless-node-is-forgotten](bug-diskless-node-is-forgotten.md) | fixed | A node that ran without its disk was forgotten as a former holder, so its copies later raised a false warning. |
 
 ## Tests that failed at random

@@ -65,7 +65,6 @@ type Gateway struct {
 	watcher      *fence.Watcher
 	relay        *relay.Relay
 	archive      *object.Archive
-	witness      *witness
 	recoder      *recode.Recoder
 	patrol       *check.Patrol
 	doomed       *check.Doomed
@@ -107,8 +106,7 @@ func New(c Config) *Gateway {
 		})
 	}
 	g.archive = archiveFor(pace.Foreground)
-	g.witness = &witness{Archive: g.archive, looked: make(chan struct{})}
-	g.S3.Catalog.RequireVerdicts(g.witness)
+	g.S3.Catalog.RequireVerdicts(witness{g.archive})
 	g.recoder = g.newRecoder(archiveFor(pace.Recode))
 	g.patrol = g.newPatrol()
 	g.doomed = check.NewDoomed(&g.patrol.Checker, g.archive.Labels)
@@ -192,7 +190,6 @@ func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
 	defer wg.Wait()
 	wg.Go(func() { g.logbook.Run(rest) })
 	wg.Go(func() { g.receipts.Run(rest) })
-	wg.Go(func() { g.awaitUpgrade(rest) })
 	wg.Go(func() { g.Map.Follow(rest) })
 	wg.Go(func() { g.S3.Catalog.Watch(rest) })
 	wg.Go(func() { g.watcher.Run(rest) })

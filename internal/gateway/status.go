@@ -58,13 +58,6 @@ func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*repor
 			g.saved.Store(new(s.Repair.Totals))
 		}
 	}
-	if g.witness.unwanted.Load() {
-		s.Add(report.Problem{
-			Kind: "no-verdicts", Severity: report.Warning,
-			Text:   "No verdicts are stored, since a site's leading healer seems to be of release 0.1.0. A restore could not tell which of these writes and deletes won.",
-			Action: "Finish the upgrade. If there is none, someone with a healer's certificate is forging its site's records: see docs/security.md.",
-		})
-	}
 	var err error
 	s.WritableVolumes, err = g.writable()
 	if err != nil {

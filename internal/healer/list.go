@@ -96,11 +96,6 @@ func (h *leader) lookAt(ctx context.Context, v *volume.Volume, sites []topology.
 func (h *leader) inspect(ctx context.Context, site topology.SiteID, q protocol.VolumeStripes) (answer *protocol.Inspection) {
 	h.contact(ctx, site, func(ctx context.Context, gateway *topology.Process) (err error) {
 		answer, err = protocol.Inspect.Call(ctx, h.client, wire.Control, gateway, &protocol.InspectRequest{Volumes: []protocol.VolumeStripes{q}})
-		if _, refused := errors.AsType[*wire.RemoteError](err); refused { // as 0.1.0 does; the worker then finds out for itself
-			answer, err = new(protocol.Inspection), nil
-		} else if err != nil {
-			answer = nil
-		}
 		return err
 	})
 	return answer

@@ -85,7 +85,7 @@ func (h *leader) pollNode(ctx context.Context, w *polled) {
 	q, boot := &protocol.NodePoll{Receipt: h.receiptFor(w), Mended: h.core.Mended(w.ID)}, w.meter.Boot
 	h.mu.Unlock()
 	for _, s := range strays {
-		q.Drop(s)
+		q.Strays = append(q.Strays, s)
 	}
 
 	limited, cancel := pace.WithPatience(ctx, h.patience)

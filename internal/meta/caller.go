@@ -14,10 +14,11 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/route"
 )
 
-// Members put questions to each other as POST /v1/VERB on the peer port, with CBOR both ways.
+// Members put questions to each other as POST /v1/FORMATS/VERB on the peer port, with CBOR both ways.
 const (
 	verbPrefix    = "/v1/"
 	maxMessage    = 4 << 10
@@ -28,6 +29,7 @@ const (
 
 // caller puts questions to a member's peers.
 type caller struct {
+	file   func() *topology.Cluster
 	peers  func() []*topology.Process
 	client *http.Client
 }
@@ -53,7 +55,7 @@ func newCaller(file func() *topology.Cluster, from topology.SiteID, peers func()
 		}
 		return secure, nil
 	}
-	return &caller{peers, &http.Client{Transport: &http.Transport{DialTLSContext: dial, DisableCompression: true}}}
+	return &caller{file, peers, &http.Client{Transport: &http.Transport{DialTLSContext: dial, DisableCompression: true}}}
 }
 
 // refusal is the error of a member that runs, and answers.
@@ -69,7 +71,8 @@ func call[A any](ctx context.Context, c *caller, peer, verb string, timeout time
 	if err != nil {
 		return answer, err
 	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+peer+verbPrefix+verb, bytes.NewReader(body))
+	formats := c.file().Edition.Formats()
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+peer+verbPrefix+formats.String()+"/"+verb, bytes.NewReader(body))
 	if err != nil {
 		return answer, err
 	}
@@ -82,15 +85,25 @@ func call[A any](ctx context.Context, c *caller, peer, verb string, timeout time
 	if body, err = io.ReadAll(io.LimitReader(resp.Body, maxMessage)); err != nil {
 		return answer, err
 	}
-	if resp.StatusCode != http.StatusOK {
-		return answer, refusal(bytes.TrimSpace(body))
+	switch resp.StatusCode {
+	case http.StatusOK:
+		err = cbor.Unmarshal(body, &answer)
+	case http.StatusNotFound, http.StatusUpgradeRequired: // a release before 0.2.0 knows no path with formats, and states none
+		err = &incompatible{peer, formats, release.ParseFormats(resp.Header.Get(release.Header))}
+	default:
+		err = refusal(bytes.TrimSpace(body))
 	}
-	err = cbor.Unmarshal(body, &answer)
 	return answer, err
 }
 
 // callAll asks every peer at once, and returns the answers of those that gave one.
 func callAll[A any](ctx context.Context, c *caller, verb string, timeout time.Duration, question any) []A {
+	answers, _ := callEach[A](ctx, c, verb, timeout, question)
+	return answers
+}
+
+// callEach is callAll, with the errors of the others.
+func callEach[A any](ctx context.Context, c *caller, verb string, timeout time.Duration, question any) (_ []A, failures []error) {
 	var (
 		wg      sync.WaitGroup
 		mu      sync.Mutex
@@ -98,15 +111,18 @@ func callAll[A any](ctx context.Context, c *caller, verb string, timeout time.Du
 	)
 	for _, p := range c.peers() {
 		wg.Go(func() {
-			if answer, err := call[A](ctx, c, p.Name, verb, timeout, question); err == nil {
-				mu.Lock()
-				defer mu.Unlock()
+			answer, err := call[A](ctx, c, p.Name, verb, timeout, question)
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				failures = append(failures, err)
+			} else {
 				answers = append(answers, answer)
 			}
 		})
 	}
 	wg.Wait()
-	return answers
+	return answers, failures
 }
 
 // answer makes the handler for one verb. The asker has been authenticated.

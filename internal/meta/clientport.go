@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/release"
 )
 
 const (
@@ -37,7 +38,7 @@ func serveClients(r *run, listener net.Listener, config *tls.Config, a access) (
 	closing, refuse := context.WithCancel(ctx)
 	port := &clientPort{run: r, access: a, closing: closing}
 	port.barrier = newBarrier(ctx, r.untilNewLeader(r.readIndex), r.untilNewLeader(r.commitNothing))
-	server := v3rpc.Server(r.EtcdServer, config, port.call, grpc.ChainStreamInterceptor(a.checkStream, port.endWithPort, port.holdStream),
+	server := v3rpc.Server(r.EtcdServer, config, port.call, grpc.ChainStreamInterceptor(port.checkStreamFormats, a.checkStream, port.endWithPort, port.holdStream),
 		grpc.UnaryInterceptor(callUnseated), grpc.StreamInterceptor(streamUnseated), // these come before etcd's own
 		grpc.InitialWindowSize(grpcWindow), grpc.InitialConnWindowSize(grpcWindow),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: pingEvery / 2}),
@@ -82,6 +83,9 @@ func (s streamUntil) SendMsg(m any) error {
 }
 
 func (p *clientPort) call(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	if err := p.checkFormats(ctx); err != nil {
+		return nil, err
+	}
 	if err := p.access.check(ctx, req); err != nil {
 		return nil, err
 	}
@@ -89,6 +93,7 @@ func (p *clientPort) call(ctx context.Context, req any, _ *grpc.UnaryServerInfo,
 		return nil, err
 	}
 	if _, probe := req.(*pb.StatusRequest); probe {
+		_ = grpc.SetHeader(ctx, metadata.Pairs(release.Header, p.formats().String())) // which fails only once it is sent
 		if p.run.hung() {
 			_ = grpc.SendHeader(ctx, metadata.Pairs(hungHeader, "")) // which fails only if the client has gone
 		}

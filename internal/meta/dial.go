@@ -89,11 +89,11 @@ func endpointsOf(c *topology.Cluster, g *topology.Group, from topology.SiteID, i
 			return nil, noCreds
 		}
 		dial := func(ctx context.Context, _ string) (net.Conn, error) { return route.Dial(ctx, c, from, p) }
-		conn, err := connect(p.Name, grpccreds.NewTLS(creds.client(p.Name)), grpc.WithContextDialer(dial))
+		conn, err := connect(p.Name, grpccreds.NewTLS(creds.client(p.Name)), grpc.WithContextDialer(dial), stating(c.Edition.Formats()))
 		if err != nil {
 			return nil, err
 		}
-		endpoints = append(endpoints, &endpoint{name: p.Name, local: p.Site == from, conn: conn})
+		endpoints = append(endpoints, &endpoint{name: p.Name, member: true, local: p.Site == from, conn: conn})
 	}
 	for _, address := range g.Endpoints {
 		u, err := url.Parse(address)

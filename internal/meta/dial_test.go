@@ -23,6 +23,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/metatest"
+	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/route"
 )
@@ -200,7 +201,7 @@ func TestOnlyTheRightCertificatesOpenThePorts(t *testing.T) {
 		{"nobody", &tls.Config{ServerName: target.Name, RootCAs: admin.roots}, false, false},
 		{"another cluster", foreign(t, target.Name, admin.roots), false, false},
 	} {
-		conn := must(connect(route.Local(target.Addr), grpccreds.NewTLS(c.config)))
+		conn := must(connect(route.Local(target.Addr), grpccreds.NewTLS(c.config), stating(release.Supported)))
 		_, err := pb.NewKVClient(conn).Range(t.Context(), &pb.RangeRequest{Key: []byte("k")})
 		if conn.Close(); (err == nil) != c.client {
 			t.Errorf("%s at the client port: %v", c.who, err)

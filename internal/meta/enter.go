@@ -29,7 +29,10 @@ func (m *member) enter(ctx context.Context) error {
 	}
 	w, complainAt := watch{first: time.Now()}, time.Now().Add(2*patience)
 	for {
-		view := m.look(ctx, log, &w)
+		view, fatal := m.look(ctx, log, &w)
+		if fatal != nil {
+			return fatal
+		}
 		view.Doubtful = m.doubtful.Load()
 		if err := m.learn(view.Self.Latest); err != nil {
 			return err
@@ -131,10 +134,10 @@ func (w *watch) timeout() time.Duration {
 	return min(askTimeout+time.Since(w.first)/8, changeTimeout)
 }
 
-// look asks every peer for its report.
-func (m *member) look(ctx context.Context, log disk.Log, w *watch) guard.View {
+// look asks every peer for its report. An error means that the member must not start.
+func (m *member) look(ctx context.Context, log disk.Log, w *watch) (guard.View, error) {
 	began := time.Now()
-	peers := callAll[guard.Report](ctx, m.caller, "report", w.timeout(), struct{}{})
+	peers, failures := callEach[guard.Report](ctx, m.caller, "report", w.timeout(), struct{}{})
 	ledger, _ := m.snapshot()
 	self := guard.Report{
 		Name: m.Self.Name, Blank: m.folder.Blank(), History: ledger.History, Term: log.Term, Last: log.Last,
@@ -153,7 +156,7 @@ func (m *member) look(ctx context.Context, log disk.Log, w *watch) guard.View {
 		Self:  self.Among(all...),
 		Count: ledger.Count, First: m.group.Members[0].Name == m.Self.Name,
 		Size: len(m.group.Members), Peers: peers, Waited: time.Since(w.since) > patience,
-	}
+	}, barred(failures)
 }
 
 // ask turns the leader's voucher into the next step.

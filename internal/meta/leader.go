@@ -148,7 +148,7 @@ func (m *member) handOver(run *run) {
 		return
 	}
 	var answered []*topology.Process
-	present := &caller{func() []*topology.Process { return answered }, m.caller.client}
+	present := &caller{m.Latest, func() []*topology.Process { return answered }, m.caller.client}
 	for _, r := range callAll[guard.Report](context.Background(), m.caller, "report", askTimeout, struct{}{}) {
 		if p := m.peer(r.Name); p != nil {
 			answered = append(answered, p)

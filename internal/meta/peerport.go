@@ -19,6 +19,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/disk"
 	"github.com/regrow-archive/regrow/internal/meta/guard"
+	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
@@ -47,7 +48,7 @@ func (m *member) peerServer() *http.Server {
 		"digest":  answer(m.testify),
 		"hush":    answer(m.hush),
 	} {
-		mux.Handle("POST "+verbPrefix+verb, handler)
+		m.handle(mux, verb, handler)
 	}
 	mux.HandleFunc(rafthttp.RaftStreamPrefix+"/", m.raftStream)
 	mux.HandleFunc(rafthttp.RaftPrefix, m.raftPost)
@@ -55,8 +56,8 @@ func (m *member) peerServer() *http.Server {
 	mux.HandleFunc(rafthttp.ProbingPrefix, stallProbe)
 	mux.HandleFunc("/", m.toEtcd)
 	operator := http.NewServeMux()
-	operator.Handle("POST "+verbPrefix+"report", answer(m.report))
-	operator.Handle("POST "+verbPrefix+"reform", answer(m.askedToReform))
+	m.handle(operator, "report", answer(m.report))
+	m.handle(operator, "reform", answer(m.askedToReform))
 	return &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			if _, role := pki.PeerOf(r.TLS); role == topology.Admin {
@@ -72,6 +73,19 @@ func (m *member) peerServer() *http.Server {
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(m.Log.Handler(), slog.LevelDebug),
 	}
+}
+
+// handle serves a verb to those with whom this member has a format in common. No other can join the group.
+func (m *member) handle(mux *http.ServeMux, verb string, serve http.HandlerFunc) {
+	mux.HandleFunc("POST "+verbPrefix+"{formats}/"+verb, func(w http.ResponseWriter, r *http.Request) {
+		own := m.Latest().Edition.Formats()
+		if err := release.Check(release.ParseFormats(r.PathValue("formats")), own); err != nil {
+			w.Header().Set(release.Header, own.String())
+			http.Error(w, err.Error(), http.StatusUpgradeRequired)
+			return
+		}
+		serve(w, r)
+	})
 }
 
 func askerOf(r *http.Request) string {

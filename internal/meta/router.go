@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
@@ -43,11 +44,12 @@ const (
 	healthy
 )
 
-// endpoint is one member, as a client sees it. The router's lock guards all but the first three fields.
+// endpoint is one member, as a client sees it. The router's lock guards all but the first four fields.
 type endpoint struct {
-	name  string
-	local bool
-	conn  *grpc.ClientConn
+	name   string
+	member bool // and not the user's own etcd
+	local  bool
+	conn   *grpc.ClientConn
 
 	health  health
 	problem error
@@ -147,7 +149,10 @@ func (r *router) ask(ctx context.Context, e *endpoint, tardy bool) (health, erro
 	answered := make(chan error, 1)
 	go func() {
 		var err error
-		state, err = pb.NewMaintenanceClient(e.conn).Status(ctx, &pb.StatusRequest{})
+		var header metadata.MD
+		if state, err = pb.NewMaintenanceClient(e.conn).Status(ctx, &pb.StatusRequest{}, grpc.Header(&header)); err == nil {
+			err = r.checkFormats(e, header)
+		}
 		answered <- err
 	}()
 	var err error

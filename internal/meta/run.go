@@ -176,7 +176,7 @@ func (m *member) widenTrust(ctx context.Context) error {
 		if err != nil {
 			continue // caught in the middle of a write
 		}
-		view := m.look(ctx, log, &w)
+		view, _ := m.look(ctx, log, &w) // what would bar a start is no reason to stop
 		if view.Behind() {
 			return errReenter
 		}

@@ -24,7 +24,7 @@ func newPermit() *permit {
 	return p
 }
 
-func (p *permit) draw() { p.current.Store(max(rand.Uint64(), uint64(protocol.UnknownPermit)+1)) }
+func (p *permit) draw() { p.current.Store(max(rand.Uint64(), 1)) }
 
 func (p *permit) get() protocol.Permit { return protocol.Permit(p.current.Load()) }
 
@@ -38,13 +38,13 @@ func (p *permit) revoke(ctx context.Context) error {
 	return nil
 }
 
-// use calls free unless the permit that was shown is outdated. A healer of 0.1.0 shows none.
+// use calls free unless the permit that was shown is outdated.
 func (p *permit) use(ctx context.Context, shown protocol.Permit, free func() error) (outdated bool, _ error) {
 	if err := p.inUse.Acquire(ctx, 1); err != nil {
 		return false, err
 	}
 	defer p.inUse.Release(1)
-	if shown != 0 && shown != p.get() {
+	if shown != p.get() {
 		return true, nil
 	}
 	return false, free()

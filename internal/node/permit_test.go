@@ -21,11 +21,11 @@ func TestNothingIsFreedUnderAPermitOnceItIsRevoked(t *testing.T) {
 		if err := p.revoke(t.Context()); err != nil || len(freed) != 1 {
 			t.Fatalf("it has not waited for the call under way: %v", err)
 		}
-		if !free(old) || !free(protocol.UnknownPermit) || !free(newPermit().get()) || len(freed) != 1 {
+		if !free(old) || !free(0) || !free(newPermit().get()) || len(freed) != 1 {
 			t.Error("another permit was taken")
 		}
-		if free(p.get()) || free(0) || len(freed) != 3 {
-			t.Error("the new permit was refused, or a healer of 0.1.0")
+		if free(p.get()) || len(freed) != 2 {
+			t.Error("the new permit was refused")
 		}
 	})
 }

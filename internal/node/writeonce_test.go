@@ -37,13 +37,13 @@ func TestTwoNodesNeverDropASlotOnEachOthersWord(t *testing.T) {
 		if !has(b, 5) || !has(a, second) {
 			t.Fatal("they do not vouch for it")
 		}
-		_ = a.dropUnlessVouched(protocol.Stray{Slot: slot, Epoch: 5})
-		_ = b.dropUnlessVouched(protocol.Stray{Slot: slot, Epoch: second})
+		_ = a.dropUnlessVouched(protocol.Stray{Slot: slot, Epoch: 5, Digest: a.store.Slot(slot).Digest})
+		_ = b.dropUnlessVouched(protocol.Stray{Slot: slot, Epoch: second, Digest: b.store.Slot(slot).Digest})
 		if kept := [2]bool{has(a, 0), has(b, 0)}; kept != want {
 			t.Errorf("after epochs 5 and %d, %v have the slot", second, kept)
 		}
 	}
-	if n := withSlot(); has(n, 0) && n.dropUnlessVouched(protocol.Stray{Slot: slot}) == nil {
+	if n := withSlot(); has(n, 0) && n.dropUnlessVouched(protocol.Stray{Slot: slot, Digest: n.store.Slot(slot).Digest}) == nil {
 		t.Error("a forger gets round it with the epoch zero")
 	}
 }
@@ -64,10 +64,7 @@ func TestASlotThatWasWrittenSinceItWasFoundNeedlessIsNotDropped(t *testing.T) {
 		digests = append(digests, s.Slot(slot).Digest)
 	}
 	for i, want := range []int64{2, 0} {
-		var sent protocol.NodePoll
-		sent.Drop(protocol.Stray{Slot: slot, Epoch: 5, Digest: &digests[i]})
-		sent.Strays[0].Digest = nil // as it arrives
-		if err := n.dropUnlessVouched(sent.Drops()[0]); s.Slot(slot).Fragments != want {
+		if err := n.dropUnlessVouched(protocol.Stray{Slot: slot, Epoch: 5, Digest: digests[i]}); s.Slot(slot).Fragments != want {
 			t.Errorf("after order %d there are %d fragments: %v", i, s.Slot(slot).Fragments, err)
 		}
 	}

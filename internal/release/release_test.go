@@ -3,6 +3,7 @@ package release
 import (
 	"os"
 	"regexp"
+	"slices"
 	"testing"
 )
 
@@ -19,6 +20,8 @@ func TestTheProgramIsOfTheFirstEntryInTheChangelog(t *testing.T) {
 	for _, earlier := range entries[1:] {
 		if !Follows(string(earlier[1])) {
 			t.Errorf("%s does not follow %s", Version, earlier[1])
+		} else if !slices.Contains(Published, string(earlier[1])) {
+			t.Errorf("%s is not listed as published, so no test asks for its recordings", earlier[1])
 		}
 	}
 }

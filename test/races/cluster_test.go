@@ -53,7 +53,7 @@ type options struct {
 	cache  int64
 	copies bool // the volume has whole copies of that shape's, and every object is small
 	audits bool // all the time, and of writes of any age
-	brief  bool // the proxies pass on the calls that repair may use in place of sum. Otherwise they refuse them, as 0.1.0 does
+	brief  bool // the proxies pass on the calls that repair may use in place of sum. Otherwise they refuse them
 }
 
 type cluster struct {

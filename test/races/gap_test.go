@@ -12,6 +12,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
+	"github.com/regrow-archive/regrow/test/labtest"
 )
 
 // erase takes a live stripe's fragments off some holders, and tells nobody.
@@ -20,7 +21,7 @@ func (c *cluster) erase(id stripe.ID, positions code.Set) {
 	for p := range positions.All() {
 		n := c.full.Node(v.Nodes[p])
 		client := wire.NewClient(c.direct.Load, n.Site, c.identity(c.full.Sites[n.Site].Healers[0].Name))
-		_, err := protocol.Free.Call(c.ctx, client, wire.Bulk, n, &protocol.FreeRequest{Slot: v.Slot(p), Stripes: []stripe.ID{id}})
+		_, err := labtest.Free(c.ctx, client, n.ID, v.Slot(p), id)
 		client.Close()
 		c.must(err)
 	}

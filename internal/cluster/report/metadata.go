@@ -47,12 +47,7 @@ const quotaWarning = 80
 func (g Group) Writable() bool { return g.Quorum && g.Refusal == "" && !g.Fenced }
 
 // Has says that a member is up. One that was seated since the gateway started is in neither list.
-func (g Group) Has(member string) bool {
-	if len(g.Up) == 0 && len(g.Down) < g.Members { // release 0.1.0 names only the others
-		return !slices.Contains(g.Down, member)
-	}
-	return slices.Contains(g.Up, member)
-}
+func (g Group) Has(member string) bool { return slices.Contains(g.Up, member) }
 
 // Problems gives what stops the group now, or else what will if nothing is done.
 func (g Group) Problems() (problems []Problem) {

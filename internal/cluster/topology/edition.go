@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/regrow-archive/regrow/internal/release"
 )
 
 // Version counts a cluster's editions, from 1.
@@ -79,3 +81,6 @@ func (e Edition) Parse() (*Cluster, error) {
 	}
 	return c, err
 }
+
+// Formats are those at which this program works while it runs the edition.
+func (e *Edition) Formats() release.Formats { return release.Supported.From(release.FirstFormat) }

@@ -77,7 +77,6 @@ func (a *Archive) ServeAnnouncement(_ context.Context, q *protocol.Announcement)
 
 // ServePack stores another gateway's part with its siblings. It never passes the part on.
 func (a *Archive) ServePack(ctx context.Context, q *protocol.PackRequest) (*stripe.Extent, error) {
-	// A part from a gateway of 0.1.0 has no room for MACs. That gateway then stores it, under an id that says so.
 	l := q.Label
 	if l.Length == 0 || l.Length > ShortRun || l.MACs != stripe.BlocksIn(int(l.Length)) || q.Len() != l.Room()+stripe.Framed(int(l.Length)) {
 		return nil, errors.New("a part does not have its label's length")

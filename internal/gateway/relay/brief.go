@@ -16,7 +16,7 @@ import (
 
 // To name a small stripe costs about as much as its piece. But every site has a list of a volume's stripes, so repair
 // names them by their places in that list, at one bit each. It takes the other site's list to be the same as its own. If
-// that is refused it asks for a hint of each entry, and picks again. If that fails too, as with 0.1.0, it names them in full.
+// that is refused it asks for a hint of each entry, and picks again. If that fails too, it names them in full.
 // The batch's hash is checked at both ends, so a wrong list costs only bytes.
 
 const (
@@ -28,12 +28,7 @@ const (
 	listers   = 4                    // nodes that are asked, of which one is not waited for
 )
 
-var errOtherList = errors.New("this site's list of the stripes is another")
-
-func refused(err error) bool {
-	_, is := errors.AsType[*wire.RemoteError](err)
-	return is
-}
+var errOtherList = wire.Refuse(wire.Mismatch, errors.New("this site's list of the stripes is another"))
 
 // spanOf gives the part of the list that holds a question's stripes, if it is worth asking briefly.
 func spanOf(q *protocol.SumRequest) (_ protocol.Span, worth bool) {
@@ -74,7 +69,7 @@ func askBriefly[A any](
 		return sum(brief)
 	}
 	answer, err := ask(hintsOf(own))
-	if err != errOtherList && !refused(err) {
+	if err != errOtherList && !errors.Is(err, wire.Mismatch) {
 		return answer, err
 	}
 	hints, err := theirHints()

@@ -57,7 +57,7 @@ func TestBriefNamesGiveTheSameStripesWhateverTheListsAre(t *testing.T) {
 			sent += len(encoded)
 			full, err := spellOut(brief, c.theirs)
 			if err != nil {
-				return nil, new(wire.RemoteError)
+				return nil, &wire.RemoteError{Code: wire.Mismatch}
 			}
 			if !slices.Equal(full.Batch.Cuts, q.Batch.Cuts) {
 				t.Errorf("%s: other stripes were understood", name)
@@ -68,7 +68,7 @@ func TestBriefNamesGiveTheSameStripesWhateverTheListsAre(t *testing.T) {
 			return new(hintsOf(c.theirs)), nil
 		})
 		each := float64(sent) / float64(len(live))
-		if inFull := err == errOtherList || refused(err); inFull != (c.mostBytes == 0) || !inFull && each > c.mostBytes {
+		if inFull := err == errOtherList || wire.Refused(err); inFull != (c.mostBytes == 0) || !inFull && each > c.mostBytes {
 			t.Errorf("%s: %.2f bytes for each stripe, and %v", name, each, err)
 		}
 	}

@@ -71,7 +71,7 @@ func (r *Relay) spend(ctx context.Context, q *protocol.SpendRequest) error {
 			limited, end := r.callOwner(ctx, owner, forwardLimit)
 			_, err := protocol.Spend.Call(limited, r.Client, wire.Bulk, owner, q)
 			end()
-			if err == nil || refused(err) {
+			if err == nil || wire.Refused(err) {
 				return err
 			}
 		}

@@ -86,7 +86,7 @@ func (r *Relay) silentAmong(ctx context.Context, nodes []*topology.Process) map[
 	wg.Wait()
 	silent := make(map[topology.NodeID]bool)
 	for i, n := range nodes {
-		silent[n.ID] = errs[i] != nil && !refused(errs[i])
+		silent[n.ID] = errs[i] != nil && !wire.Refused(errs[i])
 	}
 	return silent
 }

@@ -53,7 +53,7 @@ func (r *Relay) fetchFolds(ctx context.Context, q *protocol.FoldRequest, size in
 				brief.Of = *of
 				return protocol.Fold.Call(ctx, r.Client, wire.Bulk, gateway, &brief)
 			})
-			if err != errOtherList && !refused(err) {
+			if err != errOtherList && !wire.Refused(err) {
 				return err
 			}
 		}

@@ -103,12 +103,10 @@ func (r *Relay) askMissed(ctx context.Context, p *peer) {
 		ctx, cancel := context.WithTimeout(ctx, health.Grace)
 		defer cancel()
 		names, err := protocol.Missed.Call(ctx, r.Client, wire.Control, p.Process, new(wire.Empty))
-		switch {
-		case err == nil:
-			missed = names
-		case !refused(err): // which 0.1.0 does
+		if err != nil {
 			return
 		}
+		missed = names
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

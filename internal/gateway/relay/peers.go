@@ -181,7 +181,7 @@ func (r *Relay) call(
 		r.mu.Unlock()
 		tried[p], err = true, f(limited, p.Process)
 		end()
-		if err == nil || refused(err) {
+		if err == nil || wire.Refused(err) {
 			return err
 		}
 	}

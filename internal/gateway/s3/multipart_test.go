@@ -251,7 +251,6 @@ func TestAPartThatChangesDuringTheCompletionFailsIt(t *testing.T) {
 // witness takes every verdict, and has a hook just before a change that has stored nothing.
 type witness struct{ before atomic.Pointer[func() error] }
 
-func (*witness) Wanted() bool                                              { return true }
 func (*witness) WriteVerdicts(context.Context, stripe.Group, []byte) error { return nil }
 
 func (w *witness) AwaitRoom(context.Context, bool) error {

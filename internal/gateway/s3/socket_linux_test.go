@@ -172,7 +172,7 @@ func TestAChangeInDoubtIsNotRefusedForItsClientsClose(t *testing.T) {
 		o.Catalog = catalog.New([]*clientv3.Client{metatest.Start(t)})
 		o.Catalog.RequireVerdicts(w)
 	})
-	w.wanted.Store(true)
+	w.armed.Store(true)
 	c := f.dial(f.request("DELETE", "/k", nil))
 	<-w.begun
 	f.hangUp(c)
@@ -183,16 +183,18 @@ func TestAChangeInDoubtIsNotRefusedForItsClientsClose(t *testing.T) {
 	}
 }
 
-// failingWitness fails one verdict.
+// failingWitness fails one verdict, once it is armed.
 type failingWitness struct {
-	wanted      atomic.Bool
+	armed       atomic.Bool
 	begun, fail chan struct{}
 }
 
-func (w *failingWitness) Wanted() bool                        { return w.wanted.Load() }
 func (*failingWitness) AwaitRoom(context.Context, bool) error { return nil }
 
 func (w *failingWitness) WriteVerdicts(context.Context, stripe.Group, []byte) error {
+	if !w.armed.Load() {
+		return nil
+	}
 	close(w.begun)
 	<-w.fail
 	return stripe.ErrNoPlacement
@@ -221,7 +223,7 @@ func TestAWriteThatTheNodesMayHaveIsRefusedOnlyAfterItsVerdict(t *testing.T) {
 			o.Catalog, o.Archive = catalog.New([]*clientv3.Client{metatest.Start(t)}), brokenOff{o.Archive, cause, sent}
 			o.Catalog.RequireVerdicts(w)
 		})
-		w.wanted.Store(true)
+		w.armed.Store(true)
 		close(w.fail)
 		c := f.dial(f.request("PUT", "/k", []byte("body")))
 		f.must(second(c.Write([]byte("body"))))

@@ -47,7 +47,7 @@ type NodePolled struct {
 	Clients    float64 // the share of its disk's time that they take
 	Slots      []Usage
 	Damage     map[volume.ID]uint64 // changes whenever the node finds another bad fragment; see Core.Mended
-	Rebuilding map[volume.ID]int    // the batches that it is the worker of, or nil if it does not say
+	Rebuilding map[volume.ID]int    // the batches that it is the worker of
 }
 
 // Usage is what a node has in one slot.

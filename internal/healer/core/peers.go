@@ -119,9 +119,6 @@ func (e NodePolled) applyTo(c *Core) {
 }
 
 func (c *Core) noteBatches(n *node, batches map[volume.ID]int) {
-	if batches == nil {
-		return
-	}
 	n.listedAt = c.now
 	maps.DeleteFunc(n.workedOn, func(_ volume.ID, at time.Time) bool { return c.now.Sub(at) >= c.tuning.AnswerLost })
 	for id := range batches {

@@ -244,11 +244,9 @@ func TestABatchIsGivenUpOnlyIfItsWorkerNoLongerHasIt(t *testing.T) {
 	worker := m.nodes[topology.NodeIDOf("a5")]
 	m.do(t, "delay", []string{"rebuild"})
 	m.do(t, "kill", []string{"a1"})
-	for _, says := range []map[volume.ID]int{nil, {1: 1}} { // as 0.1.0 does, and while the links are slow
-		worker.batches = says
-		if m.run(5 * time.Minute); len(m.cancelled) > 0 || len(m.pending) != 1 {
-			t.Fatalf("its polls say %v:\n%s", says, &m.out)
-		}
+	worker.batches = map[volume.ID]int{1: 1} // as while the links are slow
+	if m.run(5 * time.Minute); len(m.cancelled) > 0 || len(m.pending) != 1 {
+		t.Fatalf("its polls list the batch:\n%s", &m.out)
 	}
 	worker.batches = map[volume.ID]int{}
 	if m.run(m.tuning.AnswerLost - time.Second); len(m.cancelled) > 0 {

@@ -1,7 +1,6 @@
 package reclaim
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -265,7 +264,7 @@ func (r *Reclaimer) freeAt(ctx context.Context, at place, dead []stripe.ID, befo
 	dead, unsorted := r.unreprieved(ctx, at, dead)
 	ctx, cancel := context.WithTimeout(ctx, freeLimit)
 	defer cancel()
-	q := &protocol.FreeRequest{Slot: at.slot, Stripes: dead, Permit: cmp.Or(before[at.node], protocol.UnknownPermit)}
+	q := &protocol.FreeRequest{Slot: at.slot, Stripes: dead, Permit: before[at.node]}
 	answer, err := r.order(ctx, at.node, q)
 	if err == nil && answer.Outdated {
 		err = errOutdated

@@ -79,7 +79,7 @@ func onMost(v *volume.Volume, copies []place) bool {
 // volume's record has. A volume never changes its code. So the record is forged, and they may be whole.
 //
 // One node's stripe is a leftover under any code. The others cost a read of a manifest each, up to the first that fits: what
-// follows that was written later. A node that refuses, as one of 0.1.0 does, says nothing against the record.
+// follows that was written later.
 func (r *Reclaimer) misfits(
 	ctx context.Context, v *volume.Volume, stripes []stripe.Entry, copies map[stripe.Entry][]place,
 ) (map[stripe.ID]bool, error) {
@@ -94,7 +94,7 @@ func (r *Reclaimer) misfits(
 		read := false
 		for _, at := range all {
 			stored, err := protocol.Manifest.CallNode(ctx, r.Client, wire.Bulk, at.node, &protocol.ManifestRequest{Slot: at.slot, Stripe: e.ID})
-			if _, refused := errors.AsType[*wire.RemoteError](err); refused {
+			if errors.Is(err, wire.NotFound) { // it was freed, or has rotted, since it was listed
 				continue
 			} else if err != nil {
 				return nil, err

@@ -34,8 +34,6 @@ type progress struct {
 	Through   stripe.ID // zero between passes
 	Audited   int64     // stripes up to there
 
-	// 0.1.0 drops these, and so tells the gateways to store no verdicts.
-	KnowsVerdicts bool
 	Freed         int64         // all that the log released before then has been freed, in the cluster's Unix milliseconds
 	Advanced      time.Duration // when Free last moved on
 	Finding, Free horizon       // by this pass, for the next; and by the last, for this
@@ -50,7 +48,7 @@ func (r *Reclaimer) saved() progress {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p := r.progress
-	p.Served, p.KnowsVerdicts = p.Served+time.Since(r.loaded), true
+	p.Served += time.Since(r.loaded)
 	return p
 }
 
@@ -87,7 +85,7 @@ func (k *keeper) save(ctx context.Context) error {
 			records[fmt.Sprint(quarantineRecord, id)] = rec
 		}
 	}
-	if len(records) == 0 && (k.last.KnowsVerdicts || k.last.Served == 0) && p.Stopped == k.last.Stopped && p.Warns == k.last.Warns && p.Served-k.last.Served < saveEvery {
+	if len(records) == 0 && p.Stopped == k.last.Stopped && p.Warns == k.last.Warns && p.Served-k.last.Served < saveEvery {
 		return nil
 	}
 	if err := k.Term.Records().Set(ctx, map[string]any{progressRecord: p}); err != nil {

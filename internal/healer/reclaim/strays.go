@@ -95,7 +95,7 @@ func (r *Reclaimer) drop(ctx context.Context, strays []sighting, confirm func(co
 	strays, unchecked := r.spareLastCopies(ctx, strays)
 	drops := make(map[topology.NodeID][]protocol.Stray)
 	for _, s := range slices.DeleteFunc(strays, r.mayBeNeeded) {
-		drops[s.node] = append(drops[s.node], protocol.Stray{Slot: s.Slot, Epoch: s.volume.Epoch, Digest: &s.Digest})
+		drops[s.node] = append(drops[s.node], protocol.Stray{Slot: s.Slot, Epoch: s.volume.Epoch, Digest: s.Digest})
 	}
 	if len(drops) > 0 {
 		err = confirm(ctx)

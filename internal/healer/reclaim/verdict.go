@@ -6,14 +6,12 @@ import (
 	"slices"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
-	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/stripeio/listing"
 )
 
@@ -184,12 +182,4 @@ func longestHold(t topology.Timing) time.Duration {
 // the time since the horizon last moved on.
 func pilingUp(verdicts int64, p progress, t topology.Timing) bool {
 	return verdicts >= leastPile && p.Served-p.Advanced > longestHold(t)
-}
-
-// KnowsVerdicts says whether a site's last leader would free verdicts. One of 0.1.0 would take them for lost objects.
-// It asks this site's member of the map.
-func KnowsVerdicts(ctx context.Context, etcd clientv3.KV, site topology.SiteID) (bool, error) {
-	var p progress
-	err := clustermap.SiteRecords(etcd, site).Read(ctx, progressRecord, &p)
-	return p.KnowsVerdicts || p.Served == 0, err
 }

@@ -80,7 +80,7 @@ func (c *Catalog) CreateBucket(ctx context.Context, name string, writeOnce bool)
 	if err := c.room(c.home().id); err != nil {
 		return err
 	}
-	verdict := c.home().ifWanted(nil, Verdict{Kind: BucketMade, Bucket: name})
+	verdict := c.home().ifWanted(Verdict{Kind: BucketMade, Bucket: name})
 	if verdict != nil {
 		if err := c.home().awaitRoom(ctx, verdict); err != nil {
 			return err
@@ -130,7 +130,7 @@ func (c *Catalog) createBucket(ctx context.Context, want Bucket) (life int64, _ 
 
 // DeleteBucket removes a bucket that holds no object, and is not write-once. Its uploads end with it.
 func (c *Catalog) DeleteBucket(ctx context.Context, name string) error {
-	verdict := c.home().ifWanted(nil, Verdict{Kind: BucketDeleted, Bucket: name})
+	verdict := c.home().ifWanted(Verdict{Kind: BucketDeleted, Bucket: name})
 	if verdict != nil {
 		if err := c.home().awaitRoom(ctx, verdict); err != nil {
 			return err

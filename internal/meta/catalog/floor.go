@@ -44,9 +44,5 @@ func passFloors(floors []*keyValue, b stripe.Blob) (t txn) {
 		t.then = append(t.then, putFloor(string(floor.Key), others))
 	}
 	t.when = []clientv3.Cmp{unwrittenSince(floorsFrom(b), latest)}
-	if len(floors) > 0 { // 0.1.0 deletes a silent write's marks, and leaves the list as it is
-		renewed := clientv3.CreateRevision(blobKey(markSpace, b) + renewalSuffix)
-		t.when = append(t.when, clientv3.Compare(renewed, ">", 0), clientv3.Compare(renewed, "<", latest))
-	}
 	return t
 }

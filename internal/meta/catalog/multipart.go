@@ -70,7 +70,7 @@ func (c *Catalog) CreateUpload(ctx context.Context, u *Upload) error {
 	u.ID, u.Started = hex.EncodeToString(id[:]), id.Time().UTC()
 	siblings := under(uploadKey(u.Bucket, u.Key, ""))
 	siblings.limit = 1
-	verdict := g.ifWanted(nil, begun(u))
+	verdict := g.ifWanted(begun(u))
 	return c.apply(ctx, change{
 		group: g, bucket: u.Bucket, reads: []span{siblings}, verdict: verdict,
 		decide: func(_ context.Context, b bucketRecord, seen snapshot) (txn, error) {
@@ -125,7 +125,7 @@ func (c *Catalog) PutPart(ctx context.Context, u *Upload, p *Part) error {
 	}
 	var verdict *Verdict
 	if len(p.Extents) == 0 {
-		verdict = g.ifWanted(nil, emptyPart(u, p))
+		verdict = g.ifWanted(emptyPart(u, p))
 	}
 	err := c.apply(ctx, change{
 		group: g, bucket: u.Bucket, extents: p.Extents, reads: []span{one(u.key()), one(key)},
@@ -212,7 +212,7 @@ func (a *Admission) Complete(ctx context.Context, u *Upload, chosen []Part, o *O
 	})
 	ch.reads = append(ch.reads, one(u.key()))
 	ch.owner, ch.extents = reference{Bucket: u.Bucket, Key: u.Key}, o.Trace
-	ch.verdict = g.ifWanted(a.Saw, committed(u.Bucket, o))
+	ch.verdict = g.ifWanted(committed(u.Bucket, o))
 	err := c.apply(ctx, ch)
 	if len(unlogged) > 0 && (err == nil || errors.Is(err, ErrUnknown)) {
 		ctx, cancel := c.bound(context.WithoutCancel(ctx))
@@ -264,7 +264,7 @@ func (c *Catalog) Abort(ctx context.Context, u *Upload) error {
 	g := c.groupOf(u.Bucket, u.Key)
 	return c.apply(ctx, change{
 		group: g, reads: []span{one(u.key())},
-		verdict: g.ifWanted(nil, Verdict{Kind: Aborted, Bucket: u.Bucket, Key: u.Key, Upload: u.ID}),
+		verdict: g.ifWanted(Verdict{Kind: Aborted, Bucket: u.Bucket, Key: u.Key, Upload: u.ID}),
 		decide: func(_ context.Context, _ bucketRecord, seen snapshot) (txn, error) {
 			if seen.first(0) == nil {
 				return txn{}, ErrNoSuchUpload

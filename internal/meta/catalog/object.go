@@ -135,7 +135,7 @@ func (c *Catalog) commit(ctx context.Context, o *Object, a *Admission) error {
 		return s.to(o, b, seen)
 	})
 	ch.owner, ch.extents = reference{Bucket: bucket, Key: o.Key}, slices.Concat(o.Extents, o.Trace)
-	ch.guess, ch.verdict = a.guess, ch.group.ifWanted(a.Saw, committed(bucket, o))
+	ch.guess, ch.verdict = a.guess, ch.group.ifWanted(committed(bucket, o))
 	return c.apply(ctx, ch)
 }
 
@@ -149,7 +149,7 @@ func (c *Catalog) Delete(ctx context.Context, bucket, key string, cond Condition
 		}
 		return t, err
 	})
-	ch.verdict = ch.group.ifWanted(nil, Verdict{Kind: Deleted, Bucket: bucket, Key: key})
+	ch.verdict = ch.group.ifWanted(Verdict{Kind: Deleted, Bucket: bucket, Key: key})
 	err := c.apply(ctx, ch)
 	if !errors.Is(err, errNothingToDelete) {
 		return err

@@ -33,8 +33,6 @@ var ErrUnwitnessed = fmt.Errorf("%w: it could not be recorded on the nodes", Err
 
 // Witness makes verdicts durable on the nodes.
 type Witness interface {
-	// Wanted is false while some healer would take them for lost objects.
-	Wanted() bool
 	// AwaitRoom is nil once one could be stored. One that Lasts gets stripe.ErrNoSpace from a full archive, whose last
 	// room is for deletes.
 	AwaitRoom(_ context.Context, lasts bool) error
@@ -66,13 +64,12 @@ type docket struct {
 	err      error
 }
 
-func (g *group) wantsVerdicts() bool {
-	return g.memory.clerk.witness != nil && g.memory.clerk.witness.Wanted()
-}
+// wantsVerdicts is true in a gateway. A command has no way to the nodes.
+func (g *group) wantsVerdicts() bool { return g.memory.clerk.witness != nil }
 
-// ifWanted gives v, or nil. A write whose label has a Sight has promised its verdict.
-func (g *group) ifWanted(saw *stripe.Sight, v Verdict) *Verdict {
-	if saw == nil && !g.wantsVerdicts() {
+// ifWanted gives v, or nil.
+func (g *group) ifWanted(v Verdict) *Verdict {
+	if !g.wantsVerdicts() {
 		return nil
 	}
 	return &v
@@ -240,7 +237,7 @@ func (c *Catalog) Refuse(ctx context.Context, l stripe.Label, first stripe.Exten
 	if l.Part > 0 { // Refused would release the other parts in its stripe
 		v.Kind, v.Upload = PartReplaced, l.Upload
 	}
-	if g.ifWanted(l.Saw, v) == nil {
+	if !g.wantsVerdicts() {
 		return nil
 	}
 	return g.record(ctx, v)
@@ -250,7 +247,7 @@ func (c *Catalog) Refuse(ctx context.Context, l stripe.Label, first stripe.Exten
 // first request may have died before its own. If the key has changed since, the error is ErrReplaced.
 func (c *Catalog) Reaffirm(ctx context.Context, bucket string, o *Object) error {
 	g, key := c.groupOf(bucket, o.Key), objectKey(bucket, o.Key)
-	ch := change{group: g, reads: []span{one(key)}, verdict: g.ifWanted(nil, committed(bucket, o))}
+	ch := change{group: g, reads: []span{one(key)}, verdict: g.ifWanted(committed(bucket, o))}
 	if ch.verdict == nil {
 		return nil
 	} else if c.room(g.id) != nil { // it could be asked for without end

@@ -20,16 +20,14 @@ import (
 
 // nodes are a Witness.
 type nodes struct {
-	unwanted bool
-	noRoom   error
-	onWrite  func() error
+	noRoom  error
+	onWrite func() error
 
 	mu      sync.Mutex
 	stripes int
 	stored  []Verdict
 }
 
-func (n *nodes) Wanted() bool                          { return !n.unwanted }
 func (n *nodes) AwaitRoom(context.Context, bool) error { return n.noRoom }
 
 func (n *nodes) WriteVerdicts(_ context.Context, _ stripe.Group, encoded []byte) error {
@@ -205,12 +203,9 @@ func TestAWriteWhoseLabelPromisesAVerdictGetsOne(t *testing.T) {
 	if w.must(err); a.Saw == nil || a.Saw.Modified != old.Modified.UnixMilli() {
 		t.Fatalf("it saw %+v", a.Saw)
 	}
-	n.unwanted = true
 	w.must(a.Commit(ctx, w.object(key, "promised", 1)))
-	a, err = c.Admit(ctx, bucket, key, Condition{})
-	w.must(errors.Join(err, a.Commit(ctx, w.object(key, "during an upgrade", 1))))
-	if a.Saw != nil || len(n.stored) != 1 {
-		t.Errorf("it saw %+v, and the nodes have %+v", a.Saw, n.stored)
+	if len(n.stored) != 1 {
+		t.Errorf("the nodes have %+v", n.stored)
 	}
 }
 

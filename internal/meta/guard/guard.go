@@ -236,7 +236,7 @@ type Voucher struct {
 	Term    uint64 // the leader's
 	Matched uint64 // the last index that the member acknowledged to this leader, if any
 	Entry   Entry  // the leader's, at the member's commit index
-	Commit  uint64 // the leader's commit index; zero from release 0.1.0
+	Commit  uint64 // the leader's commit index
 }
 
 // Entry is a digest of one entry of a log, or zero if the log does not have it. A Position would not do: after a
@@ -249,7 +249,7 @@ func (v Voucher) Continues(committed Entry) bool { return committed != 0 && v.En
 // Lacks says that the group has lost an entry that was committed at this index, so it has gone back in time. A leader
 // that has only deleted its old entries cannot tell.
 func (v Voucher) Lacks(committed Entry, index uint64) bool {
-	return v.Commit != 0 && v.Commit < index || v.Entry != 0 && committed != 0 && v.Entry != committed
+	return v.Commit < index || v.Entry != 0 && committed != 0 && v.Entry != committed
 }
 
 // Covers says whether a log that ends at last is sure to hold all that the leader counts on.

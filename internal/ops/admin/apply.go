@@ -130,7 +130,7 @@ func (c *Client) Review(ctx context.Context, ch Change) (*Reviewed, error) {
 			p.Issued = append(p.Issued, process.Name)
 		}
 	}
-	known := pki.CertifiedProcesses(c.keys) // 0.1.0 lists no name that it removes, and drops the list
+	known := pki.CertifiedProcesses(c.keys) // only its certificates tell of a name that 0.1.0 removed
 	for _, process := range p.Was.Processes() {
 		known = append(known, process.Name)
 	}

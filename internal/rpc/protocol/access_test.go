@@ -19,6 +19,7 @@ import (
 	"testing"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
@@ -219,11 +220,13 @@ func TestNoEndpointOpensWithoutThisClustersCertificate(t *testing.T) {
 // null is a message whose head is CBOR's null.
 const null = "\x00\x00\x00\x01\xf6"
 
+func addressOf(name string) string { return endpoint[any, any](name).Address(release.Supported) }
+
 func posts(scheme string, speak func(*http.Protocols, bool)) func(*tls.Config, string, string) bool {
 	return func(config *tls.Config, addr, endpoint string) bool {
 		transport := &http.Transport{TLSClientConfig: config, DisableKeepAlives: true, Protocols: new(http.Protocols)}
 		speak(transport.Protocols, true)
-		response, err := (&http.Client{Transport: transport}).Post(scheme+"://"+addr+"/v1/"+endpoint, "", strings.NewReader(null))
+		response, err := (&http.Client{Transport: transport}).Post(scheme+"://"+addr+"/v1/"+addressOf(endpoint), "", strings.NewReader(null))
 		if err != nil {
 			return false
 		}
@@ -240,7 +243,7 @@ func asks(protocols ...string) func(*tls.Config, string, string) bool {
 			return false
 		}
 		defer conn.Close()
-		fmt.Fprintf(conn, "%c%s\x00\x00\x00%c%s", len(endpoint), endpoint, len(null), null)
+		fmt.Fprintf(conn, "%c%s\x00\x00\x00%c%s", len(addressOf(endpoint)), addressOf(endpoint), len(null), null)
 		conn.CloseWrite() // or a server that wants more would wait for it
 		var kind [1]byte
 		n, _ := conn.Read(kind[:])

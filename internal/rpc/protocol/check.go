@@ -25,49 +25,43 @@ const MaxInspected = 4096
 
 // HaveRequest asks a node which of some fragments it lacks.
 type HaveRequest struct {
-	_       struct{} `cbor:",toarray"`
-	Depth   Depth
-	Slots   []SlotStripes
-	Against []byte // if set, the manifest whose digest OnDisk compares with, in place of the fragment's own
+	Depth   Depth         `cbor:"1,keyasint,omitzero"`
+	Slots   []SlotStripes `cbor:"2,keyasint,omitzero"`
+	Against []byte        `cbor:"3,keyasint,omitzero"` // if set, the manifest whose digest OnDisk compares with, in place of the fragment's own
 }
 
 // SlotStripes names fragments of one slot.
 type SlotStripes struct {
-	_       struct{} `cbor:",toarray"`
-	Slot    volume.Slot
-	Stripes []stripe.ID
+	Slot    volume.Slot `cbor:"1,keyasint,omitzero"`
+	Stripes []stripe.ID `cbor:"2,keyasint,omitzero"`
 }
 
 // Absent has, for each slot that was asked about, the stripes of which it has no fragment.
 type Absent struct {
-	_         struct{} `cbor:",toarray"`
-	Stripes   [][]stripe.ID
-	Manifests map[code.Position][]byte // of the others, if they were asked for
+	Stripes   [][]stripe.ID            `cbor:"1,keyasint,omitzero"`
+	Manifests map[code.Position][]byte `cbor:"2,keyasint,omitzero"` // of the others, if they were asked for
 }
 
 // InspectRequest has a gateway put a HaveRequest to the nodes of its site.
 type InspectRequest struct {
-	_       struct{} `cbor:",toarray"`
-	Depth   Depth
-	Volumes []VolumeStripes
-	Against []byte
+	Depth   Depth           `cbor:"1,keyasint,omitzero"`
+	Volumes []VolumeStripes `cbor:"2,keyasint,omitzero"`
+	Against []byte          `cbor:"3,keyasint,omitzero"`
 }
 
 // VolumeStripes names stripes of one volume, and their holders in one site.
 type VolumeStripes struct {
-	_       struct{} `cbor:",toarray"`
-	Volume  volume.ID
-	First   code.Position
-	Nodes   []topology.NodeID // from position First on
-	Stripes []stripe.ID
+	Volume  volume.ID         `cbor:"1,keyasint,omitzero"`
+	First   code.Position     `cbor:"2,keyasint,omitzero"`
+	Nodes   []topology.NodeID `cbor:"3,keyasint,omitzero"` // from position First on
+	Stripes []stripe.ID       `cbor:"4,keyasint,omitzero"`
 }
 
 // Inspection lists only the positions that are amiss.
 type Inspection struct {
-	_       struct{} `cbor:",toarray"`
-	Silent  map[volume.ID]code.Set
-	Lacking map[stripe.ID]code.Set
-	Took    time.Duration // by the median node that answered
+	Silent  map[volume.ID]code.Set `cbor:"1,keyasint,omitzero"`
+	Lacking map[stripe.ID]code.Set `cbor:"2,keyasint,omitzero"`
+	Took    time.Duration          `cbor:"3,keyasint,omitzero"` // by the median node that answered
 
-	Manifests map[code.Position][]byte // of all that have the stripe, if they were asked for
+	Manifests map[code.Position][]byte `cbor:"4,keyasint,omitzero"` // of all that have the stripe, if they were asked for
 }

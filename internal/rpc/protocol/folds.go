@@ -12,29 +12,26 @@ import (
 // FoldRequest asks some holders in one site for the folds of their fragments, added up over each group of stripes.
 // So the answer does not grow with the stripes.
 type FoldRequest struct {
-	_ struct{} `cbor:",toarray"`
 	// Of has the stripes' whole parts for its cuts, a node for each of the holders, and no source. It has a span only between gateways.
-	Of      BriefRequest
-	Shape   code.Shape
-	Holders code.Set
-	Seed    uint32
-	Groups  []uint16 // by cut, from 0 on; without them there is one group
-	Test    *FoldTest
+	Of      BriefRequest `cbor:"1,keyasint,omitzero"`
+	Shape   code.Shape   `cbor:"2,keyasint,omitzero"`
+	Holders code.Set     `cbor:"3,keyasint,omitzero"`
+	Seed    uint32       `cbor:"4,keyasint,omitzero"`
+	Groups  []uint16     `cbor:"5,keyasint,omitzero"` // by cut, from 0 on; without them there is one group
+	Test    *FoldTest    `cbor:"6,keyasint,omitzero"`
 }
 
 // FoldTest asks for only the holders' share of the code.Residue of one group. No holder is told the key.
 type FoldTest struct {
-	_     struct{} `cbor:",toarray"`
-	Among code.Set // the holders in all sites, and the rebuilt positions
-	Key   uint32
+	Among code.Set `cbor:"1,keyasint,omitzero"` // the holders in all sites, and the rebuilt positions
+	Key   uint32   `cbor:"2,keyasint,omitzero"`
 }
 
 // Folds answers it. The payload has each answering holder's sums in turn, by group, or else the residue. A sum is of the stripes that the holder has.
 type Folds struct {
-	_            struct{} `cbor:",toarray"`
 	wire.Payload `cbor:"-"`
-	Answered     code.Set
-	Lacks        map[code.Position][]byte // a bit for each cut, the lowest first, for those that lack any
+	Answered     code.Set                 `cbor:"1,keyasint,omitzero"`
+	Lacks        map[code.Position][]byte `cbor:"2,keyasint,omitzero"` // a bit for each cut, the lowest first, for those that lack any
 }
 
 // Check tests a request from another process, once it has its cuts.
@@ -59,13 +56,10 @@ func (q *FoldRequest) Check() error {
 	return nil
 }
 
-// Folded is the batch that each holder is asked for. Each cut has a seed of its own, or the same change in two stripes would cancel.
+// Folded is the batch that each holder is asked for.
 func (q *FoldRequest) Folded() *Batch {
 	b := q.Of.Sum.Batch
-	b.Cuts = slices.Clone(b.Cuts)
-	for i := range b.Cuts {
-		b.Cuts[i].Offset, b.Cuts[i].Length = (q.Seed+uint32(i))|Folded, code.FoldSize
-	}
+	b.Fold = &Folding{Seed: q.Seed}
 	return &b
 }
 

@@ -43,34 +43,18 @@ type Damage map[volume.ID]uint64
 
 // NodePoll is a healer's heartbeat to a node.
 type NodePoll struct {
-	Receipt Receipt  `cbor:",omitzero"`
-	Mended  Damage   // the node forgets these, unless it has found more
-	Strays  []Stray  // slots to delete
-	Digests []uint64 `cbor:",omitempty"` // those of Strays, which have no room for them. 0.1.0 neither sends nor heeds them
-}
-
-// Drop adds an order to delete a slot.
-func (q *NodePoll) Drop(s Stray) {
-	q.Strays, q.Digests = append(q.Strays, s), append(q.Digests, *s.Digest)
-}
-
-// Drops gives those orders.
-func (q *NodePoll) Drops() []Stray {
-	drops := slices.Clone(q.Strays)
-	for i := range min(len(drops), len(q.Digests)) {
-		drops[i].Digest = &q.Digests[i]
-	}
-	return drops
+	Receipt Receipt `cbor:",omitzero"`
+	Mended  Damage  // the node forgets these, unless it has found more
+	Strays  []Stray // slots to delete
 }
 
 // Stray is a slot in which the node had no part at the given epoch.
 type Stray struct {
-	_     struct{} `cbor:",toarray"`
-	Slot  volume.Slot
-	Epoch volume.Epoch
+	Slot  volume.Slot  `cbor:"1,keyasint,omitzero"`
+	Epoch volume.Epoch `cbor:"2,keyasint,omitzero"`
 
 	// Digest is the slot's from before it was found needless. If it has another by now, it stays. See SlotUsage.
-	Digest *uint64 `cbor:"-"`
+	Digest uint64 `cbor:"3,keyasint,omitzero"`
 }
 
 // NodeState is a node's answer to it.
@@ -96,8 +80,8 @@ type NodeState struct {
 	Permit Permit `cbor:",omitzero"`
 	Spent  bool   `cbor:",omitzero"` // it is full or broken, and refuses verdicts too
 
-	// Rebuilding counts the batches that it is the worker of. It is nil only from a node of 0.1.0.
-	Rebuilding map[volume.ID]int `cbor:",omitzero"`
+	// Rebuilding counts the batches that it is the worker of.
+	Rebuilding map[volume.ID]int `cbor:",omitempty"`
 }
 
 // Tame takes a figure that no node can have measured for unknown. It would spoil every sum that it went into, and JSON has no NaN.
@@ -135,7 +119,7 @@ type Holdings struct {
 	Stamp uint32 // the digest of its disk's topology.Stamp
 	Slots []SlotUsage
 	Used  bool   // it has witnessed a founded group, so the cluster is not new
-	Disk  uint32 // as in its Boot. A node of 0.1.0 leaves it out
+	Disk  uint32 // as in its Boot
 }
 
 // SlotUsage is what a node has in one slot.
@@ -173,25 +157,24 @@ type Traffic struct {
 
 // StatusRequest asks how things are right now.
 type StatusRequest struct {
-	_         struct{} `cbor:",toarray"`
-	Detail    bool
-	Save      bool          // make the totals durable first
-	ExtraWait time.Duration // for a healer's roll call, from a gateway whose own peers are late
+	Detail    bool          `cbor:"1,keyasint,omitzero"`
+	Save      bool          `cbor:"2,keyasint,omitzero"` // make the totals durable first
+	ExtraWait time.Duration `cbor:"3,keyasint,omitzero"` // for a healer's roll call, from a gateway whose own peers are late
 }
 
 // SiteReport is one site's part of the status.
 type SiteReport struct {
-	_        struct{} `cbor:",toarray"`
-	Site     report.Site
-	Repair   report.Repair
-	Sent     []Traffic
-	LinkWait float32        // the share of the last seconds for which the most loaded link held repair back
-	Volumes  []VolumeReport // those that hold anything, or may
-	Problems []report.Problem
+	Site     report.Site      `cbor:"1,keyasint,omitzero"`
+	Repair   report.Repair    `cbor:"2,keyasint,omitzero"`
+	Sent     []Traffic        `cbor:"3,keyasint,omitzero"`
+	LinkWait float32          `cbor:"4,keyasint,omitzero"` // the share of the last seconds for which the most loaded link held repair back
+	Volumes  []VolumeReport   `cbor:"5,keyasint,omitzero"` // those that hold anything, or may
+	Problems []report.Problem `cbor:"6,keyasint,omitzero"`
 
 	// Some of the stripes that are to be erased after the grace period: whole ones that nothing refers to, and
 	// those of write-once buckets.
-	Lost, Reprieved []QuarantinedStripe
+	Lost      []QuarantinedStripe `cbor:"7,keyasint,omitzero"`
+	Reprieved []QuarantinedStripe `cbor:"8,keyasint,omitzero"`
 }
 
 // MostQuarantinedReported is the longest that each of those lists gets.

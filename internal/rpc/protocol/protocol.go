@@ -110,20 +110,18 @@ type CheckInRequest struct {
 
 // SpendRequest asks for bytes of the budget of the link to a site. It is answered when they may be sent.
 type SpendRequest struct {
-	_     struct{} `cbor:",toarray"`
-	To    topology.SiteID
-	Bytes int
+	To    topology.SiteID `cbor:"1,keyasint,omitzero"`
+	Bytes int             `cbor:"2,keyasint,omitzero"`
 }
 
 // WriteRequest stores a client's fragment, which is the payload.
 type WriteRequest struct {
-	_            struct{} `cbor:",toarray"`
 	wire.Payload `cbor:"-"`
-	Slot         volume.Slot
-	Epoch        volume.Epoch
-	Manifest     []byte
-	Class        pace.Class
-	Small        bool // it is one of many for its slot, and may wait a little to share their sync
+	Slot         volume.Slot  `cbor:"1,keyasint,omitzero"`
+	Epoch        volume.Epoch `cbor:"2,keyasint,omitzero"`
+	Manifest     []byte       `cbor:"3,keyasint,omitzero"`
+	Class        pace.Class   `cbor:"4,keyasint,omitzero"`
+	Small        bool         `cbor:"5,keyasint,omitzero"` // it is one of many for its slot, and may wait a little to share their sync
 }
 
 // Outcome is what became of one fragment of a write.
@@ -141,71 +139,65 @@ const (
 // SpreadRequest stores one site's fragments of a stripe. The payload is the site's share, from
 // which its gateway makes the rest.
 type SpreadRequest struct {
-	_            struct{} `cbor:",toarray"`
 	wire.Payload `cbor:"-"`
-	Volume       volume.ID
-	Epoch        volume.Epoch
-	Index        int // the code's number for the site
-	Nodes        []topology.NodeID
-	Manifest     []byte
-	ExtraWait    time.Duration // for a node that fails its probes
-	Class        pace.Class
+	Volume       volume.ID         `cbor:"1,keyasint,omitzero"`
+	Epoch        volume.Epoch      `cbor:"2,keyasint,omitzero"`
+	Index        int               `cbor:"3,keyasint,omitzero"` // the code's number for the site
+	Nodes        []topology.NodeID `cbor:"4,keyasint,omitzero"`
+	Manifest     []byte            `cbor:"5,keyasint,omitzero"`
+	ExtraWait    time.Duration     `cbor:"6,keyasint,omitzero"` // for a node that fails its probes
+	Class        pace.Class        `cbor:"7,keyasint,omitzero"`
 }
 
 // Spreading has an outcome for each node.
 type Spreading struct {
-	_        struct{} `cbor:",toarray"`
-	Outcomes []Outcome
+	Outcomes []Outcome `cbor:"1,keyasint,omitzero"`
 }
 
 // BlocksRequest asks a gateway of the same site for blocks First to Last of an extent, through its cache.
 type BlocksRequest struct {
-	_           struct{} `cbor:",toarray"`
-	Extent      stripe.Extent
-	First, Last int
+	Extent stripe.Extent `cbor:"1,keyasint,omitzero"`
+	First  int           `cbor:"2,keyasint,omitzero"`
+	Last   int           `cbor:"3,keyasint,omitzero"`
 }
 
 // Framed is blocks as they lie in their stripe, each with its checksum.
 type Framed struct {
-	_            struct{} `cbor:",toarray"`
 	wire.Payload `cbor:"-"`
 }
 
 // Announcement tells an upload's owner that a part is on its way.
 type Announcement struct {
-	_          struct{} `cbor:",toarray"`
-	Upload     string
-	Part, Size int // a size of zero says that it will not come after all
+	Upload string `cbor:"1,keyasint,omitzero"`
+	Part   int    `cbor:"2,keyasint,omitzero"`
+	Size   int    `cbor:"3,keyasint,omitzero"` // a size of zero says that it will not come after all
 }
 
 // PackRequest has an upload's owner store a part. The payload is its run, with room for the label and the checksums.
 // Sent twice, it stores the part twice, and nothing ever refers to one of them.
 type PackRequest struct {
-	_            struct{} `cbor:",toarray"`
 	wire.Payload `cbor:"-"`
-	Group        stripe.Group
-	Label        stripe.Label
+	Group        stripe.Group `cbor:"1,keyasint,omitzero"`
+	Label        stripe.Label `cbor:"2,keyasint,omitzero"`
 }
 
 // InstallRequest hands rebuilt fragments, laid end to end, to the node that is to hold them.
 type InstallRequest struct {
-	_            struct{} `cbor:",toarray"`
 	wire.Payload `cbor:"-"`
-	Slot         volume.Slot
-	Parts        int
-	Manifests    [][]byte
-	Ticket       Ticket
+	Slot         volume.Slot `cbor:"1,keyasint,omitzero"`
+	Parts        int         `cbor:"2,keyasint,omitzero"`
+	Manifests    [][]byte    `cbor:"3,keyasint,omitzero"`
+	Ticket       Ticket      `cbor:"4,keyasint,omitzero"`
 }
 
 // ListRequest seals a slot's volume, unless the epoch is zero, and then lists the slot.
 type ListRequest struct {
-	_           struct{} `cbor:",toarray"`
-	Slot        volume.Slot
-	Epoch       volume.Epoch
-	After       stripe.ID
-	Limit       int // see PageOf
-	OnlySummary bool
-	Owner       *stripe.Group // if set, only its stripes are listed
+	Slot        volume.Slot   `cbor:"1,keyasint,omitzero"`
+	Epoch       volume.Epoch  `cbor:"2,keyasint,omitzero"`
+	After       stripe.ID     `cbor:"3,keyasint,omitzero"`
+	Limit       int           `cbor:"4,keyasint,omitzero"` // see PageOf
+	OnlySummary bool          `cbor:"5,keyasint,omitzero"`
+	Owner       *stripe.Group `cbor:"6,keyasint,omitzero"` // if set, only its stripes are listed
 }
 
 // ListPage is the length of a listing that does not reach the slot's end.
@@ -221,18 +213,17 @@ func PageOf(limit int) int {
 
 // Listing is a slot's stripes in order.
 type Listing struct {
-	_        struct{} `cbor:",toarray"`
-	Entries  []stripe.Entry
-	Arrivals []uint64 // for each entry; they grow in the order in which the fragments lie on the disk
-	Summary  *Summary // of the whole slot, taken after the entries
-	Boot     Boot     // zero if the node knows that the slot has lost fragments
+	Entries  []stripe.Entry `cbor:"1,keyasint,omitzero"`
+	Arrivals []uint64       `cbor:"2,keyasint,omitzero"` // for each entry; they grow in the order in which the fragments lie on the disk
+	Summary  *Summary       `cbor:"3,keyasint,omitzero"` // of the whole slot, taken after the entries
+	Boot     Boot           `cbor:"4,keyasint,omitzero"` // zero if the node knows that the slot has lost fragments
 }
 
 // Summary is equal for slots that hold the same stripes.
 type Summary struct {
-	_              struct{} `cbor:",toarray"`
-	Stripes, Bytes int64
-	Digest         uint64 // as in SlotUsage
+	Stripes int64  `cbor:"1,keyasint,omitzero"`
+	Bytes   int64  `cbor:"2,keyasint,omitzero"`
+	Digest  uint64 `cbor:"3,keyasint,omitzero"` // as in SlotUsage
 }
 
 // ManifestRequest asks what a stored fragment is, when no map says so.
@@ -275,25 +266,25 @@ type Holder struct {
 // CompareRequest has another site seal and list its slots of a volume, and say what it has in
 // (After, Through] that the asker may not.
 type CompareRequest struct {
-	_              struct{} `cbor:",toarray"`
-	Volume         volume.ID
-	Epoch          volume.Epoch
-	First          code.Position
-	Nodes          []topology.NodeID // from position First on
-	After, Through []byte            // stripe ids; empty for the two ends
-	Known          []Summary         // of slots that the asker has listed
-	Digests        []uint64          // of its list, by bucket; without them it asks only whether any slot differs
-	Thorough       bool              // wait for slow nodes too
+	Volume   volume.ID         `cbor:"1,keyasint,omitzero"`
+	Epoch    volume.Epoch      `cbor:"2,keyasint,omitzero"`
+	First    code.Position     `cbor:"3,keyasint,omitzero"`
+	Nodes    []topology.NodeID `cbor:"4,keyasint,omitzero"` // from position First on
+	After    []byte            `cbor:"5,keyasint,omitzero"`
+	Through  []byte            `cbor:"6,keyasint,omitzero"` // this and After are stripe ids, or empty for the list's ends
+	Known    []Summary         `cbor:"7,keyasint,omitzero"` // of slots that the asker has listed
+	Digests  []uint64          `cbor:"8,keyasint,omitzero"` // of its list, by bucket; without them it asks only whether any slot differs
+	Thorough bool              `cbor:"9,keyasint,omitzero"` // wait for slow nodes too
 }
 
 // CompareAnswer has the entries of the buckets that differ.
 type CompareAnswer struct {
-	_       struct{} `cbor:",toarray"`
-	Reached code.Set
-	Differs bool   // some slot is neither known nor empty
-	Through []byte // earlier than asked, if the lists were too long. After the id comes a byte for each of listing.Page.Lone, which 0.1.0 ignores
-	Entries []stripe.Entry
-	Boots   map[code.Position]Boot // as in each Listing, if the request was thorough
+	Reached code.Set               `cbor:"1,keyasint,omitzero"`
+	Differs bool                   `cbor:"2,keyasint,omitzero"` // some slot is neither known nor empty
+	Through []byte                 `cbor:"3,keyasint,omitzero"` // earlier than asked, if the lists were too long
+	Lone    code.Set               `cbor:"4,keyasint,omitzero"` // as in listing.Page: whose list ended the page there
+	Entries []stripe.Entry         `cbor:"5,keyasint,omitzero"`
+	Boots   map[code.Position]Boot `cbor:"6,keyasint,omitzero"` // as in each Listing, if the request was thorough
 }
 
 // RebuildRequest has a node make the wanted fragments of some stripes, and get each to its holder.
@@ -334,7 +325,5 @@ type Freed struct {
 
 // Permit is a number that a node changes at each start, and whenever an operator takes its census. A restore does that
 // once it has closed the catalog, so a call that was decided before then cannot erase what the restore goes on to find.
+// Zero is no node's.
 type Permit uint64
-
-// UnknownPermit is no node's. Zero is that of 0.1.0, which has none.
-const UnknownPermit Permit = 1

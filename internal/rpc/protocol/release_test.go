@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"strings"
 	"testing"
 
 	"github.com/fxamacker/cbor/v2"
@@ -97,13 +98,14 @@ func TestTheCallsOfEachReleaseAreUnderstood(t *testing.T) {
 	// Set it once, when making a release. There is no gain to measure. See journal/releases.md.
 	if os.Getenv("REGROW_TEST_RECORD") != "" {
 		text, _ := json.MarshalIndent(today, "", "\t")
+		must(t, os.MkdirAll("testdata", 0o755))
 		must(t, os.WriteFile(own, append(text, '\n'), 0o644))
 	}
-	_, err := os.Stat(own)
-	must(t, err)
-
-	files, _ := filepath.Glob("testdata/*.json")
-	for _, file := range files {
+	for _, version := range release.Published {
+		if strings.HasPrefix(version, "0.1.") { // whose calls are refused
+			continue
+		}
+		file := filepath.Join("testdata", version+".json")
 		text, err := os.ReadFile(file)
 		must(t, err)
 		var recorded map[string][]byte

@@ -13,6 +13,7 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -20,6 +21,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
@@ -221,7 +223,7 @@ func TestEveryCallGetsItsOwnAnswerAmidCancellations(t *testing.T) {
 					case err == nil && size%7 != 0 && a.Text == text && bytes.Equal(a.Bytes(), noteOf(text, size).Bytes()):
 						answers.Add(1)
 						a.Release()
-					case refusal != nil && size%7 == 0 && *refusal == RemoteError{"echo", "node", text}:
+					case refusal != nil && size%7 == 0 && *refusal == RemoteError{"echo", "node", Failed, text}:
 						refusals.Add(1)
 					case ended != nil && errors.Is(err, ended) && (patience <= q.Wait || q.Before != nil):
 						cancellations.Add(1)
@@ -271,7 +273,7 @@ func TestACallMayTakeHoursUntilItsCallerLeaves(t *testing.T) {
 func TestAnotherCallsRefusalIsNotTakenForThisOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancelCause(t.Context())
-		cause := &RemoteError{"other", "elsewhere", "no"}
+		cause := &RemoteError{"other", "elsewhere", Failed, "no"}
 		cancel(cause)
 		_, err := newRig(t, makeKeys(t), echoes).call(ctx, new(note))
 		if err == error(cause) || cause.Call != "other" || cause.Process != "elsewhere" {
@@ -288,9 +290,9 @@ func TestRefusalsLeaveTheLineFitForUse(t *testing.T) {
 		Endpoint[note, note]{"wordy", echo.Callers}.Handle(r.Server, func(_ context.Context, q *note) (*note, error) {
 			return nil, errors.New(string(q.Bytes()))
 		})
-		for _, name := range []string{"unknown", "bare", "shut", "wordy"} {
+		for name, code := range map[string]Code{"unknown": UnknownCall, "bare": Malformed, "shut": Denied, "wordy": Failed} {
 			_, err := Endpoint[note, note]{Name: name}.Call(t.Context(), r.caller, Bulk, r.keys.cluster.Process("node"), noteOf("x", 1<<20))
-			if _, ok := err.(*RemoteError); !ok {
+			if _, ok := err.(*RemoteError); !ok || !errors.Is(err, code) {
 				t.Errorf("%s: %v", name, err)
 			}
 			r.works(t)
@@ -432,6 +434,7 @@ func flat(n *note) []byte {
 }
 
 func frame(name string, q *note) []byte {
+	name = Endpoint[note, note]{Name: name}.Address(release.Supported)
 	return slices.Concat([]byte{byte(len(name))}, []byte(name), sized(flat(q)))
 }
 
@@ -454,7 +457,7 @@ func FuzzQuestions(f *testing.F) {
 	k, valid := makeKeys(f), frame("echo", noteOf("abc", 5))
 	for _, first := range []string{
 		"", string(valid), string(valid[:len(valid)-1]), string(frame("other", noteOf("x", 9))), "\x00\x00\x00\x00\x00",
-		"\x04echo\x00\x00\x00\x06\x00\x00\x00\x01\xff!", "\x04echo\xff\xff\xff\xff", "POST /v1/echo HTTP/1.1\r\n\r\n",
+		"\x081-1/echo\x00\x00\x00\x06\x00\x00\x00\x01\xff!", "\x081-1/echo\xff\xff\xff\xff", "POST /v1/echo HTTP/1.1\r\n\r\n",
 	} {
 		f.Add([]byte(first))
 		f.Add(append([]byte(first), valid...))
@@ -477,7 +480,9 @@ func FuzzQuestions(f *testing.F) {
 				}
 				q, ok := parse(body)
 				a, _ := echoes(t.Context(), q)
-				if ok = ok && string(name[1:]) == "echo"; ok != (kind[0] == answered) || ok && !bytes.Equal(reply, flat(a)) {
+				formats, called, _ := strings.Cut(string(name[1:]), "/")
+				ok = ok && called == "echo" && release.Check(release.ParseFormats(formats), release.Supported) == nil
+				if ok != (kind[0] == answered) || ok && !bytes.Equal(reply, flat(a)) {
 					t.Fatalf("%q %q got %d %q", name, body, kind[0], reply)
 				}
 			}
@@ -518,8 +523,12 @@ func FuzzAnswers(f *testing.F) {
 				if err != nil || !bytes.Equal(flat(a), flat(want)) {
 					t.Fatalf("got %v: %v", a, err)
 				}
-			case whole && kind[0] == refused && len(body) <= maxError:
-				if refusal == nil || refusal.Text != string(body) {
+			case whole && Code(kind[0]) == noFormats && len(body) <= maxError:
+				if !errors.Is(err, Incompatible) {
+					t.Fatalf("got %v", err)
+				}
+			case whole && kind[0] != answered && len(body) <= maxError:
+				if refusal == nil || refusal.Code != Code(kind[0]) || refusal.Text != string(body) {
 					t.Fatalf("got %v", err)
 				}
 			case err == nil || refusal != nil || r.open.Load() > 0:

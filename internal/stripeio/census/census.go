@@ -111,9 +111,7 @@ func Of(ctx context.Context, sites []*topology.Site, ask func(context.Context, *
 			return
 		}
 		c.stamps[state.Stamp], c.used = n, c.used || state.Used
-		if state.Disk != 0 {
-			c.disks[n.ID] = state.Disk
-		}
+		c.disks[n.ID] = state.Disk
 		if len(state.Slots) == 0 {
 			c.blank = append(c.blank, n)
 		}

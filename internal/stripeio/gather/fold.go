@@ -102,11 +102,12 @@ func (r *run) fold(ctx context.Context, holders, wanted code.Set, groups [][]int
 		}
 		a.Release()
 	}
-	for at, seeded := range q.Folded().Cuts {
+	folded := q.Folded()
+	for at := range folded.Cuts {
 		group, made := q.Group(at), buffer.Rows(r.Out[cuts[at]], wanted.Len())
 		for w, p := range slices.Collect(wanted.All()) {
 			for i, part := range buffer.Rows(made[w], c.Parts()) {
-				fold, sum := code.Fold(part, seeded.Offset), f.fragments[group][p][i*code.FoldSize:]
+				fold, sum := code.Fold(part, folded.Fold.SeedOf(at)), f.fragments[group][p][i*code.FoldSize:]
 				subtle.XORBytes(sum, sum, fold[:])
 			}
 		}

@@ -161,13 +161,7 @@ func (p *Page) consult(ctx context.Context, c Comparison, digests []uint64) (dif
 		}
 		p.Reached, differ = p.Reached.Union(a.Reached), differ || a.Differs
 		maps.Copy(p.Boots, a.Boots)
-		var lone code.Set
-		for at := range c.Of.Positions(c.Sites[i]).All() {
-			if len(a.Through) > len(End) && slices.Contains(a.Through[len(End):], byte(at)) {
-				lone = lone.With(at)
-			}
-		}
-		p.trim(expand(a.Through, End), lone)
+		p.trim(expand(a.Through, End), a.Lone.Intersect(c.Of.Positions(c.Sites[i])))
 	}
 	return differ
 }
@@ -195,10 +189,7 @@ func (list List) Answer(ctx context.Context, r *protocol.CompareRequest, down []
 		page = list.takeDistinct(ctx, q, slots)
 		page.trim(expand(r.Through, End), code.Set{})
 	}
-	answer := &protocol.CompareAnswer{Reached: page.Reached, Differs: differs, Through: abridge(page.Through, End)}
-	for at := range page.Lone.All() {
-		answer.Through = append(answer.Through, byte(at))
-	}
+	answer := &protocol.CompareAnswer{Reached: page.Reached, Differs: differs, Through: abridge(page.Through, End), Lone: page.Lone}
 	if r.Thorough {
 		answer.Boots = page.Boots
 	}

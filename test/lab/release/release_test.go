@@ -120,11 +120,8 @@ func TestWhatEachReleaseStoredIsRead(t *testing.T) {
 		return
 	}
 	t.Parallel()
-	files, _ := filepath.Glob(releases + "*.tar.xz")
-	if !slices.Contains(files, releases+release.Version+".tar.xz") {
-		t.Errorf("release %s has not been recorded; see docs/compatibility.md", release.Version)
-	}
-	for _, file := range files {
+	for _, version := range release.Published {
+		file := releases + version + ".tar.xz"
 		t.Run(filepath.Base(file), func(t *testing.T) { readRelease(t, file) })
 	}
 }

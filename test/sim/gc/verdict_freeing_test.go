@@ -147,32 +147,6 @@ func TestADeleteThatCannotBeRecordedIsNotMade(t *testing.T) {
 	})
 }
 
-// A healer of 0.1.0 would take verdicts for lost objects. All that gateways see of it is the progress that it saves.
-func TestNoVerdictIsStoredBesideAnEarlierHealer(t *testing.T) {
-	labtest.Simulate(t, fixture.SmallAndSlowToFree, func(t *testing.T, c *labtest.Cluster) {
-		etcd, healers := fixture.DialAs(c, "admin", 0), labtest.Names(c.Processes("healer", "d"))
-		defer etcd.Close()
-		c.Lab("kill", healers...)
-		c.Must(clustermap.SiteRecords(etcd, 3).Set(t.Context(), map[string]any{"progress": struct{ Served time.Duration }{time.Hour}}))
-		c.Lab("restart", c.Processes("gateway", "a")[0].Name)
-		c.Eventually("a write just after the start", func() error { return c.At("a")[0].Put(t.Context(), load.Object{Key: "first", Size: 1}) })
-		time.Sleep(15 * time.Second)
-		fixture.PutSmall(t, c, "during", 5)
-		if n := mostVerdicts(c.Status()); n > 0 {
-			t.Errorf("%d stripes of verdicts were stored", n)
-		}
-		if !fixture.Warns(c.Status(), "no-verdicts") { // a stolen healer can pose as an earlier one
-			t.Error("the status does not say so")
-		}
-		c.Lab("start", healers...)
-		time.Sleep(15 * time.Second)
-		fixture.PutSmall(t, c, "after", 5)
-		if mostVerdicts(c.Status()) == 0 {
-			t.Error("none are stored once the upgrade is finished")
-		}
-	})
-}
-
 // Two PUTs overlap. The verdict on the one that was replaced has the later date, as when it was stored late or its
 // gateway's clock is a little ahead. So it is freed last, and the group is lost when only that one is left.
 func TestARestoreKeepsAWriteWhoseVerdictWasFreedBeforeAnEarlierOne(t *testing.T) {

@@ -290,8 +290,7 @@ func TestThreeSilentNodesAndAHalfFreedObjectStopNoRestore(t *testing.T) {
 			healer := wire.NewClient(func() *topology.Cluster { return cluster.File }, 0, identity)
 			defer healer.Close()
 			for p := range v.Positions(0).All() {
-				q := &protocol.FreeRequest{Slot: v.Slot(p), Stripes: []stripe.ID{x.Stripe}}
-				_, err := protocol.Free.Call(t.Context(), healer, wire.Control, cluster.File.Node(v.Nodes[p]), q)
+				_, err := labtest.Free(t.Context(), healer, v.Nodes[p], v.Slot(p), x.Stripe)
 				c.Must(err)
 			}
 			return nil
@@ -621,7 +620,7 @@ func TestARestoreKeepsAWholeWriteOverAHalfWrittenCopy(t *testing.T) {
 					identity, _ := fixture.Stolen(c, file.Sites[id].Healers[0].Name)
 					healer := wire.NewClient(func() *topology.Cluster { return file }, id, identity)
 					for p := range v.Positions(id).All() {
-						_, err := protocol.Free.Call(ctx, healer, wire.Bulk, file.Node(v.Nodes[p]), &protocol.FreeRequest{Slot: v.Slot(p), Stripes: []stripe.ID{copied.Stripe}})
+						_, err := labtest.Free(ctx, healer, v.Nodes[p], v.Slot(p), copied.Stripe)
 						c.Must(err)
 					}
 					healer.Close()
@@ -690,8 +689,7 @@ func TestAHalfFreedStripeThatTheBackupHasReleasedStopsNoRestore(t *testing.T) {
 				healer := wire.NewClient(func() *topology.Cluster { return cluster.File }, site, identity)
 				defer healer.Close()
 				for p := range v.Positions(site).All() {
-					q := &protocol.FreeRequest{Slot: v.Slot(p), Stripes: []stripe.ID{x.Stripe}}
-					_, err := protocol.Free.Call(ctx, healer, wire.Control, cluster.File.Node(v.Nodes[p]), q)
+					_, err := labtest.Free(ctx, healer, v.Nodes[p], v.Slot(p), x.Stripe)
 					c.Must(err)
 				}
 			}
@@ -760,7 +758,7 @@ func TestAHalfFreedStripeWhoseDeleteHasAVerdictStopsNoRestore(t *testing.T) {
 			identity, _ := fixture.Stolen(c, file.Sites[site].Healers[0].Name)
 			healer := wire.NewClient(func() *topology.Cluster { return file }, site, identity)
 			for p := range v.Positions(site).All() {
-				_, err := protocol.Free.Call(ctx, healer, wire.Control, file.Node(v.Nodes[p]), &protocol.FreeRequest{Slot: v.Slot(p), Stripes: []stripe.ID{ref.ID}})
+				_, err := labtest.Free(ctx, healer, v.Nodes[p], v.Slot(p), ref.ID)
 				c.Must(err)
 			}
 			healer.Close()

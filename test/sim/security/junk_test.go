@@ -209,7 +209,7 @@ func TestOneNodesJunkIsNotRebuiltIntoAnotherSite(t *testing.T) {
 		// These two calls stand in for what the node's owner can do to its disk.
 		at := code.Position(f.Was.Index(file.Site("b").ID) * f.Was.Width())
 		hostile := fixture.Victim{Forger: f, At: at, Node: f.Was.Nodes[at]}
-		c.Must(fixture.CallAs(hostile, "b-healer1", protocol.Free, &protocol.FreeRequest{Slot: hostile.Slot(), Stripes: []stripe.ID{ref.ID}}))
+		c.Must(hostile.Free("b-healer1", ref.ID))
 		f.Plant(hostile.Node, at, alike)
 
 		lost := c.Holders(ref.Volume, "a")

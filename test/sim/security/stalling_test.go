@@ -16,6 +16,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/route"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
@@ -27,7 +28,8 @@ import (
 // announceAndStall keeps some connections open to each process. On each it announces a question of 64 MiB, and never sends it.
 func announceAndStall(t *testing.T, c *labtest.Cluster, as, call string, each int, to []*topology.Process) (end func()) {
 	identity, file := fixture.Stolen(c, as)
-	front := binary.BigEndian.AppendUint32(append([]byte{byte(len(call))}, call...), 64<<20)
+	address := wire.Endpoint[any, any]{Name: call}.Address(release.Supported)
+	front := binary.BigEndian.AppendUint32(append([]byte{byte(len(address))}, address...), 64<<20)
 	ctx, cancel := context.WithCancel(t.Context())
 	stall := func(p *topology.Process) {
 		raw, err := route.Dial(ctx, file, p.Site, p)
@@ -110,7 +112,8 @@ func TestANodeThatAnnouncesLargeQuestionsStopsNoWrites(t *testing.T) {
 					defer raw.Close()
 					config := identity.Client(to.Name)
 					config.NextProtos = []string{"regrow/1"}
-					front := append([]byte{byte(len(protocol.Help.Name))}, protocol.Help.Name...)
+					address := protocol.Help.Address(release.Supported)
+					front := append([]byte{byte(len(address))}, address...)
 					_, err = tls.Client(raw, config).Write(binary.BigEndian.AppendUint32(front, size))
 					c.Must(err)
 				}

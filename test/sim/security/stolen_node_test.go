@@ -93,7 +93,7 @@ func TestReadsDoWithoutASiteOfJunkAndHaveItMended(t *testing.T) {
 		all := firstSite(t, c)
 		for _, v := range all {
 			site := v.File.Sites[0]
-			c.Must(fixture.CallAs(v, site.Healers[0].Name, protocol.Free, &protocol.FreeRequest{Slot: v.Slot(), Stripes: []stripe.ID{v.Victim.ID}}))
+			c.Must(v.Free(site.Healers[0].Name, v.Victim.ID))
 			v.Plant(v.Node, v.At, alike)
 		}
 		if n := unreadable(t, c); n > 0 {

@@ -12,10 +12,12 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/testbed/sim/network"
 )
@@ -81,7 +83,10 @@ func (m *member) announce() {
 func (m *member) led() bool { return m.g.inTouch(m.g.lead(), m) }
 
 // Status is asked several times a second, so this is where a member that was out of touch catches up.
-func (m *member) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {
+func (m *member) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResponse, error) {
+	if err := grpc.SetHeader(ctx, metadata.Pairs(release.Header, release.Supported.String())); err != nil {
+		return nil, err
+	}
 	m.g.mu.Lock()
 	defer m.g.mu.Unlock()
 	if !m.led() {
