@@ -21,7 +21,7 @@ func (c *cluster) erase(id stripe.ID, positions code.Set) {
 	for p := range positions.All() {
 		n := c.full.Node(v.Nodes[p])
 		client := wire.NewClient(c.direct.Load, n.Site, c.identity(c.full.Sites[n.Site].Healers[0].Name))
-		_, err := labtest.Free(c.ctx, client, n.ID, v.Slot(p), id)
+		err := labtest.Free(c.ctx, client, n.ID, v.Slot(p), id)
 		client.Close()
 		c.must(err)
 	}

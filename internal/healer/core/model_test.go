@@ -60,7 +60,7 @@ type modelNode struct {
 	full          bool // its disk has no room at all
 	slots         map[volume.Slot]map[byte]bool
 	damage        map[volume.ID]uint64
-	batches       map[volume.ID]int // that it says it has
+	batches       map[volume.ID]int // that it says it has, if not those that were sent to it
 }
 
 func id(n byte) stripe.ID { return stripe.ID{n} }
@@ -164,12 +164,25 @@ func (m *model) run(length time.Duration) {
 	}
 }
 
+func (m *model) batchesOf(worker topology.NodeID) map[volume.ID]int {
+	if says := m.nodes[worker].batches; says != nil {
+		return says
+	}
+	sent := map[volume.ID]int{}
+	for _, command := range m.pending {
+		if q, is := command.(core.Rebuild); is && q.Worker == worker {
+			sent[q.Volume.ID]++
+		}
+	}
+	return sent
+}
+
 func (m *model) poll() {
 	for _, p := range m.Cluster.Sites[0].Nodes {
 		n, mended := m.nodes[p.ID], m.core.Mended(p.ID)
 		maps.DeleteFunc(n.damage, func(v volume.ID, count uint64) bool { return mended[v] == count })
 		e := core.NodePolled{Node: p.ID, Observation: n.Observation, Boot: n.boot, Room: 1 << 39, Damage: maps.Clone(n.damage)}
-		e.Broken, e.Seeks, e.Rebuilding = n.broken, n.seeks, n.batches
+		e.Broken, e.Seeks, e.Rebuilding = n.broken, n.seeks, m.batchesOf(p.ID)
 		if n.full {
 			e.Room = 0
 		}

@@ -14,10 +14,12 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
 
+func noCluster() *topology.Cluster { return new(topology.Cluster) }
+
 func TestABurstOfCallsToALateNodeDialsLittle(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := &topology.Process{Name: "node"}
-		client, late := NewClient(nil, 0, nil), newMutePool()
+		client, late := NewClient(noCluster, 0, nil), newMutePool()
 		client.near.dial = late.dial
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second/2)
 		defer cancel()
@@ -163,7 +165,7 @@ func TestIdleLinesLeaveMostDescriptorsToOthers(t *testing.T) {
 	}
 	defer syscall.Setrlimit(syscall.RLIMIT_NOFILE, &was)
 	synctest.Test(t, func(t *testing.T) {
-		client, mute := NewClient(nil, 0, nil), newMutePool()
+		client, mute := NewClient(noCluster, 0, nil), newMutePool()
 		defer client.Close()
 		for _, p := range []*pool{client.near, client.far} {
 			p.dial = mute.dial

@@ -77,7 +77,7 @@ func TestABatchsFoldsShowEachWrongStripe(t *testing.T) {
 					continue
 				}
 				for _, part := range buffer.Rows(held[cut.Stripe][h.Position], cd.Parts()) {
-					fold := code.Fold(part, cut.Offset)
+					fold := code.Fold(part, q.Batch.Fold.SeedOf(i))
 					out = append(out, fold[:]...)
 				}
 			}

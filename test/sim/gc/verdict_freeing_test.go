@@ -15,7 +15,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
-	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/node"
 	"github.com/regrow-archive/regrow/internal/node/store"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"

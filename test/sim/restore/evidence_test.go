@@ -27,7 +27,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
-	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 	"github.com/regrow-archive/regrow/internal/stripeio/census"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
@@ -290,7 +289,7 @@ func TestThreeSilentNodesAndAHalfFreedObjectStopNoRestore(t *testing.T) {
 			healer := wire.NewClient(func() *topology.Cluster { return cluster.File }, 0, identity)
 			defer healer.Close()
 			for p := range v.Positions(0).All() {
-				_, err := labtest.Free(t.Context(), healer, v.Nodes[p], v.Slot(p), x.Stripe)
+				err := labtest.Free(t.Context(), healer, v.Nodes[p], v.Slot(p), x.Stripe)
 				c.Must(err)
 			}
 			return nil
@@ -620,7 +619,7 @@ func TestARestoreKeepsAWholeWriteOverAHalfWrittenCopy(t *testing.T) {
 					identity, _ := fixture.Stolen(c, file.Sites[id].Healers[0].Name)
 					healer := wire.NewClient(func() *topology.Cluster { return file }, id, identity)
 					for p := range v.Positions(id).All() {
-						_, err := labtest.Free(ctx, healer, v.Nodes[p], v.Slot(p), copied.Stripe)
+						err := labtest.Free(ctx, healer, v.Nodes[p], v.Slot(p), copied.Stripe)
 						c.Must(err)
 					}
 					healer.Close()
@@ -689,7 +688,7 @@ func TestAHalfFreedStripeThatTheBackupHasReleasedStopsNoRestore(t *testing.T) {
 				healer := wire.NewClient(func() *topology.Cluster { return cluster.File }, site, identity)
 				defer healer.Close()
 				for p := range v.Positions(site).All() {
-					_, err := labtest.Free(ctx, healer, v.Nodes[p], v.Slot(p), x.Stripe)
+					err := labtest.Free(ctx, healer, v.Nodes[p], v.Slot(p), x.Stripe)
 					c.Must(err)
 				}
 			}
@@ -758,7 +757,7 @@ func TestAHalfFreedStripeWhoseDeleteHasAVerdictStopsNoRestore(t *testing.T) {
 			identity, _ := fixture.Stolen(c, file.Sites[site].Healers[0].Name)
 			healer := wire.NewClient(func() *topology.Cluster { return file }, site, identity)
 			for p := range v.Positions(site).All() {
-				_, err := labtest.Free(ctx, healer, v.Nodes[p], v.Slot(p), ref.ID)
+				err := labtest.Free(ctx, healer, v.Nodes[p], v.Slot(p), ref.ID)
 				c.Must(err)
 			}
 			healer.Close()

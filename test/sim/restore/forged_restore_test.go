@@ -62,7 +62,7 @@ func rewriteOwnVerdicts(t *testing.T, c *labtest.Cluster, node *topology.Process
 				ID: e.ID, PartSize: int(partSize), Shape: v.Shape, Buckets: stripe.BucketsOf([]stripe.Label{*label}),
 				Digests: slices.Repeat([]stripe.Digest{stripe.DigestOf(copied)}, len(v.Nodes)),
 			}
-			_, err = labtest.Free(ctx, healer, node.ID, v.Slot(p), e.ID)
+			err = labtest.Free(ctx, healer, node.ID, v.Slot(p), e.ID)
 			c.Must(err)
 			q := &protocol.WriteRequest{Slot: v.Slot(p), Epoch: v.Epoch, Manifest: m.Marshal()}
 			q.Chunks = [][]byte{copied}

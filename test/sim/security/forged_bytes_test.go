@@ -176,7 +176,7 @@ func forgeOwnFragment(t *testing.T, c *labtest.Cluster, o load.Object) (hostile 
 		m.Digests[p] = stripe.DigestOf(fragment)
 
 		site := file.Sites[node.Site]
-		_, err = labtest.Free(ctx, as(site.Healers[0].Name, site.ID), node.ID, v.Slot(p), e.Stripe)
+		err = labtest.Free(ctx, as(site.Healers[0].Name, site.ID), node.ID, v.Slot(p), e.Stripe)
 		c.Must(err)
 		q := &protocol.WriteRequest{Slot: v.Slot(p), Epoch: v.Epoch, Manifest: m.Marshal()}
 		q.Chunks = [][]byte{fragment}

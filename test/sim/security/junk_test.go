@@ -16,7 +16,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/node/store"
-	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"

@@ -43,7 +43,7 @@ func eraseQuietly(t *testing.T, c *labtest.Cluster, o load.Object, sites ...stri
 		defer client.Close()
 		for _, f := range v.Fragments {
 			if f.Site == name {
-				_, err := labtest.Free(t.Context(), client, cluster.Process(f.Node).ID, volume.Slot{Volume: v.ID, Position: uint8(f.Position)}, stripe.ID(id))
+				err := labtest.Free(t.Context(), client, cluster.Process(f.Node).ID, volume.Slot{Volume: v.ID, Position: uint8(f.Position)}, stripe.ID(id))
 				c.Must(err)
 			}
 		}
