@@ -24,6 +24,8 @@ The time left also ignored a site that had no estimate.
 | **Ask every gateway whom it reaches, and fetch a missing report through one that does** | Chosen. It costs one small call to each gateway for each status, beside the others. A site that failed its last probes is probed afresh. |
 
 Every gateway now finds all fragments present while a link is cut. That is true of the cluster, but the clients at its ends do without a site. So `regrow maintenance`, which goes by the status, refuses meanwhile.
+The first version stopped there. A reviewer showed that with a link cut and two nodes dead it overstated the margin, and that it gave one site's refusal of writes as the whole cluster's.
+Margins are now those of the site that is worst off, and each gateway says whether it can write.
 **A wrong guess:** that every gateway would know every link. One that reaches a single other site cannot ask either end of the link between the remaining two, and says "unknown".
 
 ## The bill

@@ -111,7 +111,7 @@ func compose(c *topology.Cluster, m *clustermap.Snapshot, sites *survey) *report
 	if cd, err := code.New(shape); err == nil {
 		s.ToleratedFailures = cd.Tolerance()
 	}
-	countStripes(s, m, reports, out, shape.Sites)
+	countStripes(s, m, reports, out, sites.cutOff(out), shape.Sites)
 	s.Uncounted = uncounted(m, reports)
 	countLost(s, reports)
 	var linkWait float32
@@ -120,7 +120,7 @@ func compose(c *topology.Cluster, m *clustermap.Snapshot, sites *survey) *report
 		if r == nil {
 			r = &protocol.SiteReport{Site: report.Site{Name: c.Sites[id].Name}, Repair: report.Repair{Totals: m.Totals[from]}}
 		}
-		r.Site.NodeCount = len(c.Sites[id].Nodes)
+		r.Site.NodeCount, r.Site.WritesRefused = len(c.Sites[id].Nodes), sites.refusal(from)
 		s.Sites = append(s.Sites, r.Site)
 		s.Add(r.Problems...)
 		addRepair(&s.Repair, &r.Repair)
@@ -187,7 +187,7 @@ func uncounted(m *clustermap.Snapshot, reports []*protocol.SiteReport) bool {
 	return !reporting || len(counted) < len(m.Volumes) // without a report, the map too may be unknown
 }
 
-func countStripes(s *report.Status, m *clustermap.Snapshot, reports []*protocol.SiteReport, out []bool, sites int) {
+func countStripes(s *report.Status, m *clustermap.Snapshot, reports []*protocol.SiteReport, out []bool, cutOff [][]topology.SiteID, sites int) {
 	type tally struct {
 		stripes, bytes, lost int64
 		missing              code.Set
@@ -224,7 +224,7 @@ func countStripes(s *report.Status, m *clustermap.Snapshot, reports []*protocol.
 				s.StripesByMargin[margin] += stripes
 			}
 		}
-		count(t.missing, c.Margin(t.missing), t.stripes-t.lost)
+		count(t.missing, worstMargin(v, t.missing, cutOff), t.stripes-t.lost)
 		for _, g := range v.Gaps {
 			t.missing = t.missing.Union(g.Positions)
 		}
@@ -239,6 +239,19 @@ func countStripes(s *report.Status, m *clustermap.Snapshot, reports []*protocol.
 			s.CopiedBytes += stored
 		}
 	}
+}
+
+// worstMargin is a volume's margin for the clients of whichever site is worst off, since they do without what lies behind a cut link.
+func worstMargin(v *volume.Volume, missing code.Set, cutOff [][]topology.SiteID) int {
+	margin := v.Code().Margin(missing)
+	for _, sites := range cutOff {
+		unreached := missing
+		for _, site := range sites {
+			unreached = unreached.Union(v.Positions(site))
+		}
+		margin = min(margin, v.Code().Margin(unreached))
+	}
+	return margin
 }
 
 // countLost takes the healers' word, since this gateway's map may be behind a swap that they have reported.

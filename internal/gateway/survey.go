@@ -22,8 +22,8 @@ const (
 // A survey is what the sites have said when they were asked for the status.
 type survey struct {
 	from    topology.SiteID
-	reports []*protocol.SiteReport                  // by site; nil if no healer there leads and answers
-	reach   map[*topology.Process][]topology.SiteID // by gateway, of those that have said
+	reports []*protocol.SiteReport                 // by site; nil if no healer there leads and answers
+	reach   map[*topology.Process]protocol.Reached // by gateway, of those that have said
 }
 
 // reached says that some gateway of another site reaches one of this site's.
@@ -33,8 +33,8 @@ func (s *survey) reached(site topology.SiteID) bool {
 
 // wayTo gives a gateway of another site that reaches this one, or nil.
 func (s *survey) wayTo(site topology.SiteID) (way *topology.Process) {
-	for gateway, sites := range s.reach {
-		leads := gateway.Site != site && slices.Contains(sites, site)
+	for gateway, r := range s.reach {
+		leads := gateway.Site != site && slices.Contains(r.Sites, site)
 		if leads && (way == nil || gateway.Name < way.Name) {
 			way = gateway
 		}
@@ -45,8 +45,8 @@ func (s *survey) wayTo(site topology.SiteID) (way *topology.Process) {
 // oneWay is a link's state by the word of the gateways at one end.
 func (s *survey) oneWay(from, to topology.SiteID) report.LinkState {
 	state := report.LinkUnknown
-	for gateway, sites := range s.reach {
-		if gateway.Site == from && slices.Contains(sites, to) {
+	for gateway, r := range s.reach {
+		if gateway.Site == from && slices.Contains(r.Sites, to) {
 			return report.LinkUp
 		} else if gateway.Site == from {
 			state = report.LinkDown
@@ -64,13 +64,42 @@ func (s *survey) link(a, b topology.SiteID) report.LinkState {
 	return there
 }
 
+// refusal is why none of a site's gateways can place a write, or empty.
+func (s *survey) refusal(site topology.SiteID) (why string) {
+	for gateway, r := range s.reach {
+		if gateway.Site == site && r.Refusal == "" {
+			return ""
+		} else if gateway.Site == site {
+			why = max(why, r.Refusal) // any will do, but always the same
+		}
+	}
+	return why
+}
+
+// cutOff gives, for each site in service that has any, the sites that it does not reach.
+func (s *survey) cutOff(out []bool) (all [][]topology.SiteID) {
+	for from := range topology.SiteID(len(out)) {
+		var sites []topology.SiteID
+		for to := range topology.SiteID(len(out)) {
+			bothIn := !out[from] && !out[to]
+			if bothIn && from != to && s.link(from, to) == report.LinkDown {
+				sites = append(sites, to)
+			}
+		}
+		if sites != nil {
+			all = append(all, sites)
+		}
+	}
+	return all
+}
+
 // survey asks every site. One that this gateway does not reach is asked through another, so that a cut link
 // gives the same status at every gateway.
 func (g *Gateway) survey(ctx context.Context, q protocol.StatusRequest) *survey {
 	c := g.Cluster()
 	q.ExtraWait = g.extraWait()
 	s := &survey{from: g.Self.Site}
-	var own []topology.SiteID
+	var own protocol.Reached
 	var wg sync.WaitGroup
 	wg.Go(func() { own = g.reach(ctx, reportLimit+q.ExtraWait) })
 	wg.Go(func() { s.reach = g.askReach(ctx, reportLimit+q.ExtraWait) })
@@ -78,7 +107,7 @@ func (g *Gateway) survey(ctx context.Context, q protocol.StatusRequest) *survey 
 	wg.Wait()
 	s.reach[g.Self] = own
 	for _, site := range c.Sites {
-		missed := s.reports[site.ID] == nil && !slices.Contains(own, site.ID)
+		missed := s.reports[site.ID] == nil && !slices.Contains(own.Sites, site.ID)
 		if way := s.wayTo(site.ID); missed && way != nil {
 			wg.Go(func() { s.reports[site.ID] = g.askThrough(ctx, way, site.ID, q) })
 		}
@@ -105,13 +134,13 @@ func (g *Gateway) askSites(ctx context.Context, q protocol.StatusRequest) []*pro
 }
 
 // askReach gives the sites that each other gateway reaches, of those that answer this one.
-func (g *Gateway) askReach(ctx context.Context, limit time.Duration) map[*topology.Process][]topology.SiteID {
+func (g *Gateway) askReach(ctx context.Context, limit time.Duration) map[*topology.Process]protocol.Reached {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	var (
 		mu  sync.Mutex
 		wg  sync.WaitGroup
-		all = make(map[*topology.Process][]topology.SiteID)
+		all = make(map[*topology.Process]protocol.Reached)
 	)
 	for _, site := range g.Cluster().Sites {
 		for _, p := range site.Gateways {
@@ -119,10 +148,10 @@ func (g *Gateway) askReach(ctx context.Context, limit time.Duration) map[*topolo
 				continue
 			}
 			wg.Go(func() {
-				if sites, err := protocol.Reach.Call(ctx, g.client, wire.Control, p, new(limit*2/3)); err == nil {
+				if r, err := protocol.Reach.Call(ctx, g.client, wire.Control, p, new(limit*2/3)); err == nil {
 					mu.Lock()
 					defer mu.Unlock()
-					all[p] = *sites
+					all[p] = *r
 				}
 			})
 		}
@@ -131,12 +160,11 @@ func (g *Gateway) askReach(ctx context.Context, limit time.Duration) map[*topolo
 	return all
 }
 
-func (g *Gateway) serveReach(ctx context.Context, limit *time.Duration) (*[]topology.SiteID, error) {
+func (g *Gateway) serveReach(ctx context.Context, limit *time.Duration) (*protocol.Reached, error) {
 	return new(g.reach(ctx, min(*limit, reportLimit+mostExtraWait))), nil
 }
 
-// reach gives the sites of which this gateway reaches one.
-func (g *Gateway) reach(ctx context.Context, limit time.Duration) (sites []topology.SiteID) {
+func (g *Gateway) reach(ctx context.Context, limit time.Duration) (r protocol.Reached) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	c := g.Cluster()
@@ -148,10 +176,13 @@ func (g *Gateway) reach(ctx context.Context, limit time.Duration) (sites []topol
 	wg.Wait()
 	for _, site := range c.Sites {
 		if reached[site.ID] {
-			sites = append(sites, site.ID)
+			r.Sites = append(r.Sites, site.ID)
 		}
 	}
-	return sites
+	if err := g.relay.Health().Refusal(); err != nil {
+		r.Refusal = err.Error()
+	}
+	return r
 }
 
 // reaches asks again if the last probes failed, since a gateway may have just started.

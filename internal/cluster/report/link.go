@@ -30,9 +30,6 @@ const (
 // LinkCut is the kind of problem of two sites that are both in service, and do not reach each other.
 const LinkCut Kind = "link-cut"
 
-// sitesToServe is how many sites a gateway needs, with its own, to store a stripe.
-const sitesToServe = 3
-
 // Neighbours names the sites that a site is known to reach.
 func (s *Status) Neighbours(site string) (names []string) {
 	for _, l := range s.Links {
@@ -64,12 +61,26 @@ func (s *Status) JudgeLinks() {
 			Text:   fmt.Sprintf("Sites %s and %s do not reach each other. To the clients and the repair of each, the other is out.", l.From, l.To),
 			Action: "Mend the network between their gateways. Data is not sent round by another site.",
 		}
-		for _, site := range []string{l.From, l.To} {
-			if 1+len(s.Neighbours(site)) < sitesToServe {
+		for _, site := range s.Sites {
+			atEnd := site.Name == l.From || site.Name == l.To
+			if atEnd && site.WritesRefused != "" {
 				p.Severity = Error
-				p.Text += fmt.Sprintf(" Site %s reaches too few others: its clients cannot write, and their reads may fail.", site)
+				p.Text += fmt.Sprintf(" Site %s refuses writes.", site.Name)
 			}
+		}
+		if s.anyUnreadable() {
+			p.Severity = Error
+			p.Text += " Some reads may fail."
 		}
 		s.Add(p)
 	}
+}
+
+func (s *Status) anyUnreadable() bool {
+	for margin, stripes := range s.StripesByMargin {
+		if margin < 0 && stripes > 0 {
+			return true
+		}
+	}
+	return false
 }

@@ -147,6 +147,8 @@ type Site struct {
 	Detour     *Detour        `json:"detour,omitempty"`
 	Requests   Requests       `json:"requests"`
 	Scrub      Scrub          `json:"scrub"`
+	// WritesRefused is why none of its gateways can place a write, if so.
+	WritesRefused string `json:"writes_refused,omitempty"`
 	// What an operator has set. The limit is in bytes rebuilt or moved a second.
 	RepairPaused bool    `json:"repair_paused,omitempty"`
 	RepairLimit  int64   `json:"repair_limit,omitempty"`

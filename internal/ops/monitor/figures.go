@@ -50,7 +50,7 @@ func Fill(site report.Site) string {
 
 // Tolerance says what the profile survives, which holds for the cluster only while nothing is amiss.
 func Tolerance(s *report.Status) string {
-	if s.Healthy {
+	if s.Healthy && len(s.CutLinks()) == 0 {
 		return fmt.Sprintf("Profile %s: any %d nodes may fail.", s.Profile, s.ToleratedFailures)
 	}
 	return fmt.Sprintf("Profile %s gives a whole stripe a margin of %d.", s.Profile, s.ToleratedFailures)

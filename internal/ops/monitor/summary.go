@@ -45,7 +45,7 @@ func Judge(s *report.Status) Verdict {
 		v.Level, v.Headline = Danger, "Some data may be unreadable"
 	case stripes > 0 && margin <= report.ThinMargin:
 		v.Level, v.Headline = Danger, "Some data is at risk"
-	case s.WritesRefused != "":
+	case s.WritesRefused != "" && len(s.CutLinks()) == 0:
 		v.Level, v.Headline = Danger, "Writes are refused"
 	case slices.ContainsFunc(s.Problems, severe):
 		v.Level, v.Headline = Danger, "Not healthy"
@@ -111,6 +111,12 @@ func dataFacts(s *report.Status) (f facts) {
 	}
 	siteOut := slices.ContainsFunc(s.Sites, func(site report.Site) bool { return !site.Reachable && !s.Connected(site.Name) })
 	switch {
+	case len(s.CutLinks()) > 0: // so the sites' clients fare differently
+		for _, site := range s.Sites {
+			if site.WritesRefused != "" {
+				f.add("Writes are refused in site %s.", site.Name)
+			}
+		}
 	case s.WritesRefused != "":
 		f.add("Writes are refused: %s.", strings.TrimSuffix(s.WritesRefused, "."))
 	case siteOut && servesAll(s):

@@ -8,11 +8,17 @@ import (
 
 // What a gateway answers to one that is putting the status together.
 var (
-	// Reach is answered with the sites of which it reaches a gateway. It waits so long for those that have failed its last probes.
-	Reach = endpoint[time.Duration, []topology.SiteID]("reach", gateway)
+	// Reach waits so long for the sites that have failed its last probes.
+	Reach = endpoint[time.Duration, Reached]("reach", gateway)
 	// SiteStatusOf passes SiteStatus on to a site that the caller does not reach.
 	SiteStatusOf = endpoint[SiteStatusRequest, SiteReport]("site-status-of", gateway)
 )
+
+// Reached is what a gateway can do for its clients.
+type Reached struct {
+	Sites   []topology.SiteID `cbor:"1,keyasint,omitzero"` // of which it reaches a gateway
+	Refusal string            `cbor:"2,keyasint,omitzero"` // why it can place no write, if so
+}
 
 // SiteStatusRequest asks for another site's report.
 type SiteStatusRequest struct {

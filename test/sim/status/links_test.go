@@ -41,7 +41,7 @@ func TestACutLinkGivesTheSameStatusAtEveryGateway(t *testing.T) {
 	labtest.Simulate(t, fewNodes+" --dead-after 1h", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(2e6, load.Sizes{Large: 1e6})
 		stored := c.Healed().StoredBytes
-		want := func(healthy bool, down ...string) {
+		want := func(margin int, refusing string, down ...string) {
 			t.Helper()
 			time.Sleep(15 * time.Second)
 			atEachSite(t, c, func(s *report.Status) {
@@ -52,22 +52,31 @@ func TestACutLinkGivesTheSameStatusAtEveryGateway(t *testing.T) {
 				if unknown := linksThatAre(report.LinkUnknown, s); unknown != nil && len(s.Neighbours(s.SeenFrom)) > 1 {
 					t.Errorf("site %s reaches one end of every link, and does not know %v", s.SeenFrom, unknown)
 				}
+				refuse := ""
+				for _, site := range s.Sites {
+					if site.WritesRefused != "" {
+						refuse += site.Name
+					}
+				}
+				if lowest, _ := monitor.LowestMargin(s); lowest != margin || refuse != refusing {
+					t.Errorf("with %v down, site %s finds a margin of %d, and writes refused in %q", down, s.SeenFrom, lowest, refuse)
+				}
 				named := slices.ContainsFunc(s.Problems, func(p report.Problem) bool { return p.Kind == report.LinkCut })
-				if s.Healthy != healthy || named != (down != nil) || monitor.Reporting(s) != 4 || monitor.Damaged(s) > 0 || s.StoredBytes != stored {
+				if s.Healthy != (refusing == "") || named != (down != nil) || monitor.Reporting(s) != 4 || monitor.Damaged(s) > 0 || s.StoredBytes != stored {
 					t.Errorf("with %v down, site %s gives %+v", down, s.SeenFrom, s)
 				}
 			})
 		}
 		const b, cc, d topology.SiteID = 1, 2, 3
 		c.Sim.Network.SetCut(cc, d, true) // one direction is enough to fail every call
-		want(true, "cd", "dc")
+		want(2, "", "cd", "dc")
 		if _, err := c.Try("maintenance", "a", "--for", "1h"); err == nil {
 			t.Error("site a may be stopped, which leaves the clients of c and d two sites each")
 		}
 		c.Sim.Network.SetCut(d, b, true)
-		want(false, "bd", "cd", "db", "dc")
+		want(-1, "d", "bd", "cd", "db", "dc")
 		c.Sim.Network.Rejoin(d)
-		want(true)
+		want(6, "")
 	})
 }
 
