@@ -30,13 +30,16 @@ var layers = []struct {
 	packages string
 }{
 	{pure, "code/internal/gf code/internal/simplex"},
-	{pure, "code base/units release base/versioned cluster/report cluster/health base/buffer base/pace meta/guard deploy"},
+	{pure, "code base/units release base/versioned cluster/health base/buffer base/pace meta/guard deploy"},
+	{pure, "cluster/report"},
 	{described, "cluster/topology"},
-	{pure, "cluster/volume gateway/memory gateway/admission ops/monitor"},
+	{pure, "cluster/volume gateway/memory gateway/admission"},
 	{pure, "cluster/stripe"},
 	{pure, "cluster/placement cluster/disktime cluster/lineage"},
-	{pure, "healer/schedule healer/progress ops/forecast cluster/outlook"},
-	{pure, "healer/core ops/change cluster/maintenance"},
+	{pure, "cluster/outlook"},
+	{pure, "cluster/maintenance"},
+	{pure, "healer/schedule healer/progress ops/forecast ops/change ops/monitor"},
+	{pure, "healer/core"},
 
 	{edge, "meta/fence node/queue node/witness"},
 	{edge, "base/atomicfile rpc/route ops/web node/store meta/catalog ops/metrics"},

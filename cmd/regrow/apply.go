@@ -15,7 +15,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/ops/admin"
-	"github.com/regrow-archive/regrow/internal/ops/monitor"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
@@ -161,7 +160,7 @@ func printApplied(w io.Writer, a *admin.Applied) {
 	if a == nil {
 		return
 	}
-	fmt.Fprintf(w, "\nApplied version %d, and told the healers of %s. `regrow status` shows who runs it.\n", a.Version, monitor.Plural(a.Sites, "site"))
+	fmt.Fprintf(w, "\nApplied version %d, and told the healers of %s. `regrow status` shows who runs it.\n", a.Version, units.Plural(a.Sites, "site"))
 	var names []string
 	for i, issued := range a.Issued {
 		if i == 0 || issued.Name != a.Issued[i-1].Name {
@@ -194,7 +193,7 @@ func (c *topologyCmd) Run(ctx context.Context) error {
 	if c.JSON {
 		return c.print(map[string]any{"version": e.Version, "text": topology.Authored(e.Text), "sites_asked": sites}, nil)
 	}
-	fmt.Fprintf(os.Stderr, "This is version %d, the latest known to this machine and the healers of %s.\n", e.Version, monitor.Plural(sites, "site"))
+	fmt.Fprintf(os.Stderr, "This is version %d, the latest known to this machine and the healers of %s.\n", e.Version, units.Plural(sites, "site"))
 	_, err = os.Stdout.WriteString(topology.Authored(e.Text))
 	return err
 }

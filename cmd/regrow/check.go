@@ -8,9 +8,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/ops/admin"
-	"github.com/regrow-archive/regrow/internal/ops/monitor"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
@@ -53,7 +53,7 @@ func (c *checkCmd) Run(ctx context.Context) error {
 	b.end()
 	err = c.print(r, func(w io.Writer) {
 		fmt.Fprintf(w, "Checked %s: %d unreadable, and %d degraded, of which %d out of reach and %d in danger.\n",
-			monitor.Plural(r.Checked, "object"), len(r.Unreadable), len(r.Degraded), len(r.Unreachable), len(r.InDanger))
+			units.Plural(r.Checked, "object"), len(r.Unreadable), len(r.Degraded), len(r.Unreachable), len(r.InDanger))
 		printNames(w, "Unreadable", r.Unreadable)
 		printNames(w, "Out of reach, but not known to be lost", r.Unreachable)
 		printNames(w, "In danger", r.InDanger)
@@ -64,9 +64,9 @@ func (c *checkCmd) Run(ctx context.Context) error {
 		}))
 	})
 	if err == nil && len(r.Unreadable) > 0 {
-		return fmt.Errorf("%s cannot be read; `regrow explain BUCKET/KEY` shows what is missing", monitor.Plural(len(r.Unreadable), "object"))
+		return fmt.Errorf("%s cannot be read; `regrow explain BUCKET/KEY` shows what is missing", units.Plural(len(r.Unreadable), "object"))
 	} else if err == nil && len(r.Unreachable) > 0 {
-		return fmt.Errorf("%s cannot be reached now; `regrow status` shows the nodes that do not answer", monitor.Plural(len(r.Unreachable), "object"))
+		return fmt.Errorf("%s cannot be reached now; `regrow status` shows the nodes that do not answer", units.Plural(len(r.Unreachable), "object"))
 	}
 	return err
 }

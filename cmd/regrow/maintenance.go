@@ -12,7 +12,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/maintenance"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/ops/admin"
-	"github.com/regrow-archive/regrow/internal/ops/monitor"
 )
 
 type maintenanceCmd struct {
@@ -67,9 +66,9 @@ func (c *maintenanceCmd) Run(ctx context.Context) error {
 }
 
 func (c *maintenanceCmd) show(w io.Writer, v maintenance.Verdict) {
-	fmt.Fprintf(w, "Without %s (%s), and whatever is out already:\n", v.Name, monitor.Plural(len(v.Nodes), "node"))
+	fmt.Fprintf(w, "Without %s (%s), and whatever is out already:\n", v.Name, units.Plural(len(v.Nodes), "node"))
 	row(w, "data", fmt.Sprint("a margin of ", v.Margin))
-	row(w, "writes", monitor.Plural(v.WriteSites, "site"))
+	row(w, "writes", units.Plural(v.WriteSites, "site"))
 	for _, g := range v.Groups {
 		row(w, "metadata group "+g.Name, fmt.Sprintf("%d of %d members", g.Left, g.Members))
 	}
@@ -109,7 +108,7 @@ func (c *maintenanceCmd) list(ctx context.Context, cluster *admin.Client) error 
 			fmt.Fprintln(w, "Nothing is in maintenance.")
 		}
 		for _, window := range s.Maintenance {
-			row(w, window.Name, monitor.Plural(window.Nodes, "node"), units.Seconds(window.SecondsLeft)+" left", "until "+time.UnixMilli(window.Until).Format(time.RFC1123))
+			row(w, window.Name, units.Plural(window.Nodes, "node"), units.Seconds(window.SecondsLeft)+" left", "until "+time.UnixMilli(window.Until).Format(time.RFC1123))
 		}
 	})
 }

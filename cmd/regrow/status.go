@@ -154,7 +154,7 @@ func printSites(w io.Writer, status *report.Status) {
 	}
 	for _, s := range sites {
 		if n := s.Unreferenced.WriteOnce; n > 0 {
-			fmt.Fprintf(w, "Site %s erases %s of write-once buckets after the grace period. --json names the objects.\n", s.Name, monitor.Plural(n, "stripe"))
+			fmt.Fprintf(w, "Site %s erases %s of write-once buckets after the grace period. --json names the objects.\n", s.Name, units.Plural(n, "stripe"))
 		}
 	}
 }
@@ -194,7 +194,7 @@ func printRacks(w io.Writer, sites []report.Site) {
 					used += n.Used
 				}
 				if n.State != "up" {
-					unwell = append(unwell, fmt.Sprintf("%s (%s, %s)", n.Name, n.State, monitor.Plural(n.Slots, "slot")))
+					unwell = append(unwell, fmt.Sprintf("%s (%s, %s)", n.Name, n.State, units.Plural(n.Slots, "slot")))
 				}
 			}
 			if len(unwell) > named {

@@ -107,8 +107,7 @@ func (h *leader) pollNode(ctx context.Context, w *polled) {
 		}
 		w.node = *state
 		e.Answered, e.Stalled, e.Failed, e.Recovering = true, state.Stalled, state.Failed, state.Recovering
-		e.Boot, e.Room, e.Full, e.Broken, e.Damage = state.Boot, state.Room, state.Full, state.Broken != "", state.Damage
-		e.Spent = state.Spent
+		e.Boot, e.Room, e.Disk, e.Damage = state.Boot, state.Room, state.Disk, state.Damage
 		e.Used, e.Rebuilding = state.Used, state.Rebuilding
 		e.Seeks, e.Took = state.Seeks, e.Took+state.DiskLatency // a client waits for both
 		e.Rate, e.Clients = state.StreamRate, float64(w.disk.Clients)

@@ -151,30 +151,24 @@ func (h *leader) reportProcesses(r *protocol.SiteReport, asked time.Time, detail
 		if w == nil {
 			continue
 		}
-		judged := h.core.Node(p.ID)
-		state := label(w, judged, asked, h.snapshot.Draining[p.ID], slots[p.ID])
-		r.Site.States[state]++
-		if judged.State.Present() && !w.missed(asked) && !w.stalled() {
+		state := h.stateAt(w, asked)
+		n := report.Node{
+			Name: p.Name, Rack: p.Rack, Node: state, State: state.Word(slots[p.ID]), Slots: slots[p.ID],
+			Used: w.node.Used, Capacity: p.Capacity, DiskBytes: w.meter.Totals.DiskBytes,
+		}
+		r.Site.States[n.State]++
+		if detail {
+			r.Site.Nodes = append(r.Site.Nodes, n)
+		}
+		if !n.Absent {
 			r.Site.Answering++
 		}
-		if judged.State.Present() {
-			r.Site.Used, r.Site.Capacity = r.Site.Used+w.node.Used, r.Site.Capacity+p.Capacity
+		if !h.core.Node(p.ID).Absent { // its figures are recent, even if it missed the roll call
+			r.Site.Used, r.Site.Capacity = r.Site.Used+n.Used, r.Site.Capacity+n.Capacity
 			r.Site.Disks.Add(p.Name, w.disk)
 			r.Site.Scrub = r.Site.Scrub.Plus(w.node.Scrub)
 			present, processors = present+1, processors+w.node.Processors
-		}
-		if judged.State == health.Weak {
-			h.reportWeak(r, p, judged)
-		}
-		if w.node.Broken != "" && judged.State.Present() {
-			r.Problems = append(r.Problems, report.BrokenDisk(p.Name, slots[p.ID]))
-		}
-		if detail {
-			r.Site.Nodes = append(r.Site.Nodes, report.Node{
-				Name: p.Name, Rack: p.Rack, State: state, Slots: slots[p.ID], Used: w.node.Used, Capacity: p.Capacity,
-				DiskBytes: w.meter.Totals.DiskBytes, Absent: !judged.State.Present() || w.missed(asked), Dead: judged.State == health.Dead,
-				Unverified: judged.Unverified, ReadOnly: w.node.Broken != "", Full: w.node.Full && w.node.Broken == "",
-			})
+			h.reportDisk(r, w, n)
 		}
 	}
 	r.Site.Processors = processors / max(present, 1)
@@ -203,11 +197,36 @@ func (h *leader) reportProcesses(r *protocol.SiteReport, asked time.Time, detail
 	r.Problems = append(r.Problems, r.Site.Overload()...)
 }
 
-func (h *leader) reportWeak(r *protocol.SiteReport, p *topology.Process, n core.NodeStatus) {
+// stateAt is the core's judgement of a node, with what the roll call has shown since.
+func (h *leader) stateAt(w *polled, asked time.Time) health.Node {
+	n := h.core.Node(w.ID)
+	switch {
+	case n.Absent:
+	case w.missed(asked):
+		n.Absent, n.Fault = true, health.Silent
+	case w.stalled():
+		n.Absent, n.Fault = true, health.Hung
+	}
+	return n
+}
+
+func (h *leader) reportDisk(r *protocol.SiteReport, w *polled, n report.Node) {
+	if n.Weak {
+		h.reportWeak(r, w.Process)
+	}
+	if n.ReadOnly {
+		r.Problems = append(r.Problems, report.BrokenDisk(n.Name, n.Slots))
+	} else if n.Full && w.node.Cause != "" {
+		r.Problems = append(r.Problems, report.FullEarly(n, w.node.Cause))
+	}
+}
+
+func (h *leader) reportWeak(r *protocol.SiteReport, p *topology.Process) {
+	rate, usual := h.core.Rates(p.ID)
 	problem := report.Problem{
 		Kind: "slow-disk", Severity: report.Warning, Subject: p.Name,
 		Text: fmt.Sprintf("The disk of %s reads %s, where its peers read %s. New writes go elsewhere.",
-			p.Name, units.Rate(n.Rate), units.Rate(n.UsualRate)),
+			p.Name, units.Rate(rate), units.Rate(usual)),
 		Action: fmt.Sprintf("If that lasts, run `regrow drain %s` and replace the disk.", p.Name),
 	}
 	if d := h.core.Detour(); d.Node == p.ID {
@@ -221,37 +240,6 @@ func (h *leader) reportWeak(r *protocol.SiteReport, p *topology.Process, n core.
 		}
 	}
 	r.Problems = append(r.Problems, problem)
-}
-
-// label is the one word that the status has for a node.
-func label(w *polled, n core.NodeStatus, asked time.Time, draining bool, slots int) string {
-	switch {
-	case draining && slots == 0:
-		return "drained"
-	case n.Fault == health.Recovering || n.Fault == health.Failed: // even once it counts as dead: one is to be left in, and one pulled out
-		return string(n.Fault)
-	case n.State == health.Dead:
-		return "dead"
-	case n.State == health.Absent:
-		return string(n.Fault)
-	case w.missed(asked):
-		return string(health.Silent)
-	case w.stalled():
-		return string(health.Hung)
-	case draining || w.node.Broken != "":
-		return "draining"
-	case n.Flapping:
-		return "flapping"
-	case n.Unverified:
-		return "catching-up"
-	case n.Maintenance:
-		return "maintenance"
-	case n.State == health.Slow || n.State == health.Weak:
-		return "slow"
-	case w.node.Full:
-		return "full"
-	}
-	return "up"
 }
 
 func (h *leader) reportRepair(r *report.Repair, detail bool) {

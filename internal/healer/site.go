@@ -17,7 +17,7 @@ import (
 func (h *leader) Answers(id topology.NodeID) bool {
 	h.lock()
 	defer h.mu.Unlock()
-	return h.core.Node(id).State.Present()
+	return !h.core.Node(id).Absent
 }
 
 // Boot is part of reclaim.Site.

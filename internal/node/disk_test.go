@@ -66,7 +66,7 @@ func TestADiskThatTakesNoWritesIsReportedAsBroken(t *testing.T) {
 			readOnly.Store(broken)
 			l.lose(0)
 			_, refusal := l.write(t.Context(), l.writeRequest(l.fragments[0]))
-			if state, err := l.poll(t.Context(), new(protocol.NodePoll)); err != nil || (state.Broken != "") != broken {
+			if state, err := l.poll(t.Context(), new(protocol.NodePoll)); err != nil || state.Disk.ReadOnly != broken {
 				t.Errorf("after a write that gave %v: %+v, %v", refusal, state, err)
 			}
 		}
@@ -102,8 +102,8 @@ func TestADiskThatRefusesTheWitnessIsReportedAsBroken(t *testing.T) {
 			}
 			time.Sleep(time.Second)
 		}
-		if state, err := l.poll(t.Context(), new(protocol.NodePoll)); err != nil || state.Broken == "" || l.health() == nil {
-			t.Errorf("after a minute in which every write gave %q, Broken is %q and the health is %v: %v", refusal, state.Broken, l.health(), err)
+		if state, err := l.poll(t.Context(), new(protocol.NodePoll)); err != nil || !state.Disk.ReadOnly || l.health() == nil {
+			t.Errorf("after a minute in which every write gave %q, the cause is %q and the health is %v: %v", refusal, state.Cause, l.health(), err)
 		}
 	})
 }
@@ -139,7 +139,7 @@ func TestANodeIsNotFullForEverAfterItsDiskWasOnce(t *testing.T) {
 					time.Sleep(time.Second)
 					state, _ = l.poll(t.Context(), new(protocol.NodePoll))
 				}
-				if state.Full {
+				if state.Disk.Full {
 					t.Errorf("after ten minutes the node is still full, with %d bytes used and room for %d", state.Used, state.Room)
 				}
 			})
@@ -165,10 +165,57 @@ func TestARefusedWitnessIsReportedUntilItCanBeWritten(t *testing.T) {
 			for _, amiss := range []bool{true, false} {
 				refusing.Store(amiss)
 				time.Sleep(10 * time.Second)
-				if state, _ := l.poll(t.Context(), new(protocol.NodePoll)); (state.Broken != "") != (amiss && !full) || state.Full != (amiss && full) {
+				if state, _ := l.poll(t.Context(), new(protocol.NodePoll)); state.Disk.ReadOnly != (amiss && !full) || state.Disk.Full != (amiss && full) {
 					t.Errorf("%v is still given: %t, and the node says %+v", errno, amiss, state)
 				}
 			}
 		})
 	}
+}
+
+// inodeless is a file system that can come to have room for bytes, and none for files.
+type inodeless struct {
+	vfs.FS
+	out atomic.Bool
+}
+
+type inodelessDir struct {
+	vfs.File
+	disk *inodeless
+}
+
+func (d *inodeless) Create(path string, c vfs.DiskWriteCategory) (vfs.File, error) {
+	if d.out.Load() {
+		return nil, syscall.ENOSPC
+	}
+	return d.FS.Create(path, c)
+}
+
+func (d *inodeless) OpenDir(path string) (vfs.File, error) {
+	dir, err := d.FS.OpenDir(path)
+	return inodelessDir{dir, d}, err
+}
+
+func (d inodelessDir) OutOfInodes() bool { return d.disk.out.Load() }
+
+func TestANodeWithNoInodesLeftSaysSo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, l := &inodeless{FS: vfs.NewMem()}, newLacking(t)
+		s, err := store.Open("/disk", store.Options{Cluster: "test", Node: "node", Capacity: 64 << 20, FS: disk})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer s.Close()
+		l.store = s
+		for _, out := range []bool{true, false} {
+			disk.out.Store(out)
+			time.Sleep(time.Minute)
+			err := s.Install(t.Context(), store.Fragment{Slot: volume.Slot{Volume: 1}, Stripe: stripe.ID{1}, PartSize: 1, Manifest: []byte{1}, Data: []byte{1}})
+			s.Probe(false)
+			state, _ := l.poll(t.Context(), new(protocol.NodePoll))
+			if (err != nil) != out || state.Disk.Full != out || strings.Contains(state.Cause, "no inodes") != out {
+				t.Errorf("out of inodes: %t. The write gives %v, and the node %+v, %q", out, err, state.Disk, state.Cause)
+			}
+		}
+	})
 }

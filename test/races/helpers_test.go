@@ -9,6 +9,7 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -299,7 +300,7 @@ func TestARepairDoesNotGoRoundAHelperOnOldNews(t *testing.T) {
 	c.put("key")
 	asked := c.tamper(7, func(_ *protocol.HelpRequest, deliver deliverPieces) (*protocol.Pieces, error) { return deliver() })
 	var told atomic.Bool
-	down := placement.View{Down: []topology.NodeID{c.volume().Nodes[7]}}
+	down := placement.View{}.With(health.Node{Absent: true}, c.volume().Nodes[7])
 	end := intercept(c, protocol.PollGateway, at[protocol.GatewayPoll]("a-gateway0"),
 		func(_ *protocol.GatewayPoll, deliver func() (*protocol.GatewayState, error)) (*protocol.GatewayState, error) {
 			state, err := deliver()

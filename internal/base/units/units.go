@@ -42,6 +42,14 @@ func Figure(v float64) string {
 // Count writes a whole number with separators, as in "1,200".
 func Count[N Number](n N) string { return humanize.Comma(int64(math.Round(float64(n)))) }
 
+// Plural writes a count of things, as in "1 node" and "1,200 nodes".
+func Plural[N Number](n N, thing string) string {
+	if n != 1 {
+		thing += "s"
+	}
+	return Count(n) + " " + thing
+}
+
 // Dollars writes cents only where they matter.
 func Dollars(v float64) string {
 	switch {

@@ -7,14 +7,13 @@ import (
 	"strings"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/cluster/outlook"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
-	"github.com/regrow-archive/regrow/internal/healer/schedule"
-	"github.com/regrow-archive/regrow/internal/ops/monitor"
 )
 
 // Verdict is what would be left without a part, the parts already in maintenance, and all that is down.
@@ -86,13 +85,13 @@ func (k *check) data() {
 		if slices.ContainsFunc(v.Nodes, func(id topology.NodeID) bool { return own[id] }) {
 			margin := v.Code().Margin(k.now.Lost(v))
 			k.Margin = min(k.Margin, margin)
-			if margin < schedule.SafeMargin {
+			if margin < volume.SafeMargin {
 				short++
 			}
 		}
 	}
 	if short > 0 {
-		k.refuse("The margin of %s would fall below %d, to as little as %d.", monitor.Plural(short, "volume"), schedule.SafeMargin, k.Margin)
+		k.refuse("The margin of %s would fall below %d, to as little as %d.", units.Plural(short, "volume"), volume.SafeMargin, k.Margin)
 	}
 }
 

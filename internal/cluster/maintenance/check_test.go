@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/deploy"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/maintenance"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
@@ -31,6 +32,8 @@ func example(t *testing.T) (*topology.Cluster, map[volume.ID]*volume.Volume) {
 	return c, volumes
 }
 
+var factsOf = map[string]health.Node{"dead": {Absent: true, Dead: true}, "catching-up": {Unverified: true}, "slow": {Slow: true}}
+
 // status has every process up, but for those given a state. A site that is given one cannot be reached.
 func status(c *topology.Cluster, states map[string]string) *report.Status {
 	s := new(report.Status)
@@ -39,10 +42,7 @@ func status(c *topology.Cluster, states map[string]string) *report.Status {
 		if states[site.Name] == "" {
 			r.Reachable, r.Gateways, r.Running = true, len(site.Gateways), []report.Running{{Runs: report.Runs{Topology: 1}}}
 			for _, n := range site.Nodes {
-				r.Nodes = append(r.Nodes, report.Node{Name: n.Name, State: "up"})
-				if state := states[n.Name]; state != "" {
-					r.Nodes[len(r.Nodes)-1].State = state
-				}
+				r.Nodes = append(r.Nodes, report.Node{Name: n.Name, Node: factsOf[states[n.Name]]})
 			}
 		}
 		s.Sites = append(s.Sites, r)
@@ -165,7 +165,7 @@ func TestTheLastNodesWithRoomAreNotStopped(t *testing.T) {
 		for _, word := range []string{"full", "slow"} {
 			s := status(c, nil)
 			for i := range s.Sites[0].Nodes[:300-roomy] {
-				s.Sites[0].Nodes[i].State, s.Sites[0].Nodes[i].Full = word, word != "full"
+				s.Sites[0].Nodes[i].State, s.Sites[0].Nodes[i].Full = word, true
 			}
 			if v := maintenance.Check(c, volumes, s, nil, part); v.Safe != safe {
 				t.Errorf("with %d nodes that have room, and the others called %s, safe is %t: %q", roomy, word, v.Safe, v.Refusals)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/base/units"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -69,7 +70,7 @@ func (o *Outlook) Stays(name string) bool { return !o.away[name] && !o.readdress
 
 // Holds says that a node has all its fragments, and can be reached at the address that the topology has for it.
 func (o *Outlook) Holds(id topology.NodeID) bool {
-	return o.Nodes[id].Whole() && !o.readdressed[o.Nodes[id].Name]
+	return o.Nodes[id].Answers() && o.Nodes[id].Whole() && !o.readdressed[o.Nodes[id].Name]
 }
 
 // Lost gives the positions that cannot be counted on, even before a change.
@@ -120,9 +121,9 @@ func (o *Outlook) Writes(c *topology.Cluster, without ...string) *placement.Heal
 		for _, n := range site.Nodes {
 			switch now := o.Nodes[n.ID]; {
 			case !o.serves[site.ID] || !now.Answers() || now.ReadOnly || !o.Stays(n.Name) || slices.Contains(without, n.Name):
-				view.Down = append(view.Down, n.ID)
-			case now.Full || now.State == "full":
-				view.Full = append(view.Full, n.ID)
+				view.Set(n.ID, health.Node{Absent: true})
+			case now.Full:
+				view.Set(n.ID, health.Node{Disk: health.Disk{Full: true}})
 			}
 		}
 		views[site.ID] = view

@@ -19,8 +19,8 @@ func TestWhichDrainsCanEnd(t *testing.T) {
 	}{
 		"all is well":              {func(*outlook.Facts, []report.Node) {}, ""},
 		"no gateway answers":       {func(f *outlook.Facts, _ []report.Node) { f.Status.Sites = nil }, ""},
-		"another is dead":          {func(_ *outlook.Facts, n []report.Node) { n[5].State = "dead" }, "11 nodes"},
-		"another is silent":        {func(_ *outlook.Facts, n []report.Node) { n[5].State = "silent" }, ""},
+		"another is dead":          {func(_ *outlook.Facts, n []report.Node) { n[5].Absent, n[5].Dead = true, true }, "11 nodes"},
+		"another is silent":        {func(_ *outlook.Facts, n []report.Node) { n[5].Absent = true }, ""},
 		"another takes no writes":  {func(_ *outlook.Facts, n []report.Node) { n[5].ReadOnly = true }, "11 nodes"},
 		"another drains":           {func(f *outlook.Facts, n []report.Node) { f.Draining[topology.NodeIDOf(n[5].Name)] = true }, "11 nodes"},
 		"they are dead themselves": {func(_ *outlook.Facts, n []report.Node) { n[0].Dead, n[1].Dead, n[5].Dead = true, true, true }, ""},

@@ -25,49 +25,6 @@ const (
 	mostSites  = 4
 )
 
-// View is what is wrong in a site, as its healer sees it, or for want of one a gateway. Gateways pass it between sites.
-type View struct {
-	_                struct{} `cbor:",toarray"`
-	Down, Slow, Full []topology.NodeID
-	Leaving          []topology.NodeID // still serve, but get no new slots, and writes only for want of others
-	Maintenance      []topology.NodeID // may be stopped at any moment, so they get writes only if those would be refused otherwise
-	Bottleneck       topology.NodeID   // whose weak disk repair is waiting for, or zero
-	AtLimit          bool              // the site holds all that Limit allows
-}
-
-// AddSpent lists a node that takes not even verdicts. A view cannot get another field, so it is named as both full and leaving,
-// which no other is. To 0.1.0 it is then simply full.
-func (v *View) AddSpent(n topology.NodeID) {
-	v.Full, v.Leaving = append(v.Full, n), append(v.Leaving, n)
-}
-
-// AddBroken lists a spent node that does not merely lack room. Like one in maintenance it is read from, and its site must do without it.
-func (v *View) AddBroken(n topology.NodeID) {
-	v.AddSpent(n)
-	v.Maintenance = append(v.Maintenance, n)
-}
-
-// Equal says whether two views list the same nodes in the same order.
-func (v View) Equal(w View) bool {
-	return slices.Equal(v.Down, w.Down) && slices.Equal(v.Slow, w.Slow) &&
-		slices.Equal(v.Full, w.Full) && slices.Equal(v.Leaving, w.Leaving) && slices.Equal(v.Maintenance, w.Maintenance) &&
-		v.Bottleneck == w.Bottleneck && v.AtLimit == w.AtLimit
-}
-
-type trouble uint8
-
-const (
-	down trouble = 1 << iota
-	slow
-	full
-	leaving
-	stopping // in maintenance
-	spent    // it is full, and refuses verdicts too
-	broken   // it is spent, and room would not help
-
-	gone = down | stopping // as far as writes are concerned
-)
-
 // Health is the whole cluster as seen from one place.
 type Health struct {
 	cluster   *topology.Cluster
@@ -97,22 +54,9 @@ func newHealth(c *topology.Cluster, views map[topology.SiteID]View, maintenance,
 	}
 	for _, site := range c.Sites {
 		view, ok := views[site.ID]
-		lists := map[trouble][]topology.NodeID{down: view.Down, slow: view.Slow, full: view.Full, leaving: view.Leaving}
-		for t, nodes := range lists {
-			for _, n := range nodes {
-				h.trouble[n] |= t
-			}
-		}
-		for _, n := range view.Full {
-			if h.trouble[n]&leaving != 0 {
-				h.trouble[n] |= spent
-			}
-		}
-		for _, n := range view.Maintenance {
-			if h.trouble[n]&spent != 0 {
-				h.trouble[n] |= broken | ifBroken
-			} else {
-				h.trouble[n] |= maintenance
+		for id, n := range view.Nodes {
+			if t := troubleOf(n, maintenance, ifBroken); t != 0 {
+				h.trouble[id] |= t
 			}
 		}
 		if view.AtLimit {

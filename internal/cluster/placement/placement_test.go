@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -18,6 +19,15 @@ import (
 )
 
 type views = map[topology.SiteID]placement.View
+
+var (
+	absent        = health.Node{Absent: true}
+	slow          = health.Node{Slow: true}
+	inMaintenance = health.Node{Maintenance: true}
+	full          = health.Node{Disk: health.Disk{Full: true}}
+
+	with = placement.View{}.With
+)
 
 var cluster = simulate.Uniform("local", 4, 16, 2, 2<<30, 0)
 
@@ -68,7 +78,7 @@ func TestVolumesSpreadEvenlyOverRacksNodesAndSites(t *testing.T) {
 func TestWhereWritesGo(t *testing.T) {
 	broken := func(site, n int) (v placement.View) {
 		for _, id := range first(site, n) {
-			v.AddBroken(id)
+			v.Set(id, health.Node{Disk: health.Disk{ReadOnly: true, Exhausted: true}})
 		}
 		return v
 	}
@@ -78,21 +88,21 @@ func TestWhereWritesGo(t *testing.T) {
 		avoid   []topology.NodeID
 		refusal error
 	}{
-		"a rack down":           {views: views{0: {Down: first(0, 2)}, 1: {}, 2: {}, 3: {}}, sites: 4, avoid: first(0, 2)},
-		"slow nodes":            {views: views{0: {}, 1: {Slow: first(1, 3)}, 2: {}, 3: {}}, sites: 4, avoid: first(1, 3)},
-		"too many slow":         {views: views{0: {}, 1: {Slow: first(1, 5)}, 2: {}, 3: {}}, sites: 4},
-		"a rack in maintenance": {views: views{0: {Maintenance: first(0, 2)}, 1: {}, 2: {}, 3: {}}, sites: 4, avoid: first(0, 2)},
-		"a site in maintenance": {views: views{0: {Maintenance: first(0, 16)}, 1: {}, 2: {}, 3: {}}, sites: 3, avoid: first(0, 16)},
-		"and another cut off":   {views: views{0: {Maintenance: first(0, 16)}, 2: {}, 3: {}}, sites: 3},
+		"a rack down":           {views: views{0: with(absent, first(0, 2)...), 1: {}, 2: {}, 3: {}}, sites: 4, avoid: first(0, 2)},
+		"slow nodes":            {views: views{0: {}, 1: with(slow, first(1, 3)...), 2: {}, 3: {}}, sites: 4, avoid: first(1, 3)},
+		"too many slow":         {views: views{0: {}, 1: with(slow, first(1, 5)...), 2: {}, 3: {}}, sites: 4},
+		"a rack in maintenance": {views: views{0: with(inMaintenance, first(0, 2)...), 1: {}, 2: {}, 3: {}}, sites: 4, avoid: first(0, 2)},
+		"a site in maintenance": {views: views{0: with(inMaintenance, first(0, 16)...), 1: {}, 2: {}, 3: {}}, sites: 3, avoid: first(0, 16)},
+		"and another cut off":   {views: views{0: with(inMaintenance, first(0, 16)...), 2: {}, 3: {}}, sites: 3},
 		"a site cut off":        {views: views{0: {}, 2: {}, 3: {}}, sites: 3, avoid: first(1, 16)},
-		"a site short":          {views: views{0: {Down: first(0, 5)}, 1: {}, 2: {}, 3: {}}, sites: 3, avoid: first(0, 16)},
-		"two sites out":         {views: views{0: {Down: first(0, 5)}, 1: {}, 2: {}}, refusal: stripe.ErrNoPlacement},
+		"a site short":          {views: views{0: with(absent, first(0, 5)...), 1: {}, 2: {}, 3: {}}, sites: 3, avoid: first(0, 16)},
+		"two sites out":         {views: views{0: with(absent, first(0, 5)...), 1: {}, 2: {}}, refusal: stripe.ErrNoPlacement},
 		"a few read-only disks": {views: views{0: broken(0, 4), 1: {}, 2: {}, 3: {}}, sites: 4, avoid: first(0, 4)},
 		"too many read-only":    {views: views{0: broken(0, 5), 1: {}, 2: {}, 3: {}}, sites: 3, avoid: first(0, 16)},
-		"beside maintenance":    {views: views{0: broken(0, 5), 1: {Maintenance: first(1, 16)}, 2: {}, 3: {}}, sites: 3, avoid: first(0, 16)},
+		"beside maintenance":    {views: views{0: broken(0, 5), 1: with(inMaintenance, first(1, 16)...), 2: {}, 3: {}}, sites: 3, avoid: first(0, 16)},
 		"in two sites":          {views: views{0: broken(0, 5), 1: broken(1, 5), 2: {}, 3: {}}, refusal: stripe.ErrNoPlacement},
 		"a site at its limit":   {views: views{0: {AtLimit: true}, 1: {}, 2: {}, 3: {}}, refusal: stripe.ErrNoSpace},
-		"a site without room":   {views: views{0: {Full: first(0, 5)}, 1: {}, 2: {}, 3: {}}, refusal: stripe.ErrNoSpace},
+		"a site without room":   {views: views{0: with(full, first(0, 5)...), 1: {}, 2: {}, 3: {}}, refusal: stripe.ErrNoSpace},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h, volumes := placement.NewHealth(cluster, c.views), fresh()
@@ -131,7 +141,7 @@ func TestNodesThatTurnSlowInTurnOpenNoEndOfVolumes(t *testing.T) {
 	for range 200 {
 		all := views{}
 		for _, s := range cluster.Sites {
-			all[s.ID] = placement.View{Slow: []topology.NodeID{s.Nodes[rng.IntN(len(s.Nodes))].ID}}
+			all[s.ID] = with(slow, s.Nodes[rng.IntN(len(s.Nodes))].ID)
 		}
 		topUp(placement.NewHealth(cluster, all), volumes)
 	}
@@ -206,7 +216,7 @@ func TestAnEmptyDiskGetsItsShareWhicheverVolumesFillFirst(t *testing.T) {
 	const nodes, width, made = 48, 12, 30
 	c := simulate.Uniform("local", 4, nodes, 6, 1<<30, 0)
 	h, empty := placement.NewHealth(c, views{0: {}, 1: {}, 2: {}, 3: {}}), c.Sites[0].Nodes[0].ID
-	without := placement.NewHealth(c, views{0: {Down: []topology.NodeID{empty}}, 1: {}, 2: {}, 3: {}})
+	without := placement.NewHealth(c, views{0: with(absent, empty), 1: {}, 2: {}, 3: {}})
 	old := without.Open(nil, 0, 80, rand.New(rand.NewPCG(1, 2)))
 	for seed := range uint64(150) {
 		rng, volumes := rand.New(rand.NewPCG(seed, 0)), make(map[volume.ID]*volume.Volume)
@@ -313,7 +323,7 @@ func TestASmallRackGetsLessButNoRackMoreThanItsSiteCanRepair(t *testing.T) {
 func TestWhereVerdictsGoWhenDisksAreFull(t *testing.T) {
 	spent := func(site, n int) (v placement.View) {
 		for _, id := range first(site, n) {
-			v.AddSpent(id)
+			v.Set(id, health.Node{Disk: health.Disk{Full: true, Exhausted: true}})
 		}
 		return v
 	}
@@ -321,8 +331,9 @@ func TestWhereVerdictsGoWhenDisksAreFull(t *testing.T) {
 		views views
 		sites int // zero if they are refused
 	}{
-		"a site is full":                   {views{0: {Full: first(0, 16)}, 1: {}, 2: {}, 3: {}}, 4},
-		"one at its limit is drained":      {views{0: {AtLimit: true, Leaving: first(0, 16)}, 1: {}, 2: {}, 3: {}}, 4},
+		"a site is full":                   {views{0: with(full, first(0, 16)...), 1: {}, 2: {}, 3: {}}, 4},
+		"one at its limit is drained":      {views{0: placement.View{AtLimit: true}.With(health.Node{Draining: true}, first(0, 16)...), 1: {}, 2: {}, 3: {}}, 4},
+		"a full site is drained":           {views{0: with(health.Node{Disk: full.Disk, Draining: true}, first(0, 16)...), 1: {}, 2: {}, 3: {}}, 4},
 		"three nodes are left in each":     {views{0: spent(0, 13), 1: spent(1, 13), 2: spent(2, 13), 3: spent(3, 13)}, 4},
 		"a site is spent":                  {views{0: spent(0, 14), 1: {}, 2: {AtLimit: true}, 3: {}}, 3},
 		"a site is spent, and another out": {views{0: spent(0, 16), 1: {}, 2: {}}, 0},
@@ -340,5 +351,14 @@ func TestWhereVerdictsGoWhenDisksAreFull(t *testing.T) {
 		if (err != nil) != (c.sites == 0) || err == nil && len(writable[0].Sites) != c.sites {
 			t.Errorf("if %s, they go to %v: %v", name, writable, err)
 		}
+	}
+}
+
+// These two facts together were once the way to say that a disk is read-only.
+func TestFullDisksInMaintenanceAreNotTakenForBroken(t *testing.T) {
+	state := health.Node{Disk: health.Disk{Full: true, Exhausted: true}, Maintenance: true}
+	h := placement.NewHealth(cluster, views{0: with(state, first(0, 16)...), 1: {}, 2: {}})
+	if err := h.Refusal(); !errors.Is(err, stripe.ErrNoSpace) {
+		t.Errorf("got %v", err)
 	}
 }

@@ -63,6 +63,15 @@ func BrokenDisk(node string, slots int) Problem {
 	return p
 }
 
+// FullEarly is the problem of a node that takes no writes although it is far from its capacity.
+func FullEarly(n Node, cause string) Problem {
+	return Problem{
+		Kind: "file-system-full", Severity: Warning, Subject: n.Name,
+		Text:   fmt.Sprintf("%s takes no writes at %d%% of its capacity: %s.", n.Name, 100*n.Used/max(1, n.Capacity), cause),
+		Action: "Look at its folder with `df` and `df -i`. Remove other files from that file system, or give the node the `capacity` that it really has.",
+	}
+}
+
 // Overload gives the site's problem, if it refuses more than one request in a hundred.
 func (s *Site) Overload() []Problem {
 	if s.Refusing <= 0.01 {

@@ -4,7 +4,8 @@ package report
 
 import (
 	"math"
-	"slices"
+
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 )
 
 // Status is the whole cluster at one moment.
@@ -227,33 +228,14 @@ type Audit struct {
 type Node struct {
 	Name      string `json:"name"`
 	Rack      string `json:"rack"`
-	State     string `json:"state"` // up, slow, full, silent, hung, failed, recovering, dead, catching-up, flapping, maintenance, draining or drained
+	State     string `json:"state"` // for display: it is one word, and may hide any of the facts below
 	Slots     int    `json:"slots"`
 	Used      int64  `json:"used_bytes"`
 	Capacity  int64  `json:"capacity_bytes"`
 	DiskBytes int64  `json:"repair_disk_bytes"` // since the node started
 
-	// State is one word, and may hide any of these.
-	Absent     bool `json:"absent,omitempty"`     // it does not answer
-	Dead       bool `json:"dead,omitempty"`       // for so long that it is given up
-	Unverified bool `json:"unverified,omitempty"` // it may lack fragments
-	ReadOnly   bool `json:"read_only,omitempty"`  // its disk takes no writes
-	Full       bool `json:"full,omitempty"`       // it has no room for them
+	health.Node
 }
 
-// The methods below also go by the word, since a healer of release 0.1.0 sends nothing else.
-
-// Answers says that the node answers when it is called.
-func (n Node) Answers() bool {
-	return !n.Absent && slices.Contains([]string{"up", "slow", "full", "catching-up", "flapping", "maintenance", "draining", "drained"}, n.State)
-}
-
-// Whole says that the node answers steadily, and is known to have all its fragments.
-func (n Node) Whole() bool {
-	return n.Answers() && !n.Unverified && n.State != "catching-up" && n.State != "flapping"
-}
-
-// Gone says that the node is not expected back with its disk.
-func (n Node) Gone() bool {
-	return n.Dead && n.State != "recovering" || n.State == "dead" || n.State == "failed"
-}
+// Answers says that the node answers when it is called. The zero value stands for one that nobody reports on, and does not.
+func (n Node) Answers() bool { return n.Name != "" && !n.Absent }

@@ -77,7 +77,7 @@ func TestAWriteThatIsRefusedForFullDisksSaysSo(t *testing.T) {
 				site.Nodes = append(site.Nodes, &topology.Process{ID: 3*topology.NodeID(id) + n, Site: id})
 			}
 			c.Sites = append(c.Sites, site)
-			roomy[id], full[id] = placement.View{}, placement.View{Full: []topology.NodeID{site.Nodes[0].ID}}
+			roomy[id], full[id] = placement.View{}, placement.View{}.With(health.Node{Disk: health.Disk{Full: true}}, site.Nodes[0].ID)
 		}
 		sites := &filling{roomy: placement.NewHealth(c, roomy), full: placement.NewHealth(c, full), began: time.Now()}
 		a := &Archive{Config: Config{Map: clustermap.New(nil, nil), Sites: sites}}

@@ -107,7 +107,7 @@ func (r *Relay) listSpan(ctx context.Context, span protocol.Span) (list []stripe
 	if v == nil || v.Index(r.Site) < 0 || span.Wanted < 1 || span.Wanted > protocol.MaxCuts {
 		return nil, errors.New("a span is out of bounds")
 	}
-	q, down := listing.Query{Volume: v.ID, Limit: 2 * span.Wanted}, r.view().Down
+	q, down := listing.Query{Volume: v.ID, Limit: 2 * span.Wanted}, r.view().Down()
 	binary.BigEndian.PutUint64(q.After[:], uint64(span.From)<<16) // the least id of that moment
 	for p := range v.Positions(r.Site).All() {
 		if len(q.Holders) < listers && !slices.Contains(down, v.Nodes[p]) {

@@ -70,7 +70,9 @@ func (r *Relay) checkReach(ctx context.Context) {
 func (r *Relay) well() []*topology.Process {
 	told := r.told.View
 	return slices.DeleteFunc(slices.Clone(r.Cluster().Sites[r.Site].Nodes), func(n *topology.Process) bool {
-		return !r.led() || slices.Contains(told.Down, n.ID) || slices.Contains(told.Slow, n.ID) || slices.Contains(told.Full, n.ID)
+		state := told.Nodes[n.ID]
+		ailing := state.Absent || state.Slow || !state.TakesObjects()
+		return !r.led() || ailing
 	})
 }
 

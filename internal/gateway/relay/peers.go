@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -138,8 +137,7 @@ func (r *Relay) refresh() map[topology.SiteID]placement.View {
 	views := make(map[topology.SiteID]placement.View)
 	sharers := int64(len(c.Sites[r.Site].Gateways))
 	if r.led() {
-		own := r.told.View
-		own.Down = append(slices.Clip(own.Down), r.unreached...)
+		own := r.told.View.With(health.Node{Absent: true}, r.unreached...)
 		views[r.Site], sharers = own, int64(r.told.Gateways)
 	} else {
 		views[r.Site] = r.ownView(c.Sites[r.Site])

@@ -2,9 +2,9 @@ package relay
 
 import (
 	"context"
-	"slices"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
@@ -43,12 +43,12 @@ func (r *Relay) noteRefusal(node topology.NodeID) {
 func (r *Relay) ownView(site *topology.Site) (v placement.View) {
 	now := time.Now()
 	for _, n := range site.Nodes {
-		wasDown := slices.Contains(r.told.View.Down, n.ID) && !r.Answers(n.Name)
+		wasDown := r.told.View.Nodes[n.ID].Absent && !r.Answers(n.Name)
 		switch refused := r.refusals[n.ID]; {
 		case wasDown || r.table.Gone(now, n.Name, r.toldAt, 0):
-			v.Down = append(v.Down, n.ID)
+			v.Set(n.ID, health.Node{Absent: true})
 		case refused.After(r.toldAt) && now.Sub(refused) < refusalLife:
-			v.Maintenance = append(v.Maintenance, n.ID) // it is read from, and written to only as a last resort
+			v.Set(n.ID, health.Node{Refused: true}) // it is read from, and written to only as a last resort
 		}
 	}
 	return v

@@ -6,7 +6,6 @@ import (
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
-	"github.com/regrow-archive/regrow/internal/healer/schedule"
 )
 
 // forUnheard is why a job waits that would rebuild guessed positions over the links.
@@ -55,6 +54,6 @@ func (c *Core) awaitsUnheard(j *job) bool {
 	}
 	unusable := j.order.Unusable.Union(guessed)
 	crosses := v.Width()-unusable.Intersect(v.Positions(c.site)).Len() < v.Code().Share()
-	return crosses && v.Code().Margin(unusable) >= schedule.SafeMargin &&
+	return crosses && v.Code().Margin(unusable) >= volume.SafeMargin &&
 		slices.ContainsFunc(c.nodes, func(n *node) bool { return n.State() == health.Absent && n.boot == 0 })
 }

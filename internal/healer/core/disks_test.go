@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/healer/core"
 )
@@ -106,7 +107,7 @@ func TestRepairGoesRoundAWeakDiskOnlyIfTheTimeIsWorthIt(t *testing.T) {
 	if round > 0 || d.Taken || d.Node != weak || d.Seconds < 0.43 || d.Seconds > 0.45 || d.Price <= 0 {
 		t.Fatalf("by default %d batches go round, and the detour is %+v", round, d)
 	}
-	if view.Bottleneck != weak || !slices.Equal(view.Leaving, []topology.NodeID{weak}) || len(view.Slow) > 0 {
+	if view.Bottleneck != weak || len(view.Nodes) != 1 || view.Nodes[weak] != (health.Node{Weak: true}) {
 		t.Errorf("the gateways are told %+v", view)
 	}
 	perHour := d.Price / d.Seconds * 3600

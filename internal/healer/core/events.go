@@ -40,9 +40,7 @@ type NodePolled struct {
 	health.Observation
 	Boot       health.Boot
 	Used, Room int64
-	Full       bool    // it refuses writes
-	Spent      bool    // and verdicts too
-	Broken     bool    // its disk cannot be written at all
+	health.Disk
 	Seeks      bool    // its disk reads as slowly as a spinning one
 	Clients    float64 // the share of its disk's time that they take
 	Slots      []Usage

@@ -16,24 +16,25 @@ import (
 
 // The methods in this file change nothing.
 
-// NodeStatus is what the core thinks of one of the site's nodes.
-type NodeStatus struct {
-	State                health.State
-	Fault                health.Fault
-	Flapping, Unverified bool
-	Maintenance          bool
-	Rate, UsualRate      float64 // see health.Peer.Rates
-}
-
-// Node takes one that is not in the cluster file for dead.
-func (c *Core) Node(id topology.NodeID) NodeStatus {
+// Node is what the core thinks of one of the site's nodes. It takes one that is not in the cluster file for dead.
+func (c *Core) Node(id topology.NodeID) health.Node {
 	n := c.byID[id]
 	if n == nil {
-		return NodeStatus{State: health.Dead}
+		return health.Node{Absent: true, Fault: health.Silent, Dead: true}
 	}
-	rate, usual := n.Rates()
-	return NodeStatus{n.State(), n.Fault(), n.Flapping() && !c.siteFlaps, n.marks > 0, c.world.Maintenance[id], rate, usual}
+	return c.stateOf(n)
 }
+
+func (c *Core) stateOf(n *node) health.Node {
+	s := n.State()
+	return health.Node{
+		Disk: n.disk, Absent: !s.Present(), Fault: n.Fault(), Dead: s == health.Dead, Slow: s == health.Slow, Weak: s == health.Weak,
+		Flapping: n.Flapping() && !c.siteFlaps, Unverified: n.marks > 0, Draining: c.world.Draining[n.ID], Maintenance: c.world.Maintenance[n.ID],
+	}
+}
+
+// Rates is health.Peer.Rates of one of the site's nodes.
+func (c *Core) Rates(id topology.NodeID) (own, usual float64) { return c.byID[id].Rates() }
 
 // Mended is the damage that a node may forget, for its next poll.
 func (c *Core) Mended(id topology.NodeID) map[volume.ID]uint64 {
@@ -61,28 +62,20 @@ func (c *Core) Gateways() (names []string) {
 	return names
 }
 
-// View is what is wrong in this site, for its gateways to pass on.
+// View is what is wrong in this site, for its gateways to pass on. It crosses the links with every probe, so it has
+// only the facts that reads and writes go by.
 func (c *Core) View() (v placement.View) {
 	for _, n := range c.nodes {
-		if c.world.Maintenance[n.ID] {
-			v.Maintenance = append(v.Maintenance, n.ID)
-		}
+		state := c.stateOf(n)
 		switch {
 		case n.Stalling():
-			v.Slow = append(v.Slow, n.ID)
+			state = health.Node{Slow: true, Maintenance: state.Maintenance}
 		case n.Missed():
-			v.Down = append(v.Down, n.ID)
-		case n.spent && n.broken:
-			v.AddBroken(n.ID)
-		case n.spent:
-			v.AddSpent(n.ID)
-		case n.full || n.broken:
-			v.Full = append(v.Full, n.ID)
-		case n.State() == health.Slow:
-			v.Slow = append(v.Slow, n.ID)
-		case c.leaving(n) || n.State() == health.Weak:
-			v.Leaving = append(v.Leaving, n.ID)
+			state = health.Node{Absent: true, Maintenance: state.Maintenance}
+		default: // also if it has yet to be polled, so that a new leader stops no request
+			state.Absent, state.Fault, state.Unverified = false, "", false
 		}
+		v.Set(n.ID, state)
 	}
 	v.Bottleneck = c.detour.Node // until then a read is better off on one weak disk than on ten others
 	v.AtLimit = c.space.Needed > c.space.Limit

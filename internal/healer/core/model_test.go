@@ -182,7 +182,7 @@ func (m *model) poll() {
 		n, mended := m.nodes[p.ID], m.core.Mended(p.ID)
 		maps.DeleteFunc(n.damage, func(v volume.ID, count uint64) bool { return mended[v] == count })
 		e := core.NodePolled{Node: p.ID, Observation: n.Observation, Boot: n.boot, Room: 1 << 39, Damage: maps.Clone(n.damage)}
-		e.Broken, e.Seeks, e.Rebuilding = n.broken, n.seeks, m.batchesOf(p.ID)
+		e.ReadOnly, e.Seeks, e.Rebuilding = n.broken, n.seeks, m.batchesOf(p.ID)
 		if n.full {
 			e.Room = 0
 		}

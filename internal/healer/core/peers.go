@@ -19,13 +19,13 @@ type node struct {
 	*health.Peer
 
 	// As of the last poll that found it present.
-	boot                health.Boot
-	room                int64
-	beside              int64 // the bytes that it uses beyond its slots' own: headers, the index, and garbage
-	full, spent, broken bool
-	seeks               bool
-	clients             float64
-	slots               map[slotKey]Usage
+	boot    health.Boot
+	room    int64
+	beside  int64 // the bytes that it uses beyond its slots' own: headers, the index, and garbage
+	disk    health.Disk
+	seeks   bool
+	clients float64
+	slots   map[slotKey]Usage
 
 	verified health.Boot                 // the last boot whose slots were all compared with their peers'
 	marks    int                         // its unverified slots
@@ -104,7 +104,7 @@ func (e NodePolled) applyTo(c *Core) {
 	if !n.State().Present() {
 		return // what it last had still gives its volumes' sizes
 	}
-	n.room, n.full, n.spent, n.broken, n.seeks, n.clients = e.Room, e.Full, e.Spent, e.Broken, e.Seeks, e.Clients
+	n.room, n.disk, n.seeks, n.clients = e.Room, e.Disk, e.Seeks, e.Clients
 	if n.room > 0 {
 		clear(n.refused)
 	}
@@ -201,7 +201,7 @@ func (c *Core) observeUnled(views map[topology.SiteID]placement.View) {
 				u.nodes[n.ID] = health.New(c.world.Standings[n.ID])
 			}
 			u.nodes[n.ID].Excuse(c.world.Maintenance[n.ID])
-			u.nodes[n.ID].Observe(c.now, health.Observation{Answered: !slices.Contains(view.Down, n.ID)}, c.deadAfter())
+			u.nodes[n.ID].Observe(c.now, health.Observation{Answered: !view.Nodes[n.ID].Absent}, c.deadAfter())
 		}
 	}
 }
@@ -292,10 +292,10 @@ func (c *Core) present(id topology.NodeID) bool {
 func (c *Core) leaving(n *node) bool { return c.retiring(n) || n.Flapping() && !c.siteFlaps }
 
 // retiring says that a node is to get no slot at all.
-func (c *Core) retiring(n *node) bool { return c.world.Draining[n.ID] || n.broken }
+func (c *Core) retiring(n *node) bool { return c.world.Draining[n.ID] || n.disk.ReadOnly }
 
 // unmendable says that a node cannot take what its slot of a volume lacks.
-func (n *node) unmendable(v volume.ID) bool { return n.broken || n.room == 0 && n.refused[v] }
+func (n *node) unmendable(v volume.ID) bool { return n.disk.ReadOnly || n.room == 0 && n.refused[v] }
 
 func (c *Core) usage(id topology.NodeID, slot volume.Slot) Usage {
 	if n := c.byID[id]; n != nil {

@@ -151,7 +151,7 @@ func (m *model) do(t *testing.T, verb string, args []string) {
 		m.step(core.NodePolled{Node: topology.NodeIDOf("a99")})
 		m.step(core.GatewayPolled{Gateway: "gateway99"})
 		m.nodes[topology.NodeIDOf("a1")].damage = map[volume.ID]uint64{99: 1}
-		fmt.Fprintln(&m.out, "a99 is", m.core.Node(topology.NodeIDOf("a99")).State)
+		fmt.Fprintln(&m.out, "a99 is", m.core.Node(topology.NodeIDOf("a99")).Word(0))
 	case "stranded": // reclaim has compared this node's copy of position 0
 		m.step(core.Stranded{Volume: 1, Node: topology.NodeIDOf(args[0])})
 	case "refuse":
@@ -186,7 +186,7 @@ func (m *model) do(t *testing.T, verb string, args []string) {
 	case "far-absent": // in site b; with no names, none is
 		var view placement.View
 		for _, name := range args {
-			view.Down = append(view.Down, topology.NodeIDOf(name))
+			view.Set(topology.NodeIDOf(name), health.Node{Absent: true})
 		}
 		m.views[1] = view
 	case "far-dead":
@@ -257,9 +257,11 @@ func (m *model) do(t *testing.T, verb string, args []string) {
 
 func (m *model) showSite() {
 	view, v := m.core.View(), m.Volumes[1]
-	for i, ids := range [][]topology.NodeID{view.Down, view.Full, view.Slow, view.Leaving} {
-		for _, id := range ids {
-			fmt.Fprintf(&m.out, "%s is %s\n", m.name(id), []string{"down", "full", "slow", "leaving"}[i])
+	for i, word := range []string{"down", "full", "slow", "leaving"} {
+		for _, p := range m.Cluster.Sites[0].Nodes {
+			if n := view.Nodes[p.ID]; []bool{n.Absent, !n.TakesObjects(), n.Slow, n.Shunned()}[i] {
+				fmt.Fprintf(&m.out, "%s is %s\n", p.Name, word)
+			}
 		}
 	}
 	fmt.Fprintf(&m.out, "v1 is missing %v, and has given up %d stripes\n", m.names(v, m.core.Missing(v)), v.Lost())

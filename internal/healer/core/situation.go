@@ -189,7 +189,7 @@ func (c *Core) elsewhere() troubles {
 		if c.abandoned(site.ID) {
 			t.abandoned = append(t.abandoned, site.ID)
 		}
-		for _, id := range views[site.ID].Down {
+		for _, id := range views[site.ID].Down() {
 			t.nodes[id] = health.Absent
 			if c.diedUnled(site.ID, id) { // or repair would wait for it for ever
 				t.nodes[id] = health.Dead
@@ -221,7 +221,7 @@ func (c *Core) laggards(views map[topology.SiteID]placement.View) map[topology.N
 		for _, n := range site.Nodes {
 			if boot := c.world.Standings[n.ID].Boot; site.ID != c.site && boot == boot.Unverified() {
 				since[n.ID] = cmp.Or(c.catchingUp[n.ID], c.now)
-				all[n.ID] = laggard{c.now.Sub(since[n.ID]) >= c.deadAfter(), slices.Contains(views[site.ID].Full, n.ID)}
+				all[n.ID] = laggard{c.now.Sub(since[n.ID]) >= c.deadAfter(), !views[site.ID].Nodes[n.ID].TakesObjects()}
 			}
 		}
 	}

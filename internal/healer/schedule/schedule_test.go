@@ -316,11 +316,11 @@ func TestADeathElsewhereRebuildsLittleOfASiteInMaintenance(t *testing.T) {
 				moved, slots = moved.With(m.Position), slots+1
 			}
 		}
-		if margin := v.Code().Margin(left.Minus(moved)); margin < SafeMargin {
+		if margin := v.Code().Margin(left.Minus(moved)); margin < volume.SafeMargin {
 			t.Errorf("volume %d would be left with a margin of %d", v.ID, margin)
 		}
 		for p := range moved.All() {
-			if v.Code().Margin(left.Minus(moved.Without(p))) >= SafeMargin {
+			if v.Code().Margin(left.Minus(moved.Without(p))) >= volume.SafeMargin {
 				t.Errorf("volume %d does not need position %d rebuilt", v.ID, p)
 			}
 		}

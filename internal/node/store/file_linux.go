@@ -72,6 +72,15 @@ func writeOut(file vfs.File, end int64) error {
 	return unix.SyncFileRange(int(file.Fd()), 0, end, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
 }
 
+func outOfInodes(file vfs.File) bool {
+	if own, ok := file.(interface{ OutOfInodes() bool }); ok {
+		return own.OutOfInodes()
+	}
+	var stat unix.Statfs_t
+	err := unix.Fstatfs(int(file.Fd()), &stat)
+	return err == nil && stat.Files > 0 && stat.Ffree == 0 // one with no fixed number reports none at all
+}
+
 func idOf(info fs.FileInfo) fileID {
 	if stat, ok := info.Sys().(*syscall.Stat_t); ok {
 		return fileID{stat.Dev, stat.Ino}

@@ -35,16 +35,19 @@ const (
 	usualWrite   = 1 << 20 // with this much room the store is not full, whatever it has refused
 	// Writers come several at a time, so after a refusal the store is full until it has room for this many such.
 	roomForWrites = 3
+	// A file system that is as large as the capacity may run out beyond this much of it, because of its own books.
+	earlyPercent = 90
 )
 
 // Usage says how much room the store has.
 type Usage struct {
 	Used, Capacity int64
-	Full           bool  // Write would be refused, perhaps because the real disk is full
-	Spent          bool  // so would a verdict
-	Room           int64 // what Install could still take; nothing, while the last that it refused would not fit
-	WriteRoom      int64 // what Write could still take
-	Failed         error // why the disk cannot be written, other than for lack of room, or why it withholds a file
+	Full           bool   // Write would be refused, perhaps because the real disk is full
+	Spent          bool   // so would a verdict
+	Shortage       string // why it is Full, if that is well before its capacity
+	Room           int64  // what Install could still take; nothing, while the last that it refused would not fit
+	WriteRoom      int64  // what Write could still take
+	Failed         error  // why the disk cannot be written, other than for lack of room, or why it withholds a file
 }
 
 // Usage does not touch the disk.
@@ -62,7 +65,23 @@ func (s *Store) Usage() Usage {
 	case !errors.Is(err, ErrFull):
 		u.Failed = err
 	}
+	if u.Full && u.Failed == nil && u.Used < s.capacity/100*earlyPercent {
+		u.Shortage = s.shortage(sp)
+	}
 	return u
+}
+
+// shortage says what the file system lacks, if that is known.
+func (s *Store) shortage(sp space) string {
+	switch {
+	case s.noInodes.Load():
+		return "its file system has no inodes left"
+	case errors.Is(s.writable(), syscall.EDQUOT):
+		return "its user has reached a quota of the file system"
+	case sp.free-clientLimit.margins*sp.margin <= usualWrite:
+		return "its file system has no space left"
+	}
+	return ""
 }
 
 type space struct{ used, capacity, free, margin int64 }

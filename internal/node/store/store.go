@@ -147,6 +147,7 @@ type Store struct {
 	serial     atomic.Uint64
 	refused    atomic.Int64 // size of the last request that did not fit
 	refusedRun atomic.Int64 // and of the last such install
+	noInodes   atomic.Bool  // at the last Probe
 
 	reserving lock
 	reserve   atomic.Int64 // its size
@@ -279,6 +280,7 @@ func (s *Store) SetBookmark(slot volume.Slot, id stripe.ID) error {
 // Probe looks at the free space and the reserve again. If read is set, or anything is amiss, it also reads from the disk itself.
 func (s *Store) Probe(read bool) {
 	s.measureFree()
+	s.noInodes.Store(errors.Is(s.writable(), ErrFull) && s.folder.lacksInodes())
 	s.keepReserve()
 	was, err := s.Unreadable(), s.home.there()
 	if !read && err == nil && was == nil && s.writable() == nil {

@@ -58,7 +58,7 @@ func (c *Client) Maintain(ctx context.Context, name string, length time.Duration
 // awaitLeaving returns once the nodes' healer knows, its view has had time to reach every gateway, and other volumes are open.
 func (c *Client) awaitLeaving(ctx context.Context, nodes []string) error {
 	unaware := func(site report.Site) bool {
-		return slices.ContainsFunc(site.Nodes, func(n report.Node) bool { return n.State == "up" && slices.Contains(nodes, n.Name) })
+		return slices.ContainsFunc(site.Nodes, func(n report.Node) bool { return !n.Maintenance && slices.Contains(nodes, n.Name) })
 	}
 	for knew := false; ; {
 		s, err := c.Status(ctx, true)

@@ -21,7 +21,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
-	"github.com/regrow-archive/regrow/internal/healer/schedule"
 	"github.com/regrow-archive/regrow/internal/ops/forecast"
 	"github.com/regrow-archive/regrow/internal/release"
 )
@@ -307,7 +306,7 @@ func (r *reviewer) checkMargins() {
 			continue
 		}
 		switch margin := v.Code().Margin(r.lost(v).Union(moved)); {
-		case margin < schedule.SafeMargin && !removed.Union(moved).Minus(v.Where(r.dead)).Empty():
+		case margin < volume.SafeMargin && !removed.Union(moved).Minus(v.Where(r.dead)).Empty():
 			endangered++
 		case margin < 0:
 			unreadable++
@@ -315,7 +314,7 @@ func (r *reviewer) checkMargins() {
 	}
 	if endangered > 0 {
 		r.refuse("Without the nodes that are removed or get a new address, %d of %d volumes would be unreadable, or sure to survive "+
-			"fewer than %d more losses. Drain nodes before you remove them, and move a rack at a time.", endangered, len(r.Volumes), schedule.SafeMargin)
+			"fewer than %d more losses. Drain nodes before you remove them, and move a rack at a time.", endangered, len(r.Volumes), volume.SafeMargin)
 	} else if unreadable > 0 {
 		r.refuse("%d volumes cannot be read without the dead nodes that this removes. Start them: on an empty disk, if theirs is lost for good.", unreadable)
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -77,11 +78,15 @@ func remove(p *Proposal, prefixes ...string) (names []string) {
 	return names
 }
 
+var factsOf = map[string]health.Node{
+	"absent": {Absent: true}, "maintenance": {Maintenance: true}, "dead": {Absent: true, Dead: true}, "full": {Disk: health.Disk{Full: true}},
+}
+
 func set(p *Proposal, state string, names ...string) {
 	for _, s := range p.Status.Sites {
 		for i := range s.Nodes {
 			if slices.Contains(names, s.Nodes[i].Name) {
-				s.Nodes[i].State = state
+				s.Nodes[i].Node = factsOf[state]
 			}
 		}
 	}

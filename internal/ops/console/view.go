@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/base/units"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/ops/monitor"
 )
@@ -39,7 +40,7 @@ var formats = template.FuncMap{
 	"percent":   func(share float32) string { return units.Percent(float64(share)) },
 	"length":    func(part, whole int64) float64 { return length(float64(part), float64(whole)) },
 	"state":     monitor.GroupState,
-	"plural":    monitor.Plural[int],
+	"plural":    units.Plural[int],
 	"clock":     func(t time.Time) string { return t.UTC().Format("15:04:05 UTC") },
 	"dated":     func(t time.Time) string { return t.UTC().Format("2 Jan at 15:04:05 UTC") },
 	"share":     func(part, whole int64) string { return units.Percent(float64(part) / float64(max(1, whole))) },
@@ -112,7 +113,7 @@ func length(part, whole float64) float64 {
 }
 
 func newView(cluster string, sample monitor.Sample) *view {
-	v := &view{Sample: sample, Cluster: cluster, States: monitor.States, Verdict: sample.Verdict()}
+	v := &view{Sample: sample, Cluster: cluster, States: health.Words, Verdict: sample.Verdict()}
 	s := sample.Status
 	if s == nil {
 		return v
@@ -158,7 +159,7 @@ func (v *view) addSite(site report.Site) {
 func unwell(site report.Site) (lines []string) {
 	names := make(map[string][]string)
 	for _, n := range site.Nodes {
-		if n.State != "up" && !monitor.Gone(n) {
+		if n.State != "up" && !n.Gone() {
 			names[n.State] = append(names[n.State], n.Name)
 		}
 	}
@@ -183,12 +184,12 @@ func (v *view) addLosses(site report.Site) {
 	for _, rack := range monitor.Racks(site) {
 		row := lossRow{Rack: rack.Name}
 		for _, n := range rack.Nodes {
-			if monitor.Gone(n) {
+			if n.Gone() {
 				row.Gone, row.Slots = row.Gone+1, row.Slots+int64(n.Slots)
 			}
 			if monitor.Rebuilt(n) {
 				row.Rebuilt = append(row.Rebuilt, n.Name)
-			} else if monitor.Gone(n) {
+			} else if n.Gone() {
 				row.Waiting = append(row.Waiting, n.Name)
 			}
 		}

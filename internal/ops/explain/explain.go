@@ -16,7 +16,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
-	"github.com/regrow-archive/regrow/internal/ops/monitor"
 )
 
 // Object is the explanation of one object.
@@ -93,10 +92,10 @@ func (f Facts) Explain(bucket string, o *catalog.Object, extents []stripe.Extent
 			byVolume[e.Volume], seen[e.Stripe] = append(byVolume[e.Volume], e), true
 		}
 	}
-	states := make(map[string]string)
+	nodes := make(map[string]report.Node)
 	for _, site := range f.Status.Sites {
 		for _, n := range site.Nodes {
-			states[n.Name] = n.State
+			nodes[n.Name] = n
 		}
 	}
 	all := &Object{Bucket: bucket, Key: o.Key, Size: o.Size, ETag: o.ETag(), Modified: o.Modified, Volumes: []Volume{}}
@@ -106,13 +105,13 @@ func (f Facts) Explain(bucket string, o *catalog.Object, extents []stripe.Extent
 		if v == nil {
 			return nil, fmt.Errorf("the cluster map has no volume %d; if it was lost, see docs/recovery.md", id)
 		}
-		all.Volumes = append(all.Volumes, f.volume(v, extents, states))
+		all.Volumes = append(all.Volumes, f.volume(v, extents, nodes))
 	}
 	slices.SortFunc(all.Volumes, func(a, b Volume) int { return cmp.Or(a.Margin-b.Margin, cmp.Compare(a.ID, b.ID)) })
 	return all, nil
 }
 
-func (f Facts) volume(v *volume.Volume, extents []stripe.Extent, states map[string]string) Volume {
+func (f Facts) volume(v *volume.Volume, extents []stripe.Extent, nodes map[string]report.Node) Volume {
 	out := Volume{ID: v.ID, Profile: v.Shape.Profile}
 	for _, site := range v.Sites {
 		out.Sites = append(out.Sites, f.Cluster.Sites[site].Name)
@@ -123,11 +122,11 @@ func (f Facts) volume(v *volume.Volume, extents []stripe.Extent, states map[stri
 	}
 	var away code.Set
 	for i, id := range v.Nodes {
-		at := Fragment{Position: code.Position(i), Site: out.Sites[i/v.Width()], State: "removed"}
+		at := Fragment{Position: code.Position(i), Site: out.Sites[i/v.Width()], State: "removed", Missing: true}
 		if n := f.Cluster.Node(id); n != nil {
-			at.Rack, at.Node, at.State = n.Rack, n.Name, cmp.Or(states[n.Name], "unreachable")
+			at.Rack, at.Node, at.State = n.Rack, n.Name, cmp.Or(nodes[n.Name].State, "unreachable")
+			at.Missing = !nodes[n.Name].Answers()
 		}
-		at.Missing = at.State == "removed" || at.State == "unreachable" || !monitor.Answers(at.State)
 		if !at.Missing && f.Silent[v.ID].Has(at.Position) {
 			at.State, at.Missing = "silent", true
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/ops/monitor"
 )
@@ -177,7 +178,7 @@ func (out sink) site(s report.Site) {
 		out.gauge("site_processes", "Processes, by the regrow that they run.", float64(n), "site", s.Name, "version", b.Version, "commit", b.Commit)
 	}
 	states := map[string]int{}
-	for _, state := range monitor.States {
+	for _, state := range health.Words {
 		states[state] = 0
 	}
 	maps.Copy(states, s.States)

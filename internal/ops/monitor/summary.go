@@ -8,11 +8,9 @@ import (
 	"strings"
 
 	"github.com/regrow-archive/regrow/internal/base/units"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 )
-
-// States lists what a node can be, from well to gone.
-var States = []string{"up", "slow", "full", "catching-up", "maintenance", "draining", "drained", "flapping", "recovering", "hung", "failed", "silent", "dead"}
 
 // Level is how much attention a cluster needs.
 type Level string
@@ -56,7 +54,7 @@ func Judge(s *report.Status) Verdict {
 	case slices.ContainsFunc(s.Problems, func(p report.Problem) bool { return p.Kind == report.Overloaded }):
 		v.Headline = "Overloaded"
 	case s.Healthy && len(s.Problems) > 0:
-		v.Headline = "Healthy, with " + Plural(len(s.Problems), "warning")
+		v.Headline = "Healthy, with " + units.Plural(len(s.Problems), "warning")
 	case s.Healthy:
 		v.Level, v.Headline = Good, "Healthy"
 	case s.Repair.BytesPerSecond > 0:
@@ -91,7 +89,7 @@ func siteFacts(s *report.Status) (f facts) {
 		case !site.Reachable:
 			f.add("Site %s %s.", site.Name, Silence(s, site.Name))
 		case silent > 0:
-			f.add("Site %s has no answer from %s.", site.Name, Plural(silent, "node"))
+			f.add("Site %s has no answer from %s.", site.Name, units.Plural(silent, "node"))
 		}
 	}
 	if leaderless {
@@ -105,7 +103,7 @@ func siteFacts(s *report.Status) (f facts) {
 
 func dataFacts(s *report.Status) (f facts) {
 	if damaged := Damaged(s); damaged > 0 {
-		f.add("Fragments of %s are missing or out of reach.", Plural(damaged, "stripe"))
+		f.add("Fragments of %s are missing or out of reach.", units.Plural(damaged, "stripe"))
 	} else if s.Healthy {
 		f.add("Every stripe has all its fragments.")
 	}
@@ -120,7 +118,7 @@ func dataFacts(s *report.Status) (f facts) {
 	case s.WritesRefused != "":
 		f.add("Writes are refused: %s.", strings.TrimSuffix(s.WritesRefused, "."))
 	case siteOut && servesAll(s):
-		f.add("Clients of the other sites can still read, and their writes go to %s.", Plural(s.WriteSites, "site"))
+		f.add("Clients of the other sites can still read, and their writes go to %s.", units.Plural(s.WriteSites, "site"))
 	}
 	if s.ThreeSiteBytes > 0 {
 		f.add("%s is stored on three sites.", units.Bytes(s.ThreeSiteBytes))
@@ -185,30 +183,17 @@ func Damaged(s *report.Status) (stripes int64) {
 	return stripes
 }
 
-// Plural writes a count of things, as in "1 node" and "1,200 nodes".
-func Plural[N units.Number](n N, thing string) string {
-	if n != 1 {
-		thing += "s"
-	}
-	return units.Count(n) + " " + thing
-}
-
 // Census writes counts of nodes by state, as in "260 up, 40 dead".
 func Census(states map[string]int) string {
 	var parts []string
 	for _, state := range slices.SortedFunc(maps.Keys(states), func(a, b string) int {
-		return cmp.Or(cmp.Compare(slices.Index(States, a), slices.Index(States, b)), cmp.Compare(a, b))
+		return cmp.Or(cmp.Compare(slices.Index(health.Words, a), slices.Index(health.Words, b)), cmp.Compare(a, b))
 	}) {
 		if n := states[state]; n > 0 {
 			parts = append(parts, units.Count(n)+" "+state)
 		}
 	}
 	return strings.Join(parts, ", ")
-}
-
-// Answers reports whether a node in this state answers when it is called.
-func Answers(state string) bool {
-	return !slices.Contains([]string{"recovering", "hung", "failed", "silent", "dead"}, state)
 }
 
 // Rack is the nodes of one power domain.
@@ -231,11 +216,8 @@ func Racks(site report.Site) (racks []Rack) {
 
 // Hurt reports whether any of the rack's nodes does not answer.
 func (r Rack) Hurt() bool {
-	return slices.ContainsFunc(r.Nodes, func(n report.Node) bool { return !Answers(n.State) })
+	return slices.ContainsFunc(r.Nodes, func(n report.Node) bool { return n.Absent })
 }
 
-// Gone reports whether a node has been given up, so that its slots are rebuilt elsewhere.
-func Gone(n report.Node) bool { return n.State == "dead" || n.State == "failed" }
-
 // Rebuilt reports whether a node is gone, and the map needs it no more.
-func Rebuilt(n report.Node) bool { return Gone(n) && n.Slots == 0 }
+func Rebuilt(n report.Node) bool { return n.Gone() && n.Slots == 0 }

@@ -61,8 +61,8 @@ type Stray struct {
 type NodeState struct {
 	Meter
 	Used, Room  int64
-	Full        bool   // it refuses writes
-	Broken      string // why its disk cannot be written at all
+	Disk        health.Disk
+	Cause       string // why it is read-only, or full well before its capacity
 	Slots       []SlotUsage
 	Verdicts    []SlotUsage `cbor:",omitempty"` // the part of Slots that is verdicts, with no digests
 	Damage      Damage
@@ -78,7 +78,6 @@ type NodeState struct {
 	Recovering  bool          // the index is being rebuilt: the node serves nothing, and Slots may be incomplete
 
 	Permit Permit `cbor:",omitzero"`
-	Spent  bool   `cbor:",omitzero"` // it is full or broken, and refuses verdicts too
 
 	// Rebuilding counts the batches that it is the worker of.
 	Rebuilding map[volume.ID]int `cbor:",omitempty"`
@@ -94,7 +93,7 @@ func (s *NodeState) Tame() {
 	if !(s.StreamRate >= 1 && s.StreamRate <= fastestDisk) {
 		s.StreamRate = 0
 	}
-	s.Broken = report.Plain(s.Broken)
+	s.Cause = report.Plain(s.Cause)
 }
 
 // Data is Slots without the verdicts: what clients have stored.

@@ -7,7 +7,6 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
-	"github.com/regrow-archive/regrow/internal/healer/schedule"
 )
 
 // A storm's faults end, and only then must the cluster heal. So it hides a repair that stands still for as long as some
@@ -158,7 +157,7 @@ func (r *run) emptiedInTwoSites() {
 	r.replaceSome(r.sites[0], 4*len(r.sites[0].nodes))
 	r.replaceSome(r.sites[1], 3)
 	r.demand(func(v *volume.Volume) string {
-		if margin := v.Code().Margin(r.shortOf(v)); margin < schedule.SafeMargin {
+		if margin := v.Code().Margin(r.shortOf(v)); margin < volume.SafeMargin {
 			return fmt.Sprintf("volume %d has a margin of %d, and the pause holds", v.ID, margin)
 		}
 		return ""

@@ -109,7 +109,7 @@ func (w *world) unled() (e core.Unled) {
 		e.Sites, s.view = append(e.Sites, s.ID), placement.View{}
 		for _, n := range s.nodes {
 			if !n.works() {
-				s.view.Down = append(s.view.Down, n.ID)
+				s.view.Set(n.ID, health.Node{Absent: true})
 			}
 		}
 	}

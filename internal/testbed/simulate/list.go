@@ -19,7 +19,7 @@ func (h *leader) list(k *call, q core.List) {
 	holders := slices.Clone(q.Holders)
 	for _, id := range q.Sites {
 		for p := range v.Positions(id).All() {
-			if !slices.Contains(w.sites[id].view.Down, v.Nodes[p]) {
+			if !w.sites[id].view.Nodes[v.Nodes[p]].Absent {
 				holders = append(holders, core.Holder{Position: p, Node: v.Nodes[p]})
 			}
 		}

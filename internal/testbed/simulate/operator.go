@@ -8,7 +8,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer/core"
-	"github.com/regrow-archive/regrow/internal/healer/schedule"
 )
 
 // instruct has an operator change the map until the end of the round, and waits until the leaders know.
@@ -24,7 +23,7 @@ func (r *run) paused() {
 	r.calm()
 	r.instruct(func(m *clusterMap) { m.paused = true }, func(m *clusterMap) { m.paused, m.limit = false, 50e6 })
 	r.onRebuild = func(s *site, q core.Rebuild) {
-		if q.Margin >= schedule.SafeMargin {
+		if q.Margin >= volume.SafeMargin {
 			r.fail("%s rebuilds volume %d, with margin %d, although repair is paused", s.Name, q.Volume.ID, q.Margin)
 		}
 	}
@@ -70,7 +69,7 @@ func (r *run) endanger(n *node) {
 	end := r.strike(cut, r.holder(r.sites[1]))
 	r.demand(func(v *volume.Volume) string {
 		lost := v.Where(func(id topology.NodeID) bool { return id == n.ID })
-		if !lost.Empty() && v.Code().Margin(lost.Union(v.Positions(r.sites[1].ID))) < schedule.SafeMargin {
+		if !lost.Empty() && v.Code().Margin(lost.Union(v.Positions(r.sites[1].ID))) < volume.SafeMargin {
 			return fmt.Sprintf("volume %d is in danger, and still on %s", v.ID, n.Name)
 		}
 		return ""

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer/core"
@@ -212,11 +213,20 @@ func (r *run) demand(wrong func(*volume.Volume) string) {
 	}
 }
 
+func distrustsAny(v placement.View) bool {
+	for _, n := range v.Nodes {
+		if n.Absent || n.Shunned() {
+			return true
+		}
+	}
+	return false
+}
+
 // calm waits until no node counts as flapping and no slot is being moved, so that a round's demands are about its own faults.
 func (r *run) calm() {
 	r.demand(func(v *volume.Volume) string {
 		for _, s := range r.sites {
-			if s.leader == nil || len(s.leader.core.View().Leaving)+len(s.leader.core.View().Down) > 0 {
+			if s.leader == nil || distrustsAny(s.leader.core.View()) {
 				return s.Name + " has no leader, or does not trust all its nodes"
 			}
 		}
@@ -316,7 +326,7 @@ func (r *run) patience() {
 				return // a write that a restart cut short
 			}
 		}
-		if v.Code().Margin(gone.Union(v.Where(func(id topology.NodeID) bool { return away[id] }))) < schedule.SafeMargin {
+		if v.Code().Margin(gone.Union(v.Where(func(id topology.NodeID) bool { return away[id] }))) < volume.SafeMargin {
 			return
 		}
 		if least := r.plans.For(r.cluster, s.ID, v).Plan(wanted, gone); plan.CrossSite > least.CrossSite+1e-9 {

@@ -1,0 +1,87 @@
+package placement
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/regrow-archive/regrow/internal/cluster/health"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+)
+
+// View is what is wrong in a site, as its healer sees it, or for want of one a gateway. Gateways pass it between sites.
+// Copies share Nodes, so only whoever makes a view may call Set.
+type View struct {
+	Nodes      map[topology.NodeID]health.Node `cbor:"1,keyasint,omitempty"` // those that are not well
+	Bottleneck topology.NodeID                 `cbor:"2,keyasint,omitzero"`  // whose weak disk repair is waiting for, or zero
+	AtLimit    bool                            `cbor:"3,keyasint,omitzero"`  // the site holds all that Limit allows
+}
+
+// Set lists a node, unless it is well.
+func (v *View) Set(id topology.NodeID, n health.Node) {
+	if n == (health.Node{}) {
+		return
+	}
+	if v.Nodes == nil {
+		v.Nodes = make(map[topology.NodeID]health.Node)
+	}
+	v.Nodes[id] = n
+}
+
+// With gives a view in which these nodes are in this state.
+func (v View) With(n health.Node, ids ...topology.NodeID) View {
+	if len(ids) > 0 {
+		v.Nodes = maps.Clone(v.Nodes)
+	}
+	for _, id := range ids {
+		v.Set(id, n)
+	}
+	return v
+}
+
+// Down gives the nodes that are absent, in order.
+func (v View) Down() (ids []topology.NodeID) {
+	for id, n := range v.Nodes {
+		if n.Absent {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// Equal says whether two views say the same.
+func (v View) Equal(w View) bool {
+	return v.Bottleneck == w.Bottleneck && v.AtLimit == w.AtLimit && maps.Equal(v.Nodes, w.Nodes)
+}
+
+// trouble is what a node's state means for placement. It is bits, so that a volume's is the union of its nodes'.
+type trouble uint8
+
+const (
+	down trouble = 1 << iota
+	slow
+	full
+	leaving  // it gets no new slots, and writes only for want of others
+	stopping // it is read from, but its site must do without it for writes
+	spent    // it is full, and refuses verdicts too
+	broken   // it is spent, and room would not help
+
+	gone = down | stopping // as far as writes are concerned
+)
+
+// troubleOf is told how to count a node that may stop at any moment, and a broken one.
+func troubleOf(n health.Node, ifUnsure, ifBroken trouble) (t trouble) {
+	add := func(fact bool, means trouble) {
+		if fact {
+			t |= means
+		}
+	}
+	add(n.Absent, down)
+	add(n.Slow, slow)
+	add(!n.TakesObjects(), full)
+	add(n.Exhausted, spent)
+	add(n.Exhausted && n.ReadOnly, broken|ifBroken)
+	add(n.Shunned(), leaving)
+	add(n.Maintenance || n.Refused, ifUnsure)
+	return t
+}
