@@ -26,7 +26,7 @@ The time left also ignored a site that had no estimate.
 Every gateway now finds all fragments present while a link is cut. That is true of the cluster, but the clients at its ends do without a site. So `regrow maintenance`, which goes by the status, refuses meanwhile.
 The first version stopped there. A reviewer showed that with a link cut and two nodes dead it overstated the margin, and that it gave one site's refusal of writes as the whole cluster's.
 Margins are now those of the site that is worst off, and each gateway says whether it can write.
-**A wrong guess:** that every gateway would know every link. One that reaches a single other site cannot ask either end of the link between the remaining two, and says "unknown".
+**A wrong guess:** that only the healer's report needs passing on. A gateway then knew neither the far site's other links nor that it refused writes, so its gateways' answers are passed on too.
 
 ## The bill
 

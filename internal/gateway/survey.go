@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -19,11 +20,23 @@ const (
 	mostExtraWait = 3 * time.Second // so that an operator's command still gets its answer
 )
 
+// within is how long a callee may wait for others, if its answer is to arrive inside a limit.
+func within(limit time.Duration) time.Duration { return limit * 2 / 3 }
+
 // A survey is what the sites have said when they were asked for the status.
 type survey struct {
 	from    topology.SiteID
 	reports []*protocol.SiteReport                 // by site; nil if no healer there leads and answers
 	reach   map[*topology.Process]protocol.Reached // by gateway, of those that have said
+}
+
+func (s *survey) add(site *topology.Site, a protocol.SiteAnswers) {
+	s.reports[site.ID] = cmp.Or(s.reports[site.ID], a.Report)
+	for _, gateway := range site.Gateways {
+		if r, ok := a.Reach[gateway.Name]; ok {
+			s.reach[gateway] = r
+		}
+	}
 }
 
 // reached says that some gateway of another site reaches one of this site's.
@@ -102,17 +115,21 @@ func (g *Gateway) survey(ctx context.Context, q protocol.StatusRequest) *survey 
 	var own protocol.Reached
 	var wg sync.WaitGroup
 	wg.Go(func() { own = g.reach(ctx, reportLimit+q.ExtraWait) })
-	wg.Go(func() { s.reach = g.askReach(ctx, reportLimit+q.ExtraWait) })
+	wg.Go(func() { s.reach = g.askReach(ctx, reportLimit+q.ExtraWait, c.Sites...) })
 	wg.Go(func() { s.reports = g.askSites(ctx, q) })
 	wg.Wait()
 	s.reach[g.Self] = own
+	relayed := make([]protocol.SiteAnswers, len(c.Sites))
 	for _, site := range c.Sites {
 		missed := s.reports[site.ID] == nil && !slices.Contains(own.Sites, site.ID)
 		if way := s.wayTo(site.ID); missed && way != nil {
-			wg.Go(func() { s.reports[site.ID] = g.askThrough(ctx, way, site.ID, q) })
+			wg.Go(func() { relayed[site.ID] = g.askThrough(ctx, way, site.ID, q) })
 		}
 	}
 	wg.Wait()
+	for _, site := range c.Sites {
+		s.add(site, relayed[site.ID])
+	}
 	return s
 }
 
@@ -133,8 +150,8 @@ func (g *Gateway) askSites(ctx context.Context, q protocol.StatusRequest) []*pro
 	return reports
 }
 
-// askReach gives the sites that each other gateway reaches, of those that answer this one.
-func (g *Gateway) askReach(ctx context.Context, limit time.Duration) map[*topology.Process]protocol.Reached {
+// askReach asks those gateways of some sites that answer this one.
+func (g *Gateway) askReach(ctx context.Context, limit time.Duration, sites ...*topology.Site) map[*topology.Process]protocol.Reached {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	var (
@@ -142,13 +159,13 @@ func (g *Gateway) askReach(ctx context.Context, limit time.Duration) map[*topolo
 		wg  sync.WaitGroup
 		all = make(map[*topology.Process]protocol.Reached)
 	)
-	for _, site := range g.Cluster().Sites {
+	for _, site := range sites {
 		for _, p := range site.Gateways {
 			if p.Name == g.Self.Name || !g.relay.Answers(p.Name) {
 				continue
 			}
 			wg.Go(func() {
-				if r, err := protocol.Reach.Call(ctx, g.client, wire.Control, p, new(limit*2/3)); err == nil {
+				if r, err := protocol.Reach.Call(ctx, g.client, wire.Control, p, new(within(limit))); err == nil {
 					mu.Lock()
 					defer mu.Unlock()
 					all[p] = *r
@@ -205,26 +222,30 @@ func (g *Gateway) reaches(ctx context.Context, site *topology.Site) bool {
 	return false
 }
 
-// askThrough is ask by way of another gateway.
-func (g *Gateway) askThrough(ctx context.Context, way *topology.Process, site topology.SiteID, q protocol.StatusRequest) *protocol.SiteReport {
+// askThrough asks a site by way of another gateway. It gives nothing if that fails.
+func (g *Gateway) askThrough(ctx context.Context, way *topology.Process, site topology.SiteID, q protocol.StatusRequest) protocol.SiteAnswers {
 	ctx, cancel := context.WithTimeout(ctx, reportLimit+2*q.ExtraWait)
 	defer cancel()
-	r, err := protocol.SiteStatusOf.Call(ctx, g.client, wire.Control, way, &protocol.SiteStatusRequest{Site: site, Request: q})
+	a, err := protocol.SiteStatusOf.Call(ctx, g.client, wire.Control, way, &protocol.SiteStatusRequest{Site: site, Request: q})
 	if err != nil {
-		return nil
+		return protocol.SiteAnswers{}
 	}
-	return r
+	return *a
 }
 
-func (g *Gateway) serveSiteStatus(ctx context.Context, q *protocol.SiteStatusRequest) (*protocol.SiteReport, error) {
+func (g *Gateway) serveSiteStatus(ctx context.Context, q *protocol.SiteStatusRequest) (*protocol.SiteAnswers, error) {
 	sites := g.Cluster().Sites
 	if int(q.Site) >= len(sites) {
 		return nil, errors.New("there is no such site")
 	}
-	if r := g.ask(ctx, sites[q.Site], &q.Request); r != nil {
-		return r, nil
+	a := &protocol.SiteAnswers{Reach: make(map[string]protocol.Reached)}
+	var wg sync.WaitGroup
+	wg.Go(func() { a.Report = g.ask(ctx, sites[q.Site], &q.Request) })
+	for gateway, r := range g.askReach(ctx, within(reportLimit+q.Request.ExtraWait), sites[q.Site]) {
+		a.Reach[gateway.Name] = r
 	}
-	return nil, errors.New("no healer of that site leads and answers")
+	wg.Wait()
+	return a, nil
 }
 
 // ask gives nil if no healer of the site leads and answers.

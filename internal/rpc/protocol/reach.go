@@ -10,8 +10,8 @@ import (
 var (
 	// Reach waits so long for the sites that have failed its last probes.
 	Reach = endpoint[time.Duration, Reached]("reach", gateway)
-	// SiteStatusOf passes SiteStatus on to a site that the caller does not reach.
-	SiteStatusOf = endpoint[SiteStatusRequest, SiteReport]("site-status-of", gateway)
+	// SiteStatusOf passes SiteStatus and Reach on to a site that the caller does not reach.
+	SiteStatusOf = endpoint[SiteStatusRequest, SiteAnswers]("site-status-of", gateway)
 )
 
 // Reached is what a gateway can do for its clients.
@@ -24,4 +24,10 @@ type Reached struct {
 type SiteStatusRequest struct {
 	Site    topology.SiteID `cbor:"1,keyasint,omitzero"`
 	Request StatusRequest   `cbor:"2,keyasint,omitzero"`
+}
+
+// SiteAnswers is what that site has said.
+type SiteAnswers struct {
+	Report *SiteReport        `cbor:"1,keyasint,omitzero"` // nil if no healer there leads and answers
+	Reach  map[string]Reached `cbor:"2,keyasint,omitzero"` // by gateway
 }

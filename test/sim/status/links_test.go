@@ -38,7 +38,7 @@ func linksThatAre(state report.LinkState, s *report.Status) (links []string) {
 }
 
 func TestACutLinkGivesTheSameStatusAtEveryGateway(t *testing.T) {
-	labtest.Simulate(t, fewNodes+" --dead-after 1h", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, fewNodes+" --gateways-per-site 1 --dead-after 1h", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(2e6, load.Sizes{Large: 1e6})
 		stored := c.Healed().StoredBytes
 		want := func(margin int, refusing string, down ...string) {
@@ -49,8 +49,8 @@ func TestACutLinkGivesTheSameStatusAtEveryGateway(t *testing.T) {
 				if !slices.Equal(got, down) || len(s.CutLinks()) != len(down)/2 {
 					t.Errorf("site %s finds %v down, and not %v", s.SeenFrom, got, down)
 				}
-				if unknown := linksThatAre(report.LinkUnknown, s); unknown != nil && len(s.Neighbours(s.SeenFrom)) > 1 {
-					t.Errorf("site %s reaches one end of every link, and does not know %v", s.SeenFrom, unknown)
+				if unknown := linksThatAre(report.LinkUnknown, s); unknown != nil {
+					t.Errorf("site %s does not know %v", s.SeenFrom, unknown)
 				}
 				refuse := ""
 				for _, site := range s.Sites {
