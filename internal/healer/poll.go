@@ -82,11 +82,8 @@ func (h *leader) patience() time.Duration {
 func (h *leader) pollNode(ctx context.Context, w *polled) {
 	asked, strays := time.Now(), h.reclaim.Strays(w.ID)
 	h.lock()
-	q, boot := &protocol.NodePoll{Receipt: h.receiptFor(w), Mended: h.core.Mended(w.ID)}, w.meter.Boot
+	q, boot := &protocol.NodePoll{Receipt: h.receiptFor(w), Mended: h.core.Mended(w.ID), Strays: strays}, w.meter.Boot
 	h.mu.Unlock()
-	for _, s := range strays {
-		q.Strays = append(q.Strays, s)
-	}
 
 	limited, cancel := pace.WithPatience(ctx, h.patience)
 	defer cancel()

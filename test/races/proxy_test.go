@@ -37,8 +37,10 @@ func (c *cluster) proxy(p *topology.Process, l net.Listener, o options) {
 	pass(x, protocol.ProbeNode)
 	pass(x, protocol.Install)
 	pass(x, protocol.Redeem)
+	pass(x, protocol.Kept)
 	pass(x, protocol.Help)
 	pass(x, protocol.List)
+	pass(x, protocol.Manifest)
 	pass(x, protocol.Rebuild)
 	pass(x, protocol.Free)
 	pass(x, protocol.Vouch)
@@ -48,6 +50,7 @@ func (c *cluster) proxy(p *topology.Process, l net.Listener, o options) {
 	pass(x, protocol.Spread)
 	pass(x, protocol.Sum)
 	pass(x, protocol.Compare)
+	pass(x, protocol.Inspect)
 	pass(x, protocol.Probe)
 	pass(x, protocol.Time)
 	pass(x, protocol.PollGateway)
@@ -55,7 +58,6 @@ func (c *cluster) proxy(p *topology.Process, l net.Listener, o options) {
 		pass(x, protocol.BriefSum)
 		pass(x, protocol.Hints)
 		pass(x, protocol.Fold)
-		pass(x, protocol.Inspect)
 	}
 	id, log := c.identity(p.Name), c.log(p.Name)
 	c.run("proxy of "+p.Name, func(ctx context.Context) error { return x.server.Serve(ctx, l, id, log) })
@@ -71,7 +73,11 @@ type proxy struct {
 func pass[Q, A any](x *proxy, e wire.Endpoint[Q, A]) {
 	e.Handle(x.server, func(ctx context.Context, q *Q) (*A, error) {
 		return apply(ctx, x.cluster, e.Name, x.to, q, func(ctx context.Context) (*A, error) {
-			return e.Call(ctx, x.clients[e.Callers[0]], wire.Bulk, x.to, q)
+			answer, err := e.Call(ctx, x.clients[e.Callers[0]], wire.Bulk, x.to, q)
+			if refusal, is := errors.AsType[*wire.RemoteError](err); is {
+				err = wire.Refuse(refusal.Code, err)
+			}
+			return answer, err
 		})
 	})
 }
