@@ -13,6 +13,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [wider-shapes](wider-shapes.md) | 20+4 and 10+3 are offered as settings. They make a burst of failures cheaper and every day dearer, so 10+2 stays the default. |
 | [set-aside](set-aside.md) | Other codes and disk layouts were weighed and left out, each for a stated cost. |
 | [code-planner](code-planner.md) | Two small solvers find the plan for any read or repair, and each plan is tried on random bytes before use. |
+| [joint-solve](joint-solve.md) | As a last resort, the planner solves all sites' equations together. Whatever has full rank is decoded. |
 | [code-kernels](code-kernels.md) | The arithmetic runs on a Reed-Solomon library's kernels, with no SIMD of our own. |
 | [checksums](checksums.md) | Checksums are stored inside the data, so that a range is verified however it was decoded. |
 | [forecast](forecast.md) | `regrow plan` counts the bytes of real plans, and uses no formula for them. |
@@ -29,6 +30,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [small-put](small-put.md) | A small PUT takes about 3.5 round trips between sites. Three are the protocol's, and most of the rest is syncs that cannot be skipped. |
 | [parts](parts.md) | The parts of an upload that arrive together share one stripe. |
 | [ranges](ranges.md) | A range read is rounded out, so that each node gets one call. |
+| [long-answers](long-answers.md) | A long copy's answer is kept alive with spaces, but only for clients that then look for a failure in its body. |
 | [cache](cache.md) | A site's gateways share one cache, in which each stripe has one owner. |
 | [write-once-reads](write-once-reads.md) | A read in a write-once bucket trusts the site's own replica of the catalog. |
 | [gateway-memory](gateway-memory.md) | One setting is divided into fixed shares of a gateway's memory. Stripes grow to 64 MiB. |
@@ -115,6 +117,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [maintenance](maintenance.md) | Nodes in maintenance do not count as dead, and only slots that a volume cannot spare are rebuilt. |
 | [logbook](logbook.md) | Each gateway keeps the access log in its own files, and one command searches them all. |
 | [releases](releases.md) | Tests keep the data and the calls of each release, so that later ones stay compatible. |
+| [formats-that-grow](formats-that-grow.md) | Records and messages have keyed fields, old layouts are migrated as they are read, and a cluster has one format version. |
 | [console](console.md) | The server renders the console, from the same code as `regrow status`. |
 
 ## How it is tested
@@ -130,6 +133,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [whole-cluster-tests](whole-cluster-tests.md) | What the tests on whole clusters found, and which of them were wrong. |
 | [mutation](mutation.md) | Conditions are forced false one by one, to find what the tests would not notice. |
 | [suite-time](suite-time.md) | The longest tests run only with `--all`, so that the rest fit on two cores. |
+| [seeds](seeds.md) | Every simulated process draws from a seed that follows from the test's name. New seeds are tried in a soak, outside the gate. |
 | [random-failures](random-failures.md) | Each test that failed now and then had its cause mended, and labs no longer run beside real etcd members. |
 | [reading-each-role](reading-each-role.md) | Readers deleted whatever they could not justify, which was little. |
 
@@ -278,7 +282,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [key-commands-miss-new-members](bug-key-commands-miss-new-members.md) | fixed | If a catalog group's members had all been replaced since `pki/trust` was copied, `regrow key revoke` and its like failed. |
 | [check-without-map](bug-check-without-map.md) | fixed | With the map erased, `regrow check` called every object unreadable. |
 | [restore-takes-unmapped-write](bug-restore-takes-unmapped-write.md) | fixed | After a restore of the map, a later restore could give a key a PUT that had got 503, in a volume that the map lacks, and set its acknowledged version aside. |
-| [old-apply-drops-removed-names](bug-old-apply-drops-removed-names.md) | **open** | If 0.1.0's `regrow apply` is used after 0.1.1's has removed a process, it drops the list of removed names. A copy of `pki` that never had that certificate then accepts the name again, and a stolen certificate would work. |
+| [old-apply-drops-removed-names](bug-old-apply-drops-removed-names.md) | fixed | If 0.1.0's `regrow apply` is used after 0.1.1's has removed a process, it drops the list of removed names. A copy of `pki` that never had that certificate then accepts the name again, and a stolen certificate would work. |
 | [restore-disowns-absent-site](bug-restore-disowns-absent-site.md) | fixed | If the cluster map was restored while a site's nodes were off, and no backup had their volumes, the site's fragments were rebuilt over the links when it returned, although it still had them. |
 | [partial-stripe-stops-a-restore](bug-partial-stripe-stops-a-restore.md) | fixed | After the loss of the map, a restore asked for `--accept-loss` if the first stripe of a volume was half freed or half written, although nothing was lost. |
 | [restore-takes-foreign-disks](bug-restore-takes-foreign-disks.md) | fixed | If disks of a pilot with the same cluster file and `pki` were running during a restore of all the metadata, its small objects became current, and one such disk could spoil the layout of a volume. |
@@ -447,7 +451,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [slow-target-loses-its-work](bug-slow-target-loses-its-work.md) | fixed | If a repair's target turned slow, fragments that it had just stored could be rebuilt again on another node. |
 | [unused-parts-look-lost](bug-unused-parts-look-lost.md) | fixed | Over 4,096 unused parts of one upload raised the alarm for lost records. |
 | [latin1-command-is-not-logged](bug-latin1-command-is-not-logged.md) | fixed | A command with an argument that was not UTF-8 was not logged. |
-| [early-verdicts](bug-early-verdicts.md) | **open** | A cluster of 0.1.0 that is upgraded in its first 10 s stores verdicts that its healers take for unreferenced data. |
+| [early-verdicts](bug-early-verdicts.md) | fixed | A cluster of 0.1.0 that is upgraded in its first 10 s stores verdicts that its healers take for unreferenced data. |
 | [diskless-node-is-forgotten](bug-diskless-node-is-forgotten.md) | fixed | A node that ran without its disk was forgotten as a former holder, so its copies later raised a false warning. |
 
 ## Tests that failed at random
