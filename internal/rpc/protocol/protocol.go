@@ -77,6 +77,11 @@ var (
 	LogCommand  = endpoint[logbook.Entry, wire.Empty]("log-command", admin)
 	SearchLog   = endpoint[logbook.Query, logbook.Found]("search-log", admin)
 	Status      = endpoint[StatusRequest, report.Status]("status", admin, console)
+
+	// For a gateway that puts the status together. Reach waits so long for the sites that have failed their last probes.
+	// SiteStatusOf passes SiteStatus and Reach on to a site that the caller does not reach.
+	Reach        = endpoint[time.Duration, Reached]("reach", gateway)
+	SiteStatusOf = endpoint[SiteStatusRequest, SiteAnswers]("site-status-of", gateway)
 )
 
 // What a healer answers. Editions are signed, so it does not matter who brings one.

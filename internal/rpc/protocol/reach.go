@@ -1,18 +1,6 @@
 package protocol
 
-import (
-	"time"
-
-	"github.com/regrow-archive/regrow/internal/cluster/topology"
-)
-
-// What a gateway answers to one that is putting the status together.
-var (
-	// Reach waits so long for the sites that have failed its last probes.
-	Reach = endpoint[time.Duration, Reached]("reach", gateway)
-	// SiteStatusOf passes SiteStatus and Reach on to a site that the caller does not reach.
-	SiteStatusOf = endpoint[SiteStatusRequest, SiteAnswers]("site-status-of", gateway)
-)
+import "github.com/regrow-archive/regrow/internal/cluster/topology"
 
 // Reached is what a gateway can do for its clients.
 type Reached struct {
