@@ -46,12 +46,12 @@ func (s *server) enter(r *request, op *operation) (err error) {
 	return err
 }
 
-// sizing is a chooser that also tells the gate how many bytes it picks.
+// sizing is a chooser that also tells the gate how many bytes will be fetched at first.
 func (r *request) sizing(choose chooser) chooser {
 	ticket := r.ticket
 	return func(o *catalog.Object) (span, error) {
 		sp, err := choose(o)
-		ticket.Resize(sp.length)
+		ticket.Resize(sp.step(0))
 		return sp, err
 	}
 }

@@ -199,15 +199,25 @@ func (c *clientConn) present() error {
 
 // look says what has arrived on a connection.
 func look(conn net.Conn) (readable, closed bool) {
-	switch c := conn.(type) {
-	case syscall.Conn:
-		if socket, err := c.SyscallConn(); err == nil {
-			socket.Control(func(fd uintptr) { readable, closed = poll(fd) })
-		}
-	case interface{ HungUp() bool }: // a network without sockets
-		closed = c.HungUp()
+	if c, ok := conn.(interface{ HungUp() bool }); ok { // a network without sockets
+		return false, c.HungUp()
 	}
+	onSocket(conn, func(fd uintptr) { readable, closed = poll(fd) })
 	return readable, closed
+}
+
+// limitUnsent makes writes wait while the kernel holds so many bytes that it cannot send yet.
+func (c *clientConn) limitUnsent(bytes int) {
+	onSocket(c.Conn, func(fd uintptr) { limitUnsent(fd, bytes) })
+}
+
+// onSocket does nothing for a connection that is none.
+func onSocket(conn net.Conn, do func(fd uintptr)) {
+	if c, ok := conn.(syscall.Conn); ok {
+		if socket, err := c.SyscallConn(); err == nil {
+			socket.Control(do)
+		}
+	}
 }
 
 func (c *clientConn) Read(b []byte) (int, error) {

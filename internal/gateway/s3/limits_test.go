@@ -111,7 +111,7 @@ func TestAPresignedURLLastsSevenDaysAtMost(t *testing.T) {
 }
 
 func TestTheMostPartsWithTheLongestChecksums(t *testing.T) {
-	const partSize = 32 * (16 << 20) // which makes 5.4 TB
+	const partSize = 512 << 20 // which makes 5.4 TB
 	f := start(t, func(o *Options) { o.Archive = void{} })
 	id := f.createUpload("k", "SHA512", "").id
 	u, err := f.catalog.Upload(t.Context(), bucket, "k", id)
@@ -123,7 +123,7 @@ func TestTheMostPartsWithTheLongestChecksums(t *testing.T) {
 		p := &catalog.Part{Number: n, Size: partSize, Checksum: catalog.Checksum{Algorithm: "SHA512", Value: random(sha512.Size)}}
 		fmt.Fprintf(manifest, "  <Part>\n    <PartNumber>%d</PartNumber>\n    <ETag>&quot;%s&quot;</ETag>\n    <ChecksumSHA512>%s</ChecksumSHA512>\n  </Part>\n",
 			n, partTag(p), checksumText(p.Checksum, 0))
-		p.Extents, _ = void{}.Write(t.Context(), 0, stripe.Label{}, http.NoBody, p.Size)
+		p.Extents = []stripe.Extent{{Stripe: stripe.NewBlob(0, time.Now()).Stripe(0), Volume: 1, PartSize: 1, Length: partSize}}
 		puts.Go(func() error { return f.catalog.PutPart(t.Context(), u, p) })
 	}
 	f.must(puts.Wait())

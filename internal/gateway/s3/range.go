@@ -15,6 +15,26 @@ import (
 type span struct {
 	offset, length int64
 	partial        bool
+	open           bool // it is a range up to the object's end
+}
+
+// A client that seeks in a file asks for an open range, and hangs up when it has enough. So that is fetched in steps, each of
+// which begins once the client has taken the last. Any other client has said how much it wants. See journal/open-ranges.md.
+const (
+	firstStep = 2 << 20
+	// The rest comes at once after so much, since a stripe is cheapest to read whole. A shorter range is not cut up either:
+	// the aws CLI ends each download with one.
+	steppedBytes = 8 << 20
+	// unsentBytes keeps the kernel from taking megabytes on a client's behalf, which would begin the next steps.
+	unsentBytes = 128 << 10
+)
+
+// step is how much of the span to fetch, for a client that has taken so many bytes before it.
+func (sp span) step(taken int64) int64 {
+	if !sp.open || taken >= steppedBytes || taken+sp.length <= steppedBytes {
+		return sp.length
+	}
+	return min(max(firstStep, taken), sp.length)
 }
 
 var oneRange = regexp.MustCompile(`(?i)^bytes\s*=[\s,]*(\d*)\s*-\s*(\d*)[\s,]*$`)
@@ -41,7 +61,7 @@ func rangeSpan(size int64, byteRange string) (span, error) {
 	if first >= size {
 		return span{}, s3err.GetInvalidRangeErr(byteRange, size)
 	}
-	return span{offset: first, length: min(last, size-1) - first + 1, partial: true}, nil
+	return span{offset: first, length: min(last, size-1) - first + 1, partial: true, open: last >= size-1}, nil
 }
 
 func contentRange(sp span, size int64) string {

@@ -28,7 +28,8 @@ type reading struct {
 	done   chan struct{}
 
 	span    span
-	refused bool // by the chooser
+	left    int64 // in body, which may hold only the span's first step
+	refused bool  // by the chooser
 	body    io.ReadCloser
 	err     error
 }
@@ -43,7 +44,8 @@ func (s *server) startReading(ctx context.Context, bucket string, o *catalog.Obj
 		if r.refused || r.span.length == 0 {
 			return
 		}
-		extents, offset, err := s.Catalog.Extents(ctx, bucket, o, r.span.offset, r.span.length)
+		r.left = r.span.step(0)
+		extents, offset, err := s.Catalog.Extents(ctx, bucket, o, r.span.offset, r.left)
 		r.err = err
 		if err != nil {
 			return
@@ -51,7 +53,7 @@ func (s *server) startReading(ctx context.Context, bucket string, o *catalog.Obj
 		if r.span.length == o.Size { // see download
 			ctx = stripe.Hashed(ctx)
 		}
-		if body, err := s.Archive.Read(ctx, extents, offset, r.span.length); err != nil {
+		if body, err := s.Archive.Read(ctx, extents, offset, r.left); err != nil {
 			r.err = err
 		} else {
 			r.body = body
@@ -167,6 +169,9 @@ func (s *server) getObject(r *request) error {
 		return err
 	}
 	r.describe(found.object, found.span)
+	if found.left < found.span.length {
+		r.conn.limitUnsent(unsentBytes)
+	}
 	r.http.SetBodyStream(s.download(r.ctx, r.bucket, found).queue(), int(found.span.length))
 	return nil
 }

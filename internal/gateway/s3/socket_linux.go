@@ -12,3 +12,7 @@ func poll(fd uintptr) (readable, closed bool) {
 	}
 	return socket[0].Revents&unix.POLLIN != 0, socket[0].Revents&^unix.POLLIN != 0
 }
+
+func limitUnsent(fd uintptr, bytes int) {
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, bytes) // or more is read ahead
+}
