@@ -30,6 +30,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [small-put](small-put.md) | A small PUT takes about 3.5 round trips between sites. Three are the protocol's, and most of the rest is syncs that cannot be skipped. |
 | [parts](parts.md) | The parts of an upload that arrive together share one stripe. |
 | [ranges](ranges.md) | A range read is rounded out, so that each node gets one call. |
+| [open-ranges](open-ranges.md) | A range up to an object's end is fetched in steps, since its client may hang up early. |
 | [long-answers](long-answers.md) | A long copy's answer is kept alive with spaces, but only for clients that then look for a failure in its body. |
 | [cache](cache.md) | A site's gateways share one cache, in which each stripe has one owner. |
 | [write-once-reads](write-once-reads.md) | A read in a write-once bucket trusts the site's own replica of the catalog. |
@@ -356,6 +357,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 |---|---|---|
 | [healerless-site-stops-writes](bug-healerless-site-stops-writes.md) | fixed | When one site lost its healers and two or more nodes while a gateway of it still answered, writes failed in every site. |
 | [requests-that-ask-for-nothing](bug-requests-that-ask-for-nothing.md) | fixed | The current aws CLI could not copy a small object, and other valid requests failed at the edge of S3's limits. |
+| [cut-off-site-is-slow-to-refuse](bug-cut-off-site-is-slow-to-refuse.md) | fixed | A site that was cut off took 5 s to refuse a read, or said `SlowDown`. |
 | [idle-connections-starve-gateways](bug-idle-connections-starve-gateways.md) | fixed | With a low limit of open files, idle connections could leave a gateway none for a node that had restarted. |
 | [starved-gateways-stop-all-writes](bug-starved-gateways-stop-all-writes.md) | fixed | If one site's gateways still answered, but could not reach that site's nodes, all writes and deletes failed in every site, under a healthy status. |
 | [slow-nodes-put-sound-sites-out](bug-slow-nodes-put-sound-sites-out.md) | fixed | The fix above had gateways stand aside when their nodes were merely slow, so that two slow sites stopped all writes. |

@@ -124,6 +124,7 @@ func New(c Config) *Gateway {
 	g.logbook = g.newLogbook()
 	g.S3.Record = g.logbook.Add
 	g.S3.Cluster, g.S3.Archive, g.S3.Live, g.S3.Ready = c.Cluster, g.archive, g.Live, g.Ready
+	g.S3.Connected = g.connected
 	m := memory.Of(c.Cluster()) // slow clients may hold half
 	g.S3.SlowUploads, g.S3.SlowDownloads = m.Uploads/2/object.ShortRun, max(m.LargeDownloads/2/(2*stripe.MaxRun), 1)
 	g.S3.XMLText, g.S3.XMLParsed = m.XMLText, m.XMLParsed

@@ -37,6 +37,14 @@ func (c *Conn) Ready() error {
 	return nil
 }
 
+// Led says that the group is known to have a leader, or had one a few seconds ago.
+func (c *Conn) Led() bool {
+	r := c.router
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.current != nil && r.current.health >= shunned || time.Since(r.led) < outageAfter
+}
+
 // Crowded says whether the member in use has passed its soft limit, or is full. It goes by the probes too.
 //
 // An old etcd does not stop the catalog when it is full: its quota overlooks the puts in nested transactions. And before

@@ -119,7 +119,7 @@ func start(t testing.TB, configure ...func(*Options)) *fixture {
 		Archive: f.archive, Region: region, RootAccess: root.AccessKeyID, RootSecret: root.SecretAccessKey,
 		Gate: admission.New(func() int { return maxConnections }), RoundTrip: func() time.Duration { return 0 },
 		SlowUploads: stallSeats, SlowDownloads: slowSeats, SlowAnswers: 1 << 30,
-		Ready: healthy, Live: healthy, Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
+		Ready: healthy, Live: healthy, Connected: healthy, Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
 	}
 	for _, c := range configure {
 		c(&o)

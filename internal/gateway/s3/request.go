@@ -137,6 +137,9 @@ func (s *server) answer(r *request) (err error) {
 	default:
 		r.bucket, r.key, _ = strings.Cut(path, "/")
 	}
+	if err := s.Connected(); err != nil { // or it would wait for the catalog in vain, and the gate would take that for overload
+		return err
+	}
 	if r.http.IsOptions() {
 		r.op = "Preflight"
 		return s.preflight(r)

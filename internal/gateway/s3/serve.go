@@ -76,6 +76,7 @@ type Options struct {
 	SlowAnswers        int // the bytes of XML that may wait for slow clients
 
 	Ready, Live func() error                                    // answer GET /healthz and /livez
+	Connected   func() error                                    // its error is the answer to every other request
 	Observe     func(op string, status int, took time.Duration) // as each outcome is known; may be nil
 	Record      func(logbook.Kind, ...logbook.Entry)            // likewise
 	Counter     *Counter                                        // may be nil
