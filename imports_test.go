@@ -38,6 +38,7 @@ var layers = []struct {
 	{pure, "healer/schedule healer/progress ops/forecast cluster/outlook"},
 	{pure, "healer/core ops/change cluster/maintenance"},
 
+	{edge, "meta/access"},
 	{edge, "meta/fence node/queue node/witness"},
 	{edge, "base/atomicfile rpc/route ops/web node/store meta/catalog ops/metrics"},
 	{edge, "rpc/pki meta/disk ops/explain gateway/recode logbook gateway/receipts gateway/checksum"},

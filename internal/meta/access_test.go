@@ -15,24 +15,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
-func TestAHealerHasNoOtherWayToASecret(t *testing.T) {
-	a := access{namespace: "c/g/", healers: Restrictions{ReadOnly: []string{"o"}, Secret: []string{"k"}}}
-	watch := func(key, end string) any {
-		return &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{
-			CreateRequest: &pb.WatchCreateRequest{Key: []byte(key), RangeEnd: []byte(end)},
-		}}
-	}
-	for request, allowed := range map[any]bool{
-		watch("c/g/j", "c/g/k"): true, watch("c/g/l", "\x00"): true, watch("c/g/o", "c/g/p"): true,
-		watch("c/g/j", "c/g/k\x00"): false, watch("\x00", "\x00"): false, watch("c/g/kID", ""): false,
-		new(pb.SnapshotRequest): false, new(pb.MemberAddRequest): false, new(pb.AuthEnableRequest): false,
-	} {
-		if a.allows(topology.Healer, request) != allowed || a.allows(topology.Console, request) || !a.allows(topology.Admin, request) {
-			t.Errorf("%T %v: a healer's should be allowed: %v", request, request, allowed)
-		}
-	}
-}
-
 // setGateways gives site 2 these, with certificates. It changes a copy of the topology, since the links are reading the first.
 func (g *group) setGateways(names ...string) {
 	var c topology.Cluster
@@ -100,29 +82,5 @@ func TestAGatewayThatIsRemovedLosesTheConnectionsThatItHas(t *testing.T) {
 	time.AfterFunc(3*time.Second, cancel)
 	if got, err := watch.Recv(); err == nil {
 		t.Errorf("the watch gave %v", got)
-	}
-}
-
-func TestAHealerPutsAKeyOfOnceOnlyWhileItIsAbsent(t *testing.T) {
-	a, era := access{healers: Restrictions{Once: []string{"era"}}}, []byte("era")
-	put := func(lease int64) []*pb.RequestOp {
-		return []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: era, Lease: lease}}}}
-	}
-	created := func(key []byte, how pb.Compare_CompareResult) []*pb.Compare {
-		return []*pb.Compare{{Key: key, Target: pb.Compare_CREATE, Result: how}}
-	}
-	absent := created(era, pb.Compare_EQUAL)
-	for request, allowed := range map[any]bool{
-		&pb.TxnRequest{Compare: absent, Success: put(0)}:                                 true,
-		&pb.TxnRequest{Compare: absent, Success: put(1)}:                                 false,
-		&pb.TxnRequest{Compare: absent, Failure: put(0)}:                                 false,
-		&pb.TxnRequest{Compare: created(era, pb.Compare_GREATER), Success: put(0)}:       false,
-		&pb.TxnRequest{Compare: created([]byte("x"), pb.Compare_EQUAL), Success: put(0)}: false,
-		&pb.PutRequest{Key: era}:                                                         false,
-		&pb.DeleteRangeRequest{Key: []byte("e"), RangeEnd: []byte("f")}:                  false,
-	} {
-		if a.allows(topology.Healer, request) != allowed {
-			t.Errorf("%v should be allowed: %t", request, allowed)
-		}
 	}
 }

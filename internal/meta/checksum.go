@@ -34,6 +34,13 @@ func checksumHolds(key, stored []byte) bool {
 	return end >= 0 && checksum(key, stored[:end]) == binary.BigEndian.Uint32(stored[end:])
 }
 
+func withoutChecksum(key, stored []byte) (value []byte, sound bool) {
+	if !checksumHolds(key, stored) {
+		return nil, false
+	}
+	return slices.Clip(stored[:len(stored)-crc32.Size]), true
+}
+
 // addChecksums returns a request whose values have checksums. The caller's own may be sent again.
 func addChecksums(req any) any {
 	switch r := req.(type) {
@@ -94,10 +101,11 @@ func strip(pairs ...*mvccpb.KeyValue) bool {
 		if len(kv.GetValue()) == 0 {
 			continue // a deletion, or only keys were asked for
 		}
-		if !checksumHolds(kv.Key, kv.Value) {
+		value, sound := withoutChecksum(kv.Key, kv.Value)
+		if !sound {
 			return false
 		}
-		kv.Value = slices.Clip(kv.Value[:len(kv.Value)-crc32.Size])
+		kv.Value = value
 	}
 	return true
 }

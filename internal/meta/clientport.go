@@ -26,18 +26,18 @@ const (
 // clientPort stands between clients and etcd's own gRPC services.
 type clientPort struct {
 	run     *run
-	access  access
+	callers callers
 	barrier *barrier
 	closing context.Context
 }
 
 // serveClients serves until stop is called, which lets the calls under way finish.
-func serveClients(r *run, listener net.Listener, config *tls.Config, a access) (stop func()) {
+func serveClients(r *run, listener net.Listener, config *tls.Config, c callers) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	closing, refuse := context.WithCancel(ctx)
-	port := &clientPort{run: r, access: a, closing: closing}
+	port := &clientPort{run: r, callers: c, closing: closing}
 	port.barrier = newBarrier(ctx, r.untilNewLeader(r.readIndex), r.untilNewLeader(r.commitNothing))
-	server := v3rpc.Server(r.EtcdServer, config, port.call, grpc.ChainStreamInterceptor(a.checkStream, port.endWithPort, port.holdStream),
+	server := v3rpc.Server(r.EtcdServer, config, port.call, grpc.ChainStreamInterceptor(port.checkStream, port.endWithPort, port.holdStream),
 		grpc.UnaryInterceptor(callUnseated), grpc.StreamInterceptor(streamUnseated), // these come before etcd's own
 		grpc.InitialWindowSize(grpcWindow), grpc.InitialConnWindowSize(grpcWindow),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: pingEvery / 2}),
@@ -82,10 +82,7 @@ func (s streamUntil) SendMsg(m any) error {
 }
 
 func (p *clientPort) call(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-	if err := p.access.check(ctx, req); err != nil {
-		return nil, err
-	}
-	if err := p.checkGrowth(ctx, req); err != nil {
+	if err := p.admit(ctx, req); err != nil {
 		return nil, err
 	}
 	if _, probe := req.(*pb.StatusRequest); probe {

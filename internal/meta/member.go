@@ -43,7 +43,7 @@ type Config struct {
 	Identity *pki.Identity
 	Dir      string
 	Listen   func(addr string) (net.Listener, error)
-	Healers  Restrictions
+	Healers  HealerRules
 	Log      *slog.Logger
 
 	Fence     func(context.Context, clientv3.KV) error // closes the group when it is re-formed, by transactions

@@ -89,7 +89,7 @@ func (m *member) work(ctx context.Context, run *run) error {
 		if err != nil {
 			return err
 		}
-		stop := serveClients(run, listener, m.tls.server(), access{namespace: namespaceOf(m.Cluster, m.group), healers: m.Healers, latest: m.Latest})
+		stop := serveClients(run, listener, m.tls.server(), callers{group: m.group, healers: m.Healers, latest: m.Latest})
 		m.Log.Info("serving", "group", m.group.Name, "revision", run.KV().Rev())
 		chore := m.awaitChore(ctx, run)
 		m.handOver(run)

@@ -26,6 +26,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/gateway/s3"
 	"github.com/regrow-archive/regrow/internal/healer"
 	"github.com/regrow-archive/regrow/internal/meta"
+	"github.com/regrow-archive/regrow/internal/meta/access"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/node"
@@ -114,7 +115,7 @@ func (p *Process) serve(ctx context.Context) error {
 	}
 	return meta.Run(ctx, meta.Config{
 		Cluster: p.Cluster(), Self: p.Self, Identity: p.Identity, Dir: p.Dir, Listen: p.Listen, Log: p.Log,
-		Latest: p.Cluster, Healers: p.restrictions(), Fence: p.fenceReformed, SetHealth: p.Metrics.SetHealth,
+		Latest: p.Cluster, Healers: p.HealerRules, Fence: p.fenceReformed, SetHealth: p.Metrics.SetHealth,
 	})
 }
 
@@ -135,19 +136,12 @@ func (p *Process) fenceReformed(ctx context.Context, kv clientv3.KV) error {
 	return group.Fence(ctx, h.Head.Era, "it was re-formed from "+p.Name+", which may have missed the last changes")
 }
 
-// restrictions are what this etcd member keeps healers from.
-func (p *Process) restrictions() meta.Restrictions {
+// HealerRules are all that this etcd member lets a site's healers do.
+func (p *Process) HealerRules(site topology.SiteID) []access.Rule {
 	if p.inMapGroup() {
-		history := clustermap.FenceOf(nil)
-		return meta.Restrictions{
-			ReadOnly: clustermap.NotHealers(), OfSite: clustermap.OfSite, Once: []string{history.EraKey()}, PerSite: []string{history.VouchPrefix()},
-		}
+		return clustermap.HealerRules(p.Cluster(), site)
 	}
-	history := catalog.FenceOf(nil) // whose era orders the verdicts, and whose nonces tell a restore that a key was revoked
-	return meta.Restrictions{
-		ReadOnly: append(catalog.ClientPrefixes(), history.NoncePrefix()), Secret: catalog.SecretPrefixes(), Once: []string{history.EraKey()},
-		Growing: catalog.MarkPrefixes(), Grows: catalog.TombstoneGrows, PerSite: []string{history.VouchPrefix()},
-	}
+	return catalog.HealerRules(site)
 }
 
 func (p *Process) node(ctx context.Context) error {

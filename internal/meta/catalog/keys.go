@@ -3,7 +3,6 @@ package catalog
 import (
 	"encoding/binary"
 	"encoding/hex"
-	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -27,7 +26,7 @@ const (
 	accessSpace = "k"
 	usageSpace  = "n"
 	tallyKey    = "N"
-	fillingKey  = tallyKey + "filling" // and so among the ClientPrefixes
+	fillingKey  = tallyKey + "filling"
 	restatedKey = tallyKey + "restated"
 	lastKey     = tallyKey + "last"
 	secondSpace = tallyKey + "second"
@@ -45,34 +44,6 @@ const (
 	refKeyLen   = len(refSpace) + blobLen + 4
 	uploadIDLen = 2 * blobLen
 )
-
-// ClientPrefixes hold the records that only gateways and operators change. They include all that says that a stripe is
-// in use, so one site's healer cannot have the others erase it.
-func ClientPrefixes() []string {
-	return []string{objectSpace, refSpace, bundleSpace, floorSpace, uploadSpace, partSpace, bucketSpace, copySpace, usageSpace, tallyKey, logSpace}
-}
-
-// MarkPrefixes hold the tombstones. Only those keep a stripe that was freed from being committed, so healers may only add to them.
-func MarkPrefixes() []string { return []string{markSpace} }
-
-// TombstoneGrows says that a key is a tombstone's, and that its next value lists every stripe that the old one does, if there is one.
-func TombstoneGrows(key string, old, next []byte) bool {
-	buried, err := decode[[]uint16](next)
-	if err != nil || len(key) != len(markSpace)+blobLen {
-		return false
-	} else if old == nil {
-		return true
-	}
-	before, err := decode[[]uint16](old)
-	slices.Sort(buried)
-	return err == nil && !slices.ContainsFunc(before, func(seq uint16) bool {
-		_, kept := slices.BinarySearch(buried, seq)
-		return !kept
-	})
-}
-
-// SecretPrefixes hold the S3 secrets.
-func SecretPrefixes() []string { return []string{accessSpace} }
 
 // name joins a bucket and a key so that no other pair gives the same bytes.
 func name(bucket, key string) string {

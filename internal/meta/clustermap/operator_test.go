@@ -2,20 +2,10 @@ package clustermap
 
 import (
 	"reflect"
-	"slices"
-	"strings"
 	"testing"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 )
-
-func TestHealersMayNotWriteWhatOperatorsSet(t *testing.T) {
-	for _, key := range []string{drainKey(1), budgetKey(Link{1, 2}), pauseKey(1), limitKey(1), windowsKey} {
-		if !slices.ContainsFunc(NotHealers(), func(prefix string) bool { return strings.HasPrefix(key, prefix) }) {
-			t.Errorf("a healer may write %s", key)
-		}
-	}
-}
 
 // The rules about who writes what go by a record's key, and so does whatever deletes it.
 func TestARecordCountsOnlyUnderItsOwnKey(t *testing.T) {

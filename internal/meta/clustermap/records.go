@@ -11,7 +11,10 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
 
-const sharedRecords = "records/all/"
+const (
+	recordKeys    = "records/"
+	sharedRecords = recordKeys + "all/"
+)
 
 // batchBytes is about the most that one transaction carries, well under etcd's limit.
 const batchBytes = 512 << 10
@@ -32,7 +35,7 @@ func SharedRecords(etcd clientv3.KV) Records { return Records{kv: etcd, prefix: 
 
 // SiteRecords are those that a site's leader keeps for its successors, and in which an operator may leave word for it.
 func SiteRecords(etcd clientv3.KV, site topology.SiteID) Records {
-	return Records{kv: etcd, prefix: fmt.Sprint("records/", site, "/")}
+	return Records{kv: etcd, prefix: fmt.Sprint(recordKeys, site, "/")}
 }
 
 // Records are the site's own. Writes fail once another healer leads.

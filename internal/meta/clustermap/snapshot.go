@@ -29,29 +29,20 @@ const (
 	tickKey = "m/tick"
 
 	windowsKey     = "m/w"
+	volumePrefix   = "m/v/"
 	drainPrefix    = "m/d/"
 	standingPrefix = "m/n/"
 	statePrefix    = "m/s/"
 	historyPrefix  = "history/"
 )
 
-func volumeKey(id volume.ID) string           { return fmt.Sprint("m/v/", id) }
+func volumeKey(id volume.ID) string           { return fmt.Sprint(volumePrefix, id) }
 func standingKey(node topology.NodeID) string { return fmt.Sprint(standingPrefix, node) }
 func drainKey(node topology.NodeID) string    { return fmt.Sprint(drainPrefix, node) }
 func totalsKey(site topology.SiteID) string   { return fmt.Sprint("m/t/", site) }
 func pauseKey(site topology.SiteID) string    { return fmt.Sprint("m/p/", site) }
 func limitKey(site topology.SiteID) string    { return fmt.Sprint("m/l/", site) }
 func budgetKey(l Link) string                 { return fmt.Sprint("m/b/", l.From, "/", l.To) }
-
-// NotHealers are the prefixes of the records that only operators and gateways change.
-func NotHealers() []string {
-	return []string{drainPrefix, "m/b/", "m/p/", "m/l/", windowsKey, sharedRecords}
-}
-
-// OfSite gives the prefixes of the records that no other site's healer changes.
-func OfSite(site topology.SiteID) []string {
-	return []string{SiteRecords(nil, site).prefix, fmt.Sprint(leaderKeys, site), totalsKey(site)}
-}
 
 // Link is one direction between two sites.
 type Link struct{ From, To topology.SiteID }

@@ -64,11 +64,11 @@ func (s *Snapshot) checkSites(c *topology.Cluster) error {
 
 // stamping is what a transaction that makes volumes must add. Only such a one stamps the map: a healer makes the first
 // volumes after it has heard that the nodes have its own stamp.
-func (m *Map) stamping(from *Snapshot) []clientv3.Op {
+func (m *Map) stamping(from *Snapshot) ([]clientv3.Cmp, []clientv3.Op) {
 	if m.file == nil || from.revisions[stampKey] != 0 {
-		return nil
+		return nil, nil
 	}
-	return []clientv3.Op{put(stampKey, m.file.Stamp())}
+	return []clientv3.Cmp{unchanged(stampKey, 0)}, []clientv3.Op{put(stampKey, m.file.Stamp())}
 }
 
 // CheckStamp refuses a cluster file that does not fit the map, for a command that does not follow it.

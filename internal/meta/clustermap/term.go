@@ -170,13 +170,17 @@ func (t *Term) commit(ctx context.Context, guards []clientv3.Cmp, ops ...clientv
 
 // Create adds volumes that were numbered from the snapshot, unless another site was quicker.
 func (t *Term) Create(ctx context.Context, from *Snapshot, volumes []*volume.Volume) error {
-	ops := append(t.m.stamping(from), put(nextKey, from.NextVolume+volume.ID(len(volumes))))
+	guards, ops := t.m.stamping(from)
+	guards = append(guards, unchanged(nextKey, from.revisions[nextKey]))
+	ops = append(ops, put(nextKey, from.NextVolume+volume.ID(len(volumes))))
 	for _, v := range volumes {
 		first := *v
 		first.Epoch = max(v.Epoch, volume.Epoch(from.Era))
-		ops = append(ops, put(volumeKey(v.ID), &first))
+		// An id can be taken already only by a forged record, which must not keep the others from being opened.
+		key := volumeKey(v.ID)
+		ops = append(ops, clientv3.OpTxn([]clientv3.Cmp{unchanged(key, 0)}, []clientv3.Op{put(key, &first)}, nil))
 	}
-	_, err := t.commitCurrent(ctx, []clientv3.Cmp{unchanged(nextKey, from.revisions[nextKey])}, ops...)
+	_, err := t.commitCurrent(ctx, guards, ops...)
 	return err
 }
 

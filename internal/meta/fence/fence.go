@@ -58,6 +58,8 @@ func (g *Group) fenceKey() string { return g.state + "fence" }
 func (g *Group) eraKey() string   { return g.state + "era" }
 func (g *Group) headKey() string  { return g.log + "a/head" }
 
+func (g *Group) vouchKey(site topology.SiteID) string     { return fmt.Sprint(g.VouchPrefix(), site) }
+func (g *Group) objectionKey(site topology.SiteID) string { return fmt.Sprint(g.log, "a/o/", site) }
 func (g *Group) nonceKey(kind lineage.Restriction) string { return fmt.Sprint(g.NoncePrefix(), kind) }
 
 func (g *Group) tokenKey(era lineage.Era, seq uint64) string {
@@ -242,13 +244,13 @@ func (g *Group) mint(ctx context.Context, h *lineage.History, now time.Time) err
 
 // vouch records that the group, up to t, lacks nothing that a site's nodes hold, and that they have t.
 func (g *Group) vouch(ctx context.Context, site topology.SiteID, t lineage.Token) error {
-	_, err := g.do(ctx, []clientv3.Cmp{g.Has(t)}, clientv3.OpPut(fmt.Sprint(g.VouchPrefix(), site), encode(t.Seq)))
+	_, err := g.do(ctx, []clientv3.Cmp{g.Has(t)}, clientv3.OpPut(g.vouchKey(site), encode(t.Seq)))
 	return err
 }
 
 // object records that the group, in this era, lacks something that a site's nodes hold.
 func (g *Group) object(ctx context.Context, site topology.SiteID, era lineage.Era, why string) error {
-	_, err := g.do(ctx, []clientv3.Cmp{is(g.eraKey(), era)}, clientv3.OpPut(fmt.Sprint(g.log, "a/o/", site), encode(why)))
+	_, err := g.do(ctx, []clientv3.Cmp{is(g.eraKey(), era)}, clientv3.OpPut(g.objectionKey(site), encode(why)))
 	return err
 }
 
@@ -260,9 +262,12 @@ func (g *Group) Fence(ctx context.Context, era lineage.Era, why string) error {
 
 // close leaves a fence as it is, and replaces a pause.
 func (g *Group) close(why string, how ...clientv3.OpOption) clientv3.Op {
-	key := g.fenceKey()
-	fenced := []clientv3.Cmp{exists(key), clientv3.Compare(clientv3.LeaseValue(key), "=", clientv3.NoLease)}
-	return clientv3.OpTxn(fenced, nil, []clientv3.Op{clientv3.OpPut(key, encode(fenceRecord{Reason: why}), how...)})
+	put := []clientv3.Op{clientv3.OpPut(g.fenceKey(), encode(fenceRecord{Reason: why}), how...)}
+	return clientv3.OpTxn([]clientv3.Cmp{g.Open()}, put, []clientv3.Op{clientv3.OpTxn([]clientv3.Cmp{g.paused()}, put, nil)})
+}
+
+func (g *Group) paused() clientv3.Cmp {
+	return clientv3.Compare(clientv3.LeaseValue(g.fenceKey()), "!=", clientv3.NoLease)
 }
 
 func exists(key string) clientv3.Cmp { return clientv3.Compare(clientv3.CreateRevision(key), ">", 0) }

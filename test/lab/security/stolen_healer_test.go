@@ -93,7 +93,7 @@ func TestAHealerChangesNoMultipartObject(t *testing.T) {
 }
 
 // One healer's certificate forges what it can in the catalog, for objects of an ordinary bucket. Any of its writes may be
-// refused. This needs the embedded etcd, since the simulated one checks no roles.
+// refused.
 func TestAHealersForgedDeathsEraseNoObject(t *testing.T) {
 	c := labtest.Start(t, strings.Fields("--sites 3 --nodes-per-site 4 --racks-per-site 4 --fragments-per-site 4 --profile mbr "+
 		"--gateways-per-site 1 --rtt 0 --node-memory 512MB --dead-after 5m --reclaim-after 1s")...)
@@ -161,7 +161,7 @@ func TestAHealersForgedDeathsEraseNoObject(t *testing.T) {
 }
 
 // A stripe of a write that is under way is buried, so that every site may free it. Nothing that a healer's certificate
-// does after that may let the write commit. This needs the embedded etcd, since the simulated one checks no roles.
+// does after that may let the write commit.
 func TestAHealerCannotUndoABurial(t *testing.T) {
 	c := labtest.Start(t, strings.Fields("--sites 3 --nodes-per-site 4 --racks-per-site 4 --fragments-per-site 4 --profile mbr "+
 		"--gateways-per-site 1 --rtt 0 --node-memory 512MB --dead-after 5m")...)
@@ -236,5 +236,25 @@ func TestAHealerWritesNoOtherSitesRecordsAndNoEra(t *testing.T) {
 				t.Errorf("to vouch for site %s gives %v", site, err)
 			}
 		}
+	}
+}
+
+func TestAHealerLiftsNoFence(t *testing.T) {
+	c := labtest.Start(t, strings.Fields("--sites 3 --nodes-per-site 4 --racks-per-site 4 --fragments-per-site 4 --profile mbr "+
+		"--gateways-per-site 1 --rtt 0 --node-memory 512MB --dead-after 5m")...)
+	operator, thief := fixture.DialAs(c, "admin", 1), fixture.DialAs(c, "a-healer1", 1)
+	defer operator.Close()
+	defer thief.Close()
+	history := catalog.FenceOf(operator)
+	h, err := history.Read(t.Context(), nil)
+	c.Must(err)
+	c.Must(history.Fence(t.Context(), h.Head.Era, "a test"))
+	key := strings.TrimSuffix(history.EraKey(), "era") + "fence"
+	c.Eventually("", func() error { _, err := thief.Get(t.Context(), key); return err })
+	_, lifted := thief.Delete(t.Context(), key)
+	h, err = history.Read(t.Context(), nil)
+	c.Must(err)
+	if status.Code(lifted) != codes.PermissionDenied || h.Fence == "" {
+		t.Errorf("the delete gives %v, and the fence is %q", lifted, h.Fence)
 	}
 }

@@ -29,11 +29,12 @@ type Group struct {
 
 	mu      sync.Mutex
 	store   *store
-	leases  []*lease // by id, from 1
+	leases  map[int64]*lease
 	members []*member
 	leader  *member
 	elected time.Time // when the leader starts to lead
 	crowded bool
+	lenient bool // healers may do anything
 }
 
 type lease struct {
@@ -43,7 +44,7 @@ type lease struct {
 
 // New makes an empty group of so many members, none of them running.
 func New(n *network.Network, size int) *Group {
-	return &Group{network: n, size: size, store: newStore()}
+	return &Group{network: n, size: size, store: newStore(), leases: make(map[int64]*lease)}
 }
 
 // Revision is that of the last commit.
@@ -108,9 +109,9 @@ func (g *Group) lead() *member {
 		g.leader = nil
 		if i := slices.IndexFunc(g.members, g.hasMajority); i >= 0 {
 			g.leader, g.elected = g.members[i], time.Now().Add(election)
-			for i, l := range g.leases { // a new leader gives every lease its full time again
+			for id, l := range g.leases { // a new leader gives every lease its full time again
 				if l.timer != nil {
-					g.renew(int64(i + 1))
+					g.renew(id)
 				}
 			}
 		}
@@ -178,14 +179,14 @@ func (g *Group) commit(t *pb.TxnRequest) *pb.TxnResponse {
 }
 
 func (g *Group) lease(id int64) *lease {
-	if id < 1 || id > int64(len(g.leases)) || g.leases[id-1].timer == nil {
-		return nil
+	if l := g.leases[id]; l != nil && l.timer != nil {
+		return l
 	}
-	return g.leases[id-1]
+	return nil
 }
 
 func (g *Group) renew(id int64) {
-	l := g.leases[id-1]
+	l := g.leases[id]
 	var timer *time.Timer
 	timer = time.AfterFunc(time.Duration(l.seconds)*time.Second, func() {
 		g.mu.Lock()
@@ -200,7 +201,7 @@ func (g *Group) renew(id int64) {
 }
 
 func (g *Group) revoke(id int64) {
-	g.leases[id-1].timer = nil
+	g.leases[id].timer = nil
 	t := new(pb.TxnRequest)
 	for _, kv := range g.store.at(g.store.revision, nil, []byte{0}) {
 		if kv.Lease == id {

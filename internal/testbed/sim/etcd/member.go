@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"slices"
@@ -37,7 +38,7 @@ type member struct {
 }
 
 // Serve runs one member until ctx ends.
-func (g *Group) Serve(ctx context.Context, self *topology.Process, id *pki.Identity, host *network.Host) error {
+func (g *Group) Serve(ctx context.Context, self *topology.Process, id *pki.Identity, host *network.Host, gates Gates) error {
 	certFile, keyFile, _ := id.Etcd()
 	pair, err := tls.LoadX509KeyPair(certFile, keyFile)
 	if err != nil {
@@ -54,7 +55,10 @@ func (g *Group) Serve(ctx context.Context, self *topology.Process, id *pki.Ident
 	g.mu.Unlock()
 
 	server := grpc.NewServer(
-		grpc.Creds(credentials.NewTLS(&tls.Config{Certificates: []tls.Certificate{pair}, SessionTicketsDisabled: true})),
+		grpc.Creds(credentials.NewTLS(&tls.Config{
+			Certificates: []tls.Certificate{pair}, ClientAuth: tls.RequireAnyClientCert, SessionTicketsDisabled: true,
+		})),
+		grpc.UnaryInterceptor(door{g, gates}.call), grpc.StreamInterceptor(door{g, gates}.stream),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}),
 		grpc.InitialWindowSize(4<<20), grpc.InitialConnWindowSize(4<<20))
 	pb.RegisterKVServer(server, m)
@@ -194,8 +198,8 @@ func (m *member) DeleteRange(ctx context.Context, q *pb.DeleteRangeRequest) (*pb
 func (m *member) LeaseGrant(ctx context.Context, q *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {
 	r := &pb.LeaseGrantResponse{TTL: q.TTL}
 	err := m.agree(ctx, 0, func() error {
-		m.g.leases = append(m.g.leases, &lease{seconds: q.TTL})
-		r.ID = int64(len(m.g.leases))
+		r.ID = cmp.Or(q.ID, int64(len(m.g.leases)+1))
+		m.g.leases[r.ID] = &lease{seconds: q.TTL}
 		m.g.renew(r.ID)
 		return nil
 	})

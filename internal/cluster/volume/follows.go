@@ -1,0 +1,42 @@
+package volume
+
+import (
+	"reflect"
+	"slices"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+)
+
+// Unused says that v is as a volume is opened, with nothing of any repair in it.
+func (v *Volume) Unused() bool {
+	return v.Moved == 0 && len(v.Intents)+len(v.Gaps)+len(v.Former) == 0
+}
+
+// Follows says that one step of a site can have made v of old. Both have passed Check. A site changes nothing that concerns
+// another, and moves a slot only under a new epoch.
+func (v *Volume) Follows(old *Volume, site topology.SiteID) bool {
+	stepped := v.Epoch == old.Epoch+1
+	moved := stepped && v.Moved == v.Epoch
+	unmoved := v.Moved == old.Moved && slices.Equal(v.Nodes, old.Nodes)
+	inOrder := moved || unmoved && (stepped || v.Epoch == old.Epoch)
+	return inOrder && reflect.DeepEqual(v.apartFrom(site), old.apartFrom(site))
+}
+
+// apartFrom blanks all that a site may change. So a field that is added to Volume is protected until it is named here.
+func (v *Volume) apartFrom(site topology.SiteID) Volume {
+	rest, own := *v, v.Positions(site)
+	rest.Epoch, rest.Moved, rest.Full = 0, 0, false
+	rest.Nodes = slices.Clone(v.Nodes)
+	for p := range own.All() {
+		rest.Nodes[p] = 0
+	}
+	rest.Intents = except(v.Intents, func(in Intent) bool { return in.Site == site })
+	rest.Gaps = except(v.Gaps, func(g Gap) bool { return g.Site == site })
+	rest.Former = except(v.Former, func(f Former) bool { return own.Has(f.Position) })
+	return rest
+}
+
+// except gives nil if nothing is left, since DeepEqual tells that from an empty list.
+func except[T any](all []T, drop func(T) bool) []T {
+	return append([]T(nil), slices.DeleteFunc(slices.Clone(all), drop)...)
+}
