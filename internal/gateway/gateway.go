@@ -196,6 +196,7 @@ func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
 	wg.Go(func() { g.Map.Follow(rest) })
 	wg.Go(func() { g.S3.Catalog.Watch(rest) })
 	wg.Go(func() { g.watcher.Run(rest) })
+	wg.Go(func() { g.found(rest) })
 	wg.Go(func() { g.clock.Run(rest) })
 	wg.Go(func() { g.relay.Run(rest) })
 	wg.Go(func() { g.recoder.Run(rest) })

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"strconv"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
-
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/access"
 )
@@ -13,10 +11,7 @@ import (
 // HealerRules are what a site's healer may do in a catalog group. It reads no S3 key, and changes nothing that says that a
 // stripe is in use, so it cannot have the other sites erase one.
 func HealerRules(site topology.SiteID) []access.Rule {
-	rules := append(FenceOf(nil).HealerRules(site, stampKey),
-		access.Rule{May: access.Put, On: access.Prefix(markSpace), Follows: tombstoneGrows},
-		access.Rule{May: access.Put, On: access.Key(stampKey), If: []clientv3.Cmp{unchanged(stampKey, nil), FenceOf(nil).Open()}},
-	)
+	rules := append(FenceOf(nil).HealerRules(site), access.Rule{May: access.Put, On: access.Prefix(markSpace), Follows: tombstoneGrows})
 	for _, space := range []string{
 		objectSpace, refSpace, bundleSpace, uploadSpace, partSpace, markSpace, floorSpace, logSpace,
 		copySpace, bucketSpace, tallyKey, stampKey,

@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -18,8 +17,8 @@ const mostCreated = 128
 
 // HealerRules are what a site's healer may do in the map's group: open volumes, and change what concerns its own site.
 func HealerRules(c *topology.Cluster, site topology.SiteID) []access.Rule {
-	h := healerOf{c, site}
-	return append(FenceOf(nil).HealerRules(site, nextKey), []access.Rule{
+	h, open := healerOf{c, site}, unfenced(nil)
+	return append(FenceOf(nil).HealerRules(site), []access.Rule{
 		{May: access.Read, On: access.Prefix(prefix)},
 		{May: access.Read, On: access.Prefix(leaderKeys)},
 		{May: access.Read, On: access.Prefix(recordKeys)},
@@ -27,9 +26,9 @@ func HealerRules(c *topology.Cluster, site topology.SiteID) []access.Rule {
 		{May: access.Put | access.Delete, On: access.Prefix(SiteRecords(nil, site).prefix)},
 		{May: access.Put, On: access.Key(totalsKey(site)), Valid: readable},
 		{May: access.Put, On: access.Prefix(standingPrefix), Valid: h.ownStanding},
-		{May: access.Put, On: access.Prefix(volumePrefix), Follows: h.mayChangeVolume},
-		{May: access.Put, On: access.Key(nextKey), Follows: countsOn},
-		{May: access.Put, On: access.Key(stampKey), Valid: readable, If: []clientv3.Cmp{unchanged(stampKey, 0)}},
+		{May: access.Put, On: access.Prefix(volumePrefix), Follows: h.mayChangeVolume, If: open},
+		{May: access.Put, On: access.Key(nextKey), Follows: countsOn, If: open},
+		{May: access.Put, On: access.Key(stampKey), Valid: readable, If: append(unfenced(nil), unchanged(stampKey, 0))},
 		{May: access.Put, On: access.Key(editionKey)}, // whose signature every reader checks
 		{May: access.Put, On: access.Key(tickKey)},
 	}...)

@@ -9,8 +9,8 @@ import (
 )
 
 // HealerRules are what a site's healer may do to the history. It speaks only for its own site, and takes back no fence and no
-// objection. founded is as for Found.
-func (g *Group) HealerRules(site topology.SiteID, founded string) []access.Rule {
+// objection.
+func (g *Group) HealerRules(site topology.SiteID) []access.Rule {
 	isToken := valid(func(lineage.Token) bool { return true })
 	isFence := valid(func(f fenceRecord) bool { return f.Restore == 0 && !Sound(&lineage.History{Fence: f.Reason}) })
 	return []access.Rule{
@@ -22,10 +22,6 @@ func (g *Group) HealerRules(site topology.SiteID, founded string) []access.Rule 
 		{May: access.Put, On: access.Key(g.objectionKey(site)), Valid: valid(func(why string) bool { return why != "" })},
 		{May: access.Put, On: access.Key(g.fenceKey()), Valid: isFence, If: []clientv3.Cmp{g.Open()}},
 		{May: access.Put, On: access.Key(g.fenceKey()), Valid: isFence, If: []clientv3.Cmp{g.paused()}},
-
-		{May: access.Put, On: access.Key(g.eraKey()), If: g.isNew(founded), Valid: valid(func(era lineage.Era) bool { return era != 0 })},
-		{May: access.Delete, On: access.Key(g.fenceKey()), If: g.isNew(founded)},
-		{May: access.Delete, On: access.Prefix(g.log), If: g.isNew(founded)},
 	}
 }
 

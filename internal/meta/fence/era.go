@@ -15,12 +15,8 @@ const pauseSeconds = 10
 // Found begins the first era of a group that has had none, and that lacks the key which every working one has.
 // Whatever was held against it until now came from the disks of an earlier cluster.
 func (g *Group) Found(ctx context.Context, founded string, era lineage.Era) error {
-	_, err := g.do(ctx, g.isNew(founded), g.begin(era)...)
+	_, err := g.do(ctx, []clientv3.Cmp{is(g.eraKey(), lineage.Era(0)), is(founded, "")}, g.begin(era)...)
 	return err
-}
-
-func (g *Group) isNew(founded string) []clientv3.Cmp {
-	return []clientv3.Cmp{is(g.eraKey(), lineage.Era(0)), is(founded, "")}
 }
 
 func (g *Group) begin(era lineage.Era) []clientv3.Op {

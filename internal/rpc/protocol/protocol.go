@@ -51,7 +51,7 @@ var (
 	Witness  = endpoint[WitnessRequest, lineage.Testimony]("witness", gateway, healer, admin)
 	SealAll  = endpoint[SealAllRequest, wire.Empty]("seal-all", admin)
 	PollNode = endpoint[NodePoll, NodeState]("poll-node", healer, admin)
-	Census   = endpoint[wire.Empty, Holdings]("census", healer, farHealer, admin)
+	Census   = endpoint[wire.Empty, Holdings]("census", gateway, healer, farHealer, admin)
 	Latest   = endpoint[topology.EditionID, topology.Edition]("latest", admin) // answers with a later edition, or with none
 
 	ProbeNode = endpoint[wire.Empty, time.Duration]("probe-node", gateway) // answers with NodeState.Stalled
@@ -84,7 +84,7 @@ var (
 	SiteStatus = endpoint[StatusRequest, SiteReport]("site-status", gateway) // while it leads
 	Discard    = endpoint[stripe.Ref, wire.Empty]("discard", gateway)        // an attempt that a full node refused
 	Redeem     = endpoint[Ticket, Order]("redeem", node)
-	CensusOf   = endpoint[topology.NodeID, Holdings]("census-of", healer, farHealer) // one of its site's nodes
+	CensusOf   = endpoint[topology.NodeID, Holdings]("census-of", gateway, healer, farHealer) // one of its site's nodes
 
 	// Kept is answered by a leader, with those of the stripes that its site has in most positions, on whichever nodes.
 	Kept = endpoint[KeptRequest, []stripe.ID]("kept", healer, farHealer)

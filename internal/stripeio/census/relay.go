@@ -9,7 +9,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
 
-// TakeFrom is a healer's census of all sites. A firewall may keep it from other sites' nodes, so it asks each of those both
+// TakeFrom is a census of all sites. A firewall may keep the caller from other sites' nodes, so it asks each of those both
 // directly and through its own site's healers, and takes the first answer.
 func TakeFrom(ctx context.Context, c *topology.Cluster, home topology.SiteID, client *wire.Client) Census {
 	return Of(ctx, c.Sites, func(ctx context.Context, n *topology.Process) (*protocol.Holdings, error) {
@@ -35,7 +35,7 @@ func TakeFrom(ctx context.Context, c *topology.Cluster, home topology.SiteID, cl
 	})
 }
 
-// Relay has a healer's server ask its site's nodes for other sites' healers.
+// Relay has a healer's server ask its site's nodes for other sites' gateways and healers.
 func Relay(server *wire.Server, cluster func() *topology.Cluster, home topology.SiteID, client *wire.Client) {
 	protocol.CensusOf.Handle(server, func(ctx context.Context, id *topology.NodeID) (*protocol.Holdings, error) {
 		n := cluster().Node(*id)

@@ -15,6 +15,7 @@ import (
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -24,6 +25,7 @@ type healerOfA struct {
 	t                *testing.T
 	c                *labtest.Cluster
 	healer, operator *clientv3.Client
+	open             clientv3.Cmp // the group is not fenced
 }
 
 func (h healerOfA) get(key string) (kv *mvccpb.KeyValue) {
@@ -44,13 +46,17 @@ func (h healerOfA) denied(what string, err error) {
 	}
 }
 
-// mayNotPut tries it as a healer would, on condition that the key is as it was read.
-func (h healerOfA) mayNotPut(what, key string, value []byte) {
+// put tries it as a healer would, on condition that the key is as it was read.
+func (h healerOfA) put(key string, value []byte) error {
 	now, err := h.operator.Get(h.t.Context(), key)
 	h.c.Must(err)
 	unchanged := clientv3.Compare(clientv3.ModRevision(key), "<", now.Header.Revision+1)
-	_, err = h.healer.Txn(h.t.Context()).If(unchanged).Then(clientv3.OpPut(key, string(value))).Commit()
-	h.denied("to put "+what, err)
+	_, err = h.healer.Txn(h.t.Context()).If(unchanged, h.open).Then(clientv3.OpPut(key, string(value))).Commit()
+	return err
+}
+
+func (h healerOfA) mayNotPut(what, key string, value []byte) {
+	h.denied("to put "+what, h.put(key, value))
 }
 
 func (h healerOfA) mayNotDelete(keys ...string) {
@@ -68,8 +74,9 @@ func (h healerOfA) mayNotRevoke(key string) {
 func TestAHealerChangesOnlyWhatConcernsItsSite(t *testing.T) {
 	c := labtest.Start(t, strings.Fields("--sites 3 --nodes-per-site 4 --racks-per-site 4 --fragments-per-site 4 --profile mbr "+
 		"--gateways-per-site 1 --rtt 0 --node-memory 512MB --dead-after 5m")...)
+	open := []clientv3.Cmp{clustermap.FenceOf(nil).Open(), catalog.FenceOf(nil).Open()}
 	for group, try := range []func(healerOfA){healerOfA.tryTheMap, healerOfA.tryTheCatalog} {
-		h := healerOfA{t, c, fixture.DialAs(c, "a-healer1", group), fixture.DialAs(c, "admin", group)}
+		h := healerOfA{t, c, fixture.DialAs(c, "a-healer1", group), fixture.DialAs(c, "admin", group), open[group]}
 		defer h.healer.Close()
 		defer h.operator.Close()
 		c.Eventually("", func() error { _, err := h.healer.Txn(t.Context()).Commit(); return err })
@@ -110,6 +117,7 @@ func (h healerOfA) tryTheMap() {
 	for _, key := range []string{"m/v/1", "m/next", "m/t/0", fmt.Sprint("m/n/", file.Sites[0].Nodes[0].ID), "history/a/head", "history/a/v/0"} {
 		h.mayNotPut("junk in "+key, key, []byte("junk"))
 	}
+	h.c.Must(h.put("m/v/1", encode(v.Seal(0, nil))))
 	h.mayNotDelete("m/v/1", "m/next", "m/stamp", "m/topology", "m/s/fence")
 }
 
@@ -128,7 +136,10 @@ func (h healerOfA) tryTheCatalog() {
 	if h.get(fenceKey).Lease != 0 {
 		h.t.Error("a healer's fence has not replaced the pause")
 	}
-	h.mayNotPut("a fence in the place of another", fenceKey, reason)
+	_, err = h.healer.Put(h.t.Context(), fenceKey, string(reason))
+	h.denied("to put a fence in the place of another", err)
+	h.denied("to found the group, as if it were erased", catalog.FenceOf(h.healer).Found(h.t.Context(), "g", past.Head.Era+1))
+	h.mayNotPut("the stamp", "g", h.get("g").Value)
 	h.mayNotPut("site b's objection", "~h/a/o/1", append(reason[:1:1], "\x63why"...))
 	h.mayNotDelete("~h/a/o/0", "~h/a/o/1", "~h/a/v/1", "~h/a/head", "g")
 }
