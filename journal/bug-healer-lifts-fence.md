@@ -1,10 +1,17 @@
-# A healer's certificate can lift a fence
+# A healer's certificate could lift a fence
 
-**Open.** The embedded etcd lets any healer delete a group's fence. By reading, a restore that is under way then fails, and a group that has gone back may give outdated answers until the other sites have fenced it again.
+**Fixed.** The embedded etcd let any healer delete a group's fence. A restore that was under way then failed, and a group that had gone back could give outdated answers until the other sites had fenced it again.
 
-- **Found by:** A reader of the members' rules. The delete was then shown on real processes, and what follows from it was not.
-- **Cause:** Healers set fences, so the key is not among those that they cannot write.
-- **Attempt:** Members accepted a healer's write of that key only in the very transaction that `fence.Group.close` makes, with a reason and no lease. A new lab then did not come up within 75 s, in one run, so it was dropped.
-  By reading, the cause is that healers also found a group, and `Found` deletes the key. The rule for keys that are written once does not fit either, since a fence also replaces a restore's pause.
-- **Fix to try:** The same rule, and accept the delete in a transaction that is conditional on there being no era. It must go on accepting what 0.1.0 sends.
-- **Test:** `TestAHealerLiftsNoFence` in test/bug_healer_lifts_fence_test.go, which is expected to fail.
+- **Found by:** a reader of the members' rules. The delete was then shown on real processes.
+- **Cause:** the members listed what was forbidden, and had been given each entry after an attack. The list also lacked objections, vouches, the groups' stamps, the count of volumes, other sites' slots and standings, and all leases. To revoke a lease ended a restore's pause, or deposed another site's leader.
+- **Fix:** `fence`, `clustermap` and `catalog` each list what a healer may do to their keys, and package `access` refuses everything else. A rule can demand a comparison, judge a value, or judge it against the one that it replaces.
+  - A fence is put only where there is none, or only a pause. Nothing deletes it.
+  - etcd keeps no owner with a lease, so the member chooses a healer's lease ids, and puts a hash of its name in them. A table of owners would have had to be replicated.
+  - A volume's new record must be the old one, apart from the healer's own site.
+- **Failed attempt:** an earlier rule forbade the delete, and no new cluster came up, because healers founded the groups, and founding clears the fence.
+- **Second attempt:** to allow it in a transaction that finds neither an era nor a stamp. That passed every test. But an erased group has neither, so by reading a thief could have founded one, and had it answer `NoSuchKey`. Gateways now found a cluster, and healers only open its first volumes.
+- **The risk of such a list** is to refuse an honest healer, which would stop repair. So the simulated etcd now applies the same rules, and every simulation tests them. Those that forge records turn them off, to meet the defences that a user's own etcd relies on.
+- **Tried to break it:** a second reader had one site write its former holders out of order. Another site's swap tidied them, and was refused for touching what was not its own. A site's entries must now be tidy and bounded.
+- **What remains:** a healer can still fence a group, and so stop it.
+- **Test:** `TestAHealerLiftsNoFence` and `TestAHealerChangesOnlyWhatConcernsItsSite` in test/lab/security, and the unit tests of `access` and `volume`.
+- **Cost:** a new cluster needs one running gateway before it has volumes. A member reads the old record for each change of a volume.

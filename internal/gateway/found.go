@@ -39,7 +39,7 @@ func (g *Gateway) found(ctx context.Context) {
 
 // setUp can be repeated, also by several gateways at once.
 func (g *Gateway) setUp(ctx context.Context, m *clustermap.Snapshot) error {
-	blank, err := g.S3.Catalog.Blank(ctx)
+	blank, err := g.S3.Catalog.Lost(ctx)
 	if err != nil || m.Revision == 0 || !slices.Contains(blank, true) {
 		return err
 	}

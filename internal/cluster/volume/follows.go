@@ -19,7 +19,20 @@ func (v *Volume) Follows(old *Volume, site topology.SiteID) bool {
 	moved := stepped && v.Moved == v.Epoch
 	unmoved := v.Moved == old.Moved && slices.Equal(v.Nodes, old.Nodes)
 	inOrder := moved || unmoved && (stepped || v.Epoch == old.Epoch)
-	return inOrder && reflect.DeepEqual(v.apartFrom(site), old.apartFrom(site))
+	return inOrder && v.tidy(site) && reflect.DeepEqual(v.apartFrom(site), old.apartFrom(site))
+}
+
+// tidy says that a site's entries are as its steps leave them. More could swell the record until nobody can write it. And if
+// another site's step had to put them in order, that step would not follow.
+func (v *Volume) tidy(site topology.SiteID) bool {
+	intents := except(v.Intents, func(in Intent) bool { return in.Site != site })
+	gaps := except(v.Gaps, func(g Gap) bool { return g.Site != site })
+	if len(intents) > 1 || len(gaps) > 1 {
+		return false
+	} else if len(intents) == 1 && len(intents[0].Moves) > v.Width() {
+		return false
+	}
+	return slices.Equal(v.Former, v.WithGuessed(v.Guessed()).formerAfter(nil, nil))
 }
 
 // apartFrom blanks all that a site may change. So a field that is added to Volume is protected until it is named here.
