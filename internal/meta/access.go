@@ -77,7 +77,7 @@ func (p *clientPort) get(ctx context.Context, key []byte, applied int64) (*mvccp
 	case err != nil:
 		return nil, err
 	case now.Rev < applied:
-		return nil, access.ErrDenied
+		return nil, rpctypes.ErrGRPCFutureRev // as when the group has gone back
 	case len(now.KVs) == 0:
 		return nil, nil
 	}

@@ -24,7 +24,7 @@ type Gate struct {
 	Namespace string // comes before every key
 	// Unwrap takes the checksum off a value, and says whether it was right.
 	Unwrap func(key, stored []byte) ([]byte, bool)
-	// Get gives a key's record, or nil, from a member that has applied a revision. It gives ErrDenied if there is none such.
+	// Get gives a key's record, or nil, from a member that has applied a revision. It fails if that is still to come.
 	Get func(key []byte, applied int64) (*mvccpb.KeyValue, error)
 }
 

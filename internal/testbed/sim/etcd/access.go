@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
@@ -37,7 +38,7 @@ func (d door) admit(ctx context.Context, request any) error {
 	}
 	gate.Get = func(key []byte, applied int64) (*mvccpb.KeyValue, error) {
 		if d.store.revision < applied {
-			return nil, access.ErrDenied
+			return nil, rpctypes.ErrGRPCFutureRev
 		} else if found := d.store.at(d.store.revision, key, nil); len(found) > 0 {
 			return found[0], nil
 		}
