@@ -16,7 +16,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/node/store"
-	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -209,7 +208,7 @@ func TestOneNodesJunkIsNotRebuiltIntoAnotherSite(t *testing.T) {
 		// These two calls stand in for what the node's owner can do to its disk.
 		at := code.Position(f.Was.Index(file.Site("b").ID) * f.Was.Width())
 		hostile := fixture.Victim{Forger: f, At: at, Node: f.Was.Nodes[at]}
-		c.Must(fixture.CallAs(hostile, "b-healer1", protocol.Free, &protocol.FreeRequest{Slot: hostile.Slot(), Stripes: []stripe.ID{ref.ID}}))
+		c.Must(hostile.Free("b-healer1", ref.ID))
 		f.Plant(hostile.Node, at, alike)
 
 		lost := c.Holders(ref.Volume, "a")
