@@ -89,7 +89,7 @@ func (m *member) work(ctx context.Context, run *run) error {
 		if err != nil {
 			return err
 		}
-		stop := serveClients(run, listener, m.tls.server(), access{namespace: namespaceOf(m.Cluster, m.group), healers: m.Healers, latest: m.Latest})
+		stop := serveClients(run, listener, m.tls.server(), callers{group: m.group, healers: m.Healers, latest: m.Latest})
 		m.Log.Info("serving", "group", m.group.Name, "revision", run.KV().Rev())
 		chore := m.awaitChore(ctx, run)
 		m.handOver(run)
@@ -176,7 +176,7 @@ func (m *member) widenTrust(ctx context.Context) error {
 		if err != nil {
 			continue // caught in the middle of a write
 		}
-		view := m.look(ctx, log, &w)
+		view, _ := m.look(ctx, log, &w) // what would bar a start is no reason to stop
 		if view.Behind() {
 			return errReenter
 		}
