@@ -52,6 +52,8 @@ func status(c *topology.Cluster, states map[string]string) *report.Status {
 		for _, m := range g.Members {
 			if states[m.Name] != "" {
 				r.Down = append(r.Down, m.Name)
+			} else {
+				r.Up = append(r.Up, m.Name)
 			}
 		}
 		s.Metadata = append(s.Metadata, r)

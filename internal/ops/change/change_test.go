@@ -59,6 +59,13 @@ func propose(t *testing.T, edit func(*Proposal)) Review {
 	}
 	p.Volumes, p.Status.Metadata = map[volume.ID]*volume.Volume{1: v}, []report.Group{{Name: "map", Members: 5}, {Name: "cat", Members: 5}}
 	edit(&p)
+	for i, g := range p.Was.Groups[:len(p.Status.Metadata)] {
+		for _, m := range g.Members {
+			if seen := &p.Status.Metadata[i]; !slices.Contains(seen.Down, m.Name) {
+				seen.Up = append(seen.Up, m.Name)
+			}
+		}
+	}
 	p.Is.Index()
 	return p.Review()
 }
