@@ -27,7 +27,7 @@ const (
 	maxProcesses = 20_000
 	maxGroups    = 256
 
-	leastCapacity = 1e6
+	leastCapacity = 64 << 10 // what an empty store takes
 )
 
 var (
