@@ -10,7 +10,7 @@
 - **Weighed and dropped:** to take such a stripe for present. Nodes from which a volume was moved keep what has been deleted since, which would then come back.
 - **What remains:** by reading, `--group map` keeps a forged shape. The restore then stops again, and the map has to be erased and restored.
   If the catalog has really lost changes too, those could still be hidden, which was [mended next](bug-forged-volume-hides-lost-time.md).
-- **Tried to break it:** a second tester, on real processes, found that the first fix stopped an honest restore once most of a volume's former holders had come back, with verdicts and objects that had been freed since. Only what a record or a verdict names now stops it, and only against holders that have nothing. A third tester met the same after aborted uploads. That leaves [an open bug](bug-forged-volume-that-is-written-to.md).
+- **Tried to break it:** a second tester, on real processes, found that the first fix stopped an honest restore once most of a volume's former holders had come back, with verdicts and objects that had been freed since. Only what a record or a verdict names now stops it, and only against holders that have nothing. A third tester met the same after aborted uploads. That left [another bug](bug-forged-volume-that-is-written-to.md).
   A fourth ran both honest cases once more on the narrowed fix. Both restores went through, no object was missing, and no deleted one came back.
 - **Test:** `TestFormerHoldersOfWhatWasFreedStopNoRestore` and `TestARestoreGivesUpNoObjectOnAForgedVolumesWord` in test/forged_restore_test.go.
 - **Cost:** a restore stops if most of a volume's slots have moved, their old nodes still have them, all that the volume held has been freed, and an object that the backup has was deleted since, with no verdict left to say so. Those nodes must then be stopped, as it says: with `--group map` the object would come back.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
@@ -78,10 +79,10 @@ func (r *restore) unheard() string {
 }
 
 // listStripes fills the inventory with the stripes of one group, in the place of the last one's.
-func (r *restore) listStripes(ctx context.Context, owner stripe.Group) error {
+func (r *restore) listStripes(ctx context.Context, owner stripe.Group, h horizons, savedAt time.Time) error {
 	var volumes []*stock
 	for _, s := range r.stock {
-		s.contents, volumes = contents{}, append(volumes, s)
+		s.contents, volumes = contents{horizons: h, savedAt: savedAt}, append(volumes, s)
 	}
 	err := inParallel(ctx, "listing the volumes", r.Progress, volumesAtOnce, volumes, func(ctx context.Context, s *stock) error {
 		return s.list(ctx, r.File, r.nodes, owner, r.listSlot)
@@ -150,8 +151,7 @@ func (s *stock) list(ctx context.Context, c *topology.Cluster, nodes *roster, ow
 			case !own || !found.Possible(s.Code()):
 				s.malformed++
 			default:
-				s.borrow(&found, others[found.Entry], h.of(found.ID))
-				s.note(found, h.of(found.ID))
+				s.noteWithRivals(found, others[found.Entry], h.of(found.ID))
 			}
 		}
 		after = page.Through

@@ -56,7 +56,8 @@ func newPass(r *restore, id stripe.Group) *pass {
 
 // run decides everything before it changes any record.
 func (p *pass) run(ctx context.Context, into target) error {
-	if err := p.listStripes(ctx, p.id); err != nil {
+	p.horizons = p.horizonsOf(p.id)
+	if err := p.listStripes(ctx, p.id, p.horizons, p.savedAt); err != nil {
 		return err
 	}
 	if err := p.survey(ctx); err != nil {
@@ -289,7 +290,7 @@ func (p *pass) collect(ctx context.Context) error {
 		err = p.hearVerdicts(ctx, writes)
 	}
 	if err == nil {
-		writes, err = p.stillOpen(ctx, writes)
+		writes, err = p.stillOpen(ctx, p.dropDeleted(writes))
 	}
 	if err == nil {
 		err = p.disownSuperseded(ctx, writes)

@@ -3,9 +3,11 @@ package restore_test
 import (
 	"errors"
 	"math"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
@@ -205,6 +207,82 @@ func TestAForgedVolumeHidesNothingFromARestoreOfAnErasedCatalog(t *testing.T) {
 				c.Lab("start", labtest.Names(c.Processes("healer", ""))...)
 				c.Healed()
 				c.Verify(c.Clients)
+			})
+		})
+	}
+}
+
+// Repair is kept from running, and clients write to the forged volumes before the catalog is fenced.
+func TestARestoreGivesUpNoObjectOfAForgedVolumeThatWasWrittenTo(t *testing.T) {
+	labtest.Simulate(t, fixture.SmallAndSlowToFree+" --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
+		kept := fixture.PutSmall(t, c, "kept", 1)[0]
+		c.Lab("kill", labtest.Names(c.Processes("healer", ""))...)
+		volumes := c.Map().Volumes
+		for _, v := range volumes {
+			fixture.ForgeRotation(t, c, v)
+		}
+		for range 60 { // each volume has its turn
+			_ = c.Clients[0].Put(t.Context(), load.Object{Key: "later", Size: 10})
+			time.Sleep(time.Second)
+		}
+		thief := fixture.DialAs(c, "a-healer1", 1)
+		defer thief.Close()
+		history, err := catalog.FenceOf(thief).Read(t.Context(), nil)
+		c.Must(err)
+		c.Must(catalog.FenceOf(thief).Fence(t.Context(), history.Head.Era, "for no reason"))
+		if _, err := c.Try("restore", "--no-backup"); err != nil {
+			return // it has stopped, and given nothing up
+		}
+		for _, v := range volumes {
+			v.Epoch += 2
+			fixture.ForgeVolume(t, c, v)
+		}
+		c.Must(fixture.SettledRead(t, c, c.Clients[0], kept))
+	})
+}
+
+// The same, but nobody puts the map right: the healers must find the objects. In the first case their verdicts were freed long
+// ago. In the second no record is left, and the verdicts lie where the objects do.
+func TestObjectsThatOnlyFormerHoldersHaveOutlastARestore(t *testing.T) {
+	t.Parallel()
+	for name, erased := range map[string]bool{"the catalog is fenced": false, "it is erased": true} {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, fixture.SmallAndSlowToFree+" --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
+				ctx, client, deleted := t.Context(), c.Clients[0], load.Object{Key: "deleted", Size: 3000}
+				fixture.PutSmall(t, c, "kept", 2)
+				c.Must(errors.Join(client.Put(ctx, deleted), client.Delete(ctx, deleted.Key)))
+				if !erased {
+					time.Sleep(time.Second)
+					now := time.Now()
+					fixture.FreeAsHealers(t, c, func(id stripe.ID, _ topology.SiteID, _ code.Position) bool { return fixture.VerdictBefore(id, now) })
+					time.Sleep(30 * time.Second)
+				}
+				healers := labtest.Names(c.Processes("healer", ""))
+				c.Lab("kill", healers...)
+				for _, v := range c.Map().Volumes {
+					fixture.ForgeRotation(t, c, v)
+				}
+				for range 60 { // each volume has its turn
+					_ = client.Put(ctx, load.Object{Key: "later", Size: 10})
+					time.Sleep(time.Second)
+				}
+				if erased {
+					fixture.EraseMembers(c, "catalog1")
+				} else {
+					thief := fixture.DialAs(c, "a-healer1", 1)
+					defer thief.Close()
+					history, err := catalog.FenceOf(thief).Read(ctx, nil)
+					c.Must(err)
+					c.Must(catalog.FenceOf(thief).Fence(ctx, history.Head.Era, "for no reason"))
+				}
+				fixture.RestoreMetadata(c, "--no-backup")
+				c.Lab("start", healers...)
+				for _, o := range c.Stored {
+					c.Must(fixture.SettledRead(t, c, client, o))
+				}
+				if err := fixture.SettledRead(t, c, client, deleted); load.StatusOf(err) != http.StatusNotFound {
+					t.Errorf("the deleted object gives %v", err)
+				}
 			})
 		})
 	}
