@@ -30,7 +30,7 @@ var layers = []struct {
 	packages string
 }{
 	{pure, "code/internal/gf code/internal/simplex"},
-	{pure, "code base/units release base/versioned cluster/report cluster/health base/buffer base/pace meta/guard deploy"},
+	{pure, "code base/units release base/versioned cluster/report cluster/health base/buffer base/pace base/random meta/guard deploy"},
 	{described, "cluster/topology"},
 	{pure, "cluster/volume gateway/memory gateway/admission ops/monitor"},
 	{pure, "cluster/stripe"},
@@ -38,6 +38,7 @@ var layers = []struct {
 	{pure, "healer/schedule healer/progress ops/forecast cluster/outlook"},
 	{pure, "healer/core ops/change cluster/maintenance"},
 
+	{edge, "meta/access"},
 	{edge, "meta/fence node/queue node/witness"},
 	{edge, "base/atomicfile rpc/route ops/web node/store meta/catalog ops/metrics"},
 	{edge, "rpc/pki meta/disk ops/explain gateway/recode logbook gateway/receipts gateway/checksum"},

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/regrow-archive/regrow/internal/release"
 )
 
 // Version counts a cluster's editions, from 1.
@@ -73,9 +75,12 @@ func (e Edition) Same(o Edition) bool {
 
 // Parse does not check the signature.
 func (e Edition) Parse() (*Cluster, error) {
-	c, err := Parse(fmt.Sprint("topology version ", e.Version), []byte(e.Text))
+	c, err := parseSigned(fmt.Sprint("topology version ", e.Version), []byte(e.Text))
 	if err == nil {
 		c.Edition = e
 	}
 	return c, err
 }
+
+// Formats are those at which this program works while it runs the edition.
+func (e *Edition) Formats() release.Formats { return release.Supported.From(release.FirstFormat) }
