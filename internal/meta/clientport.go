@@ -94,8 +94,11 @@ func (p *clientPort) call(ctx context.Context, req any, _ *grpc.UnaryServerInfo,
 		}
 	}
 	resp, err := p.serve(ctx, req, handle)
-	if state, probe := resp.(*pb.StatusResponse); probe && err == nil && p.run.ignored() {
-		state.Leader = 0 // as if it were cut off: clients go elsewhere, or read here what needs no leader
+	if state, probe := resp.(*pb.StatusResponse); probe && err == nil {
+		state.DbSizeQuota = p.run.quota // etcd knows only the hard limit
+		if p.run.ignored() {
+			state.Leader = 0 // as if it were cut off: clients go elsewhere, or read here what needs no leader
+		}
 	}
 	if err := p.holdWhile(ctx, p.run.suspect); err != nil {
 		return nil, err

@@ -76,7 +76,7 @@ func alarmOf(state *pb.StatusResponse) error {
 		return slices.ContainsFunc(state.Errors, func(text string) bool { return strings.Contains(text, alarm.String()) })
 	}
 	switch {
-	case raised(pb.AlarmType_NOSPACE), state.DbSizeQuota > 0 && state.DbSize >= state.DbSizeQuota:
+	case raised(pb.AlarmType_NOSPACE):
 		return rpctypes.ErrNoSpace
 	case raised(pb.AlarmType_CORRUPT):
 		return rpctypes.ErrCorrupt

@@ -130,7 +130,7 @@ func (m *member) defrag(_ context.Context, run *run) error {
 // liftAlarms lets the group write again once this member has room. It leaves an alarm to the peer that raised it, if
 // that answers. A member that is still full raises it again with the next write.
 func (m *member) liftAlarms(ctx context.Context, run *run) {
-	if len(run.Alarms()) == 0 || run.Backend().Size() > m.quota()-m.quota()/64 {
+	if limit := hardLimit(m.quota()); len(run.Alarms()) == 0 || run.Backend().Size() > limit-limit/64 {
 		return
 	}
 	present := callAll[guard.Report](ctx, m.caller, "report", askTimeout, struct{}{})

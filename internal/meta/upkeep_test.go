@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -119,6 +120,31 @@ func TestMembersDefragmentInTurn(t *testing.T) {
 		return false
 	})
 	l.verify()
+}
+
+// Gateways hear late that a group is crowded, and the writes that they have admitted go on. A delete comes with a put.
+func TestATinyQuotaLeavesRoomForAdmittedWritesAndDeletes(t *testing.T) {
+	t.Parallel()
+	const quota, record = 4 << 20, 256 << 10
+	g := newGroup(t, 0)
+	g.cluster.Quota = quota
+	g.start(everyone...)
+	g.awaitServing(everyone...)
+	conn := must(Connect(g.cluster, g.cluster.Groups[0], 0, g.admin(), slog.New(slog.DiscardHandler)))
+	defer conn.Close()
+	for n := range 2 * quota / record {
+		g.await("a write is answered", func() bool {
+			_, err := conn.Put(t.Context(), fmt.Sprint(n), string(make([]byte, record)))
+			if errors.Is(err, rpctypes.ErrNoSpace) {
+				t.Fatalf("the group is full after %d bytes", n*record)
+			}
+			return err == nil
+		})
+	}
+	g.await("it is crowded by its own quota, and serves", func() bool {
+		state := conn.Examine(t.Context())
+		return state.Quota == quota && !state.Full && conn.Crowded() && conn.Ready() == nil
+	})
 }
 
 func TestAHigherQuotaLiftsTheAlarm(t *testing.T) {

@@ -10,11 +10,13 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/meta"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
@@ -28,7 +30,7 @@ func TestDeletesOfAbsentKeysDoNotFillACrowdedGroup(t *testing.T) {
 	c := labtest.Start(t, strings.Fields(fmt.Sprint(
 		"--nodes-per-site 6 --racks-per-site 6 --fragments-per-site 4 --profile mbr --gateways-per-site 1 --node-memory 512MB ",
 		"--dead-after 1h --rtt 2ms --quota ", quota))...)
-	ctx := t.Context()
+	ctx, atQuota := t.Context(), func(g report.Group) bool { return g.Full || g.Used >= quota }
 	var key struct {
 		ID     string `json:"access_key"`
 		Secret string `json:"secret_key"`
@@ -55,13 +57,13 @@ func TestDeletesOfAbsentKeysDoNotFillACrowdedGroup(t *testing.T) {
 		}
 		return nil
 	})
-	if g := etcd.Examine(ctx); g.Full {
+	if g := etcd.Examine(ctx); atQuota(g) {
 		t.Fatalf("the filling went too far: %+v", g)
 	}
 
 	// Whether these are answered with success or refused is up to the gateway.
 	batches := 0
-	for ; batches < 12 && !etcd.Examine(ctx).Full; batches++ {
+	for ; batches < 12 && !atQuota(etcd.Examine(ctx)); batches++ {
 		body := "<Delete><Quiet>true</Quiet>"
 		for i := range 1000 {
 			body += fmt.Sprintf("<Object><Key>mine/absent-%d-%d</Key></Object>", batches, i)
@@ -77,11 +79,34 @@ func TestDeletesOfAbsentKeysDoNotFillACrowdedGroup(t *testing.T) {
 			answer.Body.Close()
 		}
 	}
-	if g := etcd.Examine(ctx); g.Full {
-		t.Errorf("after %d DeleteObjects of keys that never existed, the group has %d of %d bytes and refuses every write: %s",
-			batches, g.Used, g.Quota, g.Refusal)
+	if g := etcd.Examine(ctx); atQuota(g) {
+		t.Errorf("after %d DeleteObjects of keys that never existed, the group has %d of %d bytes", batches, g.Used, g.Quota)
 	}
 	if out, err := c.Try("key", "revoke", key.ID); err != nil {
 		t.Errorf("the key cannot be revoked: %v %s", err, out)
 	}
+}
+
+// Each writer goes on until it is refused, and then deletes one object.
+func TestDeletesGoOnWhenManyWritersHaveFilledATinyCatalog(t *testing.T) {
+	c := labtest.Start(t, strings.Fields("--nodes-per-site 6 --racks-per-site 6 --fragments-per-site 4 --profile mbr "+
+		"--gateways-per-site 1 --node-memory 512MB --dead-after 1h --rtt 2ms --quota 4MiB")...)
+	var writers sync.WaitGroup
+	for w := range 96 {
+		writers.Go(func() {
+			client := c.Clients[w%len(c.Clients)]
+			key := func(n int) string { return fmt.Sprint(strings.Repeat("k", 900), w, "/", n) }
+			for n, refused := 0, 0; refused < 3; n++ {
+				if err := client.Put(t.Context(), load.Object{Key: key(n), Size: 10}); load.StatusOf(err) == http.StatusInsufficientStorage {
+					break
+				} else if err != nil {
+					refused++
+				}
+			}
+			if err := client.Delete(t.Context(), key(0)); err != nil {
+				t.Errorf("a delete gets %v", err)
+			}
+		})
+	}
+	writers.Wait()
 }
