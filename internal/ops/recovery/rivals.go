@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/regrow-archive/regrow/code"
@@ -76,7 +77,10 @@ func (s *stock) noteWithRivals(found listing.Stripe, rivals map[code.Position]to
 	case !s.onlyWith(positionsOf(rivals), found, h):
 	case !s.horizons.mayHaveFreed(found.ID.Blob().Time()):
 		s.borrow(&found, rivals)
+		s.note(found, h)
 		s.stranded = append(s.stranded, found.ID)
+		s.stripes[len(s.stripes)-1].lacks = math.MaxUint8 // so that any recoded copy is preferred
+		return
 	case !s.horizons.mayHaveFreed(s.savedAt): // a record of it stands, but it makes no new one
 		s.partial = append(s.partial, partial{found.ID, halfFreed})
 		return
