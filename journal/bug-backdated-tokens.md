@@ -8,4 +8,4 @@
 - **Test:** `TestBackdatedTokensHaveNoRestoreRepeatAnOldDelete` in test/stolen_healer_test.go.
 - **Tried to break it:** The engineer who merged it only read it, for a change in an honest cluster, and saw none. Nobody attacked it on real processes.
 - **Cost:** None.
-- **What remains:** By reading, it still works if the latest floor is of a restore since the delete that began no new era: one that only looked through the group, or one whose [fence the thief lifted](bug-healer-lifts-fence.md). That lasts until pruning passes that floor, about six hours later.
+- **What remains:** Nothing that is known. The attack needed verdicts to be off, and no process can turn them off any more.
