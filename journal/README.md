@@ -171,6 +171,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [suspicions-repair](suspicions-repair.md) | The same for repair and the status. |
 | [random-histories](random-histories.md) | Racing clients, faults, power cuts and repeated restores, held against what the clients were told. |
 | [security-review](security-review.md) | Each "cannot" of the security page, tried again with stolen certificates. |
+| [security-limits](security-limits.md) | Each limit that the security page admitted, held against the fault model, and its fate. |
 
 ## Lost data and wrong answers
 
@@ -265,11 +266,11 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [refused-delete-told-to-delete](bug-refused-delete-told-to-delete.md) | fixed | The 503 of a delete whose verdict found no room advised deleting objects. |
 | [restore-moves-dates](bug-restore-moves-dates.md) | **open** | An object that neither a backup nor a verdict has comes back from a restore dated when its write began. |
 | [restore-drops-old-checksums](bug-restore-drops-old-checksums.md) | **open** | An object that 0.1.0 wrote after the last backup comes back from a restore without its checksum. |
-| [writers-pass-a-tiny-quota](bug-writers-pass-a-tiny-quota.md) | **open** | With an etcd quota of a few MiB, fast writers can fill a catalog group, and deletes then get 503 for a while. |
+| [writers-pass-a-tiny-quota](bug-writers-pass-a-tiny-quota.md) | fixed | With an etcd quota of a few MiB, fast writers filled a catalog group, and deletes then got 503. |
 | [refused-part-of-dead-owner](bug-refused-part-of-dead-owner.md) | **open** | A refused part can still return in a restore if the gateway that packed it died. |
 | [misdated-backup](bug-misdated-backup.md) | fixed | A backup from a machine whose clock was over an hour ahead, with no gateway to tell the time, made a restore undo later deletes. |
 | [forged-volume-hides-lost-time](bug-forged-volume-hides-lost-time.md) | fixed | If a catalog group had lost changes, a stolen healer's certificate could hide them from its restore by forging where volumes lie. |
-| [forged-volume-that-is-written-to](bug-forged-volume-that-is-written-to.md) | **open** | A thief that forges a volume's nodes, and has clients write to them, can still make a restore drop the volume's earlier objects. |
+| [forged-volume-that-is-written-to](bug-forged-volume-that-is-written-to.md) | fixed | A thief that forged a volume's nodes, and let clients write to them, had a restore drop the volume's earlier objects. |
 | [backups-copy-set-aside](bug-backups-copy-set-aside.md) | fixed | A merge with a backup set a recoded object aside, if an earlier merge had done so with its old copy. |
 | [slow-clock-behind-a-backup](bug-slow-clock-behind-a-backup.md) | fixed | If a group went back within seconds of a backup, a restore from that could undo a change that a slow clock had dated before it. |
 | [second-restore-drops-keys](bug-second-restore-drops-keys.md) | fixed | A restore that was run again dropped keys whose last PUT had got no answer, with their acknowledged versions. |
@@ -338,6 +339,9 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [log-hides-lost-pack](bug-log-hides-lost-pack.md) | fixed | The release of one part could pass for the delete of a stripe that it shared, if the catalog then lost the object. |
 | [backdated-tokens](bug-backdated-tokens.md) | fixed | A stolen healer that turned verdicts off and backdated a group's tokens had a restore repeat an old delete. |
 | [healer-lifts-fence](bug-healer-lifts-fence.md) | fixed | A healer's certificate could delete a group's fence, revoke any lease, and rewrite other sites' parts of the map. |
+| [write-once-replaced-unwarned](bug-write-once-replaced-unwarned.md) | **open** | A gateway's certificate can point a write-once key at other bytes. The true ones go after the grace period, with no warning. |
+| [junk-passes-the-check](bug-junk-passes-the-check.md) | **open** | Junk that a hostile node has stored with a manifest to match passes the scrub and `regrow check --read`. |
+| [healer-stops-writes](bug-healer-stops-writes.md) | **open** | A healer's certificate can fence a group for no reason, which stops every site's clients. |
 | [missed-deletes-look-lost](bug-missed-deletes-look-lost.md) | fixed | If most holders were replaced in three sites while objects were deleted, a new leader named those as lost, and the erasing stopped. |
 | [forged-move-erases-thinned-object](bug-forged-move-erases-thinned-object.md) | fixed | A forged move had a site erase an object that the catalog had lost, if the site lacked a quarter of its fragments. |
 | [all-holders-missed-deletes](bug-all-holders-missed-deletes.md) | fixed | Deletes that nearly all holders had missed in three sites looked like lost objects when those returned. |
