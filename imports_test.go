@@ -30,17 +30,17 @@ var layers = []struct {
 	packages string
 }{
 	{pure, "code/internal/gf code/internal/simplex"},
-	{pure, "code base/units release base/versioned cluster/health base/buffer base/pace meta/guard deploy"},
-	{pure, "cluster/report"},
+	{pure, "code base/units release base/versioned cluster/health base/buffer base/pace base/random meta/guard deploy"},
 	{described, "cluster/topology"},
 	{pure, "cluster/volume gateway/memory gateway/admission"},
 	{pure, "cluster/stripe"},
 	{pure, "cluster/placement cluster/disktime cluster/lineage"},
 	{pure, "cluster/outlook"},
 	{pure, "cluster/maintenance"},
-	{pure, "healer/schedule healer/progress ops/forecast ops/change ops/monitor"},
-	{pure, "healer/core"},
+	{pure, "healer/schedule healer/progress ops/forecast ops/monitor"},
+	{pure, "healer/core ops/change"},
 
+	{edge, "meta/access"},
 	{edge, "meta/fence node/queue node/witness"},
 	{edge, "base/atomicfile rpc/route ops/web node/store meta/catalog ops/metrics"},
 	{edge, "rpc/pki meta/disk ops/explain gateway/recode logbook gateway/receipts gateway/checksum"},

@@ -37,6 +37,7 @@ func (c *cluster) proxy(p *topology.Process, l net.Listener, o options) {
 	pass(x, protocol.ProbeNode)
 	pass(x, protocol.Install)
 	pass(x, protocol.Redeem)
+	pass(x, protocol.Kept)
 	pass(x, protocol.Help)
 	pass(x, protocol.List)
 	pass(x, protocol.Manifest)

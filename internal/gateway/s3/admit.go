@@ -46,12 +46,12 @@ func (s *server) enter(r *request, op *operation) (err error) {
 	return err
 }
 
-// sizing is a chooser that also tells the gate how many bytes it picks.
+// sizing is a chooser that also tells the gate how many bytes will be fetched at first.
 func (r *request) sizing(choose chooser) chooser {
 	ticket := r.ticket
 	return func(o *catalog.Object) (span, error) {
 		sp, err := choose(o)
-		ticket.Resize(sp.length)
+		ticket.Resize(sp.step(0))
 		return sp, err
 	}
 }
@@ -73,7 +73,7 @@ func (s *server) putPromptly(r *request) error {
 // openPromptly is open for a GET, given up if it becomes overdue in overload. Once its first bytes are in hand, it goes on.
 func (s *server) openPromptly(r *request, choose chooser) (*reading, error) {
 	ctx, watch, cancel := r.ticket.Watch(r.ctx, readGrace)
-	found, err := s.open(ctx, r.bucket, r.key, r.sizing(choose))
+	found, err := s.open(ctx, r.bucket, r.key, r.sizing(choose), func() {})
 	switch gaveUp := watch.Stop(); {
 	case gaveUp && err == nil:
 		found.Close()

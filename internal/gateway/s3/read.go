@@ -21,14 +21,15 @@ const maxRereads = 4
 // A chooser picks the span of a version, or refuses that version. It may be called on any goroutine, at any time.
 type chooser func(*catalog.Object) (span, error)
 
-// reading is a span of one version on its way from the archive. Its other fields are valid once done is closed.
+// reading is a span of one version on its way from the archive. Its body and err are valid once done is closed.
 type reading struct {
 	object *catalog.Object
 	cancel context.CancelFunc
 	done   chan struct{}
 
 	span    span
-	refused bool // by the chooser
+	left    int64 // in body, which may hold only the span's first step
+	refused bool  // by the chooser
 	body    io.ReadCloser
 	err     error
 }
@@ -36,14 +37,15 @@ type reading struct {
 func (s *server) startReading(ctx context.Context, bucket string, o *catalog.Object, choose chooser) *reading {
 	ctx, cancel := context.WithCancel(ctx)
 	r := &reading{object: o, cancel: cancel, done: make(chan struct{}), body: http.NoBody}
+	r.span, r.err = choose(o)
+	r.refused = r.err != nil
 	go func() {
 		defer close(r.done)
-		r.span, r.err = choose(o)
-		r.refused = r.err != nil
 		if r.refused || r.span.length == 0 {
 			return
 		}
-		extents, offset, err := s.Catalog.Extents(ctx, bucket, o, r.span.offset, r.span.length)
+		r.left = r.span.step(0)
+		extents, offset, err := s.Catalog.Extents(ctx, bucket, o, r.span.offset, r.left)
 		r.err = err
 		if err != nil {
 			return
@@ -51,7 +53,7 @@ func (s *server) startReading(ctx context.Context, bucket string, o *catalog.Obj
 		if r.span.length == o.Size { // see download
 			ctx = stripe.Hashed(ctx)
 		}
-		if body, err := s.Archive.Read(ctx, extents, offset, r.span.length); err != nil {
+		if body, err := s.Archive.Read(ctx, extents, offset, r.left); err != nil {
 			r.err = err
 		} else {
 			r.body = body
@@ -98,11 +100,15 @@ func (s *server) lookAhead(ctx context.Context, bucket, key string, choose choos
 }
 
 // open starts to read a key's current version. If the chooser refuses it, open returns the reading with the error, closed.
-func (s *server) open(ctx context.Context, bucket, key string, choose chooser) (*reading, error) {
+// Otherwise it calls accepted, before it waits for the first bytes.
+func (s *server) open(ctx context.Context, bucket, key string, choose chooser, accepted func()) (*reading, error) {
 	o, r, err := s.lookAhead(ctx, bucket, key, choose)
 	for rereads := 0; err == nil; rereads++ {
 		if r == nil {
 			r = s.startReading(ctx, bucket, o, choose)
+		}
+		if !r.refused {
+			accepted()
 		}
 		<-r.done
 		if r.err == nil {
@@ -167,7 +173,10 @@ func (s *server) getObject(r *request) error {
 		return err
 	}
 	r.describe(found.object, found.span)
-	r.http.SetBodyStream(s.download(r.ctx, r.bucket, found).queue(), int(found.span.length))
+	if found.left < found.span.length {
+		r.conn.limitUnsent(unsentBytes)
+	}
+	r.response.SetBodyStream(s.download(r.ctx, r.bucket, found).queue(), int(found.span.length))
 	return nil
 }
 
@@ -187,7 +196,7 @@ func (s *server) headObject(r *request) error {
 		return err
 	}
 	r.describe(o, sp)
-	r.http.Response.Header.SetContentLength(int(sp.length))
+	r.response.Header.SetContentLength(int(sp.length))
 	return nil
 }
 
@@ -215,13 +224,13 @@ func (r *request) describe(o *catalog.Object, sp span) {
 		r.set(f.name, cmp.Or(r.query(f.override), *f.value))
 	}
 	for name, value := range h.User {
-		r.http.Response.Header.Set("x-amz-meta-"+name, value)
+		r.response.Header.Set("x-amz-meta-"+name, value)
 	}
 	if r.query("partNumber") != "" && len(o.Parts) > 0 {
 		r.set("x-amz-mp-parts-count", strconv.Itoa(len(o.Parts)))
 	}
 	if sp.partial {
-		r.http.SetStatusCode(http.StatusPartialContent)
+		r.response.SetStatusCode(http.StatusPartialContent)
 		r.set("Content-Range", contentRange(sp, o.Size))
 	}
 	if sp.length == o.Size && strings.EqualFold(r.header("X-Amz-Checksum-Mode"), "ENABLED") {

@@ -41,7 +41,7 @@ func rackDown() monitor.Sample {
 		for n := range 300 {
 			node := report.Node{Name: fmt.Sprintf("site%d-%d", i, n), Rack: fmt.Sprint("rack", n/40), State: "up", Slots: 9}
 			if i == 0 && n/40 == 2 {
-				node.State = "dead"
+				node.State, node.Absent, node.Dead = "dead", true, true
 			} else {
 				site.Answering++
 			}

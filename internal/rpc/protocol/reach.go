@@ -1,18 +1,6 @@
 package protocol
 
-import (
-	"time"
-
-	"github.com/regrow-archive/regrow/internal/cluster/topology"
-)
-
-// What a gateway answers to one that is putting the status together.
-var (
-	// Reach waits so long for the sites that have failed its last probes.
-	Reach = endpoint[time.Duration, Reached]("reach", gateway)
-	// SiteStatusOf passes SiteStatus on to a site that the caller does not reach.
-	SiteStatusOf = endpoint[SiteStatusRequest, SiteReport]("site-status-of", gateway)
-)
+import "github.com/regrow-archive/regrow/internal/cluster/topology"
 
 // Reached is what a gateway can do for its clients.
 type Reached struct {
@@ -24,4 +12,10 @@ type Reached struct {
 type SiteStatusRequest struct {
 	Site    topology.SiteID `cbor:"1,keyasint,omitzero"`
 	Request StatusRequest   `cbor:"2,keyasint,omitzero"`
+}
+
+// SiteAnswers is what that site has said.
+type SiteAnswers struct {
+	Report *SiteReport        `cbor:"1,keyasint,omitzero"` // nil if no healer there leads and answers
+	Reach  map[string]Reached `cbor:"2,keyasint,omitzero"` // by gateway
 }
