@@ -31,6 +31,7 @@ var layers = []struct {
 }{
 	{pure, "code/internal/gf code/internal/simplex"},
 	{pure, "code base/units release base/versioned cluster/health base/buffer base/pace base/random meta/guard deploy"},
+	{pure, "cluster/report"},
 	{described, "cluster/topology"},
 	{pure, "cluster/volume gateway/memory gateway/admission"},
 	{pure, "cluster/stripe"},

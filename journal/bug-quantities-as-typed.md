@@ -30,4 +30,5 @@ Refusing them all would break scripts, and every lab's cluster file, which have 
 - Two cluster files were each rewritten in 31 ways, as editors and people change them. None was misread. A non-breaking space after a key was blamed on the indentation, and the message now names it.
 - **A wrong guess:** that a file in UTF-16 could not be signed, so that refusing it would cost nothing. `regrow init` of 0.1.1 takes one, so it is still read.
 - A reviewer found that `regrow init`, run again to replace keys, refused the very text that the cluster was signed with. It now goes by the signed topology.
+- **Another wrong guess:** that no capacity under 1 MB is meant. `regrow bench faults` fills a node by giving it 64 KiB, which is now the least.
 - **Tests:** `TestSizesAsTyped` and its neighbours, `TestErrorsNameTheLineAndTheFix`, `TestASignedTopologyKeepsItsMeaning`, `TestEveryNumericFlagNamesWhatIsWrongWithAValue`.

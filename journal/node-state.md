@@ -26,4 +26,4 @@ Placement still turns each node's facts into bits, in one function, since it tak
 ## A disk with no inodes
 
 It showed as "full" at 3%, since the kernel gives the same error as for want of space. The store now asks `statfs` after such an error. A node that is full under 90% of its capacity is the problem
-`file-system-full`, which names inodes, space or a quota. The test is `TestANodeWithNoInodesLeftSaysSo`.
+`file-system-full`, which names inodes, space or a quota. The test is `TestANodeWithNoInodesLeftSaysSo`, and a lab's node on a tmpfs of 200 inodes gave the same.
