@@ -44,9 +44,9 @@ func (f *follower) follow(ctx context.Context) error {
 	if f.missed.IsZero() || time.Since(f.missed) > max(wait, leastRewind) {
 		f.ahead, f.missed = f.saved().Log, time.Time{}
 	}
+	// The end is fixed here. While clients keep overwriting, a round that chased the present would never reach it.
+	through, before := time.Now().Add(-wait), f.Clock.Now().Add(-wait)
 	for {
-		through := time.Now().Add(-wait)
-		before := f.Clock.Now().Add(-wait)
 		refs, next, err := f.Catalog.Released(ctx, f.ahead, before, releasedPage)
 		if err != nil {
 			return err

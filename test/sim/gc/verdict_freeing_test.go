@@ -1,15 +1,18 @@
 package gc_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -383,5 +386,31 @@ func TestTheStatusSaysWhenVerdictsPileUp(t *testing.T) {
 		fixture.AwaitProblem(t, c, "verdicts-pile-up", "a")
 		unlisted.Store(false)
 		c.Await("the warning ends", func(s *report.Status) bool { return !fixture.Warns(s, "verdicts-pile-up") })
+	})
+}
+
+// Each time that a healer has freed what the log of releases named, the log names more.
+func TestSteadyOverwritesHoldBackNoVerdictAndHideNoOrphan(t *testing.T) {
+	labtest.Simulate(t, fixture.FreesVerdictsSoon+" --grace-period 5s --rtt 100ms", func(t *testing.T, c *labtest.Cluster) {
+		c.Must(c.At("b")[0].Put(t.Context(), load.Object{Key: "orphan/", Size: 1e4}))
+		ctx, stop := context.WithCancel(t.Context())
+		var writers sync.WaitGroup
+		defer writers.Wait()
+		defer stop()
+		writers.Go(func() { // on a timer and not in turn, so that no slow answer leaves a gap
+			for i := 0; pace.Sleep(ctx, 100*time.Millisecond) == nil; i++ {
+				writers.Go(func() { _ = c.At("b")[0].Put(ctx, load.Object{Key: fmt.Sprint(i % 20), Size: 100}) }) // the last are broken off
+			}
+		})
+		time.Sleep(5 * time.Second)
+		fixture.LoseRecords(t, c, "orphan/", true)
+		lost, found := time.Now(), false
+		for time.Since(lost) < 30*time.Second {
+			found = found || c.Status().Sites[1].Unreferenced.Stripes > 0
+			time.Sleep(time.Second)
+		}
+		if kept := fixture.KeepsVerdictsBefore(t, c, lost, 4); kept || !found {
+			t.Errorf("after 30 s the earlier verdicts are kept: %t; the orphan was found: %t", kept, found)
+		}
 	})
 }
