@@ -92,6 +92,7 @@ func (c *statusCmd) show(sample monitor.Sample) error {
 		printDiskTime(w, s.Sites)
 		printMetadata(w, s.Metadata)
 		printBackup(w, s.Backup)
+		printJobs(w, s)
 		printRunning(w, s)
 		printRacks(w, s.Sites)
 		printMargins(w, s)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"log/slog"
 	"maps"
 	"os"
 	"path/filepath"
@@ -14,17 +13,21 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/jobs"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 )
 
+// JobName is that of the background job whose steps a Schedule takes.
+const JobName = "backup"
+
 const (
+	lookEvery = 10 * time.Second
+	restRatio = 4 // so backups have the metadata for a fifth of the time at most
+
 	backupsRecord = "backups"
 	backupName    = "regrow-20060102T150405Z.backup"
-	lookEvery     = time.Second
-	retryAfter    = time.Minute // at the least
 )
 
 // ownFile matches a scheduled backup, or with the dot in front one that was being written when its gateway died.
@@ -35,8 +38,6 @@ type taken struct {
 	Began    time.Time // of the last that succeeded
 	By, File string
 	Due      time.Time `cbor:",omitzero"` // when the first was, until one has succeeded
-
-	Failure, FailedAt string // of the last attempt: why, and the gateway
 }
 
 func note(ctx context.Context, records clustermap.Records, site string, change func(*taken)) error {
@@ -58,48 +59,39 @@ func (s *Saved) Note(ctx context.Context, etcd clientv3.KV, path string) error {
 type Schedule struct {
 	Cluster func() Source
 	Self    *topology.Process
-	Dir     string      // the gateway's own folder
-	OnDuty  func() bool // true of one gateway in the site, once the cluster is set up
+	Dir     string // the gateway's own folder
 	Now     func() time.Time
-	Log     *slog.Logger
 }
 
-// Run works until ctx ends.
-func (s Schedule) Run(ctx context.Context) {
-	pace.Every(ctx, lookEvery, func() {
-		c := s.Cluster()
-		records, site, every := clustermap.SharedRecords(c.Map), c.File.Sites[s.Self.Site].Name, c.File.Backups.Every
-		var all map[string]taken
-		if every == 0 || !s.OnDuty() || records.Read(ctx, backupsRecord, &all) != nil {
-			return
+// Rate is that of Step.
+func (s Schedule) Rate() jobs.Rate {
+	every := s.Cluster().File.Backups.Every
+	return jobs.Rate{Least: min(lookEvery, every/2), Most: every, RestRatio: restRatio}
+}
+
+// Step takes the site's backup if one is due.
+func (s Schedule) Step(ctx context.Context, _ []byte) (jobs.Progress, error) {
+	c := s.Cluster()
+	records, site := clustermap.SharedRecords(c.Map), c.File.Sites[s.Self.Site].Name
+	var all map[string]taken
+	if err := records.Read(ctx, backupsRecord, &all); err != nil {
+		return jobs.Progress{}, err
+	}
+	// For every site, since one whose gateways never get that far cannot say so itself.
+	for _, other := range c.File.Sites {
+		if t := all[other.Name]; t.Began.IsZero() && t.Due.IsZero() {
+			_ = note(ctx, records, other.Name, func(t *taken) { t.Due = s.Now() }) // or else next time
 		}
-		// For every site, since one whose gateways never get that far cannot say so itself.
-		for _, other := range c.File.Sites {
-			if t := all[other.Name]; t.Began.IsZero() && t.Due.IsZero() {
-				_ = note(ctx, records, other.Name, func(t *taken) { t.Due = s.Now() }) // or else next time
-			}
-		}
-		if last := all[site].Began; !last.IsZero() && s.Now().Sub(last).Abs() < every {
-			return
-		}
-		began := time.Now()
-		done, failure := s.take(ctx, c)
-		if ctx.Err() != nil {
-			return
-		}
-		err := note(ctx, records, site, func(t *taken) {
-			if failure == nil {
-				*t = done
-			} else {
-				t.Failure, t.FailedAt = failure.Error(), s.Self.Name
-			}
-		})
-		err = cmp.Or(failure, err)
-		if err != nil {
-			s.Log.Warn("a scheduled backup failed, or was not recorded", "error", err)
-			pace.Sleep(ctx, min(max(retryAfter, 4*time.Since(began)), every))
-		}
-	})
+	}
+	if last := all[site].Began; !last.IsZero() && s.Now().Sub(last).Abs() < c.File.Backups.Every {
+		return jobs.Progress{}, nil
+	}
+	began := time.Now()
+	done, err := s.take(ctx, c)
+	if err == nil {
+		err = note(ctx, records, site, func(t *taken) { *t = done })
+	}
+	return jobs.Progress{Finished: true, Busy: time.Since(began)}, err
 }
 
 func (s Schedule) take(ctx context.Context, c Source) (taken, error) {
@@ -136,7 +128,7 @@ func prune(dir string, keep int, newest string) error {
 	return err
 }
 
-// Report adds the latest backup, and the sites' failures, to a status.
+// Report adds the latest backup, and the sites' failures, to a status that has its jobs.
 func (s Schedule) Report(ctx context.Context, status *report.Status) error {
 	c := s.Cluster()
 	var all map[string]taken
@@ -150,19 +142,12 @@ func (s Schedule) Report(ctx context.Context, status *report.Status) error {
 			status.Backup = &report.Backup{AgeSeconds: max(s.Now().Sub(t.Began).Seconds(), 0), By: t.By, File: t.File}
 		}
 	}
-	every := c.File.Backups.Every
-	for _, site := range c.File.Sites {
-		t := all[site.Name]
-		since := t.Began
-		if since.IsZero() {
-			since = t.Due
-		}
-		switch {
-		case every == 0:
-		case t.Failure != "":
-			status.Add(report.BackupFailed(site.Name, t.FailedAt, t.Failure))
-		case !since.IsZero(): // an attempt that hangs, or ends its gateway, records no failure
-			status.Add(report.BackupsMissed(site.Name, s.Now().Sub(since), every)...)
+	for _, site := range status.ShardsOf(JobName) {
+		since := cmp.Or(all[site.Name].Began, all[site.Name].Due)
+		if site.Failure != "" {
+			status.Add(report.BackupFailed(site.Name, site.FailedAt, site.Failure))
+		} else if !since.IsZero() { // an attempt that hangs, or ends its gateway, records no failure
+			status.Add(report.BackupsMissed(site.Name, s.Now().Sub(since), c.File.Backups.Every)...)
 		}
 	}
 	return nil

@@ -13,6 +13,15 @@ import (
 	"github.com/regrow-archive/regrow/internal/meta/metatest"
 )
 
+// withJob is a status in which no site's job has failed.
+func withJob(sites ...string) report.Status {
+	job := report.BackgroundJob{Name: JobName}
+	for _, site := range sites {
+		job.Shards = append(job.Shards, report.Shard{Name: site})
+	}
+	return report.Status{Jobs: []report.BackgroundJob{job}}
+}
+
 // An attempt that never ends, as on a hung mount, or that takes its gateway down, records no failure. The status must
 // warn of the backups that were missed all the same, whoever else has taken one since.
 func TestASiteWhoseBackupsHaveStoppedIsWarnedOf(t *testing.T) {
@@ -31,7 +40,7 @@ func TestASiteWhoseBackupsHaveStoppedIsWarnedOf(t *testing.T) {
 					t.Fatal(err)
 				}
 			}
-			var status report.Status
+			status := withJob("a", "b", "c")
 			if err := (Schedule{Cluster: func() Source { return c }, Now: time.Now}).Report(t.Context(), &status); err != nil {
 				t.Fatal(err)
 			}
@@ -47,7 +56,7 @@ func TestASiteThatNeverTakesABackupIsWarnedOfInTime(t *testing.T) {
 	c := Source{File: &topology.Cluster{Sites: []*topology.Site{{Name: "a"}}, Backups: topology.Backups{Every: day}}, Map: metatest.Start(t)}
 	for age, want := range map[time.Duration]int{time.Hour: 0, 4 * day: 1} {
 		must(0, note(t.Context(), clustermap.SharedRecords(c.Map), "a", func(last *taken) { last.Due = time.Now().Add(-age) }))
-		var status report.Status
+		status := withJob("a")
 		must(0, Schedule{Cluster: func() Source { return c }, Now: time.Now}.Report(t.Context(), &status))
 		if len(status.Problems) != want {
 			t.Errorf("after %v: %+v", age, status.Problems)

@@ -18,6 +18,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/jobs"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/meta/metatest"
@@ -34,6 +35,7 @@ type world struct {
 	t        *testing.T
 	cluster  *topology.Cluster
 	register Register
+	progress jobs.Progress // of the last step
 	volume   *volume.Volume
 
 	mu                 sync.Mutex
@@ -133,14 +135,25 @@ func (w *world) patrol() *Patrol {
 
 func (w *world) status() report.Status {
 	s := report.Status{Healthy: true}
-	w.must(w.register.Report(w.t.Context(), w.cluster, &s))
+	w.must(w.register.Report(w.t.Context(), &s))
 	return s
+}
+
+// advance keeps the cursor as the runner does.
+func (w *world) advance(p *Patrol) {
+	w.t.Helper()
+	if w.progress.Finished {
+		w.progress.Cursor = nil
+	}
+	var err error
+	w.progress, err = p.Step(w.t.Context(), w.progress.Cursor)
+	w.must(err)
 }
 
 // step takes one, and says how many objects are then known to be unreadable.
 func (w *world) step(p *Patrol, unreadable int) {
 	w.t.Helper()
-	w.must(p.step(w.t.Context()))
+	w.advance(p)
 	if s := w.status(); len(s.Check.Unreadable) != unreadable || s.Healthy != (unreadable == 0) {
 		w.t.Fatalf("healthy %v with %v, want %d unreadable", s.Healthy, s.Check.Unreadable, unreadable)
 	}
@@ -186,8 +199,8 @@ func TestAPatrolAsksOnlyItsOwnSiteAndGoesOnWhereTheLastStopped(t *testing.T) {
 	}
 	w.lose(ids[len(ids)-1])
 	w.step(w.patrol(), 1)
-	if pass := w.status().Check.Passes[0]; pass.Finished == 0 {
-		t.Errorf("%+v", pass)
+	if !w.progress.Finished {
+		t.Errorf("%+v", w.progress)
 	}
 }
 
@@ -224,7 +237,7 @@ func TestWhatIsOnlyOutOfReachIsNotCalledLost(t *testing.T) {
 	w.put("k")
 	w.silent = w.volume.Where(func(n topology.NodeID) bool { return int(n) > shape.Width() })
 	w.down = w.silent
-	w.must(w.patrol().step(t.Context()))
+	w.advance(w.patrol())
 	s := w.status()
 	if s.Healthy || len(s.Check.Unreadable) > 0 || len(s.Check.Unreachable) != 1 || strings.Contains(fmt.Sprint(s.Problems), "delete") {
 		t.Errorf("healthy %v, with %+v and %+v", s.Healthy, s.Check, s.Problems)

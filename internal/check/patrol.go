@@ -8,27 +8,28 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/time/rate"
 
 	"github.com/regrow-archive/regrow/code"
-	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/jobs"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
-	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
+// JobName is that of the background job whose steps a Patrol takes.
+const JobName = "check"
+
 const (
-	stepEvery = time.Second
 	// lookupsPerStep is about each node's share. A 15 TB disk has 24 million fragments, so a pass takes three days.
 	lookupsPerStep = 100
-	// An index that is not in memory makes each of those a seek. So the patrol rests for many times as long as they took.
-	restRatio     = 20
-	longestRest   = 30 * time.Second
-	recheckAtOnce = 16
-	saveEvery     = time.Minute
+	recheckAtOnce  = 16
 )
+
+// Rate rests for many times as long as a step's lookups took, since an index that is not in memory makes each a seek.
+var Rate = jobs.Rate{Least: time.Second, Most: 30 * time.Second, RestRatio: 20}
 
 // Patrol checks the whole catalog against its own site's nodes, again and again.
 //
@@ -39,76 +40,54 @@ type Patrol struct {
 	Checker
 	Register Register
 	Site     topology.SiteID
-	OnDuty   func() bool                   // one gateway in each site is; two only repeat each other's work
 	Down     func(*volume.Volume) code.Set // the positions, in all sites, that are known to be out of reach
 	Log      *slog.Logger
 
-	progress *progress // nil until it is loaded
-	savedAt  time.Time
-	took     time.Duration // the last step's lookups
-	demanded map[volume.ID]time.Time
+	demanded map[volume.ID]time.Time // nil before the first step
 	alarms   rate.Sometimes
 }
 
-// Run patrols while this gateway is on duty, until ctx ends.
-func (p *Patrol) Run(ctx context.Context) {
-	complaints := rate.Sometimes{Interval: time.Minute}
-	p.alarms.Interval = time.Minute
-	for pace.Sleep(ctx, min(max(stepEvery, restRatio*p.took), longestRest)) == nil {
-		if !p.OnDuty() {
-			p.progress = nil
-		} else if err := p.step(ctx); err != nil && ctx.Err() == nil {
-			complaints.Do(func() { p.Log.Warn("cannot check the catalog against the nodes", "error", err) })
-		}
+// Step looks again at some of the listed objects, and checks the next page. Its cursor is a catalog.Place.
+func (p *Patrol) Step(ctx context.Context, cursor []byte) (jobs.Progress, error) {
+	if p.demanded == nil {
+		p.demanded, p.alarms.Interval = make(map[volume.ID]time.Time), time.Minute
 	}
-}
-
-func (p *Patrol) step(ctx context.Context) error {
-	if p.progress == nil {
-		saved := new(progress)
-		if err := p.Register.Read(ctx, progressKey(p.Site), saved); err != nil {
-			return err
-		}
-		p.progress, p.demanded = saved, make(map[volume.ID]time.Time)
+	progress, walk := jobs.Progress{Cursor: cursor}, catalog.Walk{Local: true}
+	if cbor.Unmarshal(cursor, &walk.Place) != nil {
+		walk.Place = catalog.Place{}
 	}
 	list, err := p.Register.list(ctx)
 	if err != nil {
-		return err
+		return progress, err
 	}
 	grades := make(map[catalog.Name]Grade)
 	if err := p.recheck(ctx, list, grades); err != nil {
-		return err
+		return progress, err
 	}
 
-	c, walk := p.Cluster(), catalog.Walk{Local: true, Place: p.progress.Place}
+	c := p.Cluster()
 	objects, done, err := p.Catalog.Next(ctx, &walk, lookupsPerStep*len(c.Sites[p.Site].Nodes)/c.PerSite)
 	if err != nil {
-		return err
+		return progress, err
 	}
 	here, checked := p.Look(ctx, objects, protocol.InIndex, &p.Site), int64(len(objects))
-	p.took = here.Took
+	progress.Busy = here.Took
 	objects = slices.DeleteFunc(objects, func(o catalog.Stored) bool {
 		listed := slices.ContainsFunc(list, func(e entry) bool { return e.Name == o.Name })
 		return listed || !here.lacks(o) && here.grade(o, p.Down) < InDanger
 	})
 	if err := p.regrade(ctx, objects, grades); err != nil {
-		return err
+		return progress, err
 	}
 
 	// One write has both what was mended and what was found, so that the list is never empty in between. While
 	// it has no room for all that is unreadable here, the pass waits, and so nothing that was found is forgotten.
 	if complete, err := p.Register.enter(ctx, grades); err != nil || !complete {
-		return err
+		return progress, err
 	}
-	p.progress.Place, p.progress.Checked = walk.Place, p.progress.Checked+checked
-	if done {
-		p.progress.Checked, p.progress.Finished = 0, time.Now().UnixMilli()
-	}
-	if time.Since(p.savedAt) < saveEvery {
-		return nil
-	}
-	p.savedAt = time.Now()
-	return clustermap.UpdateRecord(ctx, p.Register.Records, progressKey(p.Site), func(progress) progress { return *p.progress })
+	progress.Done, progress.Finished = checked, done
+	progress.Cursor, err = cbor.Marshal(walk.Place)
+	return progress, err
 }
 
 // recheck examines a few of the listed objects, and goes on to more while some have got better.

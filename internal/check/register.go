@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
-	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 )
@@ -20,7 +19,7 @@ const (
 	listKey = "check/objects"
 )
 
-// Register keeps the objects that are in danger or worse, and each site's place in its pass. It is in the
+// Register keeps the objects that are in danger or worse. It is in the
 // map's group, so it outlasts restarts, and a status reads it without crossing a link.
 type Register struct{ clustermap.Records }
 
@@ -29,15 +28,6 @@ type entry struct {
 	Name  catalog.Name
 	Grade Grade
 }
-
-// progress is one site's.
-type progress struct {
-	Place    catalog.Place `cbor:"1,keyasint"`
-	Checked  int64         `cbor:"2,keyasint"` // objects, in this pass
-	Finished int64         `cbor:"3,keyasint"` // the last pass, in Unix milliseconds
-}
-
-func progressKey(site topology.SiteID) string { return fmt.Sprint("check/site/", site) }
 
 // regrade gives the list with these grades in it, as far as there is room. complete says that every
 // unreadable object found some.
@@ -81,8 +71,8 @@ func (r Register) enter(ctx context.Context, grades map[catalog.Name]Grade) (com
 	return complete, err
 }
 
-// Report adds the register to a status.
-func (r Register) Report(ctx context.Context, c *topology.Cluster, s *report.Status) error {
+// Report adds the register to a status that has its jobs.
+func (r Register) Report(ctx context.Context, s *report.Status) error {
 	s.Check = report.Check{Unreadable: []string{}, InDanger: []string{}, Unreachable: []string{}}
 	list, err := r.list(ctx)
 	if err != nil {
@@ -118,12 +108,8 @@ func (r Register) Report(ctx context.Context, c *topology.Cluster, s *report.Sta
 			Action: "Take nothing down, and start any node that still has its disk. `regrow check` gives the full list.",
 		})
 	}
-	for _, site := range c.Sites {
-		var p progress
-		if err := r.Read(ctx, progressKey(site.ID), &p); err != nil {
-			return err
-		}
-		s.Check.Passes = append(s.Check.Passes, report.Pass{Site: site.Name, Checked: p.Checked, Finished: p.Finished})
+	for _, site := range s.ShardsOf(JobName) {
+		s.Check.Passes = append(s.Check.Passes, report.Pass{Site: site.Name, Checked: site.Done, Finished: site.Finished})
 	}
 	return nil
 }

@@ -51,7 +51,7 @@ func (g *Gateway) newPatrol() *check.Patrol {
 	return &check.Patrol{
 		Checker:  check.Checker{Cluster: g.Cluster, Catalog: g.S3.Catalog, Map: g.Map, Inspect: inspect},
 		Register: check.Register{Records: g.Map.Records()},
-		Site:     g.Self.Site, OnDuty: g.relay.First, Down: g.knownDown, Log: g.Log,
+		Site:     g.Self.Site, Down: g.knownDown, Log: g.Log,
 	}
 }
 

@@ -1,7 +1,6 @@
 // Package gateway is the role that faces clients and other sites. It puts S3 in front of the catalog
-// and the archive, runs the site's relay, and gathers the cluster's status. One gateway in each
-// site also checks the catalog against the nodes, prunes it and takes backups, and they share the recoding and the
-// counting of usage. Beside backups, it stores only its logbook and the receipts of its last changes.
+// and the archive, runs the site's relay, and gathers the cluster's status. The gateways also share
+// the background jobs, which jobs.go lists. Beside backups, it stores only its logbook and the receipts of its last changes.
 package gateway
 
 import (
@@ -33,6 +32,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/gateway/recode"
 	"github.com/regrow-archive/regrow/internal/gateway/relay"
 	"github.com/regrow-archive/regrow/internal/gateway/s3"
+	"github.com/regrow-archive/regrow/internal/jobs"
 	"github.com/regrow-archive/regrow/internal/logbook"
 	"github.com/regrow-archive/regrow/internal/meta"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
@@ -72,6 +72,7 @@ type Gateway struct {
 	disputes     dispute.Queue
 	certificates certwatch.Watch
 	backups      backup.Schedule
+	jobs         *jobs.Runner
 	logbook      *logbook.Book
 	receipts     *receipts.Files
 
@@ -112,13 +113,9 @@ func New(c Config) *Gateway {
 	g.recoder = g.newRecoder(archiveFor(pace.Recode))
 	g.patrol = g.newPatrol()
 	g.doomed = check.NewDoomed(&g.patrol.Checker, g.archive.Labels)
-	g.certificates = certwatch.Watch{
-		Cluster: c.Cluster, Site: c.Self.Site, OnDuty: g.relay.First, HTTPS: c.S3.CertFile != "", Records: c.Map.Records(),
-	}
-	g.backups = backup.Schedule{
-		Cluster: g.metadata, Self: c.Self, Dir: c.Dir, Now: g.clock.Now, Log: c.Log,
-		OnDuty: func() bool { return g.relay.First() && c.Map.Snapshot().Founded() },
-	}
+	g.certificates = certwatch.Watch{Cluster: c.Cluster, Site: c.Self.Site, HTTPS: c.S3.CertFile != "", Records: c.Map.Records()}
+	g.backups = backup.Schedule{Cluster: g.metadata, Self: c.Self, Dir: c.Dir, Now: g.clock.Now}
+	g.jobs = g.newJobs()
 	g.logbook = g.newLogbook()
 	g.S3.Record = g.logbook.Add
 	g.S3.Cluster, g.S3.Archive, g.S3.Live, g.S3.Ready = c.Cluster, g.archive, g.Live, g.Ready
@@ -198,17 +195,12 @@ func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
 	wg.Go(func() { g.watcher.Run(rest) })
 	wg.Go(func() { g.clock.Run(rest) })
 	wg.Go(func() { g.relay.Run(rest) })
-	wg.Go(func() { g.recoder.Run(rest) })
 	servers, ctx := errgroup.WithContext(ctx)
-	wg.Go(func() { g.patrol.Run(ctx) })
+	wg.Go(func() { g.runJobs(ctx) })
 	wg.Go(func() { g.disputes.Run(ctx, g.patrol.Inspect, g.Log) })
 	for group := range stripe.Group(len(g.Groups) - 1) {
 		wg.Go(func() { g.tally(ctx, group) })
 	}
-	wg.Go(func() { g.prune(ctx) })
-	wg.Go(func() { g.restate(ctx) })
-	wg.Go(func() { g.certificates.Run(ctx) })
-	wg.Go(func() { g.backups.Run(ctx) })
 	servers.Go(func() error { return g.server.Serve(rest, inside, g.Identity, g.Log) })
 	servers.Go(func() error {
 		defer stopRest()

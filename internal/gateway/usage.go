@@ -11,22 +11,14 @@ import (
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/gateway/recode"
+	"github.com/regrow-archive/regrow/internal/jobs"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
 // tally keeps a catalog group's usage whenever that is this gateway's job, until ctx ends.
 func (g *Gateway) tally(ctx context.Context, group stripe.Group) {
 	mine := func() bool {
-		c := g.Cluster()
-		var all []string
-		for _, site := range c.Sites {
-			for _, p := range site.Gateways {
-				all = append(all, p.Name)
-			}
-		}
-		first := func(s recode.Shard) bool { return s.Group == group && s.Slice == 0 }
-		return slices.ContainsFunc(recode.Assign(len(c.Groups)-1, all, g.relay.Answers, g.Self.Name), first)
+		return g.jobs.Owns(jobs.Shard{Candidates: jobs.Rotate(jobs.Gateways(g.Cluster().Sites...), int(group))})
 	}
 	notes := rate.Sometimes{Interval: time.Minute}
 	pace.Every(ctx, 2*time.Second, func() {

@@ -131,8 +131,7 @@ func (h *leader) pollGateway(ctx context.Context, w *polled) {
 	sharers := slices.DeleteFunc(slices.Clone(h.cluster.Sites[h.site].Gateways), func(g *topology.Process) bool {
 		return g.Name != w.Name && !slices.Contains(answering, g.Name)
 	})
-	first := len(sharers) > 0 && sharers[0].Name == w.Name
-	w.told = protocol.GatewayPoll{Receipt: h.receiptFor(w), View: h.core.View(), Gateways: len(sharers), First: first}
+	w.told = protocol.GatewayPoll{Receipt: h.receiptFor(w), View: h.core.View(), Gateways: len(sharers)}
 	q := w.told
 	h.mu.Unlock()
 

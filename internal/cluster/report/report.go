@@ -8,28 +8,29 @@ import "slices"
 type Status struct {
 	// Healthy means that every acknowledged stripe has all its fragments on nodes that answer,
 	// and that no problem is an Error.
-	Healthy           bool          `json:"healthy"`
-	Problems          []Problem     `json:"problems"`
-	Topology          uint64        `json:"topology"` // the latest version that a process runs
-	Profile           string        `json:"profile"`
-	ToleratedFailures int           `json:"tolerated_failures"`
-	StripesByMissing  map[int]int64 `json:"stripes_by_missing"`
-	StripesByMargin   map[int]int64 `json:"stripes_by_margin"`
-	LostStripes       int64         `json:"lost_stripes"`     // that repair has too few fragments of
-	StoredBytes       int64         `json:"stored_bytes"`     // before coding
-	ThreeSiteBytes    int64         `json:"three_site_bytes"` // of those, stored while a site was out
-	CopiedBytes       int64         `json:"copied_bytes"`     // of those, in small objects that are kept as whole copies
-	FragmentBytes     int64         `json:"fragment_bytes"`   // what all of them take on the nodes, with every fragment there
-	WritableVolumes   int           `json:"writable_volumes"`
-	WritesRefused     string        `json:"writes_refused,omitempty"` // why, if they are
-	Repair            Repair        `json:"repair"`
-	Check             Check         `json:"check"`
-	Metadata          []Group       `json:"metadata"`
-	Backup            *Backup       `json:"backup,omitempty"`
-	Sites             []Site        `json:"sites"`
-	Links             []Link        `json:"links"`
-	Maintenance       []Window      `json:"maintenance,omitempty"`
-	Time              int64         `json:"time_ms"` // the cluster's, in Unix milliseconds
+	Healthy           bool            `json:"healthy"`
+	Problems          []Problem       `json:"problems"`
+	Topology          uint64          `json:"topology"` // the latest version that a process runs
+	Profile           string          `json:"profile"`
+	ToleratedFailures int             `json:"tolerated_failures"`
+	StripesByMissing  map[int]int64   `json:"stripes_by_missing"`
+	StripesByMargin   map[int]int64   `json:"stripes_by_margin"`
+	LostStripes       int64           `json:"lost_stripes"`     // that repair has too few fragments of
+	StoredBytes       int64           `json:"stored_bytes"`     // before coding
+	ThreeSiteBytes    int64           `json:"three_site_bytes"` // of those, stored while a site was out
+	CopiedBytes       int64           `json:"copied_bytes"`     // of those, in small objects that are kept as whole copies
+	FragmentBytes     int64           `json:"fragment_bytes"`   // what all of them take on the nodes, with every fragment there
+	WritableVolumes   int             `json:"writable_volumes"`
+	WritesRefused     string          `json:"writes_refused,omitempty"` // why, if they are
+	Repair            Repair          `json:"repair"`
+	Check             Check           `json:"check"`
+	Metadata          []Group         `json:"metadata"`
+	Backup            *Backup         `json:"backup,omitempty"`
+	Jobs              []BackgroundJob `json:"jobs,omitempty"`
+	Sites             []Site          `json:"sites"`
+	Links             []Link          `json:"links"`
+	Maintenance       []Window        `json:"maintenance,omitempty"`
+	Time              int64           `json:"time_ms"` // the cluster's, in Unix milliseconds
 }
 
 // Window is a node, a rack or a site that is in maintenance.

@@ -15,15 +15,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/jobs"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/rpc/route"
 )
 
 const (
-	lookEvery    = 20 * time.Second
 	lookLimit    = 3 * time.Second
 	looksAtOnce  = 16
 	mostRecorded = 2 // in each site; they are usually issued together, and `regrow certs renew` mends them all
@@ -33,7 +32,6 @@ const (
 type Watch struct {
 	Cluster func() *topology.Cluster
 	Site    topology.SiteID
-	OnDuty  func() bool
 	HTTPS   bool // the gateways serve S3 over TLS
 	Records clustermap.Records
 }
@@ -46,14 +44,12 @@ type certificate struct {
 
 func key(site topology.SiteID) string { return fmt.Sprint("certificates/", site) }
 
-// Run watches while this gateway is on duty, until ctx ends.
-func (w Watch) Run(ctx context.Context) {
-	pace.Every(ctx, time.Second, func() {
-		if w.OnDuty() {
-			_ = w.record(ctx) // a map that takes no writes is a problem in the status already
-			pace.Sleep(ctx, lookEvery)
-		}
-	})
+// Rate is that of Step.
+var Rate = jobs.Every(20 * time.Second)
+
+// Step looks at every port of the site.
+func (w Watch) Step(ctx context.Context, _ []byte) (jobs.Progress, error) {
+	return jobs.Progress{}, w.record(ctx)
 }
 
 func (w Watch) record(ctx context.Context) error {

@@ -11,9 +11,7 @@
 // A copy's label names the write that it stands for, so that a restore does not take it for a new
 // version. The parts of an unfinished upload are left until it is completed.
 //
-// The catalog is dealt out to the gateways in shards, and each shard's cursor is stored, so a gateway that
-// restarts or takes a shard over goes on where the last one stopped. Gateways that disagree about who has a
-// shard are two recoders.
+// The catalog is dealt out to the gateways in shards: see package jobs.
 //
 // It runs once every site has been in for a while, also during a heal. The disks' queues and the links then
 // give it a small share.
@@ -31,10 +29,10 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/jobs"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
@@ -46,7 +44,6 @@ const (
 	copiesAtOnce = 128
 
 	pageObjects = 1024
-	saveEvery   = time.Minute // while nothing is copied
 )
 
 // Archive stores and fetches bytes, in the traffic class of recoding.
@@ -59,88 +56,47 @@ type Archive interface {
 type Recoder struct {
 	Catalog *catalog.Catalog
 	Archive Archive
-	Cursors Cursors
 	Memory  int
 	Narrow  func(volume.ID) bool       // whether a volume is on three sites
-	Shards  func() []Shard             // this gateway's, just now
 	SitesIn func() bool                // whether writes go to four sites
 	Work    func(context.Context) bool // whether anything is stored on three. It asks every site
 	Timing  func() topology.Timing
 	Log     *slog.Logger
 
-	copied, failed atomic.Int64 // bytes, in this pass
+	inSince time.Time // see Calm
 }
 
-// Run recodes whenever there is reason to, until ctx ends.
-func (r *Recoder) Run(ctx context.Context) {
-	for ctx.Err() == nil {
-		calm, err := r.awaitCalm(ctx)
-		if err != nil {
-			return
-		}
-		r.during(calm)
+// Rate has no rest within a pass, since the disks' queues and the links pace the copies. What is left on three sites after
+// one may be garbage that is not freed yet, or unfinished uploads, so the next waits for that.
+func (r *Recoder) Rate() jobs.Rate {
+	t := r.Timing()
+	return jobs.Rate{BetweenPasses: t.ReclaimAfter + t.DeadAfter, Most: t.AuditEvery}
+}
+
+// step recodes a page of a shard. The cursor passes only objects that have been tried.
+func (r *Recoder) step(ctx context.Context, s Shard, after []byte) (jobs.Progress, error) {
+	if after == nil && !r.Work(ctx) {
+		return jobs.Progress{Finished: true}, ctx.Err()
 	}
-}
-
-// during makes passes until the calm ends. What is left on three sites after one may be garbage that is not freed
-// yet, or unfinished uploads, so the rests grow while nothing is copied.
-func (r *Recoder) during(ctx context.Context) {
-	for rest := time.Duration(0); ctx.Err() == nil; {
-		shards := r.Shards()
-		var copied, failed int64
-		var err error
-		if len(shards) > 0 && r.Work(ctx) {
-			copied, failed, err = r.pass(ctx, shards)
-		}
-		if ctx.Err() == nil && (copied+failed > 0 || err != nil) {
-			r.Log.Info("went through the catalog to recode", "bytes", copied, "failed_bytes", failed, "error", err)
-		}
-		t := r.Timing()
-		rest = min(2*rest, t.AuditEvery)
-		if copied > 0 || rest == 0 {
-			rest = t.ReclaimAfter + t.DeadAfter
-		}
-		for end := time.Now().Add(rest); ctx.Err() == nil && time.Now().Before(end) && slices.Equal(shards, r.Shards()); {
-			pace.Sleep(ctx, min(time.Until(end), lookEvery))
-		}
+	page, after, err := r.Catalog.Page(ctx, s.Group, after, pageObjects)
+	if err != nil {
+		return jobs.Progress{}, err
 	}
-}
-
-// pass takes each shard from its cursor to its end.
-func (r *Recoder) pass(ctx context.Context, shards []Shard) (copied, failed int64, err error) {
-	for _, s := range shards {
-		err = errors.Join(err, r.walk(ctx, s))
+	copied, failed := r.copyAll(ctx, slices.DeleteFunc(page, func(e catalog.Entry) bool { return !s.has(e.Key()) }))
+	if copied+failed > 0 {
+		r.Log.Info("recoded a page of the catalog", "shard", s, "bytes", copied, "failed_bytes", failed)
 	}
-	return r.copied.Swap(0), r.failed.Swap(0), err
+	return jobs.Progress{Cursor: after, Done: copied, Finished: after == nil}, ctx.Err()
 }
 
-// walk stops early if the shard goes to another gateway. The cursor passes only objects that have been tried.
-func (r *Recoder) walk(ctx context.Context, s Shard) error {
-	after, err := r.Cursors.Load(ctx, s)
-	for saved := time.Now(); err == nil && slices.Contains(r.Shards(), s); {
-		var page []catalog.Entry
-		if page, after, err = r.Catalog.Page(ctx, s.Group, after, pageObjects); err != nil {
-			return err
-		}
-		before := r.copied.Load()
-		r.copyAll(ctx, slices.DeleteFunc(page, func(e catalog.Entry) bool { return !s.has(e.Key()) }))
-		if err = ctx.Err(); err == nil && (after == nil || r.copied.Load() > before || time.Since(saved) > saveEvery) {
-			err, saved = r.Cursors.Save(ctx, s, after), time.Now()
-		}
-		if after == nil {
-			break
-		}
-	}
-	return err
-}
-
-// copyAll recodes the narrow writes of some objects. One that fails waits for the next pass.
-func (r *Recoder) copyAll(ctx context.Context, entries []catalog.Entry) {
+// copyAll recodes the narrow writes of some objects, and counts their bytes. One that fails waits for the next pass.
+func (r *Recoder) copyAll(ctx context.Context, entries []catalog.Entry) (copiedBytes, failedBytes int64) {
 	var wg sync.WaitGroup
-	defer wg.Wait()
+	var copied, failed atomic.Int64
 	var complaint sync.Once
 	size := int64(r.Memory / memoryPerByte)
 	room := semaphore.NewWeighted(size)
+all:
 	for _, e := range entries {
 		writes, largest := e.Writes(), int64(0) // any of its copies may be the one that reads them all
 		for _, w := range writes {
@@ -156,20 +112,22 @@ func (r *Recoder) copyAll(ctx context.Context, entries []catalog.Entry) {
 				weight = min(max(w.Size(), size/copiesAtOnce), size)
 			}
 			if room.Acquire(ctx, weight) != nil {
-				return
+				break all
 			}
 			wg.Go(func() {
 				defer room.Release(weight)
 				switch err := r.recode(ctx, e, w, sums); {
 				case err == nil:
-					r.copied.Add(w.Size())
+					copied.Add(w.Size())
 				case !errors.Is(err, catalog.ErrPrecondition) && ctx.Err() == nil:
-					r.failed.Add(w.Size())
+					failed.Add(w.Size())
 					complaint.Do(func() { r.Log.Warn("cannot recode", "bucket", e.Bucket, "key", e.Key(), "error", err) })
 				}
 			})
 		}
 	}
+	wg.Wait()
+	return copied.Load(), failed.Load()
 }
 
 func (r *Recoder) narrow(extents []stripe.Extent) bool {

@@ -40,7 +40,6 @@ type world struct {
 	*testing.T
 	*catalog.Catalog
 
-	cursors sync.Map
 	mu      sync.Mutex
 	stripes map[stripe.ID][]byte
 	labels  map[stripe.ID]stripe.Label
@@ -131,29 +130,19 @@ func (w *world) traced(o *catalog.Object, parts []catalog.Part) *catalog.Object 
 	return o
 }
 
-func (w *world) Load(_ context.Context, s Shard) ([]byte, error) {
-	after, _ := w.cursors.LoadOrStore(s, []byte(nil))
-	return after.([]byte), nil
-}
-
-func (w *world) Save(_ context.Context, s Shard, after []byte) error {
-	w.cursors.Store(s, after)
-	return nil
-}
-
 func (w *world) recoder() *Recoder {
 	return &Recoder{
-		Catalog: w.Catalog, Archive: w, Cursors: w, Memory: 1 << 30, Narrow: func(v volume.ID) bool { return v == three },
-		Shards: func() []Shard { return []Shard{{Of: 1}} }, Log: slog.New(slog.DiscardHandler),
+		Catalog: w.Catalog, Archive: w, Memory: 1 << 30, Narrow: func(v volume.ID) bool { return v == three },
+		Work: func(context.Context) bool { return true }, Log: slog.New(slog.DiscardHandler),
 	}
 }
 
 func (w *world) pass() (failed int64) {
-	r := w.recoder()
-	_, failed, err := r.pass(w.Context(), r.Shards())
-	if err != nil {
-		w.Error(err)
+	page, after, err := w.Page(w.Context(), 0, nil, pageObjects)
+	if err != nil || after != nil {
+		w.Errorf("the page ends at %q: %v", after, err)
 	}
+	_, failed = w.recoder().copyAll(w.Context(), page)
 	return failed
 }
 
@@ -292,24 +281,22 @@ func TestAnotherGatewayGoesOnWhereOneStopped(t *testing.T) {
 	}
 	w.must(errors.Join(puts.Wait(), w.put("00000", "ab", three), w.put("last", "ab", three)))
 
-	// The first stops in its second page.
-	ctx, stop := context.WithCancel(t.Context())
-	first := w.recoder()
-	first.Narrow = func(v volume.ID) bool {
-		if after, _ := w.Load(ctx, Shard{Of: 1}); after != nil {
-			stop()
-		}
-		return v == three
+	first, whole := w.recoder(), Shard{Of: 1}
+	saved, err := first.step(t.Context(), whole, nil)
+	if saved.Done != 2 || saved.Finished || err != nil {
+		t.Fatalf("the first page gives %+v, %v", saved, err)
 	}
-	if copied, _, err := first.pass(ctx, first.Shards()); copied != 2 || !errors.Is(err, context.Canceled) {
-		t.Fatalf("it copied %d bytes: %v", copied, err)
+	// The first stops in its second page, which must not count as tried.
+	ctx, stop := context.WithCancel(t.Context())
+	first.Narrow = func(v volume.ID) bool { stop(); return v == three }
+	if p, err := first.step(ctx, whole, saved.Cursor); p.Done != 0 || !errors.Is(err, context.Canceled) {
+		t.Fatalf("it copied %d bytes: %v", p.Done, err)
 	}
 	second, seen := w.recoder(), 0
 	second.Memory = memoryPerByte // one copy at a time
 	second.Narrow = func(v volume.ID) bool { seen++; return v == three }
-	copied, _, err := second.pass(t.Context(), second.Shards())
-	if after, _ := w.Load(ctx, Shard{Of: 1}); copied != 2 || err != nil || seen > 20 || after != nil {
-		t.Errorf("it looked at %d stripes, copied %d bytes and stopped at %q: %v", seen, copied, after, err)
+	if p, err := second.step(t.Context(), whole, saved.Cursor); p.Done != 2 || err != nil || seen > 20 || !p.Finished {
+		t.Errorf("it looked at %d stripes, and gives %+v, %v", seen, p, err)
 	}
 }
 
@@ -323,7 +310,11 @@ func TestEveryKeyHasOneWorkerAndTheWorkIsEven(t *testing.T) {
 		alive, takers := workers[c.dead:], make(map[string]int)
 		for _, worker := range alive {
 			taken := 0
-			for _, s := range Assign(c.groups, workers, func(w string) bool { return slices.Contains(alive, w) }, worker) {
+			for n, dealt := range new(Recoder).Shards(c.groups, workers) {
+				if dealt.Owner(func(w string) bool { return slices.Contains(alive, w) }) != worker {
+					continue
+				}
+				s := split(c.groups, c.workers)[n]
 				for i := range keys {
 					if s.has(fmt.Sprint(i)) {
 						takers[fmt.Sprint(s.Group, "/", i)]++
@@ -355,12 +346,13 @@ func TestItWaitsUntilEverySiteHasBeenInForAWhile(t *testing.T) {
 				time.Sleep(minutes * time.Minute)
 			}
 		}()
-		spell, err := r.awaitCalm(t.Context())
-		if err != nil {
-			t.Fatal(err)
+		for !r.Calm() {
+			time.Sleep(time.Second)
 		}
 		began := time.Since(start).Truncate(time.Minute)
-		<-spell.Done()
+		for r.Calm() {
+			time.Sleep(time.Second)
+		}
 		if ended := time.Since(start).Truncate(time.Minute); began != 120*time.Minute || ended != 130*time.Minute {
 			t.Errorf("it ran from %s to %s", began, ended)
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/jobs"
 )
 
 // Shard is one gateway's piece of the work: the keys of a catalog group whose hash falls in one of so many slices.
@@ -22,29 +23,21 @@ func (s Shard) has(key string) bool {
 	return xxh3.HashStringSeed(key, 2)%uint64(s.Of) == uint64(s.Slice)
 }
 
-// Assign deals the catalog out to the workers, and gives the shards of one. Each shard's worker reads its whole
-// group, so groups are sliced only when there are more workers than groups. A worker that does not answer leaves
-// its shards to the next that does, and no other shard changes hands.
-func Assign(groups int, workers []string, answers func(string) bool, self string) (shards []Shard) {
-	if len(workers) == 0 {
-		return nil
-	}
-	of := (len(workers) + groups - 1) / groups
+// split cuts the catalog into at least one shard for each worker. A shard's worker reads its whole group, so groups are
+// sliced only when there are more workers than groups.
+func split(groups, workers int) (shards []Shard) {
+	of := (workers + groups - 1) / groups
 	for n := range groups * of {
-		for i := range workers {
-			if w := workers[(n+i)%len(workers)]; w == self {
-				shards = append(shards, Shard{stripe.Group(n / of), n % of, of})
-				break
-			} else if answers(w) {
-				break
-			}
-		}
+		shards = append(shards, Shard{stripe.Group(n / of), n % of, of})
 	}
 	return shards
 }
 
-// Cursors keep each shard's place in its group where every gateway can find it. nil is the start.
-type Cursors interface {
-	Load(context.Context, Shard) ([]byte, error)
-	Save(context.Context, Shard, []byte) error
+// Shards deals the catalog out to some gateways.
+func (r *Recoder) Shards(groups int, workers []string) (shards []jobs.Shard) {
+	for n, s := range split(groups, len(workers)) {
+		step := func(ctx context.Context, after []byte) (jobs.Progress, error) { return r.step(ctx, s, after) }
+		shards = append(shards, jobs.Shard{Name: s.String(), Candidates: jobs.Rotate(workers, n), Step: step})
+	}
+	return shards
 }

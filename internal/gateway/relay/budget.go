@@ -23,7 +23,7 @@ const spendAhead = 20 * time.Millisecond
 func (r *Relay) paced(ctx context.Context, to topology.SiteID, size int) func(n int) error {
 	l, spent, sent := r.links[to], 0, 0
 	return func(n int) error {
-		if err := r.awaitSettled(ctx); err != nil {
+		if err := r.AwaitSettled(ctx); err != nil {
 			return err
 		}
 		if budget := r.budget(to); budget > 0 && sent+n > spent {
@@ -42,9 +42,9 @@ func (r *Relay) paced(ctx context.Context, to topology.SiteID, size int) func(n 
 	}
 }
 
-// awaitSettled keeps a gateway that has just started from sending. Until it has read the map it knows no budget, and
+// AwaitSettled keeps a gateway that has just started from sending. Until it has read the map it knows no budget, and
 // until the others have probed it they own its links.
-func (r *Relay) awaitSettled(ctx context.Context) error {
+func (r *Relay) AwaitSettled(ctx context.Context) error {
 	select {
 	case <-r.settled:
 		return nil
@@ -85,7 +85,7 @@ func (r *Relay) serveSpend(ctx context.Context, q *protocol.SpendRequest) (*wire
 	if int(q.To) >= len(r.links) {
 		return nil, errors.New("the cluster file has no such site")
 	}
-	if err := r.awaitSettled(ctx); err != nil {
+	if err := r.AwaitSettled(ctx); err != nil {
 		return nil, err
 	}
 	return new(wire.Empty), r.links[q.To].budget.Fill(ctx, q.Bytes, repairOneIn)

@@ -1,0 +1,63 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/backup"
+	"github.com/regrow-archive/regrow/internal/check"
+	"github.com/regrow-archive/regrow/internal/gateway/certwatch"
+	"github.com/regrow-archive/regrow/internal/jobs"
+)
+
+const (
+	pruneEvery      = 10 * time.Minute
+	retryPruneAfter = 5 * time.Second
+	restateEvery    = 5 * time.Second // which is cheap unless a restore or audit_every has made it due
+)
+
+// newJobs lists the background work that the gateways share.
+func (g *Gateway) newJobs() *jobs.Runner {
+	perSite := func(step jobs.Step) func() []jobs.Shard {
+		return func() []jobs.Shard { return jobs.PerSite(g.Cluster(), step) }
+	}
+	once := func(step jobs.Step) func() []jobs.Shard {
+		return func() []jobs.Shard {
+			return []jobs.Shard{{Name: "all", Candidates: jobs.Gateways(g.Cluster().Sites...), Step: step}}
+		}
+	}
+	fixed := func(r jobs.Rate) func() jobs.Rate { return func() jobs.Rate { return r } }
+	founded := func() bool { return g.Map.Snapshot().Founded() }
+	pruneRate := jobs.Rate{Least: retryPruneAfter, Most: pruneEvery, BetweenPasses: pruneEvery}
+	return &jobs.Runner{
+		Self: g.Self.Name, Answers: g.relay.Answers, Records: g.Map.Records(), Now: g.clock.Now, Log: g.Log,
+		Jobs: []jobs.Job{
+			{Name: backup.JobName, Shards: perSite(g.backups.Step), Rate: g.backups.Rate, Ready: founded},
+			{Name: "certificates", Shards: perSite(g.certificates.Step), Rate: fixed(certwatch.Rate)},
+			{Name: check.JobName, Shards: perSite(g.patrol.Step), Rate: fixed(check.Rate), Ready: founded},
+			{Name: "prune", Shards: perSite(g.prune), Rate: fixed(pruneRate), Ready: founded},
+			{Name: "recode", Shards: g.recodeShards, Rate: g.recoder.Rate, Ready: g.recoder.Calm},
+			{Name: "restate", Shards: once(g.restate), Rate: fixed(jobs.Every(restateEvery)), Ready: founded},
+		},
+	}
+}
+
+// runJobs first waits for the cluster's time, and to know which gateways answer. Until then this one would own every shard.
+func (g *Gateway) runJobs(ctx context.Context) {
+	if g.clock.Await(ctx) == nil && g.relay.AwaitSettled(ctx) == nil {
+		g.jobs.Run(ctx)
+	}
+}
+
+// prune clears the catalog of old records. Healers may not change those.
+func (g *Gateway) prune(ctx context.Context, _ []byte) (jobs.Progress, error) {
+	if g.watcher.Begin()(ctx) != nil { // an old copy of the catalog would have it abort uploads that were completed since
+		return jobs.Progress{}, nil
+	}
+	return jobs.Progress{Finished: true}, g.S3.Catalog.WithReclaimAfter(g.Cluster().Timing.ReclaimAfter).Prune(ctx)
+}
+
+// restate sees to it that the nodes know of the buckets, the open uploads, and the versions that a restore has set aside.
+func (g *Gateway) restate(ctx context.Context, _ []byte) (jobs.Progress, error) {
+	return jobs.Progress{}, g.S3.Catalog.Restate(ctx, g.Cluster().Timing.AuditEvery)
+}

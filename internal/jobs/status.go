@@ -1,0 +1,43 @@
+package jobs
+
+import (
+	"context"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+)
+
+func pauseKey(job string) string { return "jobs/paused/" + job }
+
+// SetPaused pauses or resumes a job in every gateway. A step that is under way is cancelled, and repeated later.
+func SetPaused(ctx context.Context, records Records, job string, paused bool) error {
+	return records.Set(ctx, map[string]any{pauseKey(job): paused})
+}
+
+func isPaused(ctx context.Context, records Records, job string) (paused bool, _ error) {
+	err := records.Read(ctx, pauseKey(job), &paused)
+	return paused, err
+}
+
+// Report adds every job to a status, with its shards as their owners last saved them.
+func (r *Runner) Report(ctx context.Context, status *report.Status) error {
+	for _, j := range r.Jobs {
+		paused, err := isPaused(ctx, r.Records, j.Name)
+		if err != nil {
+			return err
+		} else if paused {
+			status.Add(report.JobIsPaused(j.Name))
+		}
+		line := report.BackgroundJob{Name: j.Name, Paused: paused, Shards: []report.Shard{}}
+		for _, s := range j.Shards() {
+			var saved state
+			if err := r.Records.Read(ctx, stateKey(j.Name, s.Name), &saved); err != nil {
+				return err
+			}
+			line.Shards = append(line.Shards, report.Shard{
+				Name: s.Name, Owner: r.owner(s), Done: saved.Done, Finished: saved.Finished, Failure: saved.Failure, FailedAt: saved.FailedAt,
+			})
+		}
+		status.Jobs = append(status.Jobs, line)
+	}
+	return nil
+}
