@@ -14,11 +14,11 @@ import (
 )
 
 type restoreCmd struct {
-	File string `arg:"" optional:"" help:"The latest file from 'regrow backup'." type:"existingfile"`
+	File string `arg:"" optional:"" help:"A backup. The default is the latest that the gateways have." type:"existingfile"`
 	// NoBackup restores from the fragments alone: 5,000 objects of 20 kB took 2.7 s in a lab. It is off so that nobody forgets a
 	// backup by mistake, and has every stripe of an empty group read. Use it if there is none, or a group is only behind. See
 	// journal/out-of-trouble.md.
-	NoBackup bool `help:"There is no backup: read every stripe instead."`
+	NoBackup bool `help:"Read every stripe instead. A gateway's backup is used all the same if the nodes no longer know of every change."`
 	// Group brings back records that a group has lost unnoticed. It is off because the group is closed meanwhile. Use it after records
 	// were deleted or forged, as when the status names unreferenced objects. There is no gain to measure. See
 	// journal/out-of-trouble.md.
@@ -38,14 +38,15 @@ func (*restoreCmd) Help() string {
 	return "Fills the etcd groups that are empty, merges into those that have gone back in time, and leaves the others " +
 		"alone. The nodes and the members must be running, and gateways and healers may be. Objects that neither " +
 		"the group nor the backup has are read from the fragments. See docs/recovery.md for the limits.\n\n" +
-		example("regrow restore /backups/regrow-2027-01-04 --dry-run", "regrow restore /backups/regrow-2027-01-04")
+		example("regrow restore --dry-run", "regrow restore", "regrow restore /backups/regrow-2027-01-04")
 }
 
 func (c *restoreCmd) Run(ctx context.Context) error {
-	if c.NoBackup == (c.File != "") {
-		return errors.New("name a backup file, or say --no-backup")
+	if c.NoBackup && c.File != "" {
+		return errors.New("name a backup file or say --no-backup, but not both")
 	}
-	return c.restore(ctx, recovery.Options{Backup: c.File, Merge: c.Group, DryRun: c.DryRun, AcceptLoss: c.AcceptLoss})
+	scheduled := c.File == "" && !c.NoBackup
+	return c.restore(ctx, recovery.Options{Backup: c.File, Scheduled: scheduled, Merge: c.Group, DryRun: c.DryRun, AcceptLoss: c.AcceptLoss})
 }
 
 func (f clusterFlags) restore(ctx context.Context, o recovery.Options) error {
@@ -108,7 +109,7 @@ func describeRestore(w io.Writer, r *recovery.Report, dryRun bool) {
 		fmt.Fprintf(w, "These buckets refuse overwrites and deletes for now, since any may have been made write-once: %s. "+
 			"Run `regrow bucket write-once` or `regrow bucket confirm` for each.\n", strings.Join(r.UnconfirmedBuckets, ", "))
 	}
-	if !dryRun {
-		fmt.Fprintln(w, "Take a new backup.")
+	if r.Backup != "" {
+		fmt.Fprintf(w, "The backup was %s.\n", r.Backup)
 	}
 }

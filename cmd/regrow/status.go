@@ -103,7 +103,7 @@ func (c *statusCmd) show(sample monitor.Sample) error {
 
 func printBackup(w io.Writer, b *report.Backup) {
 	if b == nil {
-		fmt.Fprintln(w, "No backup is known. Set `backups` in the cluster file, and apply it.")
+		fmt.Fprintln(w, "No backup has been taken yet.")
 	} else {
 		fmt.Fprintf(w, "The last backup began %s ago: %s, by %s.\n", units.Seconds(b.AgeSeconds), b.File, b.By)
 	}

@@ -30,6 +30,8 @@ type Source struct {
 	Map     *clientv3.Client
 	Catalog *catalog.Catalog
 	Clock   *clock.Clock
+
+	RootSecret RootSecret
 }
 
 // Saved says what a backup holds.
@@ -43,7 +45,7 @@ type Saved struct {
 }
 
 // Take writes the metadata to a file, while the cluster serves. The file holds every change that
-// was acknowledged before the call, and secrets. A failed backup leaves an older file as it was.
+// was acknowledged before the call. A failed backup leaves an older file as it was.
 func Take(ctx context.Context, c Source, path string, progress func(objects int)) (*Saved, error) {
 	// A restore looks for what the backup lacks from its date on, so that must not be ahead, as this machine's clock may be.
 	began, h := c.Clock.Now(), &Header{Cluster: c.File.Name, Groups: len(c.File.Groups) - 1, Began: c.Clock.AtLeast()}
@@ -82,10 +84,14 @@ func Take(ctx context.Context, c Source, path string, progress func(objects int)
 	if h.Buckets, err = c.Catalog.Buckets(ctx); err != nil {
 		return nil, err
 	}
-	if h.AccessKeys, err = c.Catalog.AccessKeys(ctx); err != nil {
+	keys, err := c.Catalog.AccessKeys(ctx)
+	if err == nil {
+		err = h.encryptKeys(keys, c.RootSecret)
+	}
+	if err != nil {
 		return nil, err
 	}
-	saved := &Saved{Began: began, Volumes: len(m.Volumes), Buckets: len(h.Buckets), AccessKeys: len(h.AccessKeys)}
+	saved := &Saved{Began: began, Volumes: len(m.Volumes), Buckets: len(h.Buckets), AccessKeys: len(keys)}
 	return saved, atomicfile.Stream(path, 0o600, func(w io.Writer) error {
 		return write(w, h, func(g stripe.Group, add func(Item) error) error {
 			group := c.Catalog.Contents(g)

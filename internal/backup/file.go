@@ -39,12 +39,14 @@ type Header struct {
 	Disks      map[topology.NodeID]uint32 // as of the Map: see DisksOf. Not in a backup of 0.1.0
 	Nonces     lineage.Nonces             // read before the buckets and keys
 	Buckets    []catalog.Bucket
-	AccessKeys []*catalog.AccessKey
-	Positions  []stripe.Position `cbor:",omitempty"` // of each group, before its export. Not in a backup of 0.1.0
+	AccessKeys []*catalog.AccessKey // only a backup of 0.1 has them in the file: see DecryptKeys
+	Positions  []stripe.Position    `cbor:",omitempty"` // of each group, before its export. Not in a backup of 0.1.0
 	// Ended are those of the Buckets that were deleted while the backup ran. Their entries may be of a later bucket of the name, and
 	// are not read. Whatever is still under that name was written after Began, so the nodes tell of it.
 	Ended    []string `cbor:",omitempty"`
 	Sections []int64  // where each group's begins, and where the last ends
+
+	EncryptedKeys []byte `cbor:",omitempty"` // AES-256-GCM of the S3 keys' CBOR, with the nonce in front
 }
 
 // Item has one of its fields set.

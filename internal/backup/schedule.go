@@ -1,13 +1,15 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"time"
 
@@ -16,7 +18,9 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/jobs"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/release"
 )
 
 // JobName is that of the background job whose steps a Schedule takes.
@@ -27,17 +31,14 @@ const (
 	restRatio = 4 // so backups have the metadata for a fifth of the time at most
 
 	backupsRecord = "backups"
-	backupName    = "regrow-20060102T150405Z.backup"
 )
-
-// ownFile matches a scheduled backup, or with the dot in front one that was being written when its gateway died.
-var ownFile = regexp.MustCompile(`^(regrow-\d{8}T\d{6}Z\.backup|\.regrow-\d{8}T\d{6}Z\.backup\.\d+)$`)
 
 // taken is what the map's group records of a site's backups, or under the empty name of the operators'.
 type taken struct {
 	Began    time.Time // of the last that succeeded
 	By, File string
-	Due      time.Time `cbor:",omitzero"` // when the first was, until one has succeeded
+	Settings []byte    `cbor:",omitempty"` // as hashed just before
+	Due      time.Time `cbor:",omitzero"`  // when the first was, until one has succeeded
 }
 
 func note(ctx context.Context, records clustermap.Records, site string, change func(*taken)) error {
@@ -58,6 +59,7 @@ func (s *Saved) Note(ctx context.Context, etcd clientv3.KV, path string) error {
 // Schedule takes a site's backups, so that each site has its own. It runs in the gateways, which may read the S3 keys.
 type Schedule struct {
 	Cluster func() Source
+	Map     func() *clustermap.Snapshot
 	Self    *topology.Process
 	Dir     string // the gateway's own folder
 	Now     func() time.Time
@@ -83,49 +85,70 @@ func (s Schedule) Step(ctx context.Context, _ []byte) (jobs.Progress, error) {
 			_ = note(ctx, records, other.Name, func(t *taken) { t.Due = s.Now() }) // or else next time
 		}
 	}
-	if last := all[site].Began; !last.IsZero() && s.Now().Sub(last).Abs() < c.File.Backups.Every {
+	settings, err := s.hashSettings(ctx, c)
+	if errors.Is(err, catalog.ErrUnavailable) { // which the status says already
 		return jobs.Progress{}, nil
+	} else if err != nil || !s.due(all[site], settings, c.File.Backups.Every) {
+		return jobs.Progress{}, err
 	}
 	began := time.Now()
 	done, err := s.take(ctx, c)
 	if err == nil {
+		done.Settings = settings
 		err = note(ctx, records, site, func(t *taken) { *t = done })
 	}
 	return jobs.Progress{Finished: true, Busy: time.Since(began)}, err
 }
 
-func (s Schedule) take(ctx context.Context, c Source) (taken, error) {
-	dir := filepath.Join(s.Dir, "backups")
-	if c.File.Backups.Dir != "" {
-		dir = filepath.Join(c.File.Backups.Dir, s.Self.Name)
+// hashSettings covers what a restore can learn only from a backup, and what a backup depends on. The release is among that
+// because an earlier one may have kept facts only in the catalog, as 0.1.0 did with dates and checksums.
+func (s Schedule) hashSettings(ctx context.Context, c Source) ([]byte, error) {
+	secret, err := c.RootSecret()
+	if err != nil {
+		return nil, err
 	}
-	if err := errors.Join(os.MkdirAll(dir, 0o700), prune(dir, c.File.Backups.Keep, "")); err != nil {
+	h, m := sha256.New(), s.Map().Saved()
+	fmt.Fprintln(h, release.Version, secret, c.File.Backups.Dir, m.Era, m.Draining, m.Budgets, m.Limits)
+	err = c.Catalog.HashSettings(ctx, h)
+	return h.Sum(nil), err
+}
+
+func (s Schedule) due(last taken, settings []byte, every time.Duration) bool {
+	if s.Now().Sub(last.Began).Abs() >= every || !bytes.Equal(last.Settings, settings) {
+		return true
+	} else if last.By != s.Self.Name {
+		return false
+	}
+	_, err := os.Stat(last.File) // the gateway may have a new disk
+	return err != nil
+}
+
+func (s Schedule) take(ctx context.Context, c Source) (taken, error) {
+	dir, name := s.folder(), s.Now().UTC().Format(backupName)
+	if err := errors.Join(os.MkdirAll(dir, 0o700), prune(dir, c.File.Backups, "")); err != nil {
 		return taken{}, err
 	}
-	name := s.Now().UTC().Format(backupName)
 	saved, err := Take(ctx, c, filepath.Join(dir, name), func(int) {})
 	if err != nil {
 		return taken{}, err
 	}
-	return taken{Began: saved.Began, By: s.Self.Name, File: filepath.Join(dir, name)}, prune(dir, c.File.Backups.Keep, name)
+	return taken{Began: saved.Began, By: s.Self.Name, File: filepath.Join(dir, name)}, prune(dir, c.File.Backups, name)
 }
 
-// prune deletes unfinished backups, and all but so many of the others. newest stays whatever the clock once said.
-func prune(dir string, keep int, newest string) error {
-	entries, err := os.ReadDir(dir)
-	if newest != "" {
-		keep--
+// coveringSites must each have a backup of a change before its verdict may go, so that to lose a site leaves one.
+const coveringSites = 2
+
+// Covered gives the time before which every change is in the scheduled backups of enough sites, or zero. An operator's
+// backups do not count, since a restore could not find them.
+func Covered(ctx context.Context, records clustermap.Records, c *topology.Cluster) (time.Time, error) {
+	var all map[string]taken
+	err := records.Read(ctx, backupsRecord, &all)
+	dates := make([]time.Time, coveringSites)
+	for _, site := range c.Sites {
+		dates = append(dates, all[site.Name].Began)
 	}
-	for _, e := range slices.Backward(entries) {
-		switch name := e.Name(); {
-		case name == newest || !ownFile.MatchString(name):
-		case name[0] != '.' && keep > 0:
-			keep--
-		default:
-			err = errors.Join(err, os.Remove(filepath.Join(dir, name)))
-		}
-	}
-	return err
+	slices.SortFunc(dates, time.Time.Compare)
+	return dates[len(dates)-coveringSites], err
 }
 
 // Report adds the latest backup, and the sites' failures, to a status that has its jobs.

@@ -11,6 +11,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/meta/metatest"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
 // withJob is a status in which no site's job has failed.
@@ -70,8 +71,35 @@ func TestOnlyOldScheduledBackupsAreDeleted(t *testing.T) {
 	for _, name := range []string{day(1), day(2), day(3), day(9), "." + day(4) + ".123", "mine.backup"} {
 		must(0, os.WriteFile(filepath.Join(dir, name), nil, 0o600))
 	}
-	must(0, prune(dir, 2, day(2)))
+	must(0, prune(dir, topology.Backups{Every: 24 * time.Hour, Keep: 2}, day(2)))
 	if left := must(filepath.Glob(filepath.Join(dir, "*"))); len(left) != 3 || filepath.Base(left[1]) != day(2) || filepath.Base(left[2]) != day(9) {
 		t.Errorf("%v are left", left)
+	}
+}
+
+func TestExtraBackupsDoNotPushOutEarlierDays(t *testing.T) {
+	dir := t.TempDir()
+	hour := func(n time.Duration) string { return filepath.Join(dir, epoch.Add(n*time.Hour).Format(backupName)) }
+	for _, n := range []time.Duration{1, 25, 49, 50, 51} {
+		must(0, os.WriteFile(hour(n), nil, 0o600))
+	}
+	must(0, prune(dir, topology.Backups{Every: 24 * time.Hour, Keep: 3}, filepath.Base(hour(51))))
+	if left := must(filepath.Glob(filepath.Join(dir, "*"))); !slices.Equal(left, []string{hour(1), hour(25), hour(51)}) {
+		t.Errorf("%v are left", left)
+	}
+}
+
+func TestAGatewayHandsOutNothingButFinishedBackups(t *testing.T) {
+	s := Schedule{Cluster: func() Source { return Source{File: new(topology.Cluster)} }, Dir: t.TempDir()}
+	must(0, os.Mkdir(s.folder(), 0o700))
+	own := epoch.Format(backupName)
+	for _, name := range []string{own, "." + own + ".123", "../" + own, "other"} {
+		must(0, os.WriteFile(filepath.Join(s.folder(), name), []byte("text"), 0o600))
+		if _, err := s.read(t.Context(), &protocol.ReadBackupRequest{Name: name}); (err == nil) != (name == own) {
+			t.Errorf("%s gives %v", name, err)
+		}
+	}
+	if names := *must(s.list(t.Context(), nil)); !slices.Equal(names, []string{own}) {
+		t.Errorf("it lists %v", names)
 	}
 }

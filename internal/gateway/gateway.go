@@ -114,7 +114,8 @@ func New(c Config) *Gateway {
 	g.patrol = g.newPatrol()
 	g.doomed = check.NewDoomed(&g.patrol.Checker, g.archive.Labels)
 	g.certificates = certwatch.Watch{Cluster: c.Cluster, Site: c.Self.Site, HTTPS: c.S3.CertFile != "", Records: c.Map.Records()}
-	g.backups = backup.Schedule{Cluster: g.metadata, Self: c.Self, Dir: c.Dir, Now: g.clock.Now}
+	g.backups = backup.Schedule{Cluster: g.metadata, Map: c.Map.Snapshot, Self: c.Self, Dir: c.Dir, Now: g.clock.Now}
+	g.backups.Serve(g.server)
 	g.jobs = g.newJobs()
 	g.logbook = g.newLogbook()
 	g.S3.Record = g.logbook.Add

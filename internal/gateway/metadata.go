@@ -17,7 +17,10 @@ import (
 var errMapEmpty = errors.New("it is empty, so the cluster is new or the map was erased")
 
 func (g *Gateway) metadata() backup.Source {
-	return backup.Source{File: g.Cluster(), Map: g.Groups[0].Client, Catalog: g.S3.Catalog, Clock: g.clock}
+	return backup.Source{
+		File: g.Cluster(), Map: g.Groups[0].Client, Catalog: g.S3.Catalog, Clock: g.clock,
+		RootSecret: func() (string, error) { return g.S3.RootSecret, nil },
+	}
 }
 
 // examineGroups tries every etcd group. One that takes writes but is not in use, as when it was erased,

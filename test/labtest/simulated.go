@@ -139,7 +139,8 @@ func (c *Cluster) simulate(args []string) ([]byte, error) {
 		})
 	case "restore":
 		err = client.WithMetadata(ctx, func(cluster recovery.Cluster) (err error) {
-			result, err = recovery.Restore(ctx, cluster, recovery.Options{Backup: line.Restore.File, Merge: line.Restore.Group, Progress: quiet})
+			r := line.Restore
+			result, err = recovery.Restore(ctx, cluster, recovery.Options{Backup: r.File, Scheduled: r.File == "" && !r.NoBackup, Merge: r.Group, Progress: quiet})
 			return err
 		})
 	}

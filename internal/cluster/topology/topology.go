@@ -59,9 +59,7 @@ type Cluster struct {
 	Timing Timing
 	// Steps (`steps`) gains nothing in production, so it is off. It is for tests: see lab.Options.TinySteps.
 	Steps Steps
-	// Backups (`backups`) spares a restore of an empty group from reading every stripe, and saves the S3 keys, which no stripe has.
-	// The time saved was not measured. It is off without that section, and its files hold the S3 secrets. The file that `regrow init`
-	// writes has the section: keep it, unless you run `regrow backup` yourself. See journal/recovery.md and docs/recovery.md.
+
 	Backups Backups
 
 	Workload Workload
@@ -93,9 +91,9 @@ type Cluster struct {
 
 // Backups is the schedule on which one gateway of each site saves the metadata.
 type Backups struct {
-	Every time.Duration // zero for none
-	Keep  int           // by each gateway
-	Dir   string        // in which each gateway has a folder; if empty, it uses its own
+	Every time.Duration
+	Keep  int    // periods of Every, of each of which a gateway keeps its last
+	Dir   string // in which each gateway has a folder; if empty, it uses its own
 }
 
 // Steps are the most that repair and the disks take on at a time, as of a process's start. Zero is the usual size, which is

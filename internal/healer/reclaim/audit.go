@@ -2,6 +2,7 @@ package reclaim
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -139,7 +140,7 @@ func (a *auditor) run(ctx context.Context, sampled func(stripe.Blob) bool) (n in
 		}
 	}
 	if err == nil && through == listing.End {
-		err = a.holdRestated(ctx)
+		err = errors.Join(a.holdRestated(ctx), a.holdUnsaved(ctx))
 	}
 	return n, through, err
 }

@@ -102,6 +102,9 @@ type Config struct {
 
 	Reprieves *Reprieves // the same for every term
 
+	// BackedUp gives the time before which the backups have every change, or zero.
+	BackedUp func(context.Context) (time.Time, error)
+
 	// Begin is called before metadata is read. Nothing is erased on its word unless confirm then succeeds.
 	Begin func() (confirm func(context.Context) error)
 }

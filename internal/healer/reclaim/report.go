@@ -50,7 +50,7 @@ func (r *Reclaimer) Report(to *protocol.SiteReport) {
 			Kind: "verdicts-pile-up", Severity: report.Warning, Subject: site,
 			Text: fmt.Sprintf("Site %s keeps %s stripes of verdicts, %s in all, and some have been held back for over %v.",
 				site, units.Count(to.Site.Verdicts.Stripes), units.Bytes(to.Site.Verdicts.Bytes), longestHold(t)),
-			Action: "They wait for older garbage to be erased, and for the audit. Deal with the site's other problems in `regrow status`, above all unreferenced-data.",
+			Action: "They wait for backups, for older garbage to be erased, and for the audit. Deal with the site's other problems in `regrow status`, above all no-recent-backup and unreferenced-data.",
 		})
 	}
 	if p.Stopped {

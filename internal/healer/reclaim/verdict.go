@@ -23,8 +23,8 @@ const (
 )
 
 // horizon is the time before which a site has nothing that a restore could take for an object although no key has it.
-// A verdict is needed only against such a write, which is older than itself. So each pass of the audit finds a horizon, and
-// the next frees the verdicts before it. That takes no record of keys, and no word from other sites.
+// Once the backups cover a verdict, it is needed only against such a write, which is older than itself. So each pass of the
+// audit finds a horizon, and the next frees the verdicts before it. That takes no record of keys.
 //
 // Times are the cluster's, in Unix milliseconds. The zero value frees nothing. It is saved with the audit's progress.
 type horizon struct {
@@ -115,6 +115,18 @@ func (a *auditor) holdRestated(ctx context.Context) error {
 		a.progress.Finding = a.progress.Finding.heldAt(g, since)
 	}
 	return err
+}
+
+// holdUnsaved keeps the verdicts that the backups do not cover. Nothing else tells a restore of an object's date, or of a delete.
+func (a *auditor) holdUnsaved(ctx context.Context) error {
+	covered, err := a.BackedUp(ctx)
+	if err != nil {
+		return err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.progress.Finding.All = min(a.progress.Finding.All, max(covered.UnixMilli(), 0))
+	return nil
 }
 
 // holdAll is for a volume that cannot be listed after some stripe, and may have anything there.

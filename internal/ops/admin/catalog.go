@@ -11,6 +11,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
 // WithCatalog runs f, which must be safe to repeat, from each site in turn until the catalog answers.
@@ -43,6 +44,11 @@ func (c *Client) catalogFrom(site topology.SiteID, f func(*catalog.Catalog) erro
 	return f(catalog.New(groups))
 }
 
+func (c *Client) rootSecret() (string, error) {
+	_, secret, err := pki.RootKey(c.keys)
+	return secret, err
+}
+
 // WithMetadata runs f once, on the latest topology, from the first site that reaches the cluster map.
 func (c *Client) WithMetadata(ctx context.Context, f func(recovery.Cluster) error) error {
 	if err := c.catchUp(ctx); err != nil {
@@ -54,7 +60,7 @@ func (c *Client) WithMetadata(ctx context.Context, f func(recovery.Cluster) erro
 			return err
 		}
 		failure = c.catalogFrom(site, func(objects *catalog.Catalog) error {
-			return f(recovery.Cluster{File: c.Cluster(), Map: etcd, Catalog: objects, Via: c.via, Latest: c.askAround})
+			return f(recovery.Cluster{File: c.Cluster(), Map: etcd, Catalog: objects, Via: c.via, Latest: c.askAround, RootSecret: c.rootSecret})
 		})
 		return nil
 	})

@@ -57,14 +57,17 @@ func (r *restore) diagnose(ctx context.Context) error {
 	}
 	r.Progress("asking the nodes", 0, 0)
 	r.said = census.Testimonies(ctx, r.File.Sites, r.Via) // first, or a new token would seem lost
-	live, err := clustermap.Load(ctx, r.Map)
+	lost, err := r.Catalog.Lost(ctx)
 	if err == nil {
-		err = r.startFrom(live)
+		err = r.chooseBackup(ctx, lost)
 	}
 	if err != nil {
 		return err
 	}
-	lost, err := r.Catalog.Lost(ctx)
+	live, err := clustermap.Load(ctx, r.Map)
+	if err == nil {
+		err = r.startFrom(live)
+	}
 	if err != nil {
 		return err
 	}
@@ -101,6 +104,7 @@ func (r *restore) diagnose(ctx context.Context) error {
 	if len(r.Merge) == 0 && !slices.ContainsFunc(r.groups, group.restored) {
 		return errors.New("no etcd group is empty or behind the nodes; to merge into one all the same, name it with --group")
 	}
+	r.decryptKeys()
 	return nil
 }
 

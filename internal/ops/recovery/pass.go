@@ -299,6 +299,7 @@ func (p *pass) collect(ctx context.Context) error {
 		return err
 	}
 	p.obey(writes)
+	p.disownUnsaved(writes)
 	found := len(writes)
 	writes = slices.DeleteFunc(writes, p.missedTheMap)
 	p.report.Malformed += found - len(writes)

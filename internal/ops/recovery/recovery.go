@@ -1,4 +1,4 @@
-// Package recovery backs up the metadata, and rebuilds it from a backup and the nodes.
+// Package recovery rebuilds the metadata from a backup and the nodes.
 //
 // The nodes are the truth about what exists. They say which slots they hold, a fragment's manifest
 // gives its volume's shape, and the label in front of each run of bytes names its object. Verdicts
@@ -39,6 +39,8 @@ type Cluster struct {
 	// Latest asks the healers and the nodes for a later topology than File. Only a restore needs it.
 	Latest func(context.Context) (*topology.Cluster, error)
 	Wall   clock.Wall // optional: stands for this machine's clock
+
+	RootSecret backup.RootSecret
 }
 
 // clock goes by the gateways' clocks if enough of them run, and otherwise by this machine's.
@@ -60,6 +62,6 @@ type Progress func(step string, done, total int)
 
 // Backup is backup.Take for an operator.
 func Backup(ctx context.Context, c Cluster, path string, progress Progress) (*backup.Saved, error) {
-	source := backup.Source{File: c.File, Map: c.Map, Catalog: c.Catalog, Clock: c.clock(ctx)}
+	source := backup.Source{File: c.File, Map: c.Map, Catalog: c.Catalog, Clock: c.clock(ctx), RootSecret: c.RootSecret}
 	return backup.Take(ctx, source, path, func(objects int) { progress("saving the catalog", objects, 0) })
 }

@@ -21,6 +21,7 @@ const maxExamples = 20
 // Options say what to restore from, and how.
 type Options struct {
 	Backup     string   // a file; without one, every stripe that a group does not know is read
+	Scheduled  bool     // in the place of a file, the gateways' latest backup. Any restore takes that if it must: see source.go
 	NoneEmpty  bool     // refuse if a group is empty, since the operator has not said that there is no backup
 	Merge      []string // groups to merge into although they do not seem to be behind
 	Resume     string   // optional: a folder that keeps what has been read until a restore finishes
@@ -31,6 +32,7 @@ type Options struct {
 
 // Report says what a restore did, or would do.
 type Report struct {
+	Backup       string   `json:"backup,omitempty"` // that it started from
 	LostGroups   []string `json:"lost_groups"`
 	MergedGroups []string `json:"merged_groups"` // which were live but behind
 	SilentNodes  []string `json:"silent_nodes"`
@@ -63,6 +65,7 @@ type restore struct {
 	Options
 	now           func() time.Time // the cluster's
 	backup        *backup.File     // nil if there is none
+	fetched       *os.File         // behind it, if it is a gateway's
 	header        backup.Header
 	report        Report
 	said          lineage.Testimonies
@@ -93,10 +96,13 @@ func Restore(ctx context.Context, c Cluster, o Options) (_ *Report, err error) {
 			return nil, err
 		}
 		defer file.Close()
-		if err := r.openBackup(file); err != nil {
+		b, err := r.readBackup(file)
+		if err != nil {
 			return nil, err
 		}
+		r.useBackup(b, o.Backup)
 	}
+	defer func() { r.fetched.Close() }() // which does nothing if there is none
 	if err := r.diagnose(ctx); err != nil {
 		return nil, err
 	} else if !slices.ContainsFunc(r.groups, group.restored) {
@@ -127,21 +133,6 @@ func Restore(ctx context.Context, c Cluster, o Options) (_ *Report, err error) {
 		err = r.open(ctx, into)
 	}
 	return &r.report, err
-}
-
-func (r *restore) openBackup(file *os.File) error {
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	if r.backup, err = backup.Open(file, info.Size()); err != nil {
-		return err
-	}
-	r.header = r.backup.Header
-	if h, groups := r.header, len(r.File.Groups)-home; h.Cluster != r.File.Name || h.Groups != groups {
-		return fmt.Errorf("the backup is of cluster %q with %d catalog groups, not of %q with %d", h.Cluster, h.Groups, r.File.Name, groups)
-	}
-	return nil
 }
 
 func (r *restore) doubt(format string, args ...any) {

@@ -55,7 +55,8 @@ func run(t *testing.T, command ...string) []byte {
 	return out
 }
 
-// record stores something of each kind in a lab, and packs its disks. It leaves out the lab's private keys.
+// record stores something of each kind in a lab, and packs its disks. Of the lab's keys it takes only the
+// first S3 key, which opens the backup.
 func record(t *testing.T) {
 	c := labtest.Start(t, "--nodes-per-site", "12", "--racks-per-site", "6", "--rtt", "0", "--copies-up-to", "2KiB")
 	ctx, client, has := t.Context(), c.Clients[0], contents{Deleted: "deleted", WriteOnce: load.Object{Key: "kept", Size: 100}}
@@ -108,7 +109,8 @@ func record(t *testing.T) {
 	c.Must(os.Rename(string(c.PKI()), filepath.Join(c.Dir, "public")))
 	c.Must(os.WriteFile(filepath.Join(c.Dir, "lab.json"), []byte(`{"version": 1}`), 0o600))
 	run(t, "tar", "--create", "--sparse", "--hole-detection=raw", "--owner=0", "--group=0", "--xz", "--file", releases+release.Version+".tar.xz",
-		"--directory", c.Dir, "data", "backup", "public/trust", "contents.json", "lab.json")
+		"--directory", c.Dir, "data", "backup", "public/trust", "--transform=s,^public/root-key,pki/root-key,", "public/root-key.json",
+		"contents.json", "lab.json")
 	c.Must(os.Rename(filepath.Join(c.Dir, "public"), string(c.PKI())))
 }
 
@@ -129,16 +131,17 @@ func TestWhatEachReleaseStoredIsRead(t *testing.T) {
 	}
 }
 
-func readRelease(t *testing.T, file string) {
-	var has contents
-	c := labtest.StartIn(t, func(dir string) {
+// startOn starts a lab of this release on the disks in a recording, and gives the version of the topology that those ran.
+func startOn(t *testing.T, file string) (c *labtest.Cluster, was topology.Version) {
+	c = labtest.StartIn(t, func(dir string) {
 		run(t, "tar", "--extract", "--no-same-owner", "--file", file, "--directory", dir)
-		text, _ := os.ReadFile(filepath.Join(dir, "contents.json"))
 		cluster, err := edition.Read(pki.Folder(filepath.Join(dir, "public")))
-		if err = errors.Join(err, json.Unmarshal(text, &has)); err != nil || cluster.Edition.Version != has.Topology {
-			t.Fatalf("its topology is not version %d: %v", has.Topology, err)
+		if err != nil {
+			t.Fatal(err)
 		}
-		if err := lab.WriteCluster(filepath.Join(dir, "cluster.yaml"), cluster); err != nil { // with new keys, which have not expired
+		was = cluster.Edition.Version
+		cluster.Timing.AuditEvery = 24 * time.Hour                                            // so that no verdict is freed, and the recorded backup stays good
+		if err := lab.WriteCluster(filepath.Join(dir, "cluster.yaml"), cluster); err != nil { // with new certificates, which have not expired
 			t.Fatal(err)
 		}
 		marks, _ := filepath.Glob(filepath.Join(dir, "data", "*", "authority-*"))
@@ -148,6 +151,16 @@ func readRelease(t *testing.T, file string) {
 			}
 		}
 	})
+	return c, was
+}
+
+func readRelease(t *testing.T, file string) {
+	var has contents
+	c, version := startOn(t, file)
+	text, _ := os.ReadFile(filepath.Join(c.Dir, "contents.json"))
+	if err := json.Unmarshal(text, &has); err != nil || version != has.Topology {
+		t.Fatalf("its topology is not version %d: %v", has.Topology, err)
+	}
 	c.Stored = has.Objects
 	keyed := fixture.ClientOf(c, labtest.Bucket, load.Credentials{AccessKey: has.Key.ID, SecretKey: has.Key.Secret})
 	once := fixture.ClientOf(c, writeOnceBucket, load.Credentials{})
@@ -180,6 +193,7 @@ func readRelease(t *testing.T, file string) {
 		t.Errorf("repair counts %+v", s.Repair.Totals)
 	}
 
+	fixture.LoseBackups(c, c.Processes("gateway", "")...) // so that it is the recorded one that is read
 	fixture.EraseMembers(c, "")
 	if r := fixture.RestoreMetadata(c, filepath.Join(c.Dir, "backup")); int(r.FromBackup) != len(has.Objects)+1 {
 		t.Errorf("%+v", r)

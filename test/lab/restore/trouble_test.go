@@ -189,9 +189,7 @@ func TestTheClusterTakesItsOwnBackups(t *testing.T) {
 	c := labtest.Start(t, strings.Fields(fixture.SmallAndSlowToFree)...)
 	kept := fixture.PutSmall(t, c, "kept", 20)[0]
 	_, keyed := fixture.NewKey(t, c)
-	if b := c.Status().Backup; b != nil {
-		t.Fatalf("%+v", b)
-	}
+	c.Await("there is one by default", func(s *report.Status) bool { return s.Backup != nil })
 	dir := t.TempDir()
 	c.Must(os.WriteFile(filepath.Join(dir, "b-gateway1"), nil, 0o600)) // in the place of its folder
 	c.Must(os.WriteFile(filepath.Join(dir, "b-gateway2"), nil, 0o600))

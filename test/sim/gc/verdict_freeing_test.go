@@ -273,6 +273,7 @@ func TestARestoreLeavesDeletedWhatOneSiteHasNotFreed(t *testing.T) {
 		time.Sleep(time.Minute)
 		c.Await("two sites have none of its verdicts", func(*report.Status) bool { return !fixture.KeepsVerdictsBefore(t, c, deleted, 2) })
 		c.Lab("kill", c.Nodes("b")...)
+		fixture.LoseBackups(c, c.Processes("gateway", "")...)
 		fixture.EraseMembers(c, "catalog1")
 		fixture.RestoreMetadata(c, "--no-backup")
 		c.Lab("start", c.Nodes("b")...)

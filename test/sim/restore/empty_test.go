@@ -67,13 +67,14 @@ func TestBucketsAndUploadsThatHoldNothingAreAsClientsWereTold(t *testing.T) {
 			return func() {
 				time.Sleep(10 * time.Second)
 				rollBackCatalog(c, revisions...)
-				fixture.RestoreMetadata(c)
+				fixture.RestoreMetadata(c, "--no-backup")
 			}
 		},
 		"their first verdicts have been freed": func(t *testing.T, c *labtest.Cluster) func() {
 			return func() {
 				now := time.Now()
 				c.Await("none of them", func(*report.Status) bool { return !fixture.KeepsVerdictsBefore(t, c, now, 4) })
+				fixture.LoseBackups(c, c.Processes("gateway", "")...)
 				fixture.EraseMembers(c, "catalog")
 				fixture.RestoreMetadata(c, "--no-backup")
 			}
