@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/backup"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
 // A restore is exact if its backup has each change whose verdict has been freed. Healers free a verdict only once the
@@ -122,8 +120,7 @@ func (r *restore) freedSinceBackup(g stripe.Group) bool {
 	if never := time.UnixMilli(0).Add(clocksDiffer); began.Before(never) { // the horizon of a site that has freed nothing
 		began = never
 	}
-	h := r.horizonsOf(g)
-	return h.passed(verdict{Verdict: catalog.Verdict{Modified: began.UnixMilli()}}, slices.Collect(maps.Keys(h)))
+	return r.horizonsOf(g).mayHaveFreed(began)
 }
 
 // decryptKeys has a doubt if S3 keys would be lost.
