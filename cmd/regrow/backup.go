@@ -18,7 +18,7 @@ type backupCmd struct {
 
 func (*backupCmd) Help() string {
 	return "Saves the cluster map, buckets, S3 keys and every object's record, while the cluster serves. " +
-		"The file holds the keys' secrets. Keep it outside the cluster, with the cluster file and its pki folder.\n\n" +
+		"The S3 keys in it are encrypted under pki/root-key.json. Keep it outside the cluster, and the cluster file and its pki folder too.\n\n" +
 		example("regrow backup /backups/regrow-$(date +%F) --cluster cluster.yaml")
 }
 

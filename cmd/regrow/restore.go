@@ -19,6 +19,9 @@ type restoreCmd struct {
 	// backup by mistake, and has every stripe of an empty group read. Use it if there is none, or a group is only behind. See
 	// journal/out-of-trouble.md.
 	NoBackup bool `help:"Read every stripe instead. A gateway's backup is used all the same if the nodes no longer know of every change."`
+	// TrustBackup brings back records that the later backups lack, and lets a restore go on when those, or the old root key, are
+	// gone. It is off because deleted objects may then return. There is no gain to measure. See journal/backups-cover-verdicts.md.
+	TrustBackup bool `help:"Use just the file that is named, or none, even if it is too old or its S3 keys cannot be decrypted."`
 	// Group brings back records that a group has lost unnoticed. It is off because the group is closed meanwhile. Use it after records
 	// were deleted or forged, as when the status names unreferenced objects. There is no gain to measure. See
 	// journal/out-of-trouble.md.
@@ -46,7 +49,9 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 		return errors.New("name a backup file or say --no-backup, but not both")
 	}
 	scheduled := c.File == "" && !c.NoBackup
-	return c.restore(ctx, recovery.Options{Backup: c.File, Scheduled: scheduled, Merge: c.Group, DryRun: c.DryRun, AcceptLoss: c.AcceptLoss})
+	return c.restore(ctx, recovery.Options{
+		Backup: c.File, Scheduled: scheduled, TrustBackup: c.TrustBackup, Merge: c.Group, DryRun: c.DryRun, AcceptLoss: c.AcceptLoss,
+	})
 }
 
 func (f clusterFlags) restore(ctx context.Context, o recovery.Options) error {
@@ -111,5 +116,8 @@ func describeRestore(w io.Writer, r *recovery.Report, dryRun bool) {
 	}
 	if r.Backup != "" {
 		fmt.Fprintf(w, "The backup was %s.\n", r.Backup)
+	}
+	for _, warning := range r.Warnings {
+		fmt.Fprintf(w, "Warning: %s.\n", warning)
 	}
 }

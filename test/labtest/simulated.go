@@ -58,9 +58,9 @@ type commands struct {
 	} `cmd:""`
 	Backup  names `cmd:""`
 	Restore struct {
-		JSON, NoBackup bool
-		Group          []string
-		File           string `arg:"" optional:""`
+		JSON, NoBackup, TrustBackup bool
+		Group                       []string
+		File                        string `arg:"" optional:""`
 	} `cmd:""`
 	Bucket struct {
 		WriteOnce names `cmd:""`
@@ -140,7 +140,9 @@ func (c *Cluster) simulate(args []string) ([]byte, error) {
 	case "restore":
 		err = client.WithMetadata(ctx, func(cluster recovery.Cluster) (err error) {
 			r := line.Restore
-			result, err = recovery.Restore(ctx, cluster, recovery.Options{Backup: r.File, Scheduled: r.File == "" && !r.NoBackup, Merge: r.Group, Progress: quiet})
+			result, err = recovery.Restore(ctx, cluster, recovery.Options{
+				Backup: r.File, Scheduled: r.File == "" && !r.NoBackup, TrustBackup: r.TrustBackup, Merge: r.Group, Progress: quiet,
+			})
 			return err
 		})
 	}

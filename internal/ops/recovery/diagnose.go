@@ -108,8 +108,7 @@ func (r *restore) diagnose(ctx context.Context) error {
 	if len(r.Merge) == 0 && !slices.ContainsFunc(r.groups, group.restored) {
 		return errors.New("no etcd group is empty or behind the nodes; to merge into one all the same, name it with --group")
 	}
-	r.decryptKeys()
-	return nil
+	return r.decryptKeys()
 }
 
 // mapFits says that the live map has every slot where the nodes do, and no epoch that it cannot have reached. Restoring the

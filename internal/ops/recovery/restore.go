@@ -20,14 +20,15 @@ const maxExamples = 20
 
 // Options say what to restore from, and how.
 type Options struct {
-	Backup     string   // a file; without one, every stripe that a group does not know is read
-	Scheduled  bool     // in the place of a file, the gateways' latest backup. Any restore takes that if it must: see source.go
-	NoneEmpty  bool     // refuse if a group is empty, since the operator has not said that there is no backup
-	Merge      []string // groups to merge into although they do not seem to be behind
-	Resume     string   // optional: a folder that keeps what has been read until a restore finishes
-	DryRun     bool
-	AcceptLoss bool // go on although some data may be out of reach. It will be freed if it returns
-	Progress   Progress
+	Backup      string   // a file; without one, every stripe that a group does not know is read
+	Scheduled   bool     // in the place of a file, the gateways' latest backup. Any restore takes that if it must: see source.go
+	NoneEmpty   bool     // refuse if a group is empty, since the operator has not said that there is no backup
+	Merge       []string // groups to merge into although they do not seem to be behind
+	Resume      string   // optional: a folder that keeps what has been read until a restore finishes
+	DryRun      bool
+	AcceptLoss  bool // go on although some data may be out of reach. It will be freed if it returns
+	TrustBackup bool // use Backup, or none, although it is too old or its S3 keys cannot be decrypted
+	Progress    Progress
 }
 
 // Report says what a restore did, or would do.
@@ -57,7 +58,8 @@ type Report struct {
 	Partial    int      `json:"partial_stripes"`   // which cannot be decoded, and will be freed
 	Malformed  int      `json:"malformed_entries"` // stripes, writes and volumes that no gateway can have written
 	Unreadable int      `json:"unreadable_writes"`
-	Doubts     []string `json:"doubts"` // what needs AcceptLoss
+	Doubts     []string `json:"doubts"`             // what needs AcceptLoss
+	Warnings   []string `json:"warnings,omitempty"` // about the backup
 }
 
 type restore struct {

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,20 +48,41 @@ func (r *restore) chooseBackup(ctx context.Context, lost []bool) error {
 	}
 	// What 0.1.0 wrote after its last backup has no verdicts. It is in the backup that the upgrade took.
 	beforeVerdicts := r.backup != nil && r.header.Positions == nil && slices.Contains(lost, true)
-	if !r.Scheduled && !beforeVerdicts && !leavesGap() {
-		return nil
+	var unfetched error
+	if r.Scheduled || !r.TrustBackup && (beforeVerdicts || leavesGap()) {
+		unfetched = r.fetchLatest(ctx)
 	}
-	err := r.fetchLatest(ctx)
 	switch {
 	case ctx.Err() != nil:
 		return ctx.Err()
-	case r.Scheduled && r.backup == nil:
-		return fmt.Errorf("%w; start the gateways, name a backup file, or say --no-backup", err)
-	case r.backup != nil && leavesGap():
-		r.doubt("the nodes no longer know of all changes since the backup of %s, so what was deleted may come back (%v). "+
-			"Start the gateways, which have later backups, or name one of their files", r.header.Began.UTC().Format(time.RFC3339), cmp.Or(err, errNoneLater))
+	case r.Scheduled && unfetched != nil:
+		return fmt.Errorf("%w; start the gateways, name a backup file, or say --no-backup", unfetched)
+	case !r.Scheduled && r.fetched != nil:
+		r.warn("a gateway's backup was used, since the nodes no longer know of every change. To do without it, add --trust-backup")
 	}
-	return nil
+	if !leavesGap() {
+		return nil
+	}
+	gap := "some changes are in no backup that is used and no longer on the nodes, so dates may move and what was deleted may come back"
+	if unfetched != nil {
+		gap += fmt.Sprintf(" (%v)", unfetched)
+	}
+	if r.backup == nil { // which the operator has asked for
+		r.warn(gap)
+		return nil
+	}
+	return r.needTrust(gap, "Start the gateways, which have later backups, or name one of their files")
+}
+
+func (r *restore) warn(text string) { r.report.Warnings = append(r.report.Warnings, text) }
+
+// needTrust stops for a flaw of the backup. That is no doubt, since AcceptLoss would also give up data on nodes that are only off.
+func (r *restore) needTrust(flaw, advice string) error {
+	if r.TrustBackup || r.DryRun {
+		r.warn(flaw)
+		return nil
+	}
+	return fmt.Errorf("nothing was changed, because %s. %s, or add --trust-backup to go on all the same", flaw, advice)
 }
 
 var errNoneLater = errors.New("no gateway that answers has a backup that would do")
@@ -123,15 +143,16 @@ func (r *restore) freedSinceBackup(g stripe.Group) bool {
 	return r.horizonsOf(g).mayHaveFreed(began)
 }
 
-// decryptKeys has a doubt if S3 keys would be lost.
-func (r *restore) decryptKeys() {
+// decryptKeys stops if S3 keys would be lost.
+func (r *restore) decryptKeys() error {
 	g := r.groups[home]
 	if !g.restored() {
-		return
+		return nil
 	}
 	if err := r.header.DecryptKeys(r.RootSecret); err != nil && !g.sound {
-		r.doubt("%v. Put back the file that was in use when the backup was taken, or else make those keys again afterwards", err)
+		return r.needTrust(err.Error()+", so they cannot be restored", "Put back the root key that was in use when the backup was taken")
 	}
+	return nil
 }
 
 // disownUnsaved is for a group that is filled from a backup which leaves no gap. Had a write from long before then still

@@ -140,7 +140,6 @@ func startOn(t *testing.T, file string) (c *labtest.Cluster, was topology.Versio
 			t.Fatal(err)
 		}
 		was = cluster.Edition.Version
-		cluster.Timing.AuditEvery = 24 * time.Hour                                            // so that no verdict is freed, and the recorded backup stays good
 		if err := lab.WriteCluster(filepath.Join(dir, "cluster.yaml"), cluster); err != nil { // with new certificates, which have not expired
 			t.Fatal(err)
 		}
@@ -193,9 +192,8 @@ func readRelease(t *testing.T, file string) {
 		t.Errorf("repair counts %+v", s.Repair.Totals)
 	}
 
-	fixture.LoseBackups(c, c.Processes("gateway", "")...) // so that it is the recorded one that is read
 	fixture.EraseMembers(c, "")
-	if r := fixture.RestoreMetadata(c, filepath.Join(c.Dir, "backup")); int(r.FromBackup) != len(has.Objects)+1 {
+	if r := fixture.RestoreMetadata(c, filepath.Join(c.Dir, "backup"), "--trust-backup"); int(r.FromBackup) != len(has.Objects)+1 {
 		t.Errorf("%+v", r)
 	}
 	check()

@@ -170,6 +170,23 @@ func TestABucketAndAnUploadThatEndedLongAfterTheBackupStayEnded(t *testing.T) {
 	})
 }
 
+// The scheduled backups lack the record, so only the older one can give the object its key back.
+func TestATrustedBackupBringsBackARecordThatWasLostSince(t *testing.T) {
+	labtest.Simulate(t, fixture.FreesVerdictsSoon+" --grace-period 1h", func(t *testing.T, c *labtest.Cluster) {
+		lost, file := fixture.PutEach(t, c, "lost/", 1)[0], filepath.Join(t.TempDir(), "backup")
+		c.Run("backup", file)
+		fixture.PutEach(t, c, "later/", len(c.Clients)) // or a gateway would miss its last write, and fence the group
+		awaitVerdictsFreed(t, c)
+		fixture.LoseRecords(t, c, "lost/", true)
+		time.Sleep(10 * time.Second)
+		fixture.EraseMembers(c, "catalog1")
+		if r := fixture.RestoreMetadata(c, file, "--trust-backup"); r.Backup != file || len(r.Warnings) != 1 {
+			t.Errorf("it started from %s, and warns of %q", r.Backup, r.Warnings)
+		}
+		c.Must(fixture.SettledRead(t, c, c.Clients[0], lost))
+	})
+}
+
 func TestVerdictsWaitForTheBackupsOfTwoSites(t *testing.T) {
 	labtest.Simulate(t, fixture.FreesVerdictsSoon, func(t *testing.T, c *labtest.Cluster) {
 		gateways := c.Processes("gateway", "")

@@ -336,7 +336,7 @@ func TestAWriteWithNoVerdictThatABackupCaughtKeepsItsKey(t *testing.T) {
 			return err
 		}))
 		fixture.EraseMembers(c, "catalog2")
-		fixture.RestoreMetadata(c, backup)
+		fixture.RestoreMetadata(c, backup, "--trust-backup") // the nodes take that verdict for one that an audit has freed
 		hasOneOf(t, c, unanswered)
 	})
 }
