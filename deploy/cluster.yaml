@@ -32,9 +32,9 @@ timing:
   grace_period: 7d       # how long data that nothing refers to is kept before it is erased (default)
   audit_every: 24h       # how often stored fragments are compared with the catalog (default)
 
-# One gateway of each site saves the metadata, with the S3 keys' secrets. Without this section none does.
+# One gateway of each site saves the metadata, also without this section.
 backups:
-  every: 24h             # (default)
+  every: 24h             # (default, or audit_every if that is shorter)
   keep: 7                # files in each gateway's folder (default)
   # dir: /mnt/backups    # each gateway writes to DIR/NAME (default: "backups" in its own folder)
   # The user regrow-gateway must own it. For another path, add it to ReadWritePaths in the gateways' systemd unit.

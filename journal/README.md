@@ -93,6 +93,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [recovery](recovery.md) | A restore merges a backup of the records with what the fragments say about themselves. |
 | [rollback](rollback.md) | Nodes remember tokens from each etcd group, so a group that goes back in time is noticed and closed. |
 | [verdicts](verdicts.md) | No client hears of a decision until it is on the nodes, so that a restore gives back what clients were told. |
+| [backups-cover-verdicts](backups-cover-verdicts.md) | Backups are always on, no verdict is freed until they cover it, and a restore fetches one if it must. |
 | [out-of-trouble](out-of-trouble.md) | A restore works one group at a time and resumes, and a group can be re-formed from one member. |
 | [grace-period](grace-period.md) | Data that nothing refers to is quarantined before it is erased, and an unusual amount stops the erasing. |
 | [audit-in-bulk](audit-in-bulk.md) | The audit compares sorted ranges of stripes with the catalog, and asks about few on their own. |
@@ -115,6 +116,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [topology](topology.md) | The cluster's description is signed, kept in the metadata, and reviewed before each change. |
 | [maintenance](maintenance.md) | Nodes in maintenance do not count as dead, and only slots that a volume cannot spare are rebuilt. |
 | [logbook](logbook.md) | Each gateway keeps the access log in its own files, and one command searches them all. |
+| [background-jobs](background-jobs.md) | The gateways' background work shares one runner, which chooses owners by who answers. |
 | [releases](releases.md) | Tests keep the data and the calls of each release, so that later ones stay compatible. |
 | [console](console.md) | The server renders the console, from the same code as `regrow status`. |
 
@@ -260,8 +262,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [refused-put-returns](bug-refused-put-returns.md) | fixed | A PUT that got `SlowDown` or 499 while it was at the disks could become current in a restore, also over an acknowledged object. |
 | [restore-believes-forged-volume](bug-restore-believes-forged-volume.md) | fixed | With a healer's certificate, a thief could forge where a volume lies, so that the next restore dropped its objects. |
 | [refused-delete-told-to-delete](bug-refused-delete-told-to-delete.md) | fixed | The 503 of a delete whose verdict found no room advised deleting objects. |
-| [restore-moves-dates](bug-restore-moves-dates.md) | **open** | An object that neither a backup nor a verdict has comes back from a restore dated when its write began. |
-| [restore-drops-old-checksums](bug-restore-drops-old-checksums.md) | **open** | An object that 0.1.0 wrote after the last backup comes back from a restore without its checksum. |
+| [restore-moves-dates](bug-restore-moves-dates.md) | fixed | An object that neither a backup nor a verdict has comes back from a restore dated when its write began. |
+| [restore-drops-old-checksums](bug-restore-drops-old-checksums.md) | fixed | An object that 0.1.0 wrote after the last backup comes back from a restore without its checksum. |
 | [writers-pass-a-tiny-quota](bug-writers-pass-a-tiny-quota.md) | **open** | With an etcd quota of a few MiB, fast writers can fill a catalog group, and deletes then get 503 for a while. |
 | [refused-part-of-dead-owner](bug-refused-part-of-dead-owner.md) | **open** | A refused part can still return in a restore if the gateway that packed it died. |
 | [misdated-backup](bug-misdated-backup.md) | fixed | A backup from a machine whose clock was over an hour ahead, with no gateway to tell the time, made a restore undo later deletes. |
@@ -271,7 +273,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [slow-clock-behind-a-backup](bug-slow-clock-behind-a-backup.md) | fixed | If a group went back within seconds of a backup, a restore from that could undo a change that a slow clock had dated before it. |
 | [second-restore-drops-keys](bug-second-restore-drops-keys.md) | fixed | A restore that was run again dropped keys whose last PUT had got no answer, with their acknowledged versions. |
 | [torn-write-displaces](bug-torn-write-displaces.md) | fixed | A restore let a PUT that had not reached all its nodes replace an acknowledged one. The loss of one site then gave 503. |
-| [old-nodes-outlast-deletes](bug-old-nodes-outlast-deletes.md) | **open** | If most of an emptied volume's former holders are started for a restore, it stops, or with a lost map brings deleted objects back. |
+| [old-nodes-outlast-deletes](bug-old-nodes-outlast-deletes.md) | fixed | If most of an emptied volume's former holders are started for a restore, it stops, or with a lost map brings deleted objects back. |
 | [unstarted-nodes-stop-service](bug-unstarted-nodes-stop-service.md) | fixed | If over half of the nodes in the topology were yet to be installed, or long dead, a restarted gateway gave 503, nothing was freed, and a new healer repaired nothing. |
 | [drain-on-unequal-disks](bug-drain-on-unequal-disks.md) | fixed | With a few large disks among barely enough nodes, `drain` and `apply` accepted a change that filled the small ones, so that every write got 507. |
 | [apply-accepts-outage](bug-apply-accepts-outage.md) | fixed | `apply` accepted a wider code together with its nodes, a quota below what a group holds, and wrong proxies for one site after another. Each stopped writes. |
@@ -445,6 +447,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [member-is-skipped-silently](bug-member-is-skipped-silently.md) | fixed | `regrow meta --all` did not start a member whose certificate was unreadable, half copied or expired, and logged nothing. |
 | [cut-site-keeps-cors](bug-cut-site-keeps-cors.md) | fixed | A site that was cut off went on approving an origin that had been withdrawn, until it was back. |
 | [long-reclaim-after](bug-long-reclaim-after.md) | fixed | With `reclaim_after` of more than a day, the record of a delete was pruned before any healer read it, so deleted objects looked like lost ones. |
+| [overwrites-stop-freeing](bug-overwrites-stop-freeing.md) | fixed | Steady overwrites stopped the freeing of verdicts, and hid unreferenced data. |
 | [burst-is-told-full-early](bug-burst-is-told-full-early.md) | fixed | A burst that filled the archive got 507 while several percent of its room was only held by failed attempts. Nothing was lost, and that room came back by itself. |
 | [slow-target-loses-its-work](bug-slow-target-loses-its-work.md) | fixed | If a repair's target turned slow, fragments that it had just stored could be rebuilt again on another node. |
 | [unused-parts-look-lost](bug-unused-parts-look-lost.md) | fixed | Over 4,096 unused parts of one upload raised the alarm for lost records. |
