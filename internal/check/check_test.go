@@ -13,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/base/random"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
@@ -128,7 +129,7 @@ func (w *world) lose(ids ...stripe.ID) {
 
 func (w *world) patrol() *Patrol {
 	return &Patrol{
-		Checker: *w.Checker, Register: w.register,
+		Checker: *w.Checker, Register: w.register, Random: random.Named(w.t.Name()).Rand(),
 		Down: func(*volume.Volume) code.Set { return w.down }, Log: slog.New(slog.DiscardHandler),
 	}
 }

@@ -41,6 +41,7 @@ type Patrol struct {
 	Register Register
 	Site     topology.SiteID
 	Down     func(*volume.Volume) code.Set // the positions, in all sites, that are known to be out of reach
+	Random   *rand.Rand
 	Log      *slog.Logger
 
 	demanded map[volume.ID]time.Time // nil before the first step
@@ -93,7 +94,7 @@ func (p *Patrol) Step(ctx context.Context, cursor []byte) (jobs.Progress, error)
 // recheck examines a few of the listed objects, and goes on to more while some have got better.
 func (p *Patrol) recheck(ctx context.Context, list []entry, grades map[catalog.Name]Grade) error {
 	list = slices.Clone(list)
-	rand.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
+	p.Random.Shuffle(len(list), func(i, j int) { list[i], list[j] = list[j], list[i] })
 	for some := range slices.Chunk(list, recheckAtOnce) {
 		var names []catalog.Name
 		for _, e := range some {

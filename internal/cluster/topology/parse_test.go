@@ -46,6 +46,14 @@ func TestParse(t *testing.T) {
 	}
 }
 
+func TestBackupsAreOnWhateverIsLeftOut(t *testing.T) {
+	for _, section := range []string{"", "backups:\n", "backups: {}\n", "backups: {keep: 7}\n"} {
+		if got := mustParse(t, small+"\n"+section).Backups; got != (Backups{Every: 24 * time.Hour, Keep: 7}) {
+			t.Errorf("%q gives %+v", section, got)
+		}
+	}
+}
+
 func TestTheExampleStatesTheRealDefaults(t *testing.T) {
 	var bare []string
 	for line := range strings.Lines(string(deploy.ClusterFile)) {
