@@ -77,6 +77,8 @@ var doors = []door{
 	opensFor(PollGateway, healer),
 	opensFor(LogCommand, admin),
 	opensFor(SearchLog, admin),
+	opensFor(ListBackups, admin),
+	opensFor(ReadBackup, admin),
 	opensFor(Status, admin, console),
 	opensFor(SiteStatus, gateway),
 	opensFor(Discard, gateway),
