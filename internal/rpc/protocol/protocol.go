@@ -51,7 +51,7 @@ var (
 	Witness  = endpoint[WitnessRequest, lineage.Testimony]("witness", gateway, healer, admin)
 	SealAll  = endpoint[SealAllRequest, wire.Empty]("seal-all", admin)
 	PollNode = endpoint[NodePoll, NodeState]("poll-node", healer, admin)
-	Census   = endpoint[wire.Empty, Holdings]("census", healer, farHealer, admin)
+	Census   = endpoint[wire.Empty, Holdings]("census", gateway, healer, farHealer, admin)
 	Latest   = endpoint[topology.EditionID, topology.Edition]("latest", admin) // answers with a later edition, or with none
 
 	ProbeNode = endpoint[wire.Empty, time.Duration]("probe-node", gateway) // answers with NodeState.Stalled
@@ -79,6 +79,11 @@ var (
 	ListBackups = endpoint[wire.Empty, []string]("list-backups", admin)
 	ReadBackup  = endpoint[ReadBackupRequest, []byte]("read-backup", admin) // answers with the next few megabytes, and at the end with none
 	Status      = endpoint[StatusRequest, report.Status]("status", admin, console)
+
+	// For a gateway that puts the status together. Reach waits so long for the sites that have failed their last probes.
+	// SiteStatusOf passes SiteStatus and Reach on to a site that the caller does not reach.
+	Reach        = endpoint[time.Duration, Reached]("reach", gateway)
+	SiteStatusOf = endpoint[SiteStatusRequest, SiteAnswers]("site-status-of", gateway)
 )
 
 // What a healer answers. Editions are signed, so it does not matter who brings one.
@@ -86,7 +91,7 @@ var (
 	SiteStatus = endpoint[StatusRequest, SiteReport]("site-status", gateway) // while it leads
 	Discard    = endpoint[stripe.Ref, wire.Empty]("discard", gateway)        // an attempt that a full node refused
 	Redeem     = endpoint[Ticket, Order]("redeem", node)
-	CensusOf   = endpoint[topology.NodeID, Holdings]("census-of", healer, farHealer) // one of its site's nodes
+	CensusOf   = endpoint[topology.NodeID, Holdings]("census-of", gateway, healer, farHealer) // one of its site's nodes
 
 	// Kept is answered by a leader, with those of the stripes that its site has in most positions, on whichever nodes.
 	Kept = endpoint[KeptRequest, []stripe.ID]("kept", healer, farHealer)
