@@ -207,6 +207,7 @@ func (r *Reclaimer) eraseOnce(ctx context.Context, refs []stripe.Ref, spareRenew
 		frees.Go(func() error {
 			if v := r.Map.Snapshot().Volumes[id]; v != nil && v.Index(r.Self.Site) >= 0 {
 				r.noteFreed(v, stripes)
+				r.noteMissed(v)
 				outcome := r.free(ctx, v, stripes, before)
 				mu.Lock()
 				defer mu.Unlock()

@@ -60,6 +60,7 @@ type keeper struct {
 
 func (k *keeper) round(ctx context.Context) error {
 	strays := k.findStrays()
+	k.forgetMissed()
 	errs := []error{k.examine(ctx, k.ripeSuspects())}
 	if k.last.Warns {
 		errs = append(errs, k.review(ctx), k.heed(ctx))

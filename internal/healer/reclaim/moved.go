@@ -119,7 +119,12 @@ func (r *Reclaimer) misfits(
 // Kept tells another site which of some stripes this one has in most of a volume's positions.
 func (r *Reclaimer) Kept(ctx context.Context, q *protocol.KeptRequest) (*[]stripe.ID, error) {
 	v := r.Map.Snapshot().Volumes[q.Volume]
-	if v == nil || len(q.Stripes) > protocol.MaxInspected || !r.mostAnswerFor(v.ID) {
+	r.mu.Lock()
+	loaded := !r.loaded.IsZero()
+	r.mu.Unlock()
+	if !loaded {
+		return nil, errors.New("the last leader's records have not been read yet")
+	} else if v == nil || len(q.Stripes) > protocol.MaxInspected || !r.mostAnswerFor(v.ID) {
 		return nil, errors.New("too few of the volume's nodes answer, or the question is out of bounds")
 	}
 	slices.SortFunc(q.Stripes, func(a, b stripe.Entry) int { return a.ID.Compare(b.ID) })
@@ -130,7 +135,7 @@ func (r *Reclaimer) Kept(ctx context.Context, q *protocol.KeptRequest) (*[]strip
 	misfits, err := r.misfits(ctx, v, q.Stripes, copies)
 	var kept []stripe.ID
 	for e, at := range copies {
-		if onMost(v, at) || misfits[e.ID] {
+		if onMost(v, r.withoutMissed(v, at)) || misfits[e.ID] {
 			kept = append(kept, e.ID)
 		}
 	}

@@ -30,10 +30,11 @@
 //
 // # The leaders' records
 //
-// A leader leaves these in the cluster map. Losing them only starts the audit and the grace periods again.
+// A leader leaves these in the cluster map. Losing them only starts the audit and the grace periods again, and may raise a false warning.
 //
 //	progress           how long the site has had a leader, and how far the audit and the log have been read
 //	quarantine/VOLUME  what is in quarantine, and since when
+//	missed/VOLUME      the slots whose nodes were away when stripes were freed
 //	resume             an operator's word that all that was quarantined before some time may go
 //
 // Times in them count the time for which the site has had a leader, by the leaders' monotonic clocks. So no wall
@@ -131,9 +132,10 @@ type Reclaimer struct {
 	loaded      time.Time          // when progress.Served was as the last leader left it
 	followed    time.Time          // all that was released before then has been freed
 	unfreed     map[volume.ID]bool // but in these, where most nodes missed some
-	suspects    []suspect          // the oldest first
-	stripes     int64              // about how many the site has
-	verdicts    int64              // of those
+	missedSlots missedSlots
+	suspects    []suspect // the oldest first
+	stripes     int64     // about how many the site has
+	verdicts    int64     // of those
 	quarantined tally
 	lost        []protocol.QuarantinedStripe // some of the whole ones
 	drops       map[topology.NodeID][]protocol.Stray
@@ -166,6 +168,7 @@ func New(c Config) *Reclaimer {
 		Config: c, list: listing.OverWire(c.Client, wire.Control), whose: whose, vouch: vouch, order: order,
 		needless: make(chan []sighting), failed: make(chan stripe.Ref, mostFailed), burials: make(map[topology.NodeID]burials),
 		unfreed: make(map[volume.ID]bool), released: released, unlogged: unlogged, searching: make(chan struct{}, 1),
+		missedSlots: missedSlots{make(map[volume.ID][]missedSlot), make(map[volume.ID]bool)},
 	}
 }
 

@@ -65,22 +65,35 @@ func (r *Reclaimer) load(ctx context.Context) (*keeper, error) {
 		p = progress{}
 	}
 	volumes := make(map[volume.ID]*record)
-	for name, saved := range records {
-		id, err := strconv.ParseUint(strings.TrimPrefix(name, quarantineRecord), 10, 32)
-		if rec := new(record); err == nil && saved.Decode(rec) == nil {
-			volumes[volume.ID(id)] = rec
-		}
+	for id, rec := range byVolume[record](records, quarantineRecord) {
+		volumes[id] = &rec
 	}
 	k := &keeper{Reclaimer: r, quarantine: newQuarantine(volumes), last: p}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.progress, r.loaded, r.quarantined = p, time.Now(), k.tally(p.Accepted)
+	r.missedSlots.byVolume = byVolume[[]missedSlot](records, missedRecord)
 	return k, nil
+}
+
+// byVolume decodes the records whose names are a prefix and a volume's id.
+func byVolume[T any](records map[string]clustermap.Record, prefix string) map[volume.ID]T {
+	all := make(map[volume.ID]T)
+	for name, saved := range records {
+		var value T
+		if id, err := strconv.ParseUint(strings.TrimPrefix(name, prefix), 10, 32); err == nil && saved.Decode(&value) == nil {
+			all[volume.ID(id)] = value
+		}
+	}
+	return all
 }
 
 // save writes the progress before the quarantine, whose times must not be ahead of it.
 func (k *keeper) save(ctx context.Context) error {
 	p, records := k.saved(), make(map[string]any)
+	if err := k.saveMissed(ctx); err != nil {
+		return err
+	}
 	for id, rec := range k.changes() {
 		records[fmt.Sprint(quarantineRecord, id)] = nil
 		if rec != nil {

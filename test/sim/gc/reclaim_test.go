@@ -474,6 +474,29 @@ func TestADeleteThatMostHoldersOfOneSiteMissedLongAgoWaitsQuietlyInQuarantine(t 
 	})
 }
 
+func TestADeleteThatMostHoldersOfManySitesMissedLongAgoDoesNotLookLost(t *testing.T) {
+	labtest.Simulate(t, fixture.Eager+" --grace-period 1000h", func(t *testing.T, c *labtest.Cluster) {
+		returnAfterTheLogIsTrimmed(t, c, "a", "b", "c")
+		time.Sleep(20 * time.Second)
+		if s := c.Status(); fixture.Warns(s, report.UnreferencedObjects) {
+			t.Errorf("%+v", s.Problems)
+		}
+	})
+}
+
+// The same holders have an object whose record is then lost. Their successors were given it, and speak for it.
+func TestALostObjectIsNamedBesideDeletesThatWereMissedLongAgo(t *testing.T) {
+	labtest.Simulate(t, fixture.Eager+" --grace-period 1000h", func(t *testing.T, c *labtest.Cluster) {
+		returnAfterTheLogIsTrimmed(t, c, "a", "b", "c")
+		fixture.PutEach(t, c, "later/", len(c.Clients)) // or a gateway would miss its last write, and fence the group
+		fixture.LoseRecords(t, c, "kept/", true)
+		s := c.Await("it is named", func(s *report.Status) bool { return len(s.Check.Unreferenced) > 0 })
+		if !slices.Equal(s.Check.Unreferenced, []string{labtest.Bucket + "/" + c.Stored[0].Key}) {
+			t.Errorf("%v are named", s.Check.Unreferenced)
+		}
+	})
+}
+
 // strays counts the slots that a volume had on nodes which still have them, but no longer hold them.
 func strays(t *testing.T, c *labtest.Cluster, was *volume.Volume) (n int) {
 	operator, err := c.Admin()
