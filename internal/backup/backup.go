@@ -74,11 +74,11 @@ func Take(ctx context.Context, c Source, path string, progress func(objects int)
 		}
 	}
 	for g := range stripe.Group(h.Groups) {
-		at, err := c.Catalog.Contents(g).Position(ctx)
+		at, last, err := c.Catalog.Contents(g).Position(ctx)
 		if err != nil {
 			return nil, err
 		}
-		h.Positions = append(h.Positions, at)
+		h.Positions, h.Last = append(h.Positions, at), append(h.Last, last)
 	}
 	h.Map, h.Disks = m.Saved(), DisksOf(m)
 	if h.Buckets, err = c.Catalog.Buckets(ctx); err != nil {
@@ -100,13 +100,15 @@ func Take(ctx context.Context, c Source, path string, progress func(objects int)
 				return err
 			}
 			err := group.Export(ctx, func(e catalog.Entry) error {
+				i := Item{Entry: &e}
 				if e.Object != nil {
+					i.Revision = e.Object.Revision
 					saved.Objects++
 				} else {
 					saved.Uploads++
 				}
 				progress(saved.Objects)
-				return add(Item{Entry: &e})
+				return add(i)
 			})
 			if err == nil && int(g) == h.Groups-1 {
 				h.Ended, err = endedOf(ctx, c.Catalog, h.Buckets)

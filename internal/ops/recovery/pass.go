@@ -192,8 +192,7 @@ func (p *pass) doubtMissing() {
 	var doubtful int
 	for _, s := range p.stock {
 		// Former holders keep verdicts that have been freed since, but only from before the sites' horizons.
-		stray := verdict{Verdict: catalog.Verdict{Modified: s.strayVerdict.UnixMilli()}}
-		hidden := !s.strayVerdict.IsZero() && !p.horizons.passed(stray, slices.Collect(maps.Keys(p.horizons)))
+		hidden := !s.strayVerdict.IsZero() && !p.horizons.mayHaveFreed(s.strayVerdict)
 		if !p.sound && (hidden || s.misplaced) {
 			p.doubt("a volume is on other nodes than the cluster map says. " + ifMisplaced)
 		}
@@ -376,7 +375,7 @@ func (p *pass) scan(ctx context.Context) (writes []*write, _ error) {
 	distrusted := func(stripe.Blob) bool { return p.named && len(p.everWriteOnce) > 0 || len(p.torn) > 0 }
 	blobs := slices.Collect(maps.Values(p.stock.unknown(p.isRecent, distrusted)))
 	err := p.readAll(ctx, "reading what the records lack", blobs, func(w *write) {
-		w.lacks = p.stock.lacks(w.extents)
+		w.lacks, w.torn = p.stock.lacks(w.extents), p.stock.some(w.extents, isTorn)
 		distrust := p.mayBeForged(w.label.Bucket) || p.torn[w.label.Upload]
 		for _, x := range w.extents {
 			l := p.stock.find(x.Stripe, x.Volume)
