@@ -350,7 +350,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [missed-deletes-look-lost](bug-missed-deletes-look-lost.md) | fixed | If most holders were replaced in three sites while objects were deleted, a new leader named those as lost, and the erasing stopped. |
 | [forged-move-erases-thinned-object](bug-forged-move-erases-thinned-object.md) | fixed | A forged move had a site erase an object that the catalog had lost, if the site lacked a quarter of its fragments. |
 | [all-holders-missed-deletes](bug-all-holders-missed-deletes.md) | fixed | Deletes that nearly all holders had missed in three sites looked like lost objects when those returned. |
-| [long-missed-deletes](bug-long-missed-deletes.md) | **open** | Deletes that most holders missed in three sites look like lost objects if those return over a day later. |
+| [long-missed-deletes](bug-long-missed-deletes.md) | fixed | Deletes that most holders missed in three sites look like lost objects if those return over a day later. |
 | [forged-code-erases-lost-object](bug-forged-code-erases-lost-object.md) | fixed | A forged code in the cluster map made an object that the catalog had lost look like a leftover. |
 | [tombstone-skips-quarantine](bug-tombstone-skips-quarantine.md) | fixed | If the catalog had lost some objects' records, one healer's certificate could have every site erase them at once, or keep the warning from being raised. |
 | [drain-makes-deletes-look-lost](bug-drain-makes-deletes-look-lost.md) | fixed | The fix above made objects that were deleted during a drain of several nodes look lost, with a warning and a stop of the erasing. |

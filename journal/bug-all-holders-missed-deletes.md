@@ -8,4 +8,4 @@
 - **Test:** `TestDeletesThatAllHoldersMissedInManySitesDoNotLookLost` in test/reclaim_test.go, unchanged.
 - **Tried to break it:** Once, on real processes, two of three holders in three sites missed 1,200 deletes and some aborts, and returned after the catalog had been erased and restored. No warning came, nothing came back, and up to 723 stripes went into a site's quarantine. All three holders were not tried.
 - **Cost:** That of the search.
-- **What remains:** Holders that return after more than a day are [an open bug](bug-long-missed-deletes.md).
+- **What remains:** Holders that return after more than a day were [another bug](bug-long-missed-deletes.md).
