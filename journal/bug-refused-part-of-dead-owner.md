@@ -1,10 +1,22 @@
-# A refused part can return in a restore if the gateway that packed it died
+# A refused part could return in a restore if the gateway that packed it died
 
-**Open.** A gateway passes a part to its upload's owner, which dies while it stores it. If that request is then refused, as with 499, the owner's copy has no verdict. If the catalog is lost before that copy is freed, a restore puts it
-in the place of an acknowledged part of that number. The completion then gets `InvalidPart` until that part is sent again. No object has wrong bytes.
+**Fixed.** A gateway passed a part to its upload's owner, which died while it stored it. If that request was then refused, as with 499, the owner's copy had no verdict. If the catalog was lost before that copy was freed, a restore put it
+in the place of an acknowledged part of that number. The completion then got `InvalidPart` until that part was sent again. No object had wrong bytes.
 
-- **Found by:** a tester of [the fix for parts](bug-refused-part-returns.md), on real processes: 9 uploads of 20 in two runs, and none of 40 when no gateway was killed.
-- **Cause:** only the owner's answer says which stripe has the part, so without it `writePart` has nothing to name in a verdict. By reading, the same holds if a pack's own write fails after it was sent.
-- **Fix to try:** once a part has been passed or packed with no clear answer, give `ServiceUnavailable` for any later failure, also after the gateway has stored a copy itself. An owner's clean refusal, as in a full archive, must stay one, and is not yet told apart.
-  It was found too late to try and test that.
-- **Test:** `TestAPartWhoseOwnerDiedIsInDoubt` in internal/gateway/object/bug_refused_part_of_dead_owner_test.go, marked as expected to fail.
+- **How it showed:** in a test of [the fix for parts](bug-refused-part-returns.md), on real processes: 9 uploads of 20 in two runs, and none of 40 when no gateway was killed.
+- **Cause:** only the owner's answer says which stripe has the part, so without it `writePart` had nothing to name in a verdict.
+- **The same hole, three more times.** A write of a part that failed after it had reached the nodes gave no extent, so its refusal had no verdict either. That held for a pack, for a part
+  that its own gateway stored, and for any part over 16 MiB whose client hung up during its last stripe. The last needed no fault at all.
+- **Fix:** a client hears a refusal only if every copy that may be whole has a verdict.
+  - A failed write of a part gives its extent, as that of a PUT does.
+  - An owner stores the verdict on a copy that has failed, or whose gateway has stopped waiting, before it refuses. So its refusal is clean, and a full archive still answers 507.
+  - Any other failure of the call sets `Written.Stray`. The gateway still stores the part itself, but whatever fails after that is answered `ServiceUnavailable`.
+
+| option (on paper) | |
+|---|---|
+| Fail every part whose owner falls silent | A gateway's death would fail requests at its neighbours. |
+| Take every error of an owner for doubt | No change to the protocol, but an archive that fills up would answer 503, which clients retry. |
+| Let the client's gateway name the write in its label, so that a verdict finds it anywhere | Exact, but it changes the stored label and the restore. |
+| **Doubt only what the owner has not ruled out** | Taken. |
+
+- **Tests:** `TestAPartWhoseOwnerDiedIsInDoubt` and its neighbours in internal/gateway/object, and `TestAPartWithAStrayCopyIsAcknowledgedOrInDoubt` in internal/gateway/s3.

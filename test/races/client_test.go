@@ -117,8 +117,8 @@ func (v *version) stripe() stripe.ID { return v.extents[0].Stripe }
 // tryWrite is the first half of a PUT in site a.
 func (c *cluster) tryWrite(key string, data []byte) (*version, error) {
 	label := stripe.Label{Bucket: bucket, Key: key}
-	extents, err := c.sites[siteA].archive.Write(c.ctx, 0, label, bytes.NewReader(data), int64(len(data)))
-	return &version{key, data, extents}, err
+	written, err := c.sites[siteA].archive.Write(c.ctx, 0, label, bytes.NewReader(data), int64(len(data)))
+	return &version{key, data, written.Extents}, err
 }
 
 func (c *cluster) write(key string) *version {

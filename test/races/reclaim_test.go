@@ -71,8 +71,8 @@ func (c *cluster) writeParts(u *catalog.Upload, sizes ...int) (parts []*version)
 	for i, size := range sizes {
 		writes = append(writes, later(func() (*version, error) {
 			label, data := stripe.Label{Bucket: bucket, Key: u.Key, Upload: u.ID, Part: i + 1}, content(size)
-			extents, err := c.sites[siteA].archive.Write(c.ctx, 0, label, bytes.NewReader(data), int64(size))
-			return &version{u.Key, data, extents}, err
+			written, err := c.sites[siteA].archive.Write(c.ctx, 0, label, bytes.NewReader(data), int64(size))
+			return &version{u.Key, data, written.Extents}, err
 		}))
 	}
 	for _, w := range writes {

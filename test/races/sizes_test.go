@@ -97,9 +97,9 @@ func TestStreamsAroundTheLengthOfAStripeGiveExactBytes(t *testing.T) {
 		{stripe.MaxRun + 1, stripe.MaxRun + 1},
 	} {
 		body := io.MultiReader(bytes.NewReader(all[:w.size/2]), iotest.DataErrReader(bytes.NewReader(all[w.size/2:w.size])))
-		extents, err := c.sites[siteA].archive.Write(c.ctx, 0, stripe.Label{}, body, int64(w.stated))
+		written, err := c.sites[siteA].archive.Write(c.ctx, 0, stripe.Label{}, body, int64(w.stated))
 		c.must(err)
-		v := &version{data: all[:w.size], extents: extents}
+		v := &version{data: all[:w.size], extents: written.Extents}
 		c.readRanges(siteB, v, 0, w.size)
 		if len(v.extents) > 1 {
 			c.readRanges(siteB, v, around(int(v.extents[0].Length))...)

@@ -49,6 +49,7 @@ type Ledger interface {
 	NewBlob(context.Context, stripe.Group) (stripe.Blob, error)
 	Renew(context.Context, stripe.Blob) error
 	Release(context.Context, []stripe.Ref) error
+	Refuse(context.Context, stripe.Label, stripe.Extent) error
 }
 
 // Config is what an archive needs from outside.

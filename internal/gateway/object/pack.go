@@ -51,9 +51,9 @@ type part struct {
 	run    []byte
 	copied func() // is told when run is no longer needed
 
-	done   chan struct{}
-	extent stripe.Extent
-	err    error
+	done    chan struct{}
+	extents []stripe.Extent // one, or none
+	err     error
 }
 
 // announce makes room for a part, and has the others wait for it. A size of zero takes that back.
@@ -80,14 +80,14 @@ func (k *packer) reserve(p *pack, number, size int) error {
 	return nil
 }
 
-// join returns once the part is durable.
-func (k *packer) join(in *part) (stripe.Extent, error) {
+// join gives the part's extent once it is durable. An error comes with it too, if the part may be whole on the nodes.
+func (k *packer) join(in *part) ([]stripe.Extent, error) {
 	in.done = make(chan struct{})
 	if err := k.add(in); err != nil {
-		return stripe.Extent{}, err
+		return nil, err
 	}
 	<-in.done // bounded by packWait, and by place's own limits
-	return in.extent, in.err
+	return in.extents, in.err
 }
 
 func (k *packer) add(in *part) error {
@@ -181,8 +181,8 @@ func (k *packer) storeParts(parts []*part) {
 	k.mu.Unlock()
 	for i, p := range parts {
 		p.err = err
-		if err == nil {
-			p.extent = extents[i]
+		if len(extents) > 0 {
+			p.extents = []stripe.Extent{extents[i]}
 		}
 		close(p.done)
 	}

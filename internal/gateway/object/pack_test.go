@@ -40,7 +40,7 @@ func (p *packing) arrive(numbers ...int) {
 			if n == shortPart {
 				in.label.Length = 5
 			}
-			if e, err := p.join(in); err != nil || int(e.Offset) != n {
+			if e, err := p.join(in); err != nil || int(e[0].Offset) != n {
 				p.t.Errorf("part %d got %+v, %v", n, e, err)
 			}
 		})

@@ -3,11 +3,13 @@ package object
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/regrow-archive/regrow/internal/base/buffer"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
@@ -19,10 +21,10 @@ import (
 // writePart stores a part that fits in one run.
 func (a *Archive) writePart(
 	ctx context.Context, group stripe.Group, label stripe.Label, in *source, size int,
-) ([]stripe.Extent, error) {
+) (stripe.Written, error) {
 	release, err := in.reserve(ctx, a.uploads, label.Room()+size)
 	if err != nil {
-		return nil, err
+		return stripe.Written{}, err
 	}
 	defer release()
 	run := buffer.Reserve(label.Room() + stripe.Framed(size))
@@ -38,25 +40,37 @@ func (a *Archive) writePart(
 	label, err = in.whole(run, label, size)
 	if err != nil {
 		_ = a.announce(ctx, owner, label, 0) // or else its siblings wait a little longer
-		return nil, err
+		return stripe.Written{}, err
 	}
 
-	var extent stripe.Extent
+	var w stripe.Written
 	if owner == nil {
-		extent, err = a.packer.join(&part{group: group, label: label, run: run, copied: func() {}})
-	} else {
-		q := &protocol.PackRequest{Group: group, Label: label}
-		q.Chunks = [][]byte{run}
-		// The owner stores it even if the client goes, and only its answer says what must then be released.
-		extent, err = a.Sites.PassPart(context.WithoutCancel(ctx), owner, q)
+		w.Extents, err = a.packer.join(&part{group: group, label: label, run: run, copied: func() {}})
+		if !errors.Is(err, errNoRoomToPack) {
+			return w, err
+		}
+	} else if w, err = a.pass(ctx, owner, group, label, run); err == nil {
+		return w, nil
 	}
-	switch {
-	case err == nil:
-		return []stripe.Extent{extent}, nil
-	case owner == nil && !errors.Is(err, errNoRoomToPack):
-		return nil, err
+	w.Extents, err = a.storeRuns(ctx, group, run, []stripe.Label{label})
+	if err != nil && w.Stray {
+		err = fmt.Errorf("%w: %s may have stored the part, and this gateway could not: %v", catalog.ErrUnknown, owner.Name, err)
 	}
-	return a.storeRuns(ctx, group, run, []stripe.Label{label})
+	return w, err
+}
+
+// pass has the owner store a part. It does so even if the client goes, and only its answer says where, or that it has not.
+func (a *Archive) pass(
+	ctx context.Context, owner *topology.Process, group stripe.Group, label stripe.Label, run []byte,
+) (stripe.Written, error) {
+	q := &protocol.PackRequest{Group: group, Label: label}
+	q.Chunks = [][]byte{run}
+	extent, err := a.Sites.PassPart(context.WithoutCancel(ctx), owner, q)
+	if err != nil {
+		_, refused := err.(*wire.RemoteError) // a wrapped one is of another call
+		return stripe.Written{Stray: !refused}, err
+	}
+	return stripe.Written{Extents: []stripe.Extent{extent}}, nil
 }
 
 // announce tells an owner of a part, or this gateway's packer if that is nil.
@@ -76,17 +90,27 @@ func (a *Archive) ServeAnnouncement(_ context.Context, q *protocol.Announcement)
 }
 
 // ServePack stores another gateway's part with its siblings. It never passes the part on.
-func (a *Archive) ServePack(ctx context.Context, q *protocol.PackRequest) (*stripe.Extent, error) {
+// An error promises that it has left nothing which a restore would take.
+func (a *Archive) ServePack(ctx context.Context, q *protocol.PackRequest) (*protocol.Packed, error) {
 	// A part from a gateway of 0.1.0 has no room for MACs. That gateway then stores it, under an id that says so.
 	l := q.Label
 	if l.Length == 0 || l.Length > ShortRun || l.MACs != stripe.BlocksIn(int(l.Length)) || q.Len() != l.Room()+stripe.Framed(int(l.Length)) {
 		return nil, errors.New("a part does not have its label's length")
 	}
-	extent, err := a.packer.join(&part{group: q.Group, label: q.Label, run: q.Bytes(), copied: q.Release})
-	if err == nil && ctx.Err() != nil { // the part's gateway has given up on this one
-		a.release(&blob{tried: stripe.RefsOf([]stripe.Extent{extent})}, nil)
+	extents, err := a.packer.join(&part{group: q.Group, label: q.Label, run: q.Bytes(), copied: q.Release})
+	switch {
+	case len(extents) == 0:
+		return nil, err
+	case err == nil && ctx.Err() == nil:
+		return &protocol.Packed{Extent: extents[0]}, nil
+	case err == nil: // the part's gateway has given up on this one
+		a.release(&blob{tried: stripe.RefsOf(extents)}, nil)
+		err = ctx.Err()
 	}
-	return &extent, err
+	if a.Ledger.Refuse(context.WithoutCancel(ctx), l, extents[0]) != nil {
+		return &protocol.Packed{Stray: true}, nil
+	}
+	return nil, err
 }
 
 // storeRuns makes a stripe of whole writes, in a blob of its own.

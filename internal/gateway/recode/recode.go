@@ -51,7 +51,7 @@ const (
 
 // Archive stores and fetches bytes, in the traffic class of recoding.
 type Archive interface {
-	Write(ctx context.Context, group stripe.Group, label stripe.Label, body io.Reader, size int64) ([]stripe.Extent, error)
+	Write(ctx context.Context, group stripe.Group, label stripe.Label, body io.Reader, size int64) (stripe.Written, error)
 	Read(ctx context.Context, extents []stripe.Extent, offset, length int64) (io.ReadCloser, error)
 }
 
@@ -190,10 +190,11 @@ func (r *Recoder) recode(ctx context.Context, e catalog.Entry, w catalog.Write, 
 	if w.Part != catalog.TracePart { // which holds the checksum itself
 		label.Sum = o.Checksum.Algorithm
 	}
-	copied, err := r.Archive.Write(ctx, r.Catalog.Group(e.Bucket, o.Key), label, body, w.Size())
+	written, err := r.Archive.Write(ctx, r.Catalog.Group(e.Bucket, o.Key), label, body, w.Size())
 	if err != nil {
 		return err
 	}
+	copied := written.Extents
 	// The copy is paid for, so it is used even if the calm has ended. But a copy must never need
 	// copying, or its label would not lead back to the client's write.
 	ctx = context.WithoutCancel(ctx)

@@ -77,10 +77,10 @@ func (w *world) store(text string, volumes ...volume.ID) (extents []stripe.Exten
 	return extents
 }
 
-func (w *world) Write(_ context.Context, _ stripe.Group, l stripe.Label, body io.Reader, _ int64) ([]stripe.Extent, error) {
+func (w *world) Write(_ context.Context, _ stripe.Group, l stripe.Label, body io.Reader, _ int64) (stripe.Written, error) {
 	data, err := io.ReadAll(body)
 	if err != nil {
-		return nil, err
+		return stripe.Written{}, err
 	}
 	extents := w.store(string(data), w.target)
 	w.mu.Lock()
@@ -90,7 +90,7 @@ func (w *world) Write(_ context.Context, _ stripe.Group, l stripe.Label, body io
 	if during != nil {
 		during()
 	}
-	return extents, nil
+	return stripe.Written{Extents: extents}, nil
 }
 
 func (w *world) Read(_ context.Context, extents []stripe.Extent, offset, length int64) (io.ReadCloser, error) {

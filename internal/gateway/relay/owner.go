@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -59,15 +60,19 @@ func (r *Relay) AnnouncePart(ctx context.Context, owner *topology.Process, q *pr
 	return err
 }
 
-// PassPart has an upload's owner store a part, and gives up if it falls silent.
+// PassPart has an upload's owner store a part, and gives up if it falls silent. After any error but a
+// *wire.RemoteError, the owner may have stored it.
 func (r *Relay) PassPart(ctx context.Context, owner *topology.Process, q *protocol.PackRequest) (stripe.Extent, error) {
 	ctx, end := r.callOwner(ctx, owner, passPartLimit)
 	defer end()
-	extent, err := protocol.Pack.Call(ctx, r.Client, wire.Bulk, owner, q)
+	packed, err := protocol.Pack.Call(ctx, r.Client, wire.Bulk, owner, q)
 	if err != nil {
 		return stripe.Extent{}, err
 	}
-	return *extent, nil
+	if packed.Stray {
+		return stripe.Extent{}, errors.New("the upload's owner could neither store the part nor record that")
+	}
+	return packed.Extent, nil
 }
 
 func (r *Relay) callOwner(ctx context.Context, owner *topology.Process, limit time.Duration) (_ context.Context, end func()) {

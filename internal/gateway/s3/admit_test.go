@@ -39,12 +39,12 @@ func (s *stuck) wait(ctx context.Context) {
 }
 
 // Write succeeds even then, as one does whose last fragment has just become durable.
-func (s *stuck) Write(ctx context.Context, g stripe.Group, l stripe.Label, body io.Reader, size int64) ([]stripe.Extent, error) {
-	extents, err := s.Archive.Write(ctx, g, l, body, size)
+func (s *stuck) Write(ctx context.Context, g stripe.Group, l stripe.Label, body io.Reader, size int64) (stripe.Written, error) {
+	w, err := s.Archive.Write(ctx, g, l, body, size)
 	if l.Key != "free" {
 		s.wait(ctx)
 	}
-	return extents, err
+	return w, err
 }
 
 func (s *stuck) Read(ctx context.Context, extents []stripe.Extent, offset, length int64) (io.ReadCloser, error) {

@@ -49,25 +49,23 @@ type memory struct {
 	open    atomic.Int64 // readers not yet closed
 }
 
-func (m *memory) Write(_ context.Context, g stripe.Group, _ stripe.Label, body io.Reader, _ int64) (
-	extents []stripe.Extent, err error,
-) {
+func (m *memory) Write(_ context.Context, g stripe.Group, _ stripe.Label, body io.Reader, _ int64) (w stripe.Written, _ error) {
 	if hook := m.onWrite.Load(); hook != nil {
 		if err := (*hook)(); err != nil {
-			return nil, err
+			return w, err
 		}
 	}
 	data, err := io.ReadAll(body)
 	if err != nil {
-		return nil, errors.Join(errors.New("reading the body"), err)
+		return w, errors.Join(errors.New("reading the body"), err)
 	}
 	m.writes.Add(1)
 	for blob := stripe.NewBlob(g, time.Now()); len(data) > 0; {
-		n, id := min(len(data), 1<<20), blob.Stripe(uint16(len(extents)))
+		n, id := min(len(data), 1<<20), blob.Stripe(uint16(len(w.Extents)))
 		m.stripes.Store(id, data[:n])
-		extents, data = append(extents, stripe.Extent{Stripe: id, Volume: 1, PartSize: 1, Length: uint32(n)}), data[n:]
+		w.Extents, data = append(w.Extents, stripe.Extent{Stripe: id, Volume: 1, PartSize: 1, Length: uint32(n)}), data[n:]
 	}
-	return extents, nil
+	return w, nil
 }
 
 func (m *memory) Read(_ context.Context, extents []stripe.Extent, offset, length int64) (_ io.ReadCloser, err error) {

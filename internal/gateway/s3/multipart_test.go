@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -273,4 +274,26 @@ func TestARepeatedCompletionThatIsOvertakenIsToldThatTheUploadHasEnded(t *testin
 	f.must(second(u.complete()))
 	w.before.Store(new(func() error { return f.catalog.Delete(t.Context(), bucket, "k", catalog.Condition{}) }))
 	f.refused("NoSuchUpload", second(u.complete()))
+}
+
+// straying is an Archive whose writes may each have left a second copy.
+type straying struct{ Archive }
+
+func (s straying) Write(ctx context.Context, g stripe.Group, l stripe.Label, body io.Reader, size int64) (stripe.Written, error) {
+	w, err := s.Archive.Write(ctx, g, l, body, size)
+	w.Stray = true
+	return w, err
+}
+
+func TestAPartWithAStrayCopyIsAcknowledgedOrInDoubt(t *testing.T) {
+	f := start(t, func(o *Options) { o.Archive = straying{o.Archive} })
+	upload := "/k?uploadId=" + f.beginUpload(root, "k")
+	f.want(200, "PUT", upload+"&partNumber=1", []byte("first"))
+	f.archive.onWrite.Store(new(func() error {
+		f.answers(root, 204, "DELETE "+upload)
+		return nil
+	}))
+	if r := f.want(503, "PUT", upload+"&partNumber=1", []byte("second")); r.code != "ServiceUnavailable" {
+		t.Errorf("got %s", r.code)
+	}
 }

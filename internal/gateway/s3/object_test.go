@@ -239,7 +239,7 @@ func TestAReadUnderWayFollowsARecodedObject(t *testing.T) {
 		o, err := f.catalog.Lookup(t.Context(), bucket, "k")
 		if err == nil {
 			copied, _ := f.archive.Write(t.Context(), f.catalog.Group(bucket, "k"), stripe.Label{}, bytes.NewReader(data), -1)
-			err = f.catalog.Relocate(t.Context(), bucket, o, catalog.Write{Extents: o.Extents}, copied)
+			err = f.catalog.Relocate(t.Context(), bucket, o, catalog.Write{Extents: o.Extents}, copied.Extents)
 		}
 		if err != nil {
 			t.Error(err)
@@ -373,7 +373,7 @@ func TestARefusalThatCannotBeRecordedIsNotReported(t *testing.T) {
 	stop()
 	s := &server{Options: Options{Catalog: start(t).catalog}, ctx: stopped}
 	extents := []stripe.Extent{{Stripe: stripe.NewBlob(0, time.Now()).Stripe(0), Volume: 1}}
-	if told := translate(s.giveUp(stripe.Label{}, extents, catalog.ErrPrecondition)).BaseError(); told.HTTPStatusCode != 503 {
+	if told := translate(s.giveUp(stripe.Label{}, stripe.Written{Extents: extents}, catalog.ErrPrecondition)).BaseError(); told.HTTPStatusCode != 503 {
 		t.Errorf("the client hears %+v", told)
 	}
 }

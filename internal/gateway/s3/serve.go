@@ -49,8 +49,7 @@ type Archive interface {
 	// Write reads body to io.EOF, and returns once the bytes are durable. After an error nothing stays for long,
 	// and an extent is given only if the object may be whole on the nodes until then.
 	// If it has to wait for memory, it first calls the body's Yield.
-	Write(ctx context.Context, group stripe.Group, label stripe.Label, body io.Reader, size int64) (
-		[]stripe.Extent, error)
+	Write(ctx context.Context, group stripe.Group, label stripe.Label, body io.Reader, size int64) (stripe.Written, error)
 	// Read returns once the first bytes are fetched and verified.
 	Read(ctx context.Context, extents []stripe.Extent, offset, length int64) (io.ReadCloser, error)
 }

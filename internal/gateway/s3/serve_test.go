@@ -121,17 +121,15 @@ type void struct{}
 
 var zeros [1 << 20]byte
 
-func (void) Write(_ context.Context, g stripe.Group, _ stripe.Label, body io.Reader, size int64) (
-	extents []stripe.Extent, err error,
-) {
+func (void) Write(_ context.Context, g stripe.Group, _ stripe.Label, body io.Reader, size int64) (w stripe.Written, _ error) {
 	if _, err := io.CopyBuffer(struct{ io.Writer }{io.Discard}, body, make([]byte, min(size+1, 1<<20))); err != nil {
-		return nil, err
+		return w, err
 	}
 	for blob := stripe.NewBlob(g, time.Now()); size > 0; size -= 16 << 20 {
-		id := blob.Stripe(uint16(len(extents)))
-		extents = append(extents, stripe.Extent{Stripe: id, Volume: 1, PartSize: 1, Length: uint32(min(size, 16<<20))})
+		id := blob.Stripe(uint16(len(w.Extents)))
+		w.Extents = append(w.Extents, stripe.Extent{Stripe: id, Volume: 1, PartSize: 1, Length: uint32(min(size, 16<<20))})
 	}
-	return extents, nil
+	return w, nil
 }
 
 func (void) Read(_ context.Context, _ []stripe.Extent, _, length int64) (io.ReadCloser, error) {

@@ -205,13 +205,13 @@ type brokenOff struct {
 	sent chan struct{}
 }
 
-func (b brokenOff) Write(ctx context.Context, g stripe.Group, l stripe.Label, body io.Reader, size int64) ([]stripe.Extent, error) {
-	extents, _ := b.Archive.Write(ctx, g, l, body, size)
+func (b brokenOff) Write(ctx context.Context, g stripe.Group, l stripe.Label, body io.Reader, size int64) (stripe.Written, error) {
+	w, _ := b.Archive.Write(ctx, g, l, body, size)
 	if close(b.sent); b.err != nil {
-		return extents, b.err
+		return w, b.err
 	}
 	<-ctx.Done()
-	return extents, ctx.Err()
+	return w, ctx.Err()
 }
 
 func TestAWriteThatTheNodesMayHaveIsRefusedOnlyAfterItsVerdict(t *testing.T) {

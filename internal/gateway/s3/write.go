@@ -38,10 +38,10 @@ type stored struct {
 // store writes a body to the archive and publishes it, or leaves nothing behind.
 func (s *server) store(ctx context.Context, label stripe.Label, body *checked, size int64, publish func(stored) error) error {
 	label.Sum = body.algorithm
-	extents, err := s.Archive.Write(ctx, s.Catalog.Group(label.Bucket, label.Key), label, body, size)
+	w, err := s.Archive.Write(ctx, s.Catalog.Group(label.Bucket, label.Key), label, body, size)
 	sum, checksum := body.finish()
 	var written int64
-	for _, e := range extents {
+	for _, e := range w.Extents {
 		written += int64(e.Length)
 	}
 	switch {
@@ -51,20 +51,24 @@ func (s *server) store(ctx context.Context, label stripe.Label, body *checked, s
 	case ctx.Err() != nil:
 		err = ctx.Err()
 	default:
-		err = publish(stored{size, sum, checksum, extents})
+		err = publish(stored{size, sum, checksum, w.Extents})
 	}
-	if err == nil || len(extents) == 0 || errors.Is(err, catalog.ErrUnwitnessed) {
+	if err == nil || len(w.Extents) == 0 || errors.Is(err, catalog.ErrUnwitnessed) {
 		return err
 	}
 	if ctx.Err() != nil && !inDoubt(err) && !isRefusal(err) {
 		err = ctx.Err()
 	}
-	return s.giveUp(label, extents, err)
+	return s.giveUp(label, w, err)
 }
 
 // giveUp releases a write that has failed and may be whole, and gives the error for its client. A restore may take such a write
 // for an object unless it has been released and has a verdict, so only then may the client hear that it will never take effect.
-func (s *server) giveUp(label stripe.Label, extents []stripe.Extent, cause error) error {
+func (s *server) giveUp(label stripe.Label, w stripe.Written, cause error) error {
+	if w.Stray {
+		cause = fmt.Errorf("%w: the write failed (%v), but another gateway may have stored it too", catalog.ErrUnknown, cause)
+	}
+	extents := w.Extents
 	if !isRefusal(cause) {
 		go s.Catalog.Release(s.ctx, stripe.RefsOf(extents)) // the healers' audit finds what this misses
 		return unrecorded{cause}

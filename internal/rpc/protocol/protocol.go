@@ -68,7 +68,7 @@ var (
 	Missed      = endpoint[wire.Empty, []string]("missed", gateway) // answers with those gateways of the caller's site that fail its probes
 	Blocks      = endpoint[BlocksRequest, Framed]("blocks", gateway)
 	Announce    = endpoint[Announcement, wire.Empty]("announce", gateway)
-	Pack        = endpoint[PackRequest, stripe.Extent]("pack", gateway)
+	Pack        = endpoint[PackRequest, Packed]("pack", gateway)
 	Compare     = endpoint[CompareRequest, CompareAnswer]("compare", healer, farHealer)
 	Probe       = endpoint[wire.Empty, placement.View]("probe", gateway, healer, farHealer)
 	Inspect     = endpoint[InspectRequest, Inspection]("inspect", gateway, admin, healer, farHealer)
@@ -185,6 +185,12 @@ type PackRequest struct {
 	wire.Payload `cbor:"-"`
 	Group        stripe.Group
 	Label        stripe.Label
+}
+
+// Packed says where a part was stored.
+type Packed struct {
+	Extent stripe.Extent `cbor:"1,keyasint"`
+	Stray  bool          `cbor:"2,keyasint,omitempty"` // it was not, but the nodes may have a whole copy with no verdict
 }
 
 // InstallRequest hands rebuilt fragments, laid end to end, to the node that is to hold them.
