@@ -96,6 +96,7 @@ func (c *statusCmd) show(sample monitor.Sample) error {
 		printDiskTime(w, s.Sites)
 		printMetadata(w, s.Metadata)
 		printBackup(w, s.Backup)
+		printJobs(w, s)
 		printRunning(w, s)
 		printRacks(w, s.Sites)
 		printMargins(w, s)
@@ -106,7 +107,7 @@ func (c *statusCmd) show(sample monitor.Sample) error {
 
 func printBackup(w io.Writer, b *report.Backup) {
 	if b == nil {
-		fmt.Fprintln(w, "No backup is known. Set `backups` in the cluster file, and apply it.")
+		fmt.Fprintln(w, "No backup has been taken yet.")
 	} else {
 		fmt.Fprintf(w, "The last backup began %s ago: %s, by %s.\n", units.Seconds(b.AgeSeconds), b.File, b.By)
 	}
