@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"slices"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
@@ -107,10 +106,10 @@ func (r *Relay) listSpan(ctx context.Context, span protocol.Span) (list []stripe
 	if v == nil || v.Index(r.Site) < 0 || span.Wanted < 1 || span.Wanted > protocol.MaxCuts {
 		return nil, errors.New("a span is out of bounds")
 	}
-	q, down := listing.Query{Volume: v.ID, Limit: 2 * span.Wanted}, r.view().Down()
+	q, view := listing.Query{Volume: v.ID, Limit: 2 * span.Wanted}, r.view()
 	binary.BigEndian.PutUint64(q.After[:], uint64(span.From)<<16) // the least id of that moment
 	for p := range v.Positions(r.Site).All() {
-		if len(q.Holders) < listers && !slices.Contains(down, v.Nodes[p]) {
+		if len(q.Holders) < listers && !view.Nodes[v.Nodes[p]].Absent {
 			q.Holders = append(q.Holders, protocol.Holder{Position: p, Node: v.Nodes[p]})
 		}
 	}

@@ -3,7 +3,6 @@ package relay
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -99,7 +98,7 @@ func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, shape code
 	sick := func(node topology.NodeID) bool {
 		gone, first := r.nodeGone(ctx, node, began, q.ExtraWait), firstEnded.Load()
 		behind := first != nil && time.Since(*first) >= r.table.ProbeLimit(time.Now())
-		return gone && behind || slices.Contains(r.view().Down(), node) || q.Class == pace.Foreground && r.lost(began)
+		return gone && behind || r.view().Nodes[node].Absent || q.Class == pace.Foreground && r.lost(began)
 	}
 	outcomes := make([]protocol.Outcome, len(q.Nodes))
 	var wg sync.WaitGroup
