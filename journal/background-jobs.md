@@ -17,6 +17,9 @@ Two kept cursors, each in its own way. None could be paused, the status showed n
 
 Restating used to run in every site, staggered by five seconds so that one usually came first. It now has one owner.
 
+The healer's word had done a second job unnoticed. Without it, restating began a second after a start, took every node to be up, and tore its stripes. Repair then completed them across the links after a full stop.
+The jobs now begin once the gateway knows which nodes are up.
+
 The counting of usage takes only its owner from the runner. It follows etcd's history without end, and commits its place together with its totals, so it has neither steps nor a cursor to hand over.
 The healers' audit stays with the healers, since its place must be saved under their election.
 

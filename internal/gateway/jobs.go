@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -43,8 +44,9 @@ func (g *Gateway) newJobs() *jobs.Runner {
 }
 
 // runJobs first waits for the cluster's time, and to know which gateways answer. Until then this one would own every shard.
+// Nor may a job store anything before it is known which nodes are up, or repair would have to complete it.
 func (g *Gateway) runJobs(ctx context.Context) {
-	if g.clock.Await(ctx) == nil && g.relay.AwaitSettled(ctx) == nil {
+	if cmp.Or(g.clock.Await(ctx), g.relay.AwaitSettled(ctx), g.relay.AwaitView(ctx)) == nil {
 		g.jobs.Run(ctx)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
@@ -52,4 +53,19 @@ func (r *Relay) ownView(site *topology.Site) (v placement.View) {
 		}
 	}
 	return v
+}
+
+// AwaitView is for a gateway that has just started, and so takes every node to be up. It returns once a healer has said
+// which are, or the gateway has had the time to find out for itself.
+func (r *Relay) AwaitView(ctx context.Context) error {
+	for began := time.Now(); time.Since(began) < 2*viewLife; {
+		r.mu.Lock()
+		led := r.led()
+		r.mu.Unlock()
+		// One more round of probes brings the other sites' views.
+		if err := pace.Sleep(ctx, probeEvery); led || err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -3,6 +3,7 @@ package status_test
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -36,6 +37,22 @@ func TestABackgroundJobIsPausedEverywhereAndOutlivesItsGateway(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		if s := c.Status(); s.ShardsOf("backup")[0].Owner != "a-gateway2" || fixture.Warns(s, report.JobPaused) || len(backupsOf(1)) == 0 {
 			t.Errorf("the jobs are %+v, and the second gateway has %v", s.Jobs, backupsOf(1))
+		}
+	})
+}
+
+// Until a healer has told it otherwise, a gateway takes every node to be up. Restating would tear its stripes.
+func TestBackgroundJobsLeaveNothingToRepairAfterAFullStop(t *testing.T) {
+	labtest.Simulate(t, fixture.FreesVerdictsSoon+" --audit-every 1m --abandon-after 1h --dead-after 1m", func(t *testing.T, c *labtest.Cluster) {
+		of := func(role, site string) []string { return labtest.Names(c.Processes(role, site)) }
+		c.Lab("kill", slices.Concat(of("gateway", ""), of("healer", ""), of("node", ""))...)
+		time.Sleep(2 * time.Minute)
+		c.Lab("start", slices.Concat(of("gateway", ""), of("node", "a"), of("node", "b"), of("node", "c"))...)
+		time.Sleep(2 * time.Second)
+		c.Lab("start", slices.Concat(of("node", "d"), of("healer", ""))...)
+		time.Sleep(30 * time.Second)
+		if s := c.Healed(); s.Repair.RebuiltBytes > 0 {
+			t.Errorf("repair counts %+v", s.Repair.Totals)
 		}
 	})
 }
