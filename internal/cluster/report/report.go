@@ -36,6 +36,8 @@ type Status struct {
 	Maintenance       []Window      `json:"maintenance,omitempty"`
 	SeenFrom          string        `json:"seen_from"` // the site of the gateway that gave the status, whose own are the figures on writes
 	Time              int64         `json:"time_ms"`   // the cluster's, in Unix milliseconds
+
+	Jobs []BackgroundJob `json:"jobs,omitempty"`
 }
 
 // Window is a node, a rack or a site that is in maintenance.

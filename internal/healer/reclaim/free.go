@@ -43,9 +43,9 @@ func (f *follower) follow(ctx context.Context) error {
 	if f.missed.IsZero() || time.Since(f.missed) > max(wait, leastRewind) {
 		f.ahead, f.missed = f.saved().Log, time.Time{}
 	}
+	// The end is fixed here. While clients keep overwriting, a round that chased the present would never reach it.
+	through, before := time.Now().Add(-wait), f.Clock.Now().Add(-wait)
 	for {
-		through := time.Now().Add(-wait)
-		before := f.Clock.Now().Add(-wait)
 		refs, next, err := f.Catalog.Released(ctx, f.ahead, before, releasedPage)
 		if err != nil {
 			return err
@@ -206,6 +206,7 @@ func (r *Reclaimer) eraseOnce(ctx context.Context, refs []stripe.Ref, spareRenew
 		frees.Go(func() error {
 			if v := r.Map.Snapshot().Volumes[id]; v != nil && v.Index(r.Self.Site) >= 0 {
 				r.noteFreed(v, stripes)
+				r.noteMissed(v)
 				outcome := r.free(ctx, v, stripes, before)
 				mu.Lock()
 				defer mu.Unlock()
