@@ -1,7 +1,6 @@
 // Package gateway is the role that faces clients and other sites. It puts S3 in front of the catalog
-// and the archive, runs the site's relay, and gathers the cluster's status. One gateway in each
-// site also checks the catalog against the nodes, prunes it and takes backups, and they share the recoding and the
-// counting of usage. Beside backups, it stores only its logbook and the receipts of its last changes.
+// and the archive, runs the site's relay, and gathers the cluster's status. The gateways also share
+// the background jobs, which jobs.go lists. Beside backups, it stores only its logbook and the receipts of its last changes.
 package gateway
 
 import (
@@ -34,6 +33,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/gateway/recode"
 	"github.com/regrow-archive/regrow/internal/gateway/relay"
 	"github.com/regrow-archive/regrow/internal/gateway/s3"
+	"github.com/regrow-archive/regrow/internal/jobs"
 	"github.com/regrow-archive/regrow/internal/logbook"
 	"github.com/regrow-archive/regrow/internal/meta"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
@@ -67,13 +67,13 @@ type Gateway struct {
 	watcher      *fence.Watcher
 	relay        *relay.Relay
 	archive      *object.Archive
-	witness      *witness
 	recoder      *recode.Recoder
 	patrol       *check.Patrol
 	doomed       *check.Doomed
 	disputes     dispute.Queue
 	certificates certwatch.Watch
 	backups      backup.Schedule
+	jobs         *jobs.Runner
 	logbook      *logbook.Book
 	receipts     *receipts.Files
 
@@ -109,21 +109,18 @@ func New(c Config) *Gateway {
 		})
 	}
 	g.archive = archiveFor(pace.Foreground)
-	g.witness = &witness{Archive: g.archive, looked: make(chan struct{})}
-	g.S3.Catalog.RequireVerdicts(g.witness)
+	g.S3.Catalog.RequireVerdicts(witness{g.archive})
 	g.recoder = g.newRecoder(archiveFor(pace.Recode))
 	g.patrol = g.newPatrol()
 	g.doomed = check.NewDoomed(&g.patrol.Checker, g.archive.Labels)
-	g.certificates = certwatch.Watch{
-		Cluster: c.Cluster, Site: c.Self.Site, OnDuty: g.relay.First, HTTPS: c.S3.CertFile != "", Records: c.Map.Records(),
-	}
-	g.backups = backup.Schedule{
-		Cluster: g.metadata, Self: c.Self, Dir: c.Dir, Now: g.clock.Now, Log: c.Log,
-		OnDuty: func() bool { return g.relay.First() && c.Map.Snapshot().Founded() },
-	}
+	g.certificates = certwatch.Watch{Cluster: c.Cluster, Site: c.Self.Site, HTTPS: c.S3.CertFile != "", Records: c.Map.Records()}
+	g.backups = backup.Schedule{Cluster: g.metadata, Map: c.Map.Snapshot, Self: c.Self, Dir: c.Dir, Now: g.clock.Now}
+	g.backups.Serve(g.server)
+	g.jobs = g.newJobs()
 	g.logbook = g.newLogbook()
 	g.S3.Record = g.logbook.Add
 	g.S3.Cluster, g.S3.Archive, g.S3.Live, g.S3.Ready = c.Cluster, g.archive, g.Live, g.Ready
+	g.S3.Connected = g.connected
 	m := memory.Of(c.Cluster()) // slow clients may hold half
 	g.S3.SlowUploads, g.S3.SlowDownloads = m.Uploads/2/object.ShortRun, max(m.LargeDownloads/2/(2*stripe.MaxRun), 1)
 	g.S3.XMLText, g.S3.XMLParsed = m.XMLText, m.XMLParsed
@@ -132,6 +129,8 @@ func New(c Config) *Gateway {
 	protocol.Announce.Handle(g.server, g.archive.ServeAnnouncement)
 	protocol.Pack.HandleApart(g.server, m.Packs, g.archive.ServePack) // the packer has made room for each
 	protocol.Status.Handle(g.server, g.status)
+	protocol.Reach.Handle(g.server, g.serveReach)
+	protocol.SiteStatusOf.Handle(g.server, g.serveSiteStatus)
 	return g
 }
 
@@ -194,23 +193,18 @@ func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
 	defer wg.Wait()
 	wg.Go(func() { g.logbook.Run(rest) })
 	wg.Go(func() { g.receipts.Run(rest) })
-	wg.Go(func() { g.awaitUpgrade(rest) })
 	wg.Go(func() { g.Map.Follow(rest) })
 	wg.Go(func() { g.S3.Catalog.Watch(rest) })
 	wg.Go(func() { g.watcher.Run(rest) })
+	wg.Go(func() { g.found(rest) })
 	wg.Go(func() { g.clock.Run(rest) })
 	wg.Go(func() { g.relay.Run(rest) })
-	wg.Go(func() { g.recoder.Run(rest) })
 	servers, ctx := errgroup.WithContext(ctx)
-	wg.Go(func() { g.patrol.Run(ctx) })
+	wg.Go(func() { g.runJobs(ctx) })
 	wg.Go(func() { g.disputes.Run(ctx, g.patrol.Inspect, g.Log) })
 	for group := range stripe.Group(len(g.Groups) - 1) {
 		wg.Go(func() { g.tally(ctx, group) })
 	}
-	wg.Go(func() { g.prune(ctx) })
-	wg.Go(func() { g.restate(ctx) })
-	wg.Go(func() { g.certificates.Run(ctx) })
-	wg.Go(func() { g.backups.Run(ctx) })
 	servers.Go(func() error { return g.server.Serve(rest, inside, g.Identity, g.Log) })
 	servers.Go(func() error {
 		defer stopRest()

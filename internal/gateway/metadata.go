@@ -17,7 +17,10 @@ import (
 var errMapEmpty = errors.New("it is empty, so the cluster is new or the map was erased")
 
 func (g *Gateway) metadata() backup.Source {
-	return backup.Source{File: g.Cluster(), Map: g.Groups[0].Client, Catalog: g.S3.Catalog, Clock: g.clock}
+	return backup.Source{
+		File: g.Cluster(), Map: g.Groups[0].Client, Catalog: g.S3.Catalog, Clock: g.clock,
+		RootSecret: func() (string, error) { return g.S3.RootSecret, nil },
+	}
 }
 
 // examineGroups tries every etcd group. One that takes writes but is not in use, as when it was erased,
@@ -63,7 +66,7 @@ func (g *Gateway) addRecords(ctx context.Context, s *report.Status) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, reportLimit)
 	defer cancel()
-	err := cmp.Or(g.patrol.Register.Report(ctx, g.Cluster(), s), g.certificates.Report(ctx, s), g.backups.Report(ctx, s))
+	err := cmp.Or(g.jobs.Report(ctx, s), g.patrol.Register.Report(ctx, s), g.certificates.Report(ctx, s), g.backups.Report(ctx, s))
 	if err != nil && s.Healthy {
 		s.Add(report.Problem{
 			Kind: report.NoAnswer, Severity: report.Error, Subject: topology.MapGroup,

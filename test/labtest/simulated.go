@@ -59,9 +59,9 @@ type commands struct {
 	} `cmd:""`
 	Backup  names `cmd:""`
 	Restore struct {
-		JSON, NoBackup bool
-		Group          []string
-		File           string `arg:"" optional:""`
+		JSON, NoBackup, TrustBackup bool
+		Group                       []string
+		File                        string `arg:"" optional:""`
 	} `cmd:""`
 	Bucket struct {
 		WriteOnce names `cmd:""`
@@ -140,7 +140,10 @@ func (c *Cluster) simulate(args []string) ([]byte, error) {
 		})
 	case "restore":
 		err = client.WithMetadata(ctx, func(cluster recovery.Cluster) (err error) {
-			result, err = recovery.Restore(ctx, cluster, recovery.Options{Backup: line.Restore.File, Merge: line.Restore.Group, Progress: quiet})
+			r := line.Restore
+			result, err = recovery.Restore(ctx, cluster, recovery.Options{
+				Backup: r.File, Scheduled: r.File == "" && !r.NoBackup, TrustBackup: r.TrustBackup, Merge: r.Group, Progress: quiet,
+			})
 			return err
 		})
 	}

@@ -7,14 +7,13 @@ import (
 	"strings"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/cluster/outlook"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
-	"github.com/regrow-archive/regrow/internal/healer/schedule"
-	"github.com/regrow-archive/regrow/internal/ops/monitor"
 )
 
 // Verdict is what would be left without a part, the parts already in maintenance, and all that is down.
@@ -64,6 +63,9 @@ func Check(c *topology.Cluster, volumes map[volume.ID]*volume.Volume, s *report.
 	for _, g := range c.Groups {
 		k.quorum(g)
 	}
+	for _, l := range s.CutLinks() {
+		k.refuse("The link between %s and %s is cut, so their clients already do without a site.", l.From, l.To)
+	}
 	k.Safe = len(k.Refusals) == 0
 	return k.Verdict
 }
@@ -83,13 +85,13 @@ func (k *check) data() {
 		if slices.ContainsFunc(v.Nodes, func(id topology.NodeID) bool { return own[id] }) {
 			margin := v.Code().Margin(k.now.Lost(v))
 			k.Margin = min(k.Margin, margin)
-			if margin < schedule.SafeMargin {
+			if margin < volume.SafeMargin {
 				short++
 			}
 		}
 	}
 	if short > 0 {
-		k.refuse("The margin of %s would fall below %d, to as little as %d.", monitor.Plural(short, "volume"), schedule.SafeMargin, k.Margin)
+		k.refuse("The margin of %s would fall below %d, to as little as %d.", units.Plural(short, "volume"), volume.SafeMargin, k.Margin)
 	}
 }
 

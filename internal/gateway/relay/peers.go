@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -137,8 +136,7 @@ func (r *Relay) refresh() map[topology.SiteID]placement.View {
 	views := make(map[topology.SiteID]placement.View)
 	sharers := int64(len(c.Sites[r.Site].Gateways))
 	if r.led() {
-		own := r.told.View
-		own.Down = append(slices.Clip(own.Down), r.unreached...)
+		own := r.told.View.With(health.Node{Absent: true}, r.unreached...)
 		views[r.Site], sharers = own, int64(r.told.Gateways)
 	} else {
 		views[r.Site] = r.ownView(c.Sites[r.Site])
@@ -180,7 +178,7 @@ func (r *Relay) call(
 		r.mu.Unlock()
 		tried[p], err = true, f(limited, p.Process)
 		end()
-		if err == nil || refused(err) {
+		if err == nil || wire.Refused(err) {
 			return err
 		}
 	}

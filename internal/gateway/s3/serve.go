@@ -50,8 +50,7 @@ type Archive interface {
 	// Write reads body to io.EOF, and returns once the bytes are durable. After an error nothing stays for long,
 	// and an extent is given only if the object may be whole on the nodes until then.
 	// If it has to wait for memory, it first calls the body's Yield.
-	Write(ctx context.Context, group stripe.Group, label stripe.Label, body io.Reader, size int64) (
-		[]stripe.Extent, error)
+	Write(ctx context.Context, group stripe.Group, label stripe.Label, body io.Reader, size int64) (stripe.Written, error)
 	// Read returns once the first bytes are fetched and verified.
 	Read(ctx context.Context, extents []stripe.Extent, offset, length int64) (io.ReadCloser, error)
 }
@@ -76,6 +75,7 @@ type Options struct {
 	SlowAnswers        int // the bytes of XML that may wait for slow clients
 
 	Ready, Live func() error                                    // answer GET /healthz and /livez
+	Connected   func() error                                    // its error is the answer to every other request
 	Observe     func(op string, status int, took time.Duration) // as each outcome is known; may be nil
 	Record      func(logbook.Kind, ...logbook.Entry)            // likewise
 	Counter     *Counter                                        // may be nil

@@ -6,14 +6,12 @@ import (
 	"slices"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
-	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/stripeio/listing"
 )
 
@@ -23,8 +21,8 @@ const (
 )
 
 // horizon is the time before which a site has nothing that a restore could take for an object although no key has it.
-// A verdict is needed only against such a write, which is older than itself. So each pass of the audit finds a horizon, and
-// the next frees the verdicts before it. That takes no record of keys, and no word from other sites.
+// Once the backups cover a verdict, it is needed only against such a write, which is older than itself. So each pass of the
+// audit finds a horizon, and the next frees the verdicts before it. That takes no record of keys.
 //
 // Times are the cluster's, in Unix milliseconds. The zero value frees nothing. It is saved with the audit's progress.
 type horizon struct {
@@ -117,6 +115,18 @@ func (a *auditor) holdRestated(ctx context.Context) error {
 	return err
 }
 
+// holdUnsaved keeps the verdicts that the backups do not cover. Nothing else tells a restore of an object's date, or of a delete.
+func (a *auditor) holdUnsaved(ctx context.Context) error {
+	covered, err := a.BackedUp(ctx)
+	if err != nil {
+		return err
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.progress.Finding.All = min(a.progress.Finding.All, max(covered.UnixMilli(), 0))
+	return nil
+}
+
 // holdAll is for a volume that cannot be listed after some stripe, and may have anything there.
 func (a *auditor) holdAll(after stripe.ID) {
 	a.mu.Lock()
@@ -184,12 +194,4 @@ func longestHold(t topology.Timing) time.Duration {
 // the time since the horizon last moved on.
 func pilingUp(verdicts int64, p progress, t topology.Timing) bool {
 	return verdicts >= leastPile && p.Served-p.Advanced > longestHold(t)
-}
-
-// KnowsVerdicts says whether a site's last leader would free verdicts. One of 0.1.0 would take them for lost objects.
-// It asks this site's member of the map.
-func KnowsVerdicts(ctx context.Context, etcd clientv3.KV, site topology.SiteID) (bool, error) {
-	var p progress
-	err := clustermap.SiteRecords(etcd, site).Read(ctx, progressRecord, &p)
-	return p.KnowsVerdicts || p.Served == 0, err
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -59,6 +60,13 @@ func propose(t *testing.T, edit func(*Proposal)) Review {
 	}
 	p.Volumes, p.Status.Metadata = map[volume.ID]*volume.Volume{1: v}, []report.Group{{Name: "map", Members: 5}, {Name: "cat", Members: 5}}
 	edit(&p)
+	for i, g := range p.Was.Groups[:len(p.Status.Metadata)] {
+		for _, m := range g.Members {
+			if seen := &p.Status.Metadata[i]; !slices.Contains(seen.Down, m.Name) {
+				seen.Up = append(seen.Up, m.Name)
+			}
+		}
+	}
 	p.Is.Index()
 	return p.Review()
 }
@@ -77,11 +85,15 @@ func remove(p *Proposal, prefixes ...string) (names []string) {
 	return names
 }
 
+var factsOf = map[string]health.Node{
+	"absent": {Absent: true}, "maintenance": {Maintenance: true}, "dead": {Absent: true, Dead: true}, "full": {Disk: health.Disk{Full: true}},
+}
+
 func set(p *Proposal, state string, names ...string) {
 	for _, s := range p.Status.Sites {
 		for i := range s.Nodes {
 			if slices.Contains(names, s.Nodes[i].Name) {
-				s.Nodes[i].State = state
+				s.Nodes[i].Node = factsOf[state]
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"slices"
@@ -12,10 +13,12 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/testbed/sim/network"
 )
@@ -37,7 +40,7 @@ type member struct {
 }
 
 // Serve runs one member until ctx ends.
-func (g *Group) Serve(ctx context.Context, self *topology.Process, id *pki.Identity, host *network.Host) error {
+func (g *Group) Serve(ctx context.Context, self *topology.Process, id *pki.Identity, host *network.Host, gates Gates) error {
 	certFile, keyFile, _ := id.Etcd()
 	pair, err := tls.LoadX509KeyPair(certFile, keyFile)
 	if err != nil {
@@ -54,7 +57,10 @@ func (g *Group) Serve(ctx context.Context, self *topology.Process, id *pki.Ident
 	g.mu.Unlock()
 
 	server := grpc.NewServer(
-		grpc.Creds(credentials.NewTLS(&tls.Config{Certificates: []tls.Certificate{pair}, SessionTicketsDisabled: true})),
+		grpc.Creds(credentials.NewTLS(&tls.Config{
+			Certificates: []tls.Certificate{pair}, ClientAuth: tls.RequireAnyClientCert, SessionTicketsDisabled: true,
+		})),
+		grpc.UnaryInterceptor(door{g, gates}.call), grpc.StreamInterceptor(door{g, gates}.stream),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}),
 		grpc.InitialWindowSize(4<<20), grpc.InitialConnWindowSize(4<<20))
 	pb.RegisterKVServer(server, m)
@@ -81,7 +87,10 @@ func (m *member) announce() {
 func (m *member) led() bool { return m.g.inTouch(m.g.lead(), m) }
 
 // Status is asked several times a second, so this is where a member that was out of touch catches up.
-func (m *member) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {
+func (m *member) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResponse, error) {
+	if err := grpc.SetHeader(ctx, metadata.Pairs(release.Header, release.Supported.String())); err != nil {
+		return nil, err
+	}
 	m.g.mu.Lock()
 	defer m.g.mu.Unlock()
 	if !m.led() {
@@ -194,8 +203,8 @@ func (m *member) DeleteRange(ctx context.Context, q *pb.DeleteRangeRequest) (*pb
 func (m *member) LeaseGrant(ctx context.Context, q *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {
 	r := &pb.LeaseGrantResponse{TTL: q.TTL}
 	err := m.agree(ctx, 0, func() error {
-		m.g.leases = append(m.g.leases, &lease{seconds: q.TTL})
-		r.ID = int64(len(m.g.leases))
+		r.ID = cmp.Or(q.ID, int64(len(m.g.leases)+1))
+		m.g.leases[r.ID] = &lease{seconds: q.TTL}
 		m.g.renew(r.ID)
 		return nil
 	})
