@@ -12,7 +12,7 @@ A random walk found no fault in 300,000 histories. It was never built: every res
 Two vouch, and all but one promise. This passed spin and 3,000 random histories of the real code.
 
 **It was wrong, and so was the first.** Both assumed that etcd cannot go back without breaking every watch. But a member that lags need not restart when the other three are started on old copies. Its log is a true prefix, so it goes on,
-and its watch shows the new history without a break. With four voters, two then make one entry stable and two another. A second reader found it, and showed it in 15 lines. Neither model could, since the assumption was built into both.
+and its watch shows the new history without a break. With four voters, two then make one entry stable and two another. A review found it, and showed it in 15 lines. Neither model could, since the assumption was built into both.
 
 | mend | verdict |
 |---|---|
@@ -34,7 +34,7 @@ The latencies are computed. A report from the site of etcd's leader arrives with
 
 ## Old disks
 
-A ledger cannot know that its disk is old, so each start is treated as if it were. Each of these rules came from a counterexample, and has a test that spells it out.
+A ledger cannot know that its disk is old, so each start is treated as if it were. Each of these cases has a test that spells it out.
 
 - A vouch that was on its way can be counted after its sender has forgotten the entry. Hence sessions.
 - A ledger can promise, forget, and recover with the help of one that promises only afterwards. Hence promises are asked for twice. That takes five voters to show.
@@ -50,7 +50,7 @@ The price is that ledgers which all restart while one voter is away wait for it,
 | random histories of the real code | 30,000 passed, with 1.2 million stable entries, 112,000 epochs and 30,000 changes of members amid the faults. CI runs 400. After the faults every ledger must serve, unless a fork has met an old disk, a change or another fork. |
 | weakened rules | 28, each put in by `go test -overlay`, so the product has no switches. Each breaks a promise. |
 
-Random histories alone missed 11 of the first 26 weakened rules. They were made stricter: a stable entry must be on a majority of disks at every step, and not only never be contradicted. Half of the rules still need a scripted history.
+Random histories alone missed 9 of the first 26 weakened rules. They were made stricter: a stable entry must be on a majority of disks at every step, and not only never be contradicted. Sixteen of the rules are caught by a scripted history.
 
 ## An option for later
 

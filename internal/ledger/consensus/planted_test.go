@@ -10,7 +10,7 @@ import (
 	"testing"
 )
 
-// Each of these weakens one rule, by an edit that only the compiler sees. Random histories catch most. The others need
+// Each of these weakens one rule, by an edit that only the compiler sees. Random histories catch some. The others need
 // so long a chain of events that a test spells it out.
 var planted = []struct{ name, file, rule, weaker, test string }{
 	{"no marker", "watch.go", "!marked && !isMarker", "false", "RandomHistories"},
