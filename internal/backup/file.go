@@ -13,6 +13,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/regrow-archive/regrow/internal/base/versioned"
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -20,7 +21,10 @@ import (
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 )
 
-const magic = "regrow backup 3\n"
+const (
+	magic  = "regrow backup 4\n"
+	magic3 = "regrow backup 3\n" // of 0.1.0 and 0.1.1, which differs only in the header's map
+)
 
 // Encoding and Decoding keep times exact, and take any text and any length. The options are constant and valid.
 var (
@@ -97,8 +101,9 @@ type File struct {
 // Open reads the header.
 func Open(file io.ReaderAt, size int64) (*File, error) {
 	line := make([]byte, len(magic))
-	if n, _ := file.ReadAt(line, 0); string(line[:n]) != magic {
-		return nil, errors.New("the file is not a backup, or is from another version of regrow")
+	n, _ := file.ReadAt(line, 0)
+	if string(line[:n]) != magic && string(line[:n]) != magic3 {
+		return nil, errors.New("the file is not a backup, or is from a later release of regrow")
 	}
 	b, end := &File{file: file}, size-8
 	var start int64
@@ -106,9 +111,10 @@ func Open(file io.ReaderAt, size int64) (*File, error) {
 		return nil, fmt.Errorf("%w: %v", errDamaged, err)
 	}
 	return b, b.section(start, end, func(decode func(any) error) error {
-		if err := decode(&b.Header); err != nil {
+		var header cbor.RawMessage
+		if err := decode(&header); err != nil {
 			return err
-		} else if err := b.Header.check(); err != nil {
+		} else if err := b.Header.parse(string(line), header); err != nil {
 			return fmt.Errorf("%w: %v", errDamaged, err)
 		}
 		return nil
@@ -155,6 +161,19 @@ func (b *File) section(start, end int64, read func(decode func(any) error) error
 	}
 	_, err = io.Copy(io.Discard, zipped) // the checksum comes last
 	return damaged(err)
+}
+
+func (h *Header) parse(firstLine string, stored []byte) (err error) {
+	if firstLine == magic3 {
+		err = versioned.Positional(stored, h)
+		h.Map.FromVersion2()
+	} else {
+		err = Decoding.Unmarshal(stored, h)
+	}
+	if err != nil {
+		return err
+	}
+	return h.check()
 }
 
 func (h *Header) check() error {

@@ -19,9 +19,9 @@ import (
 const (
 	stampFile = "stamp"
 	maxStamp  = 1 << 20
-
-	stampFormat versioned.Format = 1
 )
+
+var stampFormat = versioned.Format{Version: 1}
 
 // diskStamp is what the cluster file said when the disk was first used.
 type diskStamp struct {

@@ -3,6 +3,9 @@
 //	version (1) | value (CBOR)
 //
 // Equal values give equal bytes, so etcd can compare them. In a file, a CRC-32C of both follows (4, big endian).
+//
+// A record has keyed fields, and so gains one without a new version. Any other change takes the next version, and a
+// Migration from each earlier one. Records are migrated as they are read, and keep their bytes until they are next written.
 package versioned
 
 import (
@@ -10,20 +13,33 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"math"
 
 	"github.com/fxamacker/cbor/v2"
 )
 
-// Format is the version of one kind of record. It reads no other.
-type Format uint8
+// Format is one kind of record: the version that is written, and how to read those before it.
+type Format struct {
+	Version uint8
+	Earlier Migrations
+}
+
+// Migration reads the value of an earlier version into today's type.
+type Migration func(value []byte, into any) error
+
+// Migrations are by the version that they read.
+type Migrations map[uint8]Migration
+
+// Unchanged is the Migration from a version whose values mean what they would today.
+func Unchanged(value []byte, into any) error { return decoder.Unmarshal(value, into) }
 
 // ErrChecksum tells a file that is torn or has rotted from one that another version wrote.
 var ErrChecksum = errors.New("it fails its checksum")
 
 var (
-	// The options are constant and valid. Clients' headers need not be UTF-8.
+	// The options are constant and valid. Clients' headers need not be UTF-8, and a backup's map may be of any size.
 	encoder, _ = cbor.EncOptions{Sort: cbor.SortBytewiseLexical}.EncMode()
-	decoder, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+	decoder, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32}.DecMode()
 
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 )
@@ -34,7 +50,7 @@ func (f Format) Encode(value any) []byte {
 	if err != nil {
 		panic(err)
 	}
-	return append([]byte{byte(f)}, b...)
+	return append([]byte{f.Version}, b...)
 }
 
 // Decode undoes Encode.
@@ -42,10 +58,15 @@ func (f Format) Decode(record []byte, into any) error {
 	if len(record) == 0 {
 		return errors.New("it is empty")
 	}
-	if Format(record[0]) != f {
-		return fmt.Errorf("it has format %d, and this version of regrow reads only %d; use the one that wrote it", record[0], f)
+	version, value := record[0], record[1:]
+	if version == f.Version {
+		return Unchanged(value, into)
 	}
-	return decoder.Unmarshal(record[1:], into)
+	migrate := f.Earlier[version]
+	if migrate == nil {
+		return fmt.Errorf("it has version %d, which this release of regrow does not read; use the one that wrote it", version)
+	}
+	return migrate(value, into)
 }
 
 // EncodeFile is Encode with a checksum.

@@ -47,7 +47,7 @@ func (v *Volume) Forget(site topology.SiteID, noCopy func(Former) bool) *Volume 
 func (v *Volume) thinned(all []Former, site topology.SiteID, latest int, test func(Former) bool) []Former {
 	own := v.Positions(site)
 	for i := len(all) - 1; i >= 0; i-- {
-		if all[i].isGuess() || !own.Has(all[i].Position) {
+		if !own.Has(all[i].Position) {
 			continue
 		}
 		latest--

@@ -21,11 +21,10 @@ const (
 // then answer for all of the site's positions, look for the named stripes even if no list has them, and copy from
 // former holders what those still have. A gap goes once its stripes are rebuilt, or dead in the catalog.
 type Gap struct {
-	_         struct{} `cbor:",toarray"`
-	Site      topology.SiteID
-	Positions code.Set // whose holders lack one of the stripes
-	Count     int64
-	Named     []Stripe
+	Site      topology.SiteID `cbor:"1,keyasint,omitzero"`
+	Positions code.Set        `cbor:"2,keyasint,omitzero"` // whose holders lack one of the stripes
+	Count     int64           `cbor:"3,keyasint,omitzero"`
+	Named     []Stripe        `cbor:"4,keyasint,omitzero"`
 }
 
 // Stripe is a stripe.Entry, which this package cannot import.

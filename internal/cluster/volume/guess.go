@@ -11,8 +11,6 @@ import (
 // and one of those may return with the slot. A guessed position has never been complete, so it can go to such a node
 // at once, without a move. The guess ends with that, or with the swap of a repair that made the position complete.
 // So a position changes hands in this way once at most, and only after a restore.
-//
-// The record's fields cannot change, so a guess is kept as a Former with no node.
 
 // Claim says that a node has come with the slot of a guessed position.
 type Claim struct {
@@ -21,32 +19,16 @@ type Claim struct {
 	Refuted  bool // the stand-in has come without it, so whatever that has now is repair's work
 }
 
-func (f Former) isGuess() bool { return f.Node == 0 }
-
-// Guessed gives the positions whose nodes are guesses.
-func (v *Volume) Guessed() (s code.Set) {
-	for _, f := range v.Former {
-		if f.isGuess() && f.Position >= 0 && int(f.Position) < len(v.Nodes) {
-			s = s.With(f.Position)
-		}
-	}
-	return s
-}
-
 // WithGuessed is v with these guesses and no others.
 func (v *Volume) WithGuessed(positions code.Set) *Volume {
 	next := *v
-	next.Former = nil
-	for p := range positions.All() {
-		next.Former = append(next.Former, Former{Position: p})
-	}
-	next.Former = append(next.Former, slices.DeleteFunc(slices.Clone(v.Former), Former.isGuess)...)
+	next.Guessed = positions
 	return &next
 }
 
 // Admits says whether a node may take a position by its own word. One that is a stand-in elsewhere may.
 func (v *Volume) Admits(site topology.SiteID, c Claim) bool {
-	guessed, own := v.Guessed().Intersect(v.Positions(site)), slices.Index(v.Nodes, c.Node)
+	guessed, own := v.Guessed.Intersect(v.Positions(site)), slices.Index(v.Nodes, c.Node)
 	return guessed.Has(c.Position) && (own < 0 || guessed.Has(code.Position(own)))
 }
 
@@ -70,7 +52,7 @@ func (v *Volume) Adopt(site topology.SiteID, claims []Claim) *Volume {
 			next.Nodes[own] = next.Nodes[c.Position]
 		}
 		next.Nodes[c.Position] = c.Node
-		next = next.WithGuessed(next.Guessed().Without(c.Position))
+		next.Guessed = next.Guessed.Without(c.Position)
 	}
 	return next
 }

@@ -35,33 +35,31 @@ import (
 
 // Volume is one record of the cluster map.
 type Volume struct {
-	_       struct{} `cbor:",toarray"`
-	ID      ID
-	Epoch   Epoch
-	Shape   code.Shape
-	Sites   []topology.SiteID // the real site behind each of the code's
-	Nodes   []topology.NodeID // by position
-	Moved   Epoch             // when Nodes last changed
-	Intents []Intent
-	Gaps    []Gap
-	Former  []Former // the latest last; see also Guessed
-	Full    bool     // it has had its share of data; only a hint to writers
+	ID      ID                `cbor:"1,keyasint,omitzero"`
+	Epoch   Epoch             `cbor:"2,keyasint,omitzero"`
+	Shape   code.Shape        `cbor:"3,keyasint,omitzero"`
+	Sites   []topology.SiteID `cbor:"4,keyasint,omitzero"` // the real site behind each of the code's
+	Nodes   []topology.NodeID `cbor:"5,keyasint,omitzero"` // by position
+	Moved   Epoch             `cbor:"6,keyasint,omitzero"` // when Nodes last changed
+	Intents []Intent          `cbor:"7,keyasint,omitzero"`
+	Gaps    []Gap             `cbor:"8,keyasint,omitzero"`
+	Former  []Former          `cbor:"9,keyasint,omitzero"`  // the latest last
+	Full    bool              `cbor:"10,keyasint,omitzero"` // it has had its share of data; only a hint to writers
+	Guessed code.Set          `cbor:"11,keyasint,omitzero"` // the positions whose nodes are stand-ins: see Claim
 }
 
 // Intent is one site's word that it is repairing a volume.
 type Intent struct {
-	_     struct{} `cbor:",toarray"`
-	Site  topology.SiteID
-	Epoch Epoch
-	Moves []Move
+	Site  topology.SiteID `cbor:"1,keyasint,omitzero"`
+	Epoch Epoch           `cbor:"2,keyasint,omitzero"`
+	Moves []Move          `cbor:"3,keyasint,omitzero"`
 }
 
 // Move hands a position to another node of the same site.
 type Move struct {
-	_         struct{} `cbor:",toarray"`
-	Position  code.Position
-	To        topology.NodeID
-	Rebalance bool // nothing is wrong with the present holder
+	Position  code.Position   `cbor:"1,keyasint,omitzero"`
+	To        topology.NodeID `cbor:"2,keyasint,omitzero"`
+	Rebalance bool            `cbor:"3,keyasint,omitzero"` // nothing is wrong with the present holder
 }
 
 // Check says whether a volume from outside the process is safe to use.
@@ -203,7 +201,8 @@ func (v *Volume) Swap(site topology.SiteID, listed Epoch, found Findings) (*Volu
 		next.Nodes, next.Moved = v.Destined(site), next.Epoch
 		next.Former = v.formerAfter(in.Moves, v.Nodes)
 	}
-	return next.WithGuessed(v.Guessed().Minus(found.Compared)), nil
+	next.Guessed = v.Guessed.Minus(found.Compared)
+	return next, nil
 }
 
 // WithFull sets the hint to writers.

@@ -92,8 +92,8 @@ func TestAGuessEndsWithOneClaimOrOneRepair(t *testing.T) {
 		{Position: 1, Node: was[2], Refuted: true}, {Position: 3, Node: 100},
 		{Position: 3, Node: 101}, {Position: 4, Node: 100}, {Position: 4, Node: was[0]}, {Position: 5, Node: 102}, // all in vain
 	})
-	if want := []topology.NodeID{was[0], was[2], was[1], 100, was[4], was[5]}; !slices.Equal(v.Nodes[:6], want) || v.Guessed() != code.SetOf(2, 4) {
-		t.Fatalf("the nodes are %v, and %v are guesses", v.Nodes[:6], v.Guessed())
+	if want := []topology.NodeID{was[0], was[2], was[1], 100, was[4], was[5]}; !slices.Equal(v.Nodes[:6], want) || v.Guessed != code.SetOf(2, 4) {
+		t.Fatalf("the nodes are %v, and %v are guesses", v.Nodes[:6], v.Guessed)
 	}
 	if v.Open() || v.Moved != v.Epoch || !v.Explains(1, was[1]) || v.Explains(3, was[3]) {
 		t.Errorf("after the claims: %+v", v)
@@ -101,8 +101,8 @@ func TestAGuessEndsWithOneClaimOrOneRepair(t *testing.T) {
 	if other := v.Adopt(v.Sites[1], []Claim{{Position: 2, Node: 103}}); other.Nodes[2] != v.Nodes[2] {
 		t.Error("another site's healer gave a position away")
 	}
-	if v, _ = v.Swap(2, v.Epoch, Findings{Compared: code.SetOf(1, 2)}); v.Guessed() != code.SetOf(4) {
-		t.Errorf("after the swap, %v are guesses", v.Guessed())
+	if v, _ = v.Swap(2, v.Epoch, Findings{Compared: code.SetOf(1, 2)}); v.Guessed != code.SetOf(4) {
+		t.Errorf("after the swap, %v are guesses", v.Guessed)
 	}
 }
 

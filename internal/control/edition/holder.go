@@ -27,10 +27,12 @@ import (
 )
 
 const (
-	format   versioned.Format = 1
-	ownFile                   = "topology"
-	mostText                  = 1 << 20 // etcd takes 1.5 MiB in a request
+	ownFile  = "topology"
+	mostText = 1 << 20 // etcd takes 1.5 MiB in a request
 )
+
+// Releases before 0.2.0 read only version 1, and would take a later edition for forged.
+var format = versioned.Format{Version: 2, Earlier: versioned.Migrations{1: versioned.Unchanged}}
 
 // ErrOutdated is the state of a process that cannot run the cluster's latest edition.
 var ErrOutdated = errors.New("the topology needs a later release of regrow")

@@ -17,7 +17,7 @@ const forUnheard = "waiting for a node that may have its slots"
 func (c *Core) noteClaim(n *node, v *volume.Volume) {
 	delete(n.claims, v.ID)
 	var most int64
-	for p := range v.Guessed().Intersect(v.Positions(c.site)).All() {
+	for p := range v.Guessed.Intersect(v.Positions(c.site)).All() {
 		if stripes := c.usage(n.ID, v.Slot(p)).Stripes; stripes > most {
 			n.claims[v.ID], most = p, stripes
 		}
@@ -49,7 +49,7 @@ func (c *Core) claimsOn(v *volume.Volume) (claims []volume.Claim) {
 // awaitsUnheard treats guessed positions as those of absent nodes, for as long as a node that has not shown its slots is absent.
 func (c *Core) awaitsUnheard(j *job) bool {
 	v := c.world.Volumes[j.id]
-	guessed := v.Guessed().Intersect(v.Positions(c.site))
+	guessed := v.Guessed.Intersect(v.Positions(c.site))
 	if guessed.Empty() {
 		return false
 	}

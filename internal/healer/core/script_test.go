@@ -230,7 +230,7 @@ func (m *model) do(t *testing.T, verb string, args []string) {
 		v := m.Volumes[1]
 		for p, name := range args {
 			if at := code.Position(p); name != "-" {
-				v = v.Through(at, topology.NodeIDOf(name)).WithGuessed(v.Guessed().With(at))
+				v = v.Through(at, topology.NodeIDOf(name)).WithGuessed(v.Guessed.With(at))
 			}
 		}
 		m.Volumes[1] = v

@@ -16,14 +16,15 @@ import (
 )
 
 const (
-	reprievesFile                    = "reprieves"
-	reprievesFormat versioned.Format = 1
-	reprieveBytes                    = len(stripe.ID{}) + 4 + 4 + 8
+	reprievesFile = "reprieves"
+	reprieveBytes = len(stripe.ID{}) + 4 + 4 + 8
 
 	// A restart loses this share of a grace period at most, or this much.
 	savesPerGrace  = 32
 	longestUnsaved = 10 * time.Minute
 )
+
+var reprievesFormat = versioned.Format{Version: 1}
 
 // savedReprieves is the file in a healer's own folder. Losing it only begins the periods again.
 type savedReprieves struct {

@@ -49,7 +49,7 @@ type bucketRecord struct {
 const bucketHeaderLen = 1 + 8
 
 func (b bucketRecord) encode() string {
-	return string(binary.BigEndian.AppendUint64([]byte{byte(format)}, b.Version)) + encode(b)[1:]
+	return string(binary.BigEndian.AppendUint64([]byte{format.Version}, b.Version)) + encode(b)[1:]
 }
 
 func decodeBucket(kv *keyValue) (bucketRecord, error) {

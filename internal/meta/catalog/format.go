@@ -8,12 +8,25 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 
-const format versioned.Format = 2
+var (
+	// etcd compares a group's stamp, a bucket's record and a revoked key by their bytes, which include this version.
+	format = versioned.Format{Version: 2}
+	// Only the change that has written a reference compares it by its bytes.
+	referenceFormat = versioned.Format{Version: 3, Earlier: versioned.Migrations{2: versioned.Positional}}
+)
 
-func encode(record any) string { return string(format.Encode(record)) }
+func formatOf(record any) versioned.Format {
+	switch record.(type) {
+	case reference, *reference:
+		return referenceFormat
+	}
+	return format
+}
+
+func encode(record any) string { return string(formatOf(record).Encode(record)) }
 
 func decode[T any](value []byte) (record T, err error) {
-	if err := format.Decode(value, &record); err != nil {
+	if err := formatOf(&record).Decode(value, &record); err != nil {
 		return record, fmt.Errorf("%w: %v", ErrCorrupt, err)
 	}
 	return record, nil
@@ -144,14 +157,19 @@ type uploadRecord struct {
 
 // reference names the owner of the stripes that one commit brought.
 type reference struct {
-	_           struct{} `cbor:",toarray"`
-	Bucket, Key string
-	Upload      string
-	Part        uint16
+	Bucket string `cbor:"1,keyasint,omitzero"`
+	Key    string `cbor:"2,keyasint,omitzero"`
+	Upload string `cbor:"3,keyasint,omitzero"`
+	Part   uint16 `cbor:"4,keyasint,omitzero"`
 }
 
 // cancelled takes the place of a reference or a receipt, so that its change can no longer apply.
 var cancelled = encode(reference{})
+
+func isCancelled(value []byte) bool {
+	r, err := decode[reference](value)
+	return err == nil && r == reference{}
+}
 
 type logRecord struct {
 	Refs []stripe.Ref `cbor:"1,keyasint,omitempty"`

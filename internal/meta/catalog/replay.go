@@ -160,7 +160,7 @@ func (s Contents) Knows(ctx context.Context, verdicts []Verdict) ([]bool, error)
 			return nil, err
 		}
 		for j, i := range some {
-			known[i] = seen.first(j) != nil && string(seen.first(j).Value) != cancelled
+			known[i] = seen.first(j) != nil && !isCancelled(seen.first(j).Value)
 		}
 	}
 	return known, nil

@@ -12,7 +12,6 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/regrow-archive/regrow/internal/base/versioned"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/maintenance"
@@ -22,8 +21,6 @@ import (
 )
 
 const (
-	format versioned.Format = 2
-
 	prefix  = "m/"
 	nextKey = "m/next"
 	tickKey = "m/tick"

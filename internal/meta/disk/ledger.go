@@ -26,7 +26,8 @@ import (
 	"github.com/regrow-archive/regrow/internal/meta/guard"
 )
 
-const ledgerFormat versioned.Format = 2
+// Releases before 0.2.0 read only version 2. So they do not start on a database that may hold later records.
+var ledgerFormat = versioned.Format{Version: 3, Earlier: versioned.Migrations{2: versioned.Unchanged}}
 
 // ErrDamaged marks files that fail their checks.
 var ErrDamaged = errors.New("damaged")

@@ -30,14 +30,11 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
-	"github.com/regrow-archive/regrow/internal/base/versioned"
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
 
 const (
-	format versioned.Format = 1
-
 	callLimit = 5 * time.Second
 	awaitPoll = 100 * time.Millisecond
 
@@ -65,15 +62,14 @@ func (g *Group) tokenKey(era lineage.Era, seq uint64) string {
 }
 
 type fenceRecord struct {
-	_       struct{} `cbor:",toarray"`
-	Reason  string
-	Restore uint64 // random, or zero until one begins
+	Reason  string `cbor:"1,keyasint,omitzero"`
+	Restore uint64 `cbor:"2,keyasint,omitzero"` // random, or zero until one begins
 }
 
-func encode(value any) string { return string(format.Encode(value)) }
+func encode(value any) string { return string(formatOf(value).Encode(value)) }
 
 func decode(kv *mvccpb.KeyValue, into any) error {
-	if err := format.Decode(kv.Value, into); err != nil {
+	if err := formatOf(into).Decode(kv.Value, into); err != nil {
 		return fmt.Errorf("the record %s: %w", kv.Key, err)
 	}
 	return nil

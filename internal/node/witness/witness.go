@@ -4,8 +4,8 @@
 // and how far it has freed verdicts, for a restore.
 //
 // They are kept in the files witness.a and witness.b, in the node's folder, which are overwritten in turn. That
-// takes one access and no new room, and a torn write leaves the other. A file has two sections, of which 0.1.0 knows
-// only the first. Each is a CRC-32C (4 bytes) of the length (4) and the body that follow it. The body is a version byte
+// takes one access and no new room, and a torn write leaves the other. A file holds one section:
+// a CRC-32C (4 bytes) of the length (4) and the body that follow it. The body is a version byte
 // and CBOR. Loading takes the later sound one. If there is none the node knows nothing, as on a new disk, and other nodes must speak.
 package witness
 
@@ -29,8 +29,6 @@ import (
 )
 
 const (
-	format versioned.Format = 3
-
 	headerLen = 8
 	pageSize  = 4096
 	maxGroups = 4096
@@ -38,19 +36,20 @@ const (
 	maxFile   = 1 << 20
 )
 
+var format = versioned.Format{Version: 4, Earlier: versioned.Migrations{3: versioned.Positional}}
+
 var (
 	files      = [...]string{"witness.a", "witness.b"}
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 )
 
 type record struct {
-	_          struct{} `cbor:",toarray"`
-	Saves      uint64
-	Tokens     map[lineage.Group]lineage.Token
-	FirstEpoch volume.Epoch
-	Newest     lineage.Written
-	WriteOnce  stripe.Buckets
-	Freed      stripe.Freed `cbor:"-"` // is the second section
+	Saves      uint64                          `cbor:"1,keyasint,omitzero"`
+	Tokens     map[lineage.Group]lineage.Token `cbor:"2,keyasint,omitzero"`
+	FirstEpoch volume.Epoch                    `cbor:"3,keyasint,omitzero"`
+	Newest     lineage.Written                 `cbor:"4,keyasint,omitzero"`
+	WriteOnce  stripe.Buckets                  `cbor:"5,keyasint,omitzero"`
+	Freed      stripe.Freed                    `cbor:"6,keyasint,omitzero"`
 }
 
 // Witness is safe for concurrent use. It tells only what is durable.
@@ -75,7 +74,10 @@ func Open(fs vfs.FS, dir string) *Witness {
 		if later {
 			w.saved.Store(&r)
 		}
-		if second, _ := cutSection(rest); format.Decode(second, &r.Freed) == nil && (later || freed == nil) {
+		if second, _ := cutSection(rest); second != nil { // where 0.1.1 kept it. 0.1.0 left it out, and then the other file counts
+			_ = format.Decode(second, &r.Freed) // it has passed its checksum
+		}
+		if r.Freed != nil && (later || freed == nil) {
 			freed = r.Freed
 		}
 	}
@@ -197,7 +199,7 @@ func (w *Witness) change(ctx context.Context, edit func(*record) bool) error {
 	if !edit(&next) {
 		return nil
 	}
-	page := appendSection(appendSection(nil, format.Encode(next)), format.Encode(next.Freed))
+	page := appendSection(nil, format.Encode(next))
 	page = append(page, make([]byte, pageSize-len(page)%pageSize)...)
 	err := w.write(int(next.Saves%uint64(len(files))), page)
 	w.failed.Store(err != nil)

@@ -105,7 +105,7 @@ func settled(v, was *volume.Volume) (s code.Set) {
 	for _, g := range was.Gaps {
 		s = s.Minus(g.Positions)
 	}
-	return s.Minus(was.Guessed())
+	return s.Minus(was.Guessed)
 }
 
 // sitesOf finds the real site behind each of the code's. One that holds nothing gets the spare site in which its

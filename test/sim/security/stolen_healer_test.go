@@ -216,7 +216,7 @@ func TestATokenWithAForgedDateUndoesNoDeleteInARestore(t *testing.T) {
 			c.Must(err)
 			forged := h.Head
 			forged.Seq, forged.Millis = forged.Seq+1, time.Now().AddDate(1, 0, 0).UnixMilli()
-			log, value := strings.TrimSuffix(history.VouchPrefix(), "a/v/"), string(versioned.Format(1).Encode(forged))
+			log, value := strings.TrimSuffix(history.VouchPrefix(), "a/v/"), string(versioned.Format{Version: 1}.Encode(forged))
 			key := fmt.Sprintf("%st/%016x%016x", log, forged.Era, forged.Seq)
 			done, err := thief.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(key), "=", 0)).
 				Then(clientv3.OpPut(key, value), clientv3.OpPut(log+"a/head", value)).Commit()
@@ -270,7 +270,7 @@ func TestBackdatedTokensHaveNoRestoreRepeatAnOldDelete(t *testing.T) {
 			}
 			token.Millis = 1
 			for _, key := range keys {
-				_, err := thief.Do(ctx, clientv3.OpPut(key, string(versioned.Format(1).Encode(token))))
+				_, err := thief.Do(ctx, clientv3.OpPut(key, string(versioned.Format{Version: 1}.Encode(token))))
 				c.Must(err)
 			}
 		}

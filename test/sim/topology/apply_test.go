@@ -165,7 +165,7 @@ func TestAThiefWhoSpoilsTheMapIsRemovedOffline(t *testing.T) {
 				file, v := operator.Cluster(), *c.Map().Volumes[1]
 				stamp := file.Stamp()
 				stamp.Sites, v.Sites = []string{"x", "y", "z"}, []topology.SiteID{0, 1, 99}
-				forged := versioned.Format(2).Encode(map[string]any{"m/topology": topology.Edition{}, "m/stamp": stamp, "m/v/1": v}[key])
+				forged := versioned.Format{Version: 3}.Encode(map[string]any{"m/topology": topology.Edition{}, "m/stamp": stamp, "m/v/1": v}[key])
 				etcd := fixture.DialAs(c, "admin", 0)
 				defer etcd.Close()
 				ctx, stop := context.WithCancel(t.Context())
@@ -203,7 +203,7 @@ func TestASitesOnlyServerIsRemovedAlthoughItForgesTheStamp(t *testing.T) {
 				etcd := fixture.DialAs(c, thief, 0)
 				defer etcd.Close()
 				c.Lab("kill", thief)
-				_, err := etcd.Put(t.Context(), "m/stamp", string(versioned.Format(2).Encode(stamp)))
+				_, err := etcd.Put(t.Context(), "m/stamp", string(versioned.Format{Version: 3}.Encode(stamp)))
 				c.Must(err)
 
 				operator, err := c.Admin()
