@@ -85,7 +85,7 @@ func New(c Config) *Gateway {
 	g.clock = clock.New(clock.Config{Cluster: c.Cluster, Self: c.Self, Wall: c.Wall, Read: clock.OverWire(g.client)})
 	g.S3.Catalog = c.S3.Catalog.WithClock(g.clock)
 	g.watcher = fence.NewWatcher(fence.Config{
-		Cluster: c.Cluster, Site: c.Self.Site, Ask: census.Ask(g.client), Map: c.Map, Catalog: g.S3.Catalog.Fences(),
+		Cluster: c.Cluster, Site: c.Self.Site, Ask: census.Ask(g.client, c.Map.Cluster), Map: c.Map, Catalog: g.S3.Catalog.Fences(),
 		Now: g.clock.AtLeast, Log: c.Log, Standby: true,
 	})
 	g.S3.Catalog.RequireToken(g.watcher.Current)

@@ -11,6 +11,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 	"github.com/regrow-archive/regrow/internal/stripeio/census"
@@ -55,7 +56,7 @@ func (h *leader) found(ctx context.Context, m *clustermap.Snapshot) error {
 	if lost, err := h.Catalog.Blank(ctx); err != nil || slices.Contains(lost, false) {
 		return err
 	}
-	return cmp.Or(h.Map.Found(ctx, lineage.FirstEra(time.Now())), errNewEra)
+	return cmp.Or(h.Map.Found(ctx, lineage.EraFrom(volume.EpochAt(time.Now()))), errNewEra)
 }
 
 // foundOrWait paces the attempts, each of which calls every node.

@@ -26,14 +26,14 @@ func (n *node) testify(ctx context.Context, q *protocol.WitnessRequest) (*lineag
 		}
 	}
 	if q.New.Seq != 0 {
-		if err := n.witness.Replace(ctx, q.Group, q.Old, q.New); err != nil {
+		if err := n.witness.Replace(ctx, q.Cluster, q.Group, q.Old, q.New); err != nil {
 			return nil, err
 		}
 	}
 	w := n.witness
 	t := &lineage.Testimony{
 		Tokens: w.Tokens(), Newest: w.Newest(), FirstEpoch: w.FirstEpoch(), WriteOnce: w.WriteOnce(), Seals: map[volume.ID]volume.Epoch{},
-		Freed: w.Freed(),
+		Freed: w.Freed(), Cluster: w.Cluster(),
 	}
 	for _, s := range n.store.Slots() {
 		if sealed := n.store.Sealed(s.Slot.Volume); sealed != 0 {

@@ -17,7 +17,8 @@ type Testimony struct {
 	Newest     Written
 	FirstEpoch volume.Epoch // of the last restore of the map
 	WriteOnce  stripe.Buckets
-	Freed      stripe.Freed `cbor:",omitempty"`
+	Freed      stripe.Freed       `cbor:",omitempty"`
+	Cluster    topology.ClusterID `cbor:",omitzero"` // that gave it its last token
 }
 
 // Written is a volume that a gateway has written to, and the epoch of that write.

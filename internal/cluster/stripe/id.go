@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
 
@@ -132,4 +133,6 @@ type Label struct {
 	Last   bool   `cbor:"8,keyasint,omitempty"`
 	// MACs is how many the padding has room for. It is the same in all runs of a write: a restore knows them by their offset.
 	MACs int `cbor:"12,keyasint,omitempty"`
+	// Cluster is the one that wrote it.
+	Cluster topology.ClusterID `cbor:"14,keyasint,omitempty"`
 }

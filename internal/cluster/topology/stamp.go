@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"math/rand/v2"
 	"slices"
 	"strings"
 )
@@ -50,3 +51,14 @@ func (s Stamp) Check(c *Cluster) error {
 func (s Stamp) Digest() uint32 {
 	return crc32.ChecksumIEEE(fmt.Appendln(nil, s.Cluster, s.Sites, s.Groups))
 }
+
+// ClusterID tells a cluster from an earlier one that had the same names and certificates. It is drawn when the first
+// volumes are opened, and is in the map, in every label, and beside each node's tokens. Zero says that it is not known,
+// as in a cluster that 0.1.0 has founded.
+type ClusterID uint64
+
+// NewClusterID has its top bit set, so that it always takes the same room in a label.
+func NewClusterID() ClusterID { return ClusterID(rand.Uint64() | 1<<63) }
+
+// Foreign says that other is known to be another cluster's.
+func (id ClusterID) Foreign(other ClusterID) bool { return id != 0 && other != 0 && other != id }

@@ -3,6 +3,7 @@ package clustermap
 import (
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/base/versioned"
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
 
@@ -24,6 +25,7 @@ func fromVersion2(value []byte, into any) error {
 
 // FromVersion2 completes the migration of a map that versioned.Positional has read from a backup of 0.1.0 or 0.1.1.
 func (s *Saved) FromVersion2() {
+	s.Cluster = lineage.ClusterOf(0, s.Era)
 	for _, v := range s.Volumes {
 		separateGuesses(v)
 	}

@@ -24,16 +24,17 @@ type Saved struct {
 	Totals     map[topology.SiteID]report.Totals
 	Stamp      topology.Stamp
 	Era        lineage.Era
+	Cluster    topology.ClusterID
 }
 
 // Saved shares the snapshot's memory.
 func (s *Snapshot) Saved() Saved {
-	return Saved{s.Volumes, s.NextVolume, s.Draining, s.budgets, s.Limits, s.Totals, s.Stamp, s.Era}
+	return Saved{s.Volumes, s.NextVolume, s.Draining, s.budgets, s.Limits, s.Totals, s.Stamp, s.Era, s.Cluster()}
 }
 
 // Restore replaces a map that is fenced or not Founded, and opens it in the last step.
 func Restore(ctx context.Context, etcd *clientv3.Client, s Saved) error {
-	ops := []clientv3.Op{put(stampKey, s.Stamp)}
+	ops := []clientv3.Op{put(stampKey, stampRecord{s.Stamp, s.Cluster})}
 	for id, v := range s.Volumes {
 		ops = append(ops, put(volumeKey(id), v))
 	}

@@ -70,7 +70,8 @@ type Snapshot struct {
 
 	Maintenance maintenance.Windows // some may have ended
 
-	tick, state *mvccpb.KeyValue // the tick, and whichever of the fence's keys changed last
+	tick, state *mvccpb.KeyValue   // the tick, and whichever of the fence's keys changed last
+	id          topology.ClusterID // as the stamp has it
 	budgets     map[Link]int64
 	revisions   map[string]int64
 }
@@ -87,7 +88,7 @@ func newSnapshot() *Snapshot {
 
 func (s *Snapshot) clone() *Snapshot {
 	return &Snapshot{
-		Revision: s.Revision, Stamp: s.Stamp, Edition: s.Edition, NextVolume: s.NextVolume,
+		Revision: s.Revision, Stamp: s.Stamp, id: s.id, Edition: s.Edition, NextVolume: s.NextVolume,
 		Era: s.Era, Fenced: s.Fenced, tick: s.tick, state: s.state, Maintenance: s.Maintenance,
 		Volumes: maps.Clone(s.Volumes), Nodes: maps.Clone(s.Nodes),
 		Draining: maps.Clone(s.Draining), Totals: maps.Clone(s.Totals),
@@ -135,11 +136,11 @@ func (s *Snapshot) apply(kv *mvccpb.KeyValue, deleted bool) error {
 	case budgetKey(link):
 		err = set(s.budgets, link, kv.Value, deleted)
 	case stampKey:
-		var stamp topology.Stamp // not into the last one, whose lists earlier snapshots share
+		var stamp stampRecord // not into the last one, whose lists earlier snapshots share
 		if !deleted {
 			err = format.Decode(kv.Value, &stamp)
 		}
-		s.Stamp = stamp
+		s.Stamp, s.id = stamp.Stamp, stamp.ID
 	case editionKey:
 		s.Edition = topology.Edition{}
 		_ = format.Decode(kv.Value, &s.Edition) // junk fails its signature, and a healer replaces it

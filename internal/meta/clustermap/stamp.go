@@ -1,6 +1,7 @@
 package clustermap
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,10 +9,19 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
 
 const stampKey = "m/stamp"
+
+type stampRecord struct {
+	topology.Stamp
+	ID topology.ClusterID `cbor:",omitzero"`
+}
+
+// Cluster is the id of the map's cluster.
+func (s *Snapshot) Cluster() topology.ClusterID { return lineage.ClusterOf(s.id, s.Era) }
 
 // RequireStamp has the map publish nothing that the process's cluster file does not fit, and call refuse instead. It also
 // gives the stamp for a map that this process founds. It must come before Follow.
@@ -68,7 +78,7 @@ func (m *Map) stamping(from *Snapshot) []clientv3.Op {
 	if m.file == nil || from.revisions[stampKey] != 0 {
 		return nil
 	}
-	return []clientv3.Op{put(stampKey, m.file.Stamp())}
+	return []clientv3.Op{put(stampKey, stampRecord{m.file.Stamp(), cmp.Or(from.Cluster(), topology.NewClusterID())})}
 }
 
 // CheckStamp refuses a cluster file that does not fit the map, for a command that does not follow it.
@@ -83,3 +93,6 @@ func CheckStamp(ctx context.Context, etcd *clientv3.Client, c *topology.Cluster)
 	err = format.Decode(got.Kvs[0].Value, &stamp)
 	return errors.Join(err, stamp.Check(c))
 }
+
+// Cluster is the id in the latest snapshot.
+func (m *Map) Cluster() topology.ClusterID { return m.Snapshot().Cluster() }

@@ -19,6 +19,6 @@ func TestAllThatVersion3KeptOutlastsTheNextSaves(t *testing.T) {
 		if w.Tokens()["map"] != token(seq) || w.FirstEpoch() != 70 || w.Newest().Epoch != 71 || len(w.WriteOnce()) != 1 || w.Freed()[1] != 500 {
 			t.Fatalf("with token %d it has %+v", seq, w.saved.Load())
 		}
-		must(t, w.Replace(t.Context(), "map", token(seq), token(seq+1)))
+		must(t, w.Replace(t.Context(), 1, "map", token(seq), token(seq+1)))
 	}
 }

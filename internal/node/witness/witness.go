@@ -25,6 +25,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/base/versioned"
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
 
@@ -50,6 +51,7 @@ type record struct {
 	Newest     lineage.Written                 `cbor:"4,keyasint,omitzero"`
 	WriteOnce  stripe.Buckets                  `cbor:"5,keyasint,omitzero"`
 	Freed      stripe.Freed                    `cbor:"6,keyasint,omitzero"`
+	Cluster    topology.ClusterID              `cbor:"7,keyasint,omitzero"`
 }
 
 // Witness is safe for concurrent use. It tells only what is durable.
@@ -116,17 +118,20 @@ func appendSection(b, body []byte) []byte {
 // Tokens are the last of each group. The result is shared.
 func (w *Witness) Tokens() map[lineage.Group]lineage.Token { return w.saved.Load().Tokens }
 
+// Cluster is the one that gave the last token.
+func (w *Witness) Cluster() topology.ClusterID { return w.saved.Load().Cluster }
+
 // FirstEpoch is the earliest epoch that the node still accepts, in any volume.
 func (w *Witness) FirstEpoch() volume.Epoch { return w.saved.Load().FirstEpoch }
 
 // Replace keeps a later token in the place of old. It does nothing if the node has some other than old.
-func (w *Witness) Replace(ctx context.Context, g lineage.Group, old, later lineage.Token) error {
+func (w *Witness) Replace(ctx context.Context, of topology.ClusterID, g lineage.Group, old, later lineage.Token) error {
 	return w.change(ctx, func(r *record) bool {
 		kept, known := r.Tokens[g]
 		if kept != old || !later.After(old) || !known && (len(r.Tokens) >= maxGroups || len(g) > maxName) {
 			return false
 		}
-		r.Tokens[g] = later
+		r.Tokens[g], r.Cluster = later, of
 		return true
 	})
 }

@@ -28,7 +28,7 @@ func TestWhatWasConfirmedSurvivesAPowerCut(t *testing.T) {
 			t.Fatalf("after %d tokens it has %+v, and epoch %d", seq, got, w.FirstEpoch())
 		}
 		must(t, w.SealAll(t.Context(), 9))
-		must(t, w.Replace(t.Context(), "map", token(seq), token(seq+1)))
+		must(t, w.Replace(t.Context(), 1, "map", token(seq), token(seq+1)))
 		fs = fs.CrashClone(vfs.CrashCloneCfg{RNG: rand.New(rand.NewPCG(seq, 0))})
 	}
 }
@@ -36,8 +36,8 @@ func TestWhatWasConfirmedSurvivesAPowerCut(t *testing.T) {
 func TestATornWriteLeavesTheTokenBefore(t *testing.T) {
 	fs := vfs.NewMem()
 	w := Open(fs, "")
-	must(t, w.Replace(t.Context(), "map", token(0), token(1)))
-	must(t, w.Replace(t.Context(), "map", token(1), token(2)))
+	must(t, w.Replace(t.Context(), 1, "map", token(0), token(1)))
+	must(t, w.Replace(t.Context(), 1, "map", token(1), token(2)))
 	file, err := fs.OpenReadWrite(files[0], vfs.WriteCategoryUnspecified)
 	must(t, err)
 	_, err = file.WriteAt([]byte("torn"), headerLen+4)
@@ -49,9 +49,9 @@ func TestATornWriteLeavesTheTokenBefore(t *testing.T) {
 
 func TestATokenThatTheCallerHasNotSeenStays(t *testing.T) {
 	w := Open(vfs.NewMem(), "")
-	must(t, w.Replace(t.Context(), "map", token(0), token(5)))
-	must(t, w.Replace(t.Context(), "map", token(4), token(6)))
-	must(t, w.Replace(t.Context(), "map", token(5), token(3)))
+	must(t, w.Replace(t.Context(), 1, "map", token(0), token(5)))
+	must(t, w.Replace(t.Context(), 1, "map", token(4), token(6)))
+	must(t, w.Replace(t.Context(), 1, "map", token(5), token(3)))
 	if got := w.Tokens()["map"]; got != token(5) {
 		t.Fatalf("it has %+v", got)
 	}

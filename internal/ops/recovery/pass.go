@@ -304,7 +304,7 @@ func (p *pass) collect(ctx context.Context) error {
 	p.report.Malformed += found - len(writes)
 	for _, w := range writes {
 		w.disowned = w.disowned || p.outlived(w.label.Bucket, w.label.Life, w.time())
-		w.disowned = w.disowned || w.label.Saw != nil && p.mark.Foreign(lineage.Era(w.label.Saw.At.Era)) // a disk of an earlier cluster
+		w.disowned = w.disowned || p.clusterID.Foreign(lineage.WriterOf(w.label)) // a disk of an earlier cluster
 		// A release names a whole stripe, so while an upload was open it may have meant a sibling of this part.
 		w.released = w.released && !(p.openThen[w.label.Upload] && w.extents[0].Stripe.Blob().Shared())
 	}

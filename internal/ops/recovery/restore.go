@@ -66,7 +66,7 @@ type restore struct {
 	header        backup.Header
 	report        Report
 	said          lineage.Testimonies
-	mark          lineage.Mark
+	clusterID     topology.ClusterID
 	everWriteOnce stripe.Buckets
 	groups        []group      // as in the cluster file
 	epoch         volume.Epoch // the first of the new map, and the era of every group that is restored
@@ -259,10 +259,11 @@ func (r *restore) startFrom(live *clustermap.Snapshot) error {
 		}
 	}
 	r.header.Map.Era = max(r.header.Map.Era, live.Era)
-	r.mark = r.said.Mark(r.File.Sites)
-	if r.mark.Foreign(r.header.Map.Era) { // in doubt, nothing is foreign
-		r.mark = 0
+	r.clusterID = r.said.Cluster(r.File.Sites)
+	if r.clusterID.Foreign(r.header.Map.Cluster) { // in doubt, nothing is foreign
+		r.clusterID = 0
 	}
-	r.epoch = volume.Epoch(lineage.Era(firstEpoch(r.header.Map, known, time.Now())).With(r.mark))
+	r.header.Map.Cluster = r.clusterID
+	r.epoch = volume.Epoch(lineage.EraFrom(firstEpoch(r.header.Map, known, time.Now())))
 	return r.header.Map.Stamp.Check(r.File)
 }

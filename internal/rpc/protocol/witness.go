@@ -3,6 +3,7 @@ package protocol
 import (
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
 
@@ -10,8 +11,9 @@ import (
 type WitnessRequest struct {
 	Group lineage.Group `cbor:",omitzero"`
 	// New takes the place of Old. A token that the caller has not seen may be the proof of a rollback, and stays.
-	Old, New  lineage.Token  `cbor:",omitzero"`
-	WriteOnce stripe.Buckets `cbor:",omitzero"` // to remember for good
+	Old, New  lineage.Token      `cbor:",omitzero"`
+	Cluster   topology.ClusterID `cbor:",omitzero"` // that New is of
+	WriteOnce stripe.Buckets     `cbor:",omitzero"` // to remember for good
 }
 
 // SealAllRequest seals every volume, also those that the node has not heard of. A restore of the map

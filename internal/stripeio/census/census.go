@@ -155,9 +155,9 @@ func Editions(ctx context.Context, cluster *topology.Cluster, via func(topology.
 }
 
 // Ask is the fence.Ask of a running process.
-func Ask(client *wire.Client) fence.Ask {
+func Ask(client *wire.Client, cluster func() topology.ClusterID) fence.Ask {
 	return func(ctx context.Context, n *topology.Process, g lineage.Group, old, later lineage.Token) (*lineage.Testimony, error) {
-		return protocol.Witness.Call(ctx, client, wire.Control, n, &protocol.WitnessRequest{Group: g, Old: old, New: later})
+		return protocol.Witness.Call(ctx, client, wire.Control, n, &protocol.WitnessRequest{Group: g, Old: old, New: later, Cluster: cluster()})
 	}
 }
 

@@ -9,20 +9,21 @@ import (
 )
 
 func TestAClusterKeepsItsMarkThroughItsEras(t *testing.T) {
-	now := time.Unix(1_800_000_000, 0)
-	pilot, own, old := FirstEra(now), FirstEra(now.Add(time.Second)), Era(volume.EpochAt(now))
-	m := own.Mark()
+	const m = 700
+	old := Era(volume.EpochAt(time.Unix(1_800_000_000, 0)))
+	pilot, own := old+3<<8, old+m<<8 // as 0.1.1 founded them
 	for _, least := range []Era{own, own + 1, own + 1<<19, old + 5*volume.EpochsPerSecond} {
-		if e := least.With(m); e < least || e >= least+volume.EpochsPerSecond || m.Foreign(e) || (e+1).Mark() != m {
+		if e := EraFrom(volume.Epoch(least)); e < least || e >= least+volume.EpochsPerSecond || ClusterOf(0, e) != 0 || ClusterOf(m, e) != m {
 			t.Errorf("after %d comes %d", least, e)
 		}
 	}
-	if !m.Foreign(pilot) || m.Foreign(old) || m.Foreign(0) || old.Mark().Foreign(own) {
+	id := ClusterOf(0, own+1)
+	if id != m || !id.Foreign(ClusterOf(0, pilot)) || id.Foreign(ClusterOf(0, old)) || ClusterOf(0, old).Foreign(id) {
 		t.Error("only another mark is foreign")
 	}
 	for name, c := range map[string]struct {
 		sites [][]Era
-		want  Mark
+		want  topology.ClusterID
 	}{
 		"a few disks are a pilot's": {[][]Era{{own, own, pilot}, {own, 0, 0}, {}}, m},
 		"the largest site lies":     {[][]Era{{pilot, pilot, pilot, pilot}, {own}, {own}}, m},
@@ -37,8 +38,16 @@ func TestAClusterKeepsItsMarkThroughItsEras(t *testing.T) {
 				sites[i].Nodes, said[n.ID] = append(sites[i].Nodes, n), &Testimony{Tokens: map[Group]Token{"g": {Era: e}}}
 			}
 		}
-		if got := said.Mark(sites); got != c.want {
+		if got := said.Cluster(sites); got != c.want {
 			t.Errorf("if %s, the mark is %d, want %d", name, got, c.want)
+		}
+		for _, node := range said { // the same, once each has a token of a later era
+			if e := node.latestEra(); e != 0 {
+				node.Cluster, node.Tokens["g"] = ClusterOf(0, e), Token{Era: EraFrom(volume.Epoch(e))}
+			}
+		}
+		if got := said.Cluster(sites); got != c.want {
+			t.Errorf("if %s, the id is %d, want %d", name, got, c.want)
 		}
 	}
 }
