@@ -37,7 +37,7 @@ func gradeExtent(c *code.Code, e stripe.Extent, lost code.Set) Grade {
 	}
 	// A small object may lie wholly in what is left of its stripe.
 	from, _ := e.MACs()
-	if !e.Stripe.MayHaveMACs() || from < 0 {
+	if !e.MayHaveMACs() || from < 0 {
 		from = int(e.Offset)
 	}
 	for _, w := range c.Windows(int(max(e.PartSize, 1)), from, int(e.Offset)-from+stripe.Framed(int(e.Length))) {

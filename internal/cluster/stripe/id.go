@@ -100,6 +100,7 @@ type Extent struct {
 	PartSize uint32 // the stripe's geometry, so that a read needs no header
 	Offset   uint32 // where in the stripe the run's first block starts
 	Length   uint32 // the object's bytes in the run, without checksums
+	Key      KeyID  // of its MACs
 }
 
 // RefsOf gives each extent's stripe.
@@ -133,6 +134,8 @@ type Label struct {
 	Last   bool   `cbor:"8,keyasint,omitempty"`
 	// MACs is how many the padding has room for. It is the same in all runs of a write: a restore knows them by their offset.
 	MACs int `cbor:"12,keyasint,omitempty"`
+	// MACKey is the key that made them.
+	MACKey KeyID `cbor:"15,keyasint,omitempty"`
 	// Cluster is the one that wrote it.
 	Cluster topology.ClusterID `cbor:"14,keyasint,omitempty"`
 }

@@ -80,6 +80,8 @@ func (a *Archive) ServePack(ctx context.Context, q *protocol.PackRequest) (*stri
 	l := q.Label
 	if l.Length == 0 || l.Length > ShortRun || l.MACs != stripe.BlocksIn(int(l.Length)) || q.Len() != l.Room()+stripe.Framed(int(l.Length)) {
 		return nil, errors.New("a part does not have its label's length")
+	} else if l.MACKey != a.key.ID() { // the part's gateway then stores it
+		return nil, errors.New("this gateway has another root key")
 	}
 	extent, err := a.packer.join(&part{group: q.Group, label: q.Label, run: q.Bytes(), copied: q.Release})
 	if err == nil && ctx.Err() != nil { // the part's gateway has given up on this one
@@ -100,7 +102,7 @@ func (a *Archive) storeRuns(ctx context.Context, group stripe.Group, data []byte
 	} else if int64(runs[0].Length) <= a.Cluster().CopiesUpTo {
 		kind = placement.Copies
 	}
-	b := &blob{id: id, first: a.key.FirstSeq()}
+	b := &blob{id: id}
 	extents, err := a.place(ctx, b, kind, data, runs)
 	return a.conclude(b, extents, err)
 }

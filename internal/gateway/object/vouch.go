@@ -116,7 +116,7 @@ func (a *Archive) leftToHash(ctx context.Context, e stripe.Extent) bool {
 
 func (a *Archive) hasMACs(e stripe.Extent) bool {
 	at, _ := e.MACs()
-	return at > 0 && a.key.Authenticates(e.Stripe)
+	return at > 0 && a.key.Authenticates(e)
 }
 
 // withMACs gives blocks, and all the MACs of their extent, or nil if those cannot be read.

@@ -3,6 +3,7 @@ package object
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/binary"
 	"errors"
@@ -14,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -54,10 +56,21 @@ const writersSecret, heldBytes = "the writer's", 20*stripe.BlockSize + 5
 
 // hold writes an object with MACs, or without them as 0.1.0 did.
 func hold(t *testing.T, shape code.Shape, macs bool) *held {
-	return holdUnder(t, shape, macs, writersSecret)
+	return holdUnder(t, shape, writersSecret, func(_ *blob, l *stripe.Label) {
+		if macs {
+			l.MACs, l.MACKey = stripe.BlocksIn(heldBytes), stripe.NewKey(writersSecret).ID()
+		}
+	})
 }
 
-func holdUnder(t *testing.T, shape code.Shape, macs bool, secret string) *held {
+// holdInBand writes it as 0.1.1 did, with the key's band in the stripe's number.
+func holdInBand(t *testing.T, shape code.Shape, secret string) *held {
+	return holdUnder(t, shape, secret, func(b *blob, l *stripe.Label) { b.first, l.MACs = 4096+1024*bandOf(secret), stripe.BlocksIn(heldBytes) })
+}
+
+func bandOf(secret string) int { return stripe.BandOf(sha256.Sum256([]byte(secret))) }
+
+func holdUnder(t *testing.T, shape code.Shape, secret string, prepare func(*blob, *stripe.Label)) *held {
 	h := &held{t: t, file: simulate.Uniform("mbr", shape.Sites, shape.Width(), 1, 1, 0), v: &volume.Volume{ID: 1, Shape: shape}}
 	for _, site := range h.file.Sites {
 		h.v.Sites = append(h.v.Sites, site.ID)
@@ -68,9 +81,7 @@ func holdUnder(t *testing.T, shape code.Shape, macs bool, secret string) *held {
 	h.object, h.fragments = make([]byte, heldBytes), make([][]byte, len(h.v.Nodes))
 	_, _ = rand.NewChaCha8([32]byte{}).Read(h.object)
 	a, b, label := h.gateway(0, secret), new(blob), stripe.Label{}
-	if macs {
-		b.first, label.MACs = a.key.FirstSeq(), stripe.BlocksIn(heldBytes)
-	}
+	prepare(b, &label)
 	run := make([]byte, label.Room()+stripe.Framed(heldBytes))
 	label, _ = (&source{body: bytes.NewReader(h.object)}).whole(run, label, heldBytes)
 	extents, err := a.attempt(t.Context(), b, h.v, run, []stripe.Label{label}, 0)
@@ -193,25 +204,29 @@ func (h *held) readAll(secret string) (err error) {
 // secretOfBand finds another secret, whose key has the writer's band or not.
 func secretOfBand(same bool) string {
 	for i := 0; ; i++ {
-		if secret := fmt.Sprint(i); same == (stripe.NewKey(secret).FirstSeq() == stripe.NewKey(writersSecret).FirstSeq()) {
+		if secret := fmt.Sprint(i); same == (bandOf(secret) == bandOf(writersSecret)) {
 			return secret
 		}
 	}
 }
 
-// forEachStripe tries each kind of code, as it is written now, as 0.1.0 wrote it, and after the secret was replaced.
+// forEachStripe tries each kind of code, as it is written now, as 0.1.0 and 0.1.1 wrote it, and after the secret was replaced.
 func forEachStripe(t *testing.T, test func(h *held, secret string, hasMACs bool)) {
 	local := code.Shape{Profile: "local", Sites: 4, PerSite: 4}
 	for _, shape := range []code.Shape{
 		local, local.Copies(), {Profile: "local", Sites: 3, PerSite: 4}, {Profile: "rs", Sites: 4, PerSite: 3}, {Profile: "mbr", Sites: 4, PerSite: 3},
 	} {
 		for name, secret := range map[string]string{
-			"MACs": writersSecret, "no MACs": writersSecret, "another key": secretOfBand(false), "another key of the band": secretOfBand(true),
+			"MACs": writersSecret, "no MACs": writersSecret, "another key": secretOfBand(false),
+			"its own band": writersSecret, "another band": secretOfBand(false), "another key of the band": secretOfBand(true),
 		} {
 			t.Run(fmt.Sprint(shape, " with ", name), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					h := hold(t, shape, name != "no MACs")
-					test(h, secret, stripe.NewKey(secret).Authenticates(h.extent.Stripe))
+					if strings.HasSuffix(name, "band") {
+						h = holdInBand(t, shape, writersSecret)
+					}
+					test(h, secret, stripe.NewKey(secret).Authenticates(h.extent))
 				})
 			})
 		}
@@ -316,10 +331,10 @@ func TestWhatAnEarlierKeyOfTheSameBandTaggedIsReadWithASiteOut(t *testing.T) {
 	}
 	synctest.Test(t, func(t *testing.T) {
 		for i, earlier := range secrets {
-			h := holdUnder(t, code.Shape{Profile: "rs", Sites: 4, PerSite: 3}, true, earlier)
+			h := holdInBand(t, code.Shape{Profile: "rs", Sites: 4, PerSite: 3}, earlier)
 			h.lost = h.v.Positions(2)
 			for j, later := range secrets[i+1:] {
-				if i == 0 || stripe.NewKey(later).Authenticates(h.extent.Stripe) {
+				if i == 0 || stripe.NewKey(later).Authenticates(h.extent) {
 					if err := h.readAll(later); err != nil {
 						t.Fatalf("key %d does not read what key %d wrote: %v", i+1+j, i, err)
 					}

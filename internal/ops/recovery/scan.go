@@ -226,7 +226,7 @@ func openStripe(id stripe.ID, v volume.ID, partSize int, data []byte) (runs []ru
 			return nil, errors.New("a run ends after its stripe")
 		}
 		r := run{label: *label, extent: stripe.Extent{
-			Stripe: id, Volume: v, PartSize: uint32(partSize), Offset: uint32(first), Length: label.Length,
+			Stripe: id, Volume: v, PartSize: uint32(partSize), Offset: uint32(first), Length: label.Length, Key: label.MACKey,
 		}}
 		if r.data, err = stripe.OpenBlocks(id, first, data[first:offset]); err != nil {
 			return nil, err

@@ -1,0 +1,31 @@
+package stripe
+
+import (
+	"testing"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+func TestAnExtentNamesItsKeyInEitherLayout(t *testing.T) {
+	key, other := NewKey("one"), NewKey("another")
+	other.band = key.band
+	inBand := Blob{1}.Stripe(uint16(4096 + 1024*key.band + 7))
+	for name, c := range map[string]struct {
+		stored           []any
+		own, other, some bool
+	}{
+		"0.1.0":                        {[]any{Blob{1}.Stripe(7), 2, 3, 4, 5}, false, false, false},
+		"0.1.1":                        {[]any{inBand, 2, 3, 4, 5}, true, true, true},
+		"today":                        {[]any{Blob{1}.Stripe(7), 2, 3, 4, 5, key.ID()}, true, false, true},
+		"today, far into a long write": {[]any{inBand, 2, 3, 4, 5, key.ID()}, true, false, true},
+	} {
+		stored, _ := cbor.Marshal(c.stored)
+		var e Extent
+		if err := cbor.Unmarshal(stored, &e); err != nil || e != (Extent{Stripe: c.stored[0].(ID), Volume: 2, PartSize: 3, Offset: 4, Length: 5, Key: e.Key}) {
+			t.Errorf("%s: got %+v: %v", name, e, err)
+		}
+		if key.Authenticates(e) != c.own || other.Authenticates(e) != c.other || e.MayHaveMACs() != c.some {
+			t.Errorf("%s: %+v is taken for another key's", name, e)
+		}
+	}
+}
