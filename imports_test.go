@@ -29,8 +29,8 @@ var layers = []struct {
 	kind     kind
 	packages string
 }{
-	{pure, "code/internal/gf code/internal/simplex"},
-	{pure, "code base/units release base/versioned cluster/report cluster/health base/buffer base/pace meta/guard deploy"},
+	{pure, "code/internal/gf code/internal/simplex release"},
+	{pure, "code base/units base/versioned cluster/report cluster/health base/buffer base/pace meta/guard deploy"},
 	{described, "cluster/topology"},
 	{pure, "cluster/volume gateway/memory gateway/admission ops/monitor"},
 	{pure, "cluster/stripe"},

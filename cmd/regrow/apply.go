@@ -68,7 +68,7 @@ func (c *applyCmd) Run(ctx context.Context) error {
 	if result.Reviewed, err = cluster.Review(ctx, change); err != nil {
 		return err
 	}
-	same := topology.Authored(cluster.Cluster().Edition.Text) == topology.Authored(string(text))
+	same := cluster.Cluster().Edition.File() == string(text)
 	if !c.JSON {
 		if err := c.print(nil, func(w io.Writer) { printReview(w, result.Reviewed) }); err != nil {
 			return err
@@ -192,9 +192,9 @@ func (c *topologyCmd) Run(ctx context.Context) error {
 	}
 	e := cluster.Cluster().Edition
 	if c.JSON {
-		return c.print(map[string]any{"version": e.Version, "text": topology.Authored(e.Text), "sites_asked": sites}, nil)
+		return c.print(map[string]any{"version": e.Version, "text": e.File(), "sites_asked": sites}, nil)
 	}
 	fmt.Fprintf(os.Stderr, "This is version %d, the latest known to this machine and the healers of %s.\n", e.Version, monitor.Plural(sites, "site"))
-	_, err = os.Stdout.WriteString(topology.Authored(e.Text))
+	_, err = os.Stdout.WriteString(e.File())
 	return err
 }

@@ -42,7 +42,7 @@ func (c *initCmd) Run() error {
 	if unsigned != nil && !errors.Is(unsigned, fs.ErrNotExist) && !errors.Is(unsigned, pki.ErrUnsigned) {
 		return unsigned
 	}
-	if unsigned == nil && topology.Authored(applied.Edition.Text) != topology.Authored(string(text)) {
+	if unsigned == nil && applied.Edition.File() != string(text) {
 		return fmt.Errorf("%s differs from version %d of the topology; change a cluster with `regrow apply %[1]s`. "+
 			"To begin again before it has held any data, remove all of %[3]s and run this again", c.Cluster, applied.Edition.Version, keys)
 	}
@@ -51,7 +51,7 @@ func (c *initCmd) Run() error {
 		return err
 	}
 	if unsigned != nil {
-		first, err := edition.Sign(keys, 0, text)
+		first, err := edition.Sign(keys, topology.Edition{}.Next(string(text)))
 		if err == nil {
 			err = edition.Save(keys, first)
 		}

@@ -13,7 +13,6 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
-	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/ops/admin"
 	"github.com/regrow-archive/regrow/internal/ops/monitor"
 )
@@ -41,7 +40,7 @@ func (c *statusCmd) Run(ctx context.Context) error {
 	m := monitor.New(ctx, func(ctx context.Context) (*report.Status, error) {
 		s, err := client.Status(ctx, c.Detail)
 		e := client.Cluster().Edition
-		if text, unread := os.ReadFile(c.path()); err == nil && unread == nil && topology.Authored(string(text)) != topology.Authored(e.Text) {
+		if text, unread := os.ReadFile(c.path()); err == nil && unread == nil && string(text) != e.File() {
 			s.Add(report.Unapplied(c.path(), uint64(e.Version)))
 		}
 		return s, err

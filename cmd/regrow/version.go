@@ -14,7 +14,7 @@ func (*versionCmd) Help() string {
 }
 
 func (c *versionCmd) Run() error {
-	return c.print(map[string]string{"version": release.Version, "commit": release.Commit()}, func(w io.Writer) {
-		fmt.Fprintf(w, "regrow %s, commit %s\n", release.Version, release.Commit())
+	return c.print(map[string]any{"version": release.Version, "commit": release.Commit(), "formats": release.Supported}, func(w io.Writer) {
+		fmt.Fprintf(w, "regrow %s, commit %s, cluster formats %v\n", release.Version, release.Commit(), release.Supported)
 	})
 }

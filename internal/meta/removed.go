@@ -25,7 +25,7 @@ func (m *member) hasLeft(name string) bool {
 		m.listed[name] = true
 		return false
 	}
-	return m.listed[name] || slices.Contains(latest.Edition.Removed(), name)
+	return m.listed[name] || slices.Contains(latest.Edition.RemovedNames(), name)
 }
 
 // dropRemoved has etcd discard all messages to and from the members that have left, and dial them no more: an answer could

@@ -24,7 +24,7 @@ func (g *group) withSuccessor(i int) *topology.Cluster {
 	var next topology.Cluster
 	must(0, json.Unmarshal(must(json.Marshal(g.cluster)), &next))
 	p := next.Groups[0].Members[i]
-	next.Edition.Text = topology.WithRemoved("", []string{p.Name})
+	next.Edition = topology.Edition{Format: 1, Removed: []string{p.Name}}
 	rename := strings.NewReplacer(p.Name, "new"+p.Name).Replace
 	p.Name, p.Addr, p.PeerAddr = rename(p.Name), rename(p.Addr), rename(p.PeerAddr)
 	must(pki.Init(pki.Beside(g.file()), next.Index(), false))

@@ -68,3 +68,16 @@ func Check(caller, callee Formats) error {
 	}
 	return nil
 }
+
+// CheckCluster is nil if this program can work in a cluster that is at the given format.
+func CheckCluster(at Format) error {
+	const outside = "%w: the cluster is at format %d, and this program, %s, works at %d to %d; %s"
+	switch {
+	case at > Supported.Newest:
+		return fmt.Errorf(outside, ErrIncompatible, at, Version, Supported.Oldest, Supported.Newest, "install the release that the cluster runs")
+	case at < Supported.Oldest:
+		return fmt.Errorf(outside, ErrIncompatible, at, Version, Supported.Oldest, Supported.Newest,
+			"upgrade by one release at a time, with `regrow upgrade finish` after each. If that was done, copy pki/trust here again")
+	}
+	return nil
+}

@@ -26,6 +26,8 @@ import (
 	"testing"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/regrow-archive/regrow/internal/release"
 )
 
 // The cores that a cluster keeps busy. A lab is about a hundred processes, which mostly wait, but must not wait for a core.
@@ -68,7 +70,8 @@ func Binary(t *testing.T) string {
 	return path
 }
 
-// NextBinary gives the program to upgrade to. Unless the environment names one, it is this source as a later release.
+// NextBinary gives the program to upgrade to. Unless the environment names one, it is this source as a later release,
+// which knows one more format.
 func NextBinary(t *testing.T) string {
 	t.Helper()
 	Binary(t) // so that only linking is left
@@ -76,7 +79,9 @@ func NextBinary(t *testing.T) string {
 	// is no gain to measure. See journal/releases.md.
 	path, err := os.Getenv("REGROW_TEST_NEXT"), error(nil)
 	if path == "" {
-		path, err = compile("regrow-next", "-ldflags", "-X github.com/regrow-archive/regrow/internal/release.Version=99.0.0")
+		const set = "-X github.com/regrow-archive/regrow/internal/release."
+		next := release.Formats{Oldest: release.Supported.Newest, Newest: release.Supported.Newest + 1}
+		path, err = compile("regrow-next", "-ldflags", set+"Version=99.0.0 "+set+"supported="+next.String())
 	}
 	if err != nil {
 		t.Fatal(err)

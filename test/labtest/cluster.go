@@ -2,6 +2,7 @@ package labtest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -36,6 +37,7 @@ type Cluster struct {
 	Sites   []string
 	Clients load.Clients  // one for each gateway, in the order of File.Gateways
 	Stored  []load.Object // every acknowledged object
+	Program string        // that runs the commands, if not this source
 	batches uint64        // seeds each fill and each traffic, so that all data is fresh
 	polls   int           // status calls so far
 }
@@ -185,10 +187,14 @@ func (c *Cluster) Must(err error) {
 // Regrow runs the binary, and gives its standard output.
 func Regrow(t *testing.T, args ...string) ([]byte, error) {
 	t.Helper()
+	return runProgram(Binary(t), args...)
+}
+
+func runProgram(path string, args ...string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), 3*stuckAfter)
 	defer cancel()
 	var stderr bytes.Buffer
-	cmd := exec.CommandContext(ctx, Binary(t), args...)
+	cmd := exec.CommandContext(ctx, path, args...)
 	cmd.Stderr = &stderr
 	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(os.Interrupt) }, time.Minute
 	out, err := cmd.Output()
@@ -204,7 +210,7 @@ func (c *Cluster) Try(args ...string) ([]byte, error) {
 	if c.Sim != nil {
 		return c.simulate(args)
 	}
-	return Regrow(c.t, slices.Concat(args, []string{"--dir", c.Dir})...)
+	return runProgram(cmp.Or(c.Program, Binary(c.t)), slices.Concat(args, []string{"--dir", c.Dir})...)
 }
 
 // Run runs a command on this lab.

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+
+	"github.com/regrow-archive/regrow/internal/release"
 )
 
 // Runs is what a process says that it runs. The zero value is that of one which has not been heard from.
@@ -13,6 +15,8 @@ type Runs struct {
 	Commit   string `json:"commit,omitempty"`
 	Topology uint64 `json:"topology"`
 	Restart  string `json:"restart_for,omitempty"` // the settings that wait for its next start
+
+	Formats release.Formats `json:"formats,omitzero" cbor:"f,omitzero"` // at which the program can work
 }
 
 // Running is the processes of a site that run the same.

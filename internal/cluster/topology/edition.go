@@ -29,48 +29,64 @@ type Edition struct {
 	EditionID
 	Text      string
 	Signature []byte // of Signed, by the cluster's authority
+
+	Format release.Format `cbor:",omitzero"`
+	// A removed name must never return, since its certificate would work again. Here they are signed, and outlast
+	// any operator's folder and the cluster map.
+	Removed []string `cbor:",omitempty"`
 }
 
-// A removed name must never return, since its certificate would work again. So an edition ends with a comment that lists
-// them, where they are signed, and outlast any operator's folder and the cluster map.
-const removedMark = "\n# regrow has removed: "
-
-func cutRemoved(text string) (authored string, names []string) {
-	at := strings.LastIndex(text, removedMark)
-	if at < 0 || strings.Contains(strings.TrimSpace(text[at+len(removedMark):]), "\n") {
-		return text, nil
+// Next is the edition, still to be dated and signed, that follows e with this cluster file. A new cluster begins at the newest format.
+func (e Edition) Next(text string) Edition {
+	next := Edition{EditionID: EditionID{Version: e.Version + 1}, Text: text, Format: e.ClusterFormat(), Removed: e.RemovedNames()}
+	if e.Version == 0 {
+		next.Format = release.Supported.Newest
 	}
-	return text[:at], strings.Fields(text[at+len(removedMark):])
+	return next
 }
 
-// Authored is a cluster file without that comment.
-func Authored(text string) string {
-	authored, _ := cutRemoved(text)
-	return authored
+// An edition that 0.1.0 or 0.1.1 signed cannot be rewritten without the authority's key. So it is passed on as it is, and
+// read through these four methods. It has no Format, and lists the removed names in a last comment of its text.
+const removedComment = "\n# regrow has removed: "
+
+// ClusterFormat is the format that the cluster is at.
+func (e Edition) ClusterFormat() release.Format { return max(e.Format, release.FirstFormat) }
+
+// File is the cluster file as its author wrote it.
+func (e Edition) File() string {
+	file, _ := e.contents()
+	return file
 }
 
-// WithRemoved is a cluster file whose comment has these names and no others.
-func WithRemoved(text string, names []string) string {
-	if len(names) == 0 {
-		return Authored(text)
-	}
-	return Authored(text) + removedMark + strings.Join(names, " ") + "\n"
-}
-
-// Removed gives the names that earlier editions had.
-func (e Edition) Removed() []string {
-	_, names := cutRemoved(e.Text)
-	return names
+// RemovedNames gives the names that earlier editions had.
+func (e Edition) RemovedNames() []string {
+	_, removed := e.contents()
+	return removed
 }
 
 // Signed gives the bytes that the signature is of.
 func (e Edition) Signed() []byte {
-	return fmt.Appendf(nil, "regrow topology %d %d\n%s", e.Version, e.Made, e.Text)
+	if e.Format == 0 {
+		return fmt.Appendf(nil, "regrow topology %d %d\n%s", e.Version, e.Made, e.Text)
+	}
+	return fmt.Appendf(nil, "regrow topology %d %d format %d removed %+q\n%s", e.Version, e.Made, e.Format, e.Removed, e.Text)
+}
+
+func (e Edition) contents() (file string, removed []string) {
+	if e.Format != 0 {
+		return e.Text, slices.Clone(e.Removed)
+	}
+	at := strings.LastIndex(e.Text, removedComment)
+	if at < 0 || strings.Contains(strings.TrimSpace(e.Text[at+len(removedComment):]), "\n") {
+		return e.Text, nil
+	}
+	return e.Text[:at], strings.Fields(e.Text[at+len(removedComment):])
 }
 
 // Same compares all of two editions, so it tells one from a forgery of it.
 func (e Edition) Same(o Edition) bool {
-	return e.EditionID == o.EditionID && e.Text == o.Text && slices.Equal(e.Signature, o.Signature)
+	same := e.EditionID == o.EditionID && e.Text == o.Text && e.Format == o.Format
+	return same && slices.Equal(e.Removed, o.Removed) && slices.Equal(e.Signature, o.Signature)
 }
 
 // Parse does not check the signature.
@@ -83,4 +99,4 @@ func (e Edition) Parse() (*Cluster, error) {
 }
 
 // Formats are those at which this program works while it runs the edition.
-func (e *Edition) Formats() release.Formats { return release.Supported.From(release.FirstFormat) }
+func (e Edition) Formats() release.Formats { return release.Supported.From(e.ClusterFormat()) }

@@ -80,10 +80,13 @@ func TestOnlyASitesOwnProcessesWaitForItsProxy(t *testing.T) {
 }
 
 func TestTheRemovedNamesLeaveTheOperatorsTextAsItWas(t *testing.T) {
-	for _, text := range []string{small, strings.TrimSpace(small), WithRemoved(small, []string{"stale"}) + "# a later line\n"} {
-		e := Edition{Text: WithRemoved(WithRemoved(text, []string{"forged"}), []string{"a-n9", "b-n9"})}
-		if _, err := e.Parse(); err != nil || Authored(e.Text) != text || strings.Join(e.Removed(), ",") != "a-n9,b-n9" {
-			t.Errorf("%v, %v, from\n%s", err, e.Removed(), e.Text)
+	const comment = "\n# regrow has removed: "
+	for _, text := range []string{small, strings.TrimSpace(small), small + comment + "stale\n# a later line\n", small + comment + "forged\n"} {
+		old := Edition{EditionID: EditionID{Version: 3}, Text: text + comment + "a-n9 b-n9\n", Removed: []string{"unsigned"}} // as 0.1.1 made it
+		for _, e := range []Edition{old, old.Next(text), old.Next(small).Next(text)} {
+			if _, err := e.Parse(); err != nil || e.File() != text || strings.Join(e.RemovedNames(), ",") != "a-n9,b-n9" {
+				t.Errorf("%v, %v, from\n%s", err, e.RemovedNames(), e.Text)
+			}
 		}
 	}
 }

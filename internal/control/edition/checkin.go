@@ -60,7 +60,7 @@ func (h *Holder) Follow(ctx context.Context, started *topology.Cluster, self *to
 }
 
 func running(e topology.Edition) report.Runs {
-	return report.Runs{Version: release.Version, Commit: release.Commit(), Topology: uint64(e.Version)}
+	return report.Runs{Version: release.Version, Commit: release.Commit(), Topology: uint64(e.Version), Formats: release.Supported}
 }
 
 // unservedNotAfter is a CheckInRequest's Expires. Package certwatch sees the other certificates for itself.

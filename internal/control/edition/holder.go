@@ -23,6 +23,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/base/atomicfile"
 	"github.com/regrow-archive/regrow/internal/base/versioned"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
@@ -37,10 +38,10 @@ var format = versioned.Format{Version: 2, Earlier: versioned.Migrations{1: versi
 // ErrOutdated is the state of a process that cannot run the cluster's latest edition.
 var ErrOutdated = errors.New("the topology needs a later release of regrow")
 
-// Sign makes the edition that follows another.
-func Sign(keys pki.Folder, last topology.Version, text []byte) (topology.Edition, error) {
-	e := topology.Edition{EditionID: topology.EditionID{Version: last + 1, Made: time.Now().UnixNano()}, Text: string(text)}
-	if len(text) > mostText {
+// Sign completes an edition that topology.Edition.Next gave.
+func Sign(keys pki.Folder, e topology.Edition) (topology.Edition, error) {
+	e.Made = time.Now().UnixNano()
+	if len(e.Text) > mostText {
 		return e, errors.New("the cluster file is over 1 MiB; shorten it with ranges, as in node{001..300}")
 	}
 	err := pki.Sign(keys, &e)
@@ -93,6 +94,8 @@ func Open(keys pki.Folder, dir string, log *slog.Logger) (*Holder, error) {
 	switch now := h.Cluster().Edition; {
 	case ran.After(now.EditionID) && verify(ran) == nil:
 		return nil, fmt.Errorf("%w; start the release that last ran here", own)
+	case errors.Is(trusted, release.ErrIncompatible):
+		return nil, trusted
 	case now.Version == 0:
 		return nil, fmt.Errorf("there is no topology to start from: %w; run `regrow init`, or copy pki/trust from where that was run", trusted)
 	case errors.Is(trusted, topology.ErrStamp):
@@ -182,6 +185,8 @@ func (h *Holder) advance(e topology.Edition) (moved bool, _ error) {
 	if !e.After(last.cluster.Edition.EditionID) {
 		return false, nil
 	} else if err := h.verify(e); err != nil {
+		return false, err
+	} else if err := release.CheckCluster(e.ClusterFormat()); err != nil {
 		return false, err
 	}
 	next, err := e.Parse()

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
@@ -22,10 +23,14 @@ func must[T any](v T, err error) T {
 var small = string(must(os.ReadFile("../../cluster/topology/testdata/small.yaml")))
 
 // found makes an authority, and version 1.
+func version(v topology.Version) topology.Edition {
+	return topology.Edition{EditionID: topology.EditionID{Version: v}}
+}
+
 func found(t *testing.T) pki.Folder {
 	keys := pki.Folder(t.TempDir())
 	must(pki.Init(keys, &topology.Cluster{Name: "small"}, false))
-	must(0, Save(keys, must(Sign(keys, 0, []byte(small)))))
+	must(0, Save(keys, must(Sign(keys, version(0).Next(small)))))
 	return keys
 }
 
@@ -35,10 +40,16 @@ func open(keys pki.Folder, dir string) *Holder {
 
 func TestOnlyALaterGenuineEditionIsTaken(t *testing.T) {
 	keys := found(t)
-	sign := func(last topology.Version, text string) topology.Edition { return must(Sign(keys, last, []byte(text))) }
+	sign := func(last topology.Version, text string) topology.Edition {
+		return must(Sign(keys, version(last).Next(text)))
+	}
 	h, second, third := open(keys, t.TempDir()), sign(1, small), sign(2, small)
 	must(0, h.Take(third))
 	altered, renumbered := sign(3, small), second
+	raised, forgetful := sign(3, small), third.Next(small)
+	raised.Format, forgetful.Removed = release.Supported.Newest+1, []string{"stolen"}
+	forgetful = must(Sign(keys, forgetful))
+	forgetful.Removed = nil
 	altered.Text, renumbered.Version = small+"timing: {grace_period: 1s}\n", 9
 
 	for name, c := range map[string]struct {
@@ -52,7 +63,10 @@ func TestOnlyALaterGenuineEditionIsTaken(t *testing.T) {
 		"a second one of that version": {sign(2, small+"cache: 1GiB\n"), "", true},
 		"an altered one":               {altered, "not signed", true},
 		"a renumbered one":             {renumbered, "not signed", true},
-		"another authority's":          {must(Sign(found(t), 3, []byte(small))), "not signed", true},
+		"another authority's":          {must(Sign(found(t), version(3).Next(small))), "not signed", true},
+		"one with another format":      {raised, "not signed", true},
+		"one that has lost a name":     {forgetful, "not signed", true},
+		"a later format's":             {must(Sign(keys, raised)), "install the release that the cluster runs", false},
 		"another cluster's":            {sign(3, strings.Replace(small, "name: small", "name: other", 1)), "made with the name small", false},
 		"a later release's":            {sign(3, small+"new_setting: 1\n"), "new_setting", false},
 	} {
@@ -78,19 +92,19 @@ func TestAProcessStartsFromTheLatestSoundCopy(t *testing.T) {
 		}
 	}
 	starts("on an empty folder", 1)
-	must(0, open(keys, dir).Take(must(Sign(keys, 2, []byte(small)))))
+	must(0, open(keys, dir).Take(must(Sign(keys, version(2).Next(small)))))
 	starts("after a change", 3)
 	if got := open(found(t), dir).Cluster().Edition.Version; got != 1 {
 		t.Errorf("under a new authority: version %d", got)
 	}
-	must(0, Save(keys, must(Sign(keys, 3, []byte(small+"new_setting: 1\n")))))
+	must(0, Save(keys, must(Sign(keys, version(3).Next(small+"new_setting: 1\n")))))
 	starts("with a later release's pki/trust", 3)
-	must(0, Save(keys, must(Sign(keys, 4, []byte(small)))))
+	must(0, Save(keys, must(Sign(keys, version(4).Next(small)))))
 	starts("with a later pki/trust", 5)
-	must(0, Save(keys, must(Sign(keys, 0, []byte(small)))))
+	must(0, Save(keys, must(Sign(keys, version(0).Next(small)))))
 	starts("with an old pki/trust copied back", 5)
-	must(0, Save(keys, must(Sign(keys, 4, []byte(small)))))
-	must(0, write(filepath.Join(dir, ownFile), must(Sign(keys, 5, []byte(small+"new_setting: 1\n")))))
+	must(0, Save(keys, must(Sign(keys, version(4).Next(small)))))
+	must(0, write(filepath.Join(dir, ownFile), must(Sign(keys, version(5).Next(small+"new_setting: 1\n")))))
 	if _, err := Open(keys, dir, slog.Default()); err == nil || !strings.Contains(err.Error(), "release that last ran") {
 		t.Errorf("after a later release: %v", err)
 	}
@@ -100,5 +114,21 @@ func TestAProcessStartsFromTheLatestSoundCopy(t *testing.T) {
 	starts("with its own copy mended", 5)
 	if _, err := Open(keys, t.TempDir(), slog.Default()); err == nil || !strings.Contains(err.Error(), "copy pki/trust") {
 		t.Errorf("with no copy: %v", err)
+	}
+}
+
+func TestAProgramDoesNotStartAtAFormatThatItDoesNotKnow(t *testing.T) {
+	for _, trusted := range []bool{false, true} {
+		keys, dir, raised := found(t), t.TempDir(), version(2).Next(small)
+		must(0, open(keys, dir).Take(must(Sign(keys, version(1).Next(small)))))
+		raised.Format = release.Supported.Newest + 1
+		path := filepath.Join(dir, ownFile)
+		if trusted {
+			path = pki.EditionFile(keys)
+		}
+		must(0, write(path, must(Sign(keys, raised))))
+		if _, err := Open(keys, dir, slog.Default()); !errors.Is(err, release.ErrIncompatible) {
+			t.Errorf("with %s at a later format: %v", path, err)
+		}
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/control/edition"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/ops/change"
+	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
@@ -77,7 +78,8 @@ type Reviewed struct {
 
 	seen        *clustermap.Snapshot // nil if it is offline
 	onlyServers bool
-	removed     []string // the names that have ever left the topology, with those that do now
+	removed     []string       // the names that have ever left the topology, with those that do now
+	format      release.Format // to raise the cluster to, if any
 }
 
 // Review says what a change would do to the latest topology.
@@ -124,7 +126,7 @@ func (c *Client) Review(ctx context.Context, ch Change) (*Reviewed, error) {
 	if !ch.Offline {
 		p.Away = seen.Maintenance.Open(now).Parts(p.Was)
 	}
-	r.removed = p.Was.Edition.Removed()
+	r.removed = p.Was.Edition.RemovedNames()
 	for _, process := range next.Processes() {
 		if pki.Certified(c.keys, process.Name) || slices.Contains(r.removed, process.Name) {
 			p.Issued = append(p.Issued, process.Name)
@@ -221,11 +223,13 @@ func (c *Client) Apply(ctx context.Context, r *Reviewed) (*Applied, error) {
 	if len(r.Refusals) > 0 {
 		return nil, ErrRefused
 	}
-	e, err := edition.Sign(c.keys, r.From, []byte(topology.WithRemoved(string(r.Text), r.removed)))
+	e := r.was.Next(string(r.Text))
+	e.Removed, e.Format = r.removed, max(e.Format, r.format)
+	e, err := edition.Sign(c.keys, e)
 	if err != nil {
 		return nil, err
 	} else if _, err := e.Parse(); err != nil { // once it is in the map, nothing could read it, nor replace it
-		return nil, fmt.Errorf("the list of removed names cannot be added to %s; save it as UTF-8: %w", r.File, err)
+		return nil, err
 	}
 	if !r.Offline {
 		err = c.withMap(ctx, func(_ topology.SiteID, etcd *clientv3.Client) error {

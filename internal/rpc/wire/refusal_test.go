@@ -13,6 +13,7 @@ import (
 
 // overBoth gives a way to call any address over a line, and one over HTTP, where the caller has no certificate.
 func overBoth(t *testing.T, r *rig) map[string]func(address string) refusal {
+	r.works(t)
 	question, err := encode(new(note))
 	must(t, err)
 	return map[string]func(string) refusal{

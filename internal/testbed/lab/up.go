@@ -130,7 +130,7 @@ func WriteCluster(file string, c *topology.Cluster) error {
 	if _, err := pki.Init(keys, checked, false); err != nil {
 		return err
 	}
-	if c.Edition, err = edition.Sign(keys, c.Edition.Version, text); err != nil {
+	if c.Edition, err = edition.Sign(keys, c.Edition.Next(string(text))); err != nil {
 		return err
 	}
 	return errors.Join(edition.Save(keys, c.Edition), atomicfile.Write(file, text, 0o644))

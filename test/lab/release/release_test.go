@@ -55,6 +55,14 @@ func run(t *testing.T, command ...string) []byte {
 	return out
 }
 
+// refuses runs a command that must fail, and say why.
+func refuses(t *testing.T, why string, command ...string) {
+	t.Helper()
+	if out, err := exec.CommandContext(t.Context(), command[0], command[1:]...).CombinedOutput(); err == nil || !strings.Contains(string(out), why) {
+		t.Fatalf("%s: %v\n%s", command, err, out)
+	}
+}
+
 // record stores something of each kind in a lab, and packs its disks. It leaves out the lab's private keys.
 func record(t *testing.T) {
 	c := labtest.Start(t, "--nodes-per-site", "12", "--racks-per-site", "6", "--rtt", "0", "--copies-up-to", "2KiB")
@@ -204,7 +212,7 @@ func TestAnUpgradeFailsNoRequestAndRepairsNothing(t *testing.T) {
 	if n := upgraded(c.Await("all have checked in", fixture.AllRun(1))); n > 0 {
 		t.Fatalf("%d processes run %+v already", n, want)
 	}
-	done := 0
+	done, raises := 0, want.Formats.Newest > release.Supported.Newest
 	upgrade := func(names ...string) {
 		t.Helper()
 		run(t, slices.Concat([]string{next, "lab", "restart", "--dir", c.Dir}, names)...)
@@ -243,7 +251,18 @@ func TestAnUpgradeFailsNoRequestAndRepairsNothing(t *testing.T) {
 		}
 	}
 	for _, p := range slices.Concat(c.Processes("healer", ""), c.Processes("meta", "")) {
+		if raises {
+			refuses(t, "stays at format", next, "upgrade", "finish", "--dir", c.Dir)
+		}
 		upgrade(p.Name)
+	}
+	run(t, next, "upgrade", "finish", "--dir", c.Dir)
+	if raises {
+		old, node := labtest.Binary(t), c.Rack(c.Sites[0], 0)[0]
+		c.Program = next
+		c.Await("all are at the new format", fixture.AllRun(2))
+		refuses(t, "install the release that the cluster runs", old, "status", "--dir", c.Dir)
+		refuses(t, "install the release that the cluster runs", old, "node", "--name", node, "--dir", t.TempDir(), "--cluster", filepath.Join(c.Dir, "cluster.yaml"))
 	}
 	traffic.StopClean()
 	s := c.Healed()

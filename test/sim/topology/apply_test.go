@@ -347,7 +347,7 @@ func TestACommandOnKeysFindsTheCatalogFromAnOlderFolder(t *testing.T) {
 	labtest.Simulate(t, fixture.OneToSpare, func(t *testing.T, c *labtest.Cluster) {
 		c.Must(applyToSimulated(t, c, func(text string) string { return text + "# version 2\n" }))
 		latest := c.Map().Edition.Text
-		earlier, err := edition.Sign(c.PKI(), 0, []byte(regexp.MustCompile(`"(catalog1-.)", addr: "[^:]+`).ReplaceAllString(latest, `"old-$1", addr: "192.0.2.1`)))
+		earlier, err := edition.Sign(c.PKI(), topology.Edition{}.Next(regexp.MustCompile(`"(catalog1-.)", addr: "[^:]+`).ReplaceAllString(latest, `"old-$1", addr: "192.0.2.1`)))
 		c.Must(errors.Join(err, edition.Save(c.PKI(), earlier)))
 		c.Must(fixture.CopyOperatorsFolder(t, c)().WithCatalog(func(all *catalog.Catalog) error {
 			_, err := all.Bucket(t.Context(), labtest.Bucket)
@@ -400,13 +400,13 @@ func TestTheIssuingFolderPutsBackTheRemovedNames(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		m := c.Map()
 		text := withoutServer(m.Edition.Text, "stolen")
-		next, err := edition.Sign(c.PKI(), m.Edition.Version, []byte(text))
+		next, err := edition.Sign(c.PKI(), m.Edition.Next(text))
 		c.Must(err)
 		c.Must(fixture.WithSimulatedMetadata(t, c, func(cluster recovery.Cluster) error { return clustermap.SetEdition(t.Context(), cluster.Map, m, next) }))
 		time.Sleep(5 * time.Second)
 		c.Must(applyToSimulated(t, c, func(string) string { return "# again\n" + text }))
 		time.Sleep(5 * time.Second)
-		if got := c.Map().Edition.Removed(); !slices.Equal(got, []string{"stolen"}) {
+		if got := c.Map().Edition.RemovedNames(); !slices.Equal(got, []string{"stolen"}) {
 			t.Errorf("the removed names are %q", got)
 		}
 		review, err := open().Review(t.Context(), admin.Change{File: "cluster.yaml", Text: []byte(add(text))})
