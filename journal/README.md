@@ -13,6 +13,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [wider-shapes](wider-shapes.md) | 20+4 and 10+3 are offered as settings. They make a burst of failures cheaper and every day dearer, so 10+2 stays the default. |
 | [set-aside](set-aside.md) | Other codes and disk layouts were weighed and left out, each for a stated cost. |
 | [code-planner](code-planner.md) | Two small solvers find the plan for any read or repair, and each plan is tried on random bytes before use. |
+| [joint-solve](joint-solve.md) | As a last resort, the planner solves all sites' equations together. Whatever has full rank is decoded. |
 | [code-kernels](code-kernels.md) | The arithmetic runs on a Reed-Solomon library's kernels, with no SIMD of our own. |
 | [checksums](checksums.md) | Checksums are stored inside the data, so that a range is verified however it was decoded. |
 | [forecast](forecast.md) | `regrow plan` counts the bytes of real plans, and uses no formula for them. |
@@ -29,6 +30,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [small-put](small-put.md) | A small PUT takes about 3.5 round trips between sites. Three are the protocol's, and most of the rest is syncs that cannot be skipped. |
 | [parts](parts.md) | The parts of an upload that arrive together share one stripe. |
 | [ranges](ranges.md) | A range read is rounded out, so that each node gets one call. |
+| [long-answers](long-answers.md) | A long copy's answer is kept alive with spaces, but only for clients that then look for a failure in its body. |
 | [cache](cache.md) | A site's gateways share one cache, in which each stripe has one owner. |
 | [write-once-reads](write-once-reads.md) | A read in a write-once bucket trusts the site's own replica of the catalog. |
 | [gateway-memory](gateway-memory.md) | One setting is divided into fixed shares of a gateway's memory. Stripes grow to 64 MiB. |
@@ -131,6 +133,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [whole-cluster-tests](whole-cluster-tests.md) | What the tests on whole clusters found, and which of them were wrong. |
 | [mutation](mutation.md) | Conditions are forced false one by one, to find what the tests would not notice. |
 | [suite-time](suite-time.md) | The longest tests run only with `--all`, so that the rest fit on two cores. |
+| [seeds](seeds.md) | Every simulated process draws from a seed that follows from the test's name. New seeds are tried in a soak, outside the gate. |
 | [random-failures](random-failures.md) | Each test that failed now and then had its cause mended, and labs no longer run beside real etcd members. |
 | [reading-each-role](reading-each-role.md) | Readers deleted whatever they could not justify, which was little. |
 
