@@ -24,7 +24,7 @@ func TestInitTakesTheTextThatTheClusterIsSignedWith(t *testing.T) {
 	must(c.Run())
 
 	text = append(text, "copies_up_to: 65536\n"...)
-	signed, err := edition.Sign(pki.Beside(c.Cluster), 1, text)
+	signed, err := edition.Sign(pki.Beside(c.Cluster), topology.Edition{EditionID: topology.EditionID{Version: 2}, Text: string(text)})
 	must(err)
 	must(edition.Save(pki.Beside(c.Cluster), signed))
 	must(os.WriteFile(c.Cluster, text, 0o600))

@@ -40,7 +40,7 @@ func (p *clientPort) checkStreamFormats(srv any, s grpc.ServerStream, _ *grpc.St
 	return handle(srv, s)
 }
 
-func (p *clientPort) formats() release.Formats { return p.access.latest().Edition.Formats() }
+func (p *clientPort) formats() release.Formats { return p.callers.latest().Edition.Formats() }
 
 // checkFormats refuses a member by the header of its answer to a probe. The user's own etcd is no release of regrow.
 func (r *router) checkFormats(e *endpoint, header metadata.MD) error {
