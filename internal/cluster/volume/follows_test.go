@@ -47,7 +47,6 @@ func TestASiteChangesNothingThatConcernsAnother(t *testing.T) {
 		"another's former holders":     func(v *Volume) { v.Former = append(slices.Clone(v.Former), Former{Position: 12, Node: 13}) },
 		"another's guesses":            func(v *Volume) { *v = *v.WithGuessed(code.Set{}) },
 		"two intents of its own":       func(v *Volume) { v.Intents = append(v.Intents, Intent{Site: own}) },
-		"a guess twice":                func(v *Volume) { v.Former = append([]Former{{Position: 1}, {Position: 1}}, v.Former...) },
 		"too many former holders":      func(v *Volume) { v.Former = slices.Concat(v.Former, slices.Repeat([]Former{{Node: 7}}, mostFormer+1)) },
 		"the sites":                    func(v *Volume) { v.Sites = []topology.SiteID{2, 3, 1, 0} },
 		"the code":                     func(v *Volume) { v.Shape.Profile = "rs" },

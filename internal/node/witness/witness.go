@@ -131,7 +131,10 @@ func (w *Witness) Replace(ctx context.Context, of topology.ClusterID, g lineage.
 		if kept != old || !later.After(old) || !known && (len(r.Tokens) >= maxGroups || len(g) > maxName) {
 			return false
 		}
-		r.Tokens[g], r.Cluster = later, of
+		if of != 0 || later.Era != old.Era { // while the map is lost, the catalog's tokens come with no id
+			r.Cluster = of
+		}
+		r.Tokens[g] = later
 		return true
 	})
 }

@@ -76,3 +76,15 @@ func TestHowFarVerdictsWereFreedSurvivesAPowerCut(t *testing.T) {
 		must(t, w.SealAll(t.Context(), 9))
 	}
 }
+
+func TestATokenWithNoClusterLeavesThatOfItsEra(t *testing.T) {
+	files := vfs.NewMem()
+	w, nextEra := Open(files, ""), token(1)
+	nextEra.Era++
+	must(t, w.Replace(t.Context(), 7, "map", token(0), token(1)))
+	must(t, w.Replace(t.Context(), 0, "map", token(1), token(2)))
+	kept := Open(files, "").Cluster()
+	if must(t, w.Replace(t.Context(), 0, "map", token(2), nextEra)); kept != 7 || w.Cluster() != 0 {
+		t.Errorf("it has cluster %d, and in the next era %d", kept, w.Cluster())
+	}
+}

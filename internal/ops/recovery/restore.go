@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -262,9 +263,9 @@ func (r *restore) startFrom(live *clustermap.Snapshot) error {
 	r.header.Map.Era = max(r.header.Map.Era, live.Era)
 	r.clusterID = r.said.Cluster(r.File.Sites)
 	if r.clusterID.Foreign(r.header.Map.Cluster) { // in doubt, nothing is foreign
-		r.clusterID = 0
+		r.clusterID, r.header.Map.Cluster = 0, 0
 	}
-	r.header.Map.Cluster = r.clusterID
+	r.header.Map.Cluster = cmp.Or(r.clusterID, r.header.Map.Cluster)
 	r.epoch = volume.Epoch(lineage.EraFrom(firstEpoch(r.header.Map, known, time.Now())))
 	return r.header.Map.Stamp.Check(r.File)
 }
