@@ -129,8 +129,7 @@ func (h *leader) pollGateway(ctx context.Context, w *polled) {
 	sharers := slices.DeleteFunc(slices.Clone(h.cluster.Sites[h.site].Gateways), func(g *topology.Process) bool {
 		return g.Name != w.Name && !slices.Contains(answering, g.Name)
 	})
-	first := len(sharers) > 0 && sharers[0].Name == w.Name
-	w.told = protocol.GatewayPoll{Receipt: h.receiptFor(w), View: h.core.View(), Gateways: len(sharers), First: first}
+	w.told = protocol.GatewayPoll{Receipt: h.receiptFor(w), View: h.core.View(), Gateways: len(sharers)}
 	q := w.told
 	h.mu.Unlock()
 
@@ -171,7 +170,7 @@ func (h *leader) noteAnswer(w *polled, asked time.Time, took time.Duration, m pr
 	}
 	claim := m.Totals.Minus(since)
 	if w.Role == topology.Node {
-		claim = w.allowed.Admit(claim, time.Since(h.began))
+		claim = w.allowed.Admit(claim, time.Since(h.began), h.cluster.HighestPrice())
 	}
 	h.totals = h.totals.Plus(claim)
 	w.askedAt, w.took, w.meter = asked, took, m
