@@ -30,13 +30,16 @@ var layers = []struct {
 	packages string
 }{
 	{pure, "code/internal/gf code/internal/simplex release"},
-	{pure, "code base/units base/versioned cluster/report cluster/health base/buffer base/pace base/random meta/guard deploy"},
+	{pure, "code base/units base/versioned cluster/health base/buffer base/pace base/random meta/guard deploy"},
+	{pure, "cluster/report"},
 	{described, "cluster/topology"},
-	{pure, "cluster/volume gateway/memory gateway/admission ops/monitor"},
+	{pure, "cluster/volume gateway/memory gateway/admission"},
 	{pure, "cluster/stripe"},
 	{pure, "cluster/placement cluster/disktime cluster/lineage"},
-	{pure, "healer/schedule healer/progress ops/forecast cluster/outlook"},
-	{pure, "healer/core ops/change cluster/maintenance"},
+	{pure, "cluster/outlook"},
+	{pure, "cluster/maintenance"},
+	{pure, "healer/schedule healer/progress ops/forecast ops/monitor"},
+	{pure, "healer/core ops/change"},
 
 	{edge, "meta/access"},
 	{edge, "meta/fence node/queue node/witness"},
