@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -145,8 +146,10 @@ func TestABatchThatFailsAsAWholeAfterItsAnswerHasBegunBreaksTheConnection(t *tes
 	f.answers(root, 200, "PUT -new")
 	nodes.slow.Store(true)
 	answer := f.awaitSpaces(f.Options().HTTPClient.Do(f.request("POST", "-new?delete", longBatch(), fromSDK...)))
-	nodes.slow.Store(false)
-	f.answers(root, 204, "DELETE -new")
+	var deleting sync.WaitGroup
+	defer deleting.Wait()
+	deleting.Go(func() { f.answers(root, 204, "DELETE -new") }) // whose verdict waits behind the batch's
+	f.eventually("the bucket is gone", func() bool { return f.send(f.request("HEAD", "-new", nil)).StatusCode == 404 })
 	nodes.end(nil)
 	if body, err := io.ReadAll(answer.Body); !errors.Is(err, io.ErrUnexpectedEOF) || bytes.Contains(body, []byte("<Error")) {
 		t.Errorf("got %q, %v", body, err)
