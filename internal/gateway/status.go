@@ -113,6 +113,7 @@ func compose(c *topology.Cluster, m *clustermap.Snapshot, sites *survey) *report
 		if r == nil {
 			r = &protocol.SiteReport{Site: report.Site{Name: c.Sites[id].Name}, Repair: report.Repair{Totals: m.Totals[from]}}
 		}
+		s.Add(crowdedRacks(c.Sites[id], m, r.Volumes)...)
 		r.Site.NodeCount, r.Site.WritesRefused = len(c.Sites[id].Nodes), sites.refusal(from)
 		s.Sites = append(s.Sites, r.Site)
 		s.Add(r.Problems...)

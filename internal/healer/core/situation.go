@@ -75,8 +75,9 @@ func (c *Core) situation() *schedule.Site {
 	past.troubledAt = cmp.Or(past.troubledAt, c.now)
 	s := &schedule.Site{
 		ID: c.site, Cluster: c.world.Cluster, Plans: &c.plans, Maintenance: c.world.Maintenance,
+		Calm: c.now.Sub(past.troubledAt) > time.Duration(c.tuning.CalmAfter)*c.deadAfter(),
 		// Nodes refuse a new one until they have read the cluster file.
-		Calm: c.now.Sub(past.troubledAt) > time.Duration(c.tuning.CalmAfter)*c.deadAfter() && c.now.Sub(past.grownAt) > c.deadAfter(),
+		InFlux: c.now.Sub(past.grownAt) <= c.deadAfter(),
 	}
 	for _, n := range c.nodes {
 		rate, _ := n.Rates()
@@ -96,7 +97,7 @@ func (c *Core) situation() *schedule.Site {
 		if j == nil || j.state != Sealing {
 			c.dropIdleMarks(v)
 		} else {
-			s.Calm = false // its moves are not counted yet
+			s.InFlux = true // its moves are not counted yet
 		}
 		if len(c.unverified[v.ID]) > 0 || v.IntentOf(c.site) != nil {
 			c.describeSlots(sv)
