@@ -19,10 +19,10 @@ import (
 // Key is the one key that ledgers use in etcd. Whoever may write it may change the whole catalog.
 const Key = "log"
 
-const (
-	// format is that of proposals and messages. They have a checksum, since etcd's database has none.
-	format versioned.Format = 1
+// format is that of proposals and messages. They have a checksum, since etcd's database has none.
+var format = versioned.Format{Version: 1}
 
+const (
 	// etcd's history is needed only by a watch that lags, and the other ledgers have the same entries.
 	compactEvery = 10 * time.Second
 	// mostWatchBytes bounds one message of a watch. A watch that lags by more breaks, and its ledger fetches instead.

@@ -38,9 +38,9 @@ import (
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 )
 
-const (
-	format versioned.Format = 1
+var format = versioned.Format{Version: 1}
 
+const (
 	keyBytes = 32
 	atOnce   = 8 // calls of the storage
 )
@@ -153,9 +153,6 @@ func (a *Archive) open(n name, sealed []byte, into any) error {
 		return ErrUnreadable
 	}
 	version := sealed[:1:1]
-	if versioned.Format(version[0]) != format {
-		return format.Decode(version, into) // for its error
-	}
 	plain, err := a.cipher.Open(version, sealed[1:start], sealed[start:], fmt.Append(version, n))
 	if err != nil {
 		return ErrUnreadable

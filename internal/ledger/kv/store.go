@@ -20,7 +20,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/ledger/lsm"
 )
 
-const format versioned.Format = 1
+var format = versioned.Format{Version: 1}
 
 // Options trade memory for speed. They may differ between ledgers.
 type Options struct {

@@ -23,9 +23,9 @@ import (
 	"github.com/regrow-archive/regrow/internal/ledger/lsm"
 )
 
-const (
-	format versioned.Format = 1
+var format = versioned.Format{Version: 1}
 
+const (
 	entryOverhead = 80      // bytes, beside its data
 	supplyBytes   = 4 << 20 // in one answer to a peer: a gigabit link's worth at 30 ms
 )
