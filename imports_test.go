@@ -40,7 +40,7 @@ var layers = []struct {
 
 	{edge, "meta/access"},
 	{edge, "meta/fence node/queue node/witness"},
-	{edge, "base/atomicfile rpc/route ops/web node/store meta/catalog ops/metrics"},
+	{edge, "base/atomicfile rpc/route rpc/failover ops/web node/store meta/catalog ops/metrics"},
 	{edge, "rpc/pki meta/disk ops/explain gateway/recode logbook gateway/receipts gateway/checksum"},
 	{edge, "rpc/wire meta gateway/s3 ops/console"},
 	{edge, "rpc/protocol"},

@@ -12,6 +12,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/rpc/failover"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
@@ -92,39 +93,30 @@ type Gateways struct {
 	Cluster func() *topology.Cluster
 	Via     func(topology.SiteID) *wire.Client
 
-	mu    sync.Mutex
-	sites [256]contact
-}
-
-type contact struct {
-	gateway int
-	retryAt time.Time
+	contacts failover.Sticky
+	mu       sync.Mutex
+	retryAt  [256]time.Time // by site, after none of its gateways has answered
 }
 
 // Inspect is a Checker's.
 func (g *Gateways) Inspect(ctx context.Context, site topology.SiteID, q *protocol.InspectRequest) (*protocol.Inspection, error) {
 	g.mu.Lock()
-	known, began := g.sites[site], time.Now()
+	retryAt, began := g.retryAt[site], time.Now()
 	g.mu.Unlock()
-	defer func() {
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		g.sites[site] = known
-	}()
 	silent := fmt.Errorf("no gateway of site %d answers", site)
-	if began.Before(known.retryAt) || int(site) >= len(g.Cluster().Sites) {
+	if began.Before(retryAt) || int(site) >= len(g.Cluster().Sites) {
 		return nil, silent
 	}
-	gateways := g.Cluster().Sites[site].Gateways
-	for range gateways {
-		limited, cancel := pace.WithRunningLimit(ctx, siteLimit)
-		answer, err := protocol.Inspect.Call(limited, g.Via(site), wire.Quick, gateways[known.gateway%len(gateways)], q)
-		cancel()
-		if err == nil {
-			return answer, nil
-		}
-		known.gateway++
+	ask := func(ctx context.Context, gateway *topology.Process) (*protocol.Inspection, error) {
+		ctx, cancel := pace.WithRunningLimit(ctx, siteLimit)
+		defer cancel()
+		return protocol.Inspect.Call(ctx, g.Via(site), wire.Quick, gateway, q)
 	}
-	known.retryAt = time.Now().Add(siteBackoff * time.Since(began))
+	if answer, err := failover.Any(ctx, &g.contacts, g.Cluster().Sites[site].Gateways, ask); err == nil {
+		return answer, nil
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.retryAt[site] = time.Now().Add(siteBackoff * time.Since(began))
 	return nil, silent
 }

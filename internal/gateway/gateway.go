@@ -38,6 +38,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/meta"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/meta/fence"
+	"github.com/regrow-archive/regrow/internal/rpc/failover"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
@@ -76,7 +77,7 @@ type Gateway struct {
 	logbook      *logbook.Book
 	receipts     *receipts.Files
 
-	leaders [256]atomic.Int32             // by site: the healer that answered last
+	leaders failover.Sticky
 	saved   atomic.Pointer[report.Totals] // the totals that were last made durable for a status
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/rpc/failover"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
@@ -99,19 +100,10 @@ func (g *Gateway) reaches(ctx context.Context, site *topology.Site, extraWait ti
 	}
 	ctx, cancel := context.WithTimeout(ctx, reportLimit+extraWait)
 	defer cancel()
-	answers := make(chan error, len(site.Gateways))
-	for _, p := range site.Gateways {
-		go func() {
-			_, err := protocol.Probe.Call(ctx, g.client, wire.Control, p, new(wire.Empty))
-			answers <- err
-		}()
-	}
-	for range site.Gateways {
-		if err := <-answers; err == nil {
-			return true
-		}
-	}
-	return false
+	_, err := failover.Hedged(ctx, site.Gateways, 0, func(ctx context.Context, p *topology.Process) (*placement.View, error) {
+		return protocol.Probe.Call(ctx, g.client, wire.Control, p, new(wire.Empty))
+	})
+	return err == nil
 }
 
 // addHalfSites names the sites that have lost their gateways or their healers, but not both.
@@ -136,20 +128,16 @@ func addHalfSites(s *report.Status, reached []bool) {
 
 // ask gives nil if no healer of the site leads and answers.
 func (g *Gateway) ask(ctx context.Context, site *topology.Site, q *protocol.StatusRequest) *protocol.SiteReport {
-	first := int(g.leaders[site.ID].Load())
-	for i := first; i < first+len(site.Healers); i++ {
-		limited, cancel := context.WithTimeout(ctx, reportLimit+2*q.ExtraWait) // the call itself may be as late
-		r, err := protocol.SiteStatus.Call(limited, g.client, wire.Control, site.Healers[i%len(site.Healers)], q)
-		cancel()
-		if err == nil {
-			g.leaders[site.ID].Store(int32(i % len(site.Healers)))
-			return r
+	r, _ := failover.Any(ctx, &g.leaders, site.Healers, func(ctx context.Context, healer *topology.Process) (*protocol.SiteReport, error) {
+		ctx, cancel := context.WithTimeout(ctx, reportLimit+2*q.ExtraWait) // the call itself may be as late
+		defer cancel()
+		r, err := protocol.SiteStatus.Call(ctx, g.client, wire.Control, healer, q)
+		if err != nil && ctx.Err() == context.DeadlineExceeded && !g.relay.Health().Reaches(site.ID) {
+			return nil, failover.Final(err)
 		}
-		if limited.Err() == context.DeadlineExceeded && !g.relay.Health().Reaches(site.ID) {
-			break
-		}
-	}
-	return nil
+		return r, err
+	})
+	return r
 }
 
 // compose makes one status of the sites' reports. A site without one, or without a gateway, counts as having lost everything.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"maps"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
@@ -15,6 +14,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/healer/progress"
 	"github.com/regrow-archive/regrow/internal/healer/reclaim"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/rpc/failover"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 	"github.com/regrow-archive/regrow/internal/stripeio/listing"
@@ -37,8 +37,8 @@ type leader struct {
 	wake    chan struct{}
 	tasks   sync.WaitGroup
 
-	contacts  [256]atomic.Int32 // by site: the gateway that last answered
-	recording chan struct{}     // taken while the totals are saved
+	contacts  failover.Sticky
+	recording chan struct{} // taken while the totals are saved
 
 	mu       sync.Mutex // taken by lock
 	core     *core.Core

@@ -13,6 +13,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer/core"
 	"github.com/regrow-archive/regrow/internal/healer/reclaim"
+	"github.com/regrow-archive/regrow/internal/rpc/failover"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 	"github.com/regrow-archive/regrow/internal/stripeio/listing"
@@ -92,39 +93,22 @@ func (h *leader) lookAt(ctx context.Context, v *volume.Volume, sites []topology.
 	return all
 }
 
-// inspect gives nil if no gateway of the site answers.
-func (h *leader) inspect(ctx context.Context, site topology.SiteID, q protocol.VolumeStripes) (answer *protocol.Inspection) {
-	h.contact(ctx, site, func(ctx context.Context, gateway *topology.Process) (err error) {
-		answer, err = protocol.Inspect.Call(ctx, h.client, wire.Control, gateway, &protocol.InspectRequest{Volumes: []protocol.VolumeStripes{q}})
-		return err
-	})
-	return answer
+func (h *leader) inspect(ctx context.Context, site topology.SiteID, q protocol.VolumeStripes) *protocol.Inspection {
+	return askGateway(ctx, h, site, protocol.Inspect, &protocol.InspectRequest{Volumes: []protocol.VolumeStripes{q}})
 }
 
-// askSite gives nil if no gateway of the site answers.
-func (h *leader) askSite(ctx context.Context, site topology.SiteID, q *protocol.CompareRequest) (answer *protocol.CompareAnswer) {
-	h.contact(ctx, site, func(ctx context.Context, gateway *topology.Process) error {
-		a, err := protocol.Compare.Call(ctx, h.client, wire.Control, gateway, q)
-		if err == nil {
-			answer = a
-		}
-		return err
-	})
-	return answer
+func (h *leader) askSite(ctx context.Context, site topology.SiteID, q *protocol.CompareRequest) *protocol.CompareAnswer {
+	return askGateway(ctx, h, site, protocol.Compare, q)
 }
 
-// contact tries a site's gateways one after another, starting with the one that answered last.
-func (h *leader) contact(ctx context.Context, site topology.SiteID, call func(context.Context, *topology.Process) error) {
-	gateways, first := h.Cluster().Sites[site].Gateways, int(h.contacts[site].Load())
-	for i := first; i < first+len(gateways); i++ {
-		limited, cancel := context.WithTimeout(ctx, siteLimit)
-		err := call(limited, gateways[i%len(gateways)])
-		cancel()
-		if err == nil {
-			h.contacts[site].Store(int32(i % len(gateways)))
-			return
-		}
-	}
+// askGateway gives nil if no gateway of the site answers.
+func askGateway[Q, A any](ctx context.Context, h *leader, site topology.SiteID, e wire.Endpoint[Q, A], q *Q) *A {
+	answer, _ := failover.Any(ctx, &h.contacts, h.Cluster().Sites[site].Gateways, func(ctx context.Context, gateway *topology.Process) (*A, error) {
+		ctx, cancel := context.WithTimeout(ctx, siteLimit)
+		defer cancel()
+		return e.Call(ctx, h.client, wire.Control, gateway, q)
+	})
+	return answer
 }
 
 // warm keeps a connection open to each other site, which saves a repair's first listing two round trips.
@@ -134,7 +118,7 @@ func (h *leader) warm(ctx context.Context) error {
 	var wg sync.WaitGroup
 	for _, site := range h.Cluster().Sites {
 		if site.ID != h.site {
-			contact := site.Gateways[int(h.contacts[site.ID].Load())%len(site.Gateways)]
+			contact := h.contacts.Order(site.Gateways)[0]
 			wg.Go(func() { protocol.Probe.Call(ctx, h.client, wire.Control, contact, new(wire.Empty)) })
 		}
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/rpc/failover"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
@@ -95,28 +96,21 @@ func (c *Clock) Run(ctx context.Context) {
 
 // Set reads the sites' clocks once, and says whether they have ever agreed.
 func (c *Clock) Set(ctx context.Context) bool {
-	var votes []time.Time // c.mu guards both
-	gateways := make(map[string]time.Time)
+	var votes []time.Time // c.mu guards them
+	var gateways map[string]time.Time
 	if c.Self != nil {
 		votes = append(votes, c.Wall.now().Add(-time.Since(c.began)))
 	}
 	var wg sync.WaitGroup
 	for _, site := range c.Cluster().Sites {
 		wg.Go(func() {
-			for _, g := range site.Gateways {
-				origin, ok := c.read(ctx, g)
+			if c.Self != nil && site.ID == c.Self.Site {
+				gateways = c.readEach(ctx, site.Gateways)
+			} else if origin, err := failover.InTurn(ctx, slices.Values(site.Gateways), c.read); err == nil {
 				c.mu.Lock()
-				own := c.Self != nil && site.ID == c.Self.Site
-				if ok && own {
-					gateways[g.Name] = origin
-				} else if ok {
-					votes = append(votes, origin)
-					c.adopt(votes) // at once, since a site that is out takes seconds not to answer
-				}
-				c.mu.Unlock()
-				if ok && !own {
-					return
-				}
+				defer c.mu.Unlock()
+				votes = append(votes, origin)
+				c.adopt(votes) // at once, since a site that is out takes seconds not to answer
 			}
 		})
 	}
@@ -127,19 +121,29 @@ func (c *Clock) Set(ctx context.Context) bool {
 	return !c.origin.IsZero()
 }
 
-func (c *Clock) read(ctx context.Context, g *topology.Process) (origin time.Time, ok bool) {
+func (c *Clock) readEach(ctx context.Context, gateways []*topology.Process) map[string]time.Time {
+	origins := make(map[string]time.Time)
+	for _, g := range gateways {
+		if origin, err := c.read(ctx, g); err == nil {
+			origins[g.Name] = origin
+		}
+	}
+	return origins
+}
+
+func (c *Clock) read(ctx context.Context, g *topology.Process) (origin time.Time, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, readLimit)
 	defer cancel()
 	asked := time.Since(c.began)
 	said, err := c.Read(ctx, g)
 	took := time.Since(c.began) - asked
 	if err != nil || took > readLimit {
-		return origin, false
+		return origin, cmp.Or(err, context.DeadlineExceeded)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.quickest[g.Site] = min(took, cmp.Or(c.quickest[g.Site], took))
-	return said.Add(-asked - took/2), true
+	return said.Add(-asked - took/2), nil
 }
 
 // RoundTrip is the least time in which the farthest site has been read.

@@ -12,6 +12,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/rpc/failover"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
@@ -167,24 +168,28 @@ func (r *Relay) refresh() map[topology.SiteID]placement.View {
 func (r *Relay) call(
 	ctx context.Context, site topology.SiteID, extraWait time.Duration, f func(context.Context, *topology.Process) error,
 ) error {
-	err := fmt.Errorf("no gateway of %s answers", r.Cluster().Sites[site].Name)
-	tried := make(map[*peer]bool, 2)
-	for ctx.Err() == nil {
-		r.mu.Lock()
-		p := r.pick(site, tried)
-		if p == nil {
-			r.mu.Unlock()
-			return err
-		}
-		limited, end := r.begin(ctx, p, extraWait)
-		r.mu.Unlock()
-		tried[p], err = true, f(limited, p.Process)
-		end()
-		if err == nil || wire.Refused(err) {
-			return err
+	var next *peer
+	leastBusy := func(yield func(*topology.Process) bool) {
+		for tried := make(map[*peer]bool, 2); ; tried[next] = true {
+			if next = r.pick(site, tried); next == nil || !yield(next.Process) {
+				return
+			}
 		}
 	}
-	return ctx.Err()
+	_, err := failover.InTurn(ctx, leastBusy, func(ctx context.Context, gateway *topology.Process) (none struct{}, err error) {
+		r.mu.Lock()
+		ctx, end := r.begin(ctx, next, extraWait)
+		r.mu.Unlock()
+		defer end()
+		if err = f(ctx, gateway); wire.Refused(err) {
+			err = failover.Final(err)
+		}
+		return none, err
+	})
+	if err == failover.ErrNobody {
+		return fmt.Errorf("no gateway of %s answers", r.Cluster().Sites[site].Name)
+	}
+	return err
 }
 
 // begin gives the context of a call, which outlasts the peer's falling silent by extraWait. It needs the mutex.
@@ -201,8 +206,10 @@ func (r *Relay) begin(ctx context.Context, p *peer, extraWait time.Duration) (_ 
 }
 
 // pick prefers gateways that answer. One that does not gets a try only if nobody else was tried:
-// the caller has no other way, and the site may just have come back. It needs the mutex.
+// the caller has no other way, and the site may just have come back.
 func (r *Relay) pick(site topology.SiteID, tried map[*peer]bool) (best *peer) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	gateways := r.Cluster().Sites[site].Gateways
 	for i, first := 0, r.random.IntN(len(gateways)); i < len(gateways); i++ {
 		p := r.peers[gateways[(first+i)%len(gateways)].Name]

@@ -18,6 +18,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/control/edition"
 	"github.com/regrow-archive/regrow/internal/meta"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/rpc/failover"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
@@ -86,47 +87,33 @@ func (c *Client) Status(ctx context.Context, detail bool) (*report.Status, error
 func (c *Client) askGateways(ctx context.Context, detail bool) (*report.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusLimit)
 	defer cancel()
-	type answer struct {
-		from   *topology.Process
-		status *report.Status
-		err    error
-	}
-	unasked := c.gateways()
-	answers := make(chan answer, len(unasked))
-	var best answer
-	for waiting := 0; len(unasked)+waiting > 0; {
-		var impatience <-chan time.Time
-		if len(unasked) > 0 {
-			g := unasked[0]
-			unasked, waiting, impatience = unasked[1:], waiting+1, time.After(nextGatewayAfter)
-			go func() {
-				s, err := protocol.Status.Call(ctx, c.clients[g.Site], wire.Control, g, &protocol.StatusRequest{Detail: detail})
-				answers <- answer{g, s, err}
-			}()
+	var mu sync.Mutex
+	var best *report.Status // of those that reach too few sites
+	s, err := failover.Hedged(ctx, c.gateways(), nextGatewayAfter, func(ctx context.Context, g *topology.Process) (*report.Status, error) {
+		s, err := protocol.Status.Call(ctx, c.clients[g.Site], wire.Control, g, &protocol.StatusRequest{Detail: detail})
+		if err != nil {
+			return nil, err
+		} else if c.most(reached(s)) {
+			c.prefer(g)
+			return s, nil
 		}
-		select {
-		case <-impatience:
-		case a := <-answers:
-			waiting--
-			if reached(a.status) > reached(best.status) || best.status == nil {
-				best = a
-			}
-			if 2*reached(a.status) > len(c.Cluster().Sites) {
-				c.prefer(a.from)
-				return a.status, nil
-			}
+		mu.Lock()
+		defer mu.Unlock()
+		if best == nil || reached(s) > reached(best) {
+			best = s
 		}
+		return nil, errors.New("it reaches too few sites")
+	})
+	switch {
+	case err == nil:
+		return s, nil
+	case best != nil:
+		return best, nil
 	}
-	if best.status == nil {
-		return nil, fmt.Errorf("no gateway answers (%w); check that the cluster is running", best.err)
-	}
-	return best.status, nil
+	return nil, fmt.Errorf("no gateway answers (%w); check that the cluster is running", err)
 }
 
 func reached(s *report.Status) (sites int) {
-	if s == nil {
-		return 0
-	}
 	for _, site := range s.Sites {
 		if site.Reachable {
 			sites++
@@ -153,7 +140,7 @@ func (c *Client) gateways() (all []*topology.Process) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	i := max(0, slices.IndexFunc(all, func(g *topology.Process) bool { return g.Name == c.preferred }))
-	return slices.Concat(all[i:], all[:i])
+	return failover.From(all, i)
 }
 
 // NodeState asks one node what its healer would.

@@ -8,7 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/logbook"
+	"github.com/regrow-archive/regrow/internal/rpc/failover"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
@@ -29,16 +31,14 @@ func (c *Client) LogCommand(ctx context.Context, e logbook.Entry) error {
 	sites := c.Cluster().Sites
 	answers := make(chan error, len(sites))
 	for _, site := range sites {
-		results := make(chan error, len(site.Gateways))
-		for _, g := range site.Gateways {
-			go func() {
+		go func() {
+			_, err := failover.Hedged(ctx, site.Gateways, 0, func(ctx context.Context, g *topology.Process) (*wire.Empty, error) {
 				ctx, cancel := context.WithTimeout(ctx, logLimit)
 				defer cancel()
-				_, err := protocol.LogCommand.Call(ctx, c.clients[site.ID], wire.Control, g, &e)
-				results <- err
-			}()
-		}
-		go func() { answers <- awaitSome(results, 1) }()
+				return protocol.LogCommand.Call(ctx, c.clients[site.ID], wire.Control, g, &e)
+			})
+			answers <- err
+		}()
 	}
 	return awaitSome(answers, enoughSites)
 }
