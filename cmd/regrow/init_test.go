@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/control/edition"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
@@ -24,7 +25,7 @@ func TestInitTakesTheTextThatTheClusterIsSignedWith(t *testing.T) {
 	must(c.Run())
 
 	text = append(text, "copies_up_to: 65536\n"...)
-	signed, err := edition.Sign(pki.Beside(c.Cluster), 1, text)
+	signed, err := edition.Sign(pki.Beside(c.Cluster), topology.Edition{EditionID: topology.EditionID{Version: 2}, Text: string(text)})
 	must(err)
 	must(edition.Save(pki.Beside(c.Cluster), signed))
 	must(os.WriteFile(c.Cluster, text, 0o600))

@@ -9,6 +9,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 	"github.com/regrow-archive/regrow/internal/stripeio/census"
@@ -52,7 +53,7 @@ func (g *Gateway) setUp(ctx context.Context, m *clustermap.Snapshot) error {
 		if slices.Contains(blank, false) { // what the nodes hold against the map must then stand
 			return errors.New("the cluster map and some catalog groups were erased; run `regrow restore`")
 		}
-		if err := g.Map.Found(ctx, lineage.FirstEra(time.Now())); err != nil {
+		if err := g.Map.Found(ctx, lineage.EraFrom(volume.EpochAt(time.Now()))); err != nil {
 			return err
 		}
 		if m, err = g.Map.Sync(ctx); err != nil || m.Era == 0 { // another gateway's era may have come first

@@ -24,6 +24,8 @@ import (
 	"runtime"
 	"sync"
 	"testing"
+
+	"github.com/regrow-archive/regrow/internal/release"
 )
 
 var binDir string
@@ -56,7 +58,8 @@ func Binary(t *testing.T) string {
 	return path
 }
 
-// NextBinary gives the program to upgrade to. Unless the environment names one, it is this source as a later release.
+// NextBinary gives the program to upgrade to. Unless the environment names one, it is this source as a later release,
+// which knows one more format.
 func NextBinary(t *testing.T) string {
 	t.Helper()
 	Binary(t) // so that only linking is left
@@ -64,7 +67,9 @@ func NextBinary(t *testing.T) string {
 	// is no gain to measure. See journal/releases.md.
 	path, err := os.Getenv("REGROW_TEST_NEXT"), error(nil)
 	if path == "" {
-		path, err = compile("regrow-next", "-ldflags", "-X github.com/regrow-archive/regrow/internal/release.Version=99.0.0")
+		const set = "-X github.com/regrow-archive/regrow/internal/release."
+		next := release.Formats{Oldest: release.Supported.Newest, Newest: release.Supported.Newest + 1}
+		path, err = compile("regrow-next", "-ldflags", set+"Version=99.0.0 "+set+"supported="+next.String())
 	}
 	if err != nil {
 		t.Fatal(err)

@@ -29,10 +29,12 @@ type slowNodes struct {
 	status atomic.Int64 // that was last observed
 }
 
-func (n *slowNodes) Wanted() bool                        { return n.slow.Load() }
 func (*slowNodes) AwaitRoom(context.Context, bool) error { return nil }
 
 func (n *slowNodes) WriteVerdicts(ctx context.Context, _ stripe.Group, _ []byte) error {
+	if !n.slow.Load() {
+		return nil
+	}
 	select {
 	case <-n.ended:
 		return n.err

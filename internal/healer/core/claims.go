@@ -6,7 +6,6 @@ import (
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
-	"github.com/regrow-archive/regrow/internal/healer/schedule"
 )
 
 // forUnheard is why a job waits that would rebuild guessed positions over the links.
@@ -17,7 +16,7 @@ const forUnheard = "waiting for a node that may have its slots"
 func (c *Core) noteClaim(n *node, v *volume.Volume) {
 	delete(n.claims, v.ID)
 	var most int64
-	for p := range v.Guessed().Intersect(v.Positions(c.site)).All() {
+	for p := range v.Guessed.Intersect(v.Positions(c.site)).All() {
 		if stripes := c.usage(n.ID, v.Slot(p)).Stripes; stripes > most {
 			n.claims[v.ID], most = p, stripes
 		}
@@ -49,12 +48,12 @@ func (c *Core) claimsOn(v *volume.Volume) (claims []volume.Claim) {
 // awaitsUnheard treats guessed positions as those of absent nodes, for as long as a node that has not shown its slots is absent.
 func (c *Core) awaitsUnheard(j *job) bool {
 	v := c.world.Volumes[j.id]
-	guessed := v.Guessed().Intersect(v.Positions(c.site))
+	guessed := v.Guessed.Intersect(v.Positions(c.site))
 	if guessed.Empty() {
 		return false
 	}
 	unusable := j.order.Unusable.Union(guessed)
 	crosses := v.Width()-unusable.Intersect(v.Positions(c.site)).Len() < v.Code().Share()
-	return crosses && v.Code().Margin(unusable) >= schedule.SafeMargin &&
+	return crosses && v.Code().Margin(unusable) >= volume.SafeMargin &&
 		slices.ContainsFunc(c.nodes, func(n *node) bool { return n.State() == health.Absent && n.boot == 0 })
 }

@@ -25,13 +25,15 @@ const (
 	bucketSpace = "B"
 	accessSpace = "k"
 	usageSpace  = "n"
-	tallyKey    = "N"
-	fillingKey  = tallyKey + "filling"
-	restatedKey = tallyKey + "restated"
-	lastKey     = tallyKey + "last"
-	secondSpace = tallyKey + "second"
-	cellSpace   = tallyKey + "deleted"
 	stampKey    = "g"
+
+	groupSpace  = "N" // what a group records of itself, and of no one bucket or object
+	tallyKey    = groupSpace
+	fillingKey  = groupSpace + "filling"
+	restatedKey = groupSpace + "restated"
+	lastKey     = groupSpace + "last"
+	secondSpace = groupSpace + "second"
+	cellSpace   = groupSpace + "deleted"
 
 	fenceSpace    = "~" // which sorts last
 	statePrefix   = fenceSpace + "s/"

@@ -3,6 +3,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -99,7 +100,7 @@ func (c *Client) askGateways(ctx context.Context, detail bool) (*report.Status, 
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		if best == nil || reached(s) > reached(best) {
+		if best == nil || seesMore(s, best) {
 			best = s
 		}
 		return nil, errors.New("it reaches too few sites")
@@ -111,6 +112,11 @@ func (c *Client) askGateways(ctx context.Context, detail bool) (*report.Status, 
 		return best, nil
 	}
 	return nil, fmt.Errorf("no gateway answers (%w); check that the cluster is running", err)
+}
+
+// seesMore compares two gateways' words. Where no healer can lead, they differ only in the sites that they are in touch with.
+func seesMore(a, b *report.Status) bool {
+	return cmp.Or(reached(a)-reached(b), len(a.Neighbours(a.SeenFrom))-len(b.Neighbours(b.SeenFrom))) > 0
 }
 
 func reached(s *report.Status) (sites int) {

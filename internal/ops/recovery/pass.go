@@ -56,7 +56,8 @@ func newPass(r *restore, id stripe.Group) *pass {
 
 // run decides everything before it changes any record.
 func (p *pass) run(ctx context.Context, into target) error {
-	if err := p.listStripes(ctx, p.id); err != nil {
+	p.horizons = p.horizonsOf(p.id)
+	if err := p.listStripes(ctx, p.id, p.horizons, p.savedAt); err != nil {
 		return err
 	}
 	if err := p.survey(ctx); err != nil {
@@ -289,7 +290,7 @@ func (p *pass) collect(ctx context.Context) error {
 		err = p.hearVerdicts(ctx, writes)
 	}
 	if err == nil {
-		writes, err = p.stillOpen(ctx, writes)
+		writes, err = p.stillOpen(ctx, p.dropDeleted(writes))
 	}
 	if err == nil {
 		err = p.disownSuperseded(ctx, writes)
@@ -298,12 +299,13 @@ func (p *pass) collect(ctx context.Context) error {
 		return err
 	}
 	p.obey(writes)
+	p.disownUnsaved(writes)
 	found := len(writes)
 	writes = slices.DeleteFunc(writes, p.missedTheMap)
 	p.report.Malformed += found - len(writes)
 	for _, w := range writes {
 		w.disowned = w.disowned || p.outlived(w.label.Bucket, w.label.Life, w.time())
-		w.disowned = w.disowned || w.label.Saw != nil && p.mark.Foreign(lineage.Era(w.label.Saw.At.Era)) // a disk of an earlier cluster
+		w.disowned = w.disowned || p.clusterID.Foreign(lineage.WriterOf(w.label)) // a disk of an earlier cluster
 		// A release names a whole stripe, so while an upload was open it may have meant a sibling of this part.
 		w.released = w.released && !(p.openThen[w.label.Upload] && w.extents[0].Stripe.Blob().Shared())
 	}

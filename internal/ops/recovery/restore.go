@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
@@ -20,17 +22,20 @@ const maxExamples = 20
 
 // Options say what to restore from, and how.
 type Options struct {
-	Backup     string   // a file; without one, every stripe that a group does not know is read
-	NoneEmpty  bool     // refuse if a group is empty, since the operator has not said that there is no backup
-	Merge      []string // groups to merge into although they do not seem to be behind
-	Resume     string   // optional: a folder that keeps what has been read until a restore finishes
-	DryRun     bool
-	AcceptLoss bool // go on although some data may be out of reach. It will be freed if it returns
-	Progress   Progress
+	Backup      string   // a file; without one, every stripe that a group does not know is read
+	Scheduled   bool     // in the place of a file, the gateways' latest backup. Any restore takes that if it must: see source.go
+	NoneEmpty   bool     // refuse if a group is empty, since the operator has not said that there is no backup
+	Merge       []string // groups to merge into although they do not seem to be behind
+	Resume      string   // optional: a folder that keeps what has been read until a restore finishes
+	DryRun      bool
+	AcceptLoss  bool // go on although some data may be out of reach. It will be freed if it returns
+	TrustBackup bool // use Backup, or none, although it is too old or its S3 keys cannot be decrypted
+	Progress    Progress
 }
 
 // Report says what a restore did, or would do.
 type Report struct {
+	Backup       string   `json:"backup,omitempty"` // that it started from
 	LostGroups   []string `json:"lost_groups"`
 	MergedGroups []string `json:"merged_groups"` // which were live but behind
 	SilentNodes  []string `json:"silent_nodes"`
@@ -55,7 +60,8 @@ type Report struct {
 	Partial    int      `json:"partial_stripes"`   // which cannot be decoded, and will be freed
 	Malformed  int      `json:"malformed_entries"` // stripes, writes and volumes that no gateway can have written
 	Unreadable int      `json:"unreadable_writes"`
-	Doubts     []string `json:"doubts"` // what needs AcceptLoss
+	Doubts     []string `json:"doubts"`             // what needs AcceptLoss
+	Warnings   []string `json:"warnings,omitempty"` // about the backup
 }
 
 type restore struct {
@@ -63,10 +69,11 @@ type restore struct {
 	Options
 	now           func() time.Time // the cluster's
 	backup        *backup.File     // nil if there is none
+	fetched       *os.File         // behind it, if it is a gateway's
 	header        backup.Header
 	report        Report
 	said          lineage.Testimonies
-	mark          lineage.Mark
+	clusterID     topology.ClusterID
 	everWriteOnce stripe.Buckets
 	groups        []group      // as in the cluster file
 	epoch         volume.Epoch // the first of the new map, and the era of every group that is restored
@@ -93,10 +100,13 @@ func Restore(ctx context.Context, c Cluster, o Options) (_ *Report, err error) {
 			return nil, err
 		}
 		defer file.Close()
-		if err := r.openBackup(file); err != nil {
+		b, err := r.readBackup(file)
+		if err != nil {
 			return nil, err
 		}
+		r.useBackup(b, o.Backup)
 	}
+	defer func() { r.fetched.Close() }() // which does nothing if there is none
 	if err := r.diagnose(ctx); err != nil {
 		return nil, err
 	} else if !slices.ContainsFunc(r.groups, group.restored) {
@@ -127,21 +137,6 @@ func Restore(ctx context.Context, c Cluster, o Options) (_ *Report, err error) {
 		err = r.open(ctx, into)
 	}
 	return &r.report, err
-}
-
-func (r *restore) openBackup(file *os.File) error {
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	if r.backup, err = backup.Open(file, info.Size()); err != nil {
-		return err
-	}
-	r.header = r.backup.Header
-	if h, groups := r.header, len(r.File.Groups)-home; h.Cluster != r.File.Name || h.Groups != groups {
-		return fmt.Errorf("the backup is of cluster %q with %d catalog groups, not of %q with %d", h.Cluster, h.Groups, r.File.Name, groups)
-	}
-	return nil
 }
 
 func (r *restore) doubt(format string, args ...any) {
@@ -259,10 +254,11 @@ func (r *restore) startFrom(live *clustermap.Snapshot) error {
 		}
 	}
 	r.header.Map.Era = max(r.header.Map.Era, live.Era)
-	r.mark = r.said.Mark(r.File.Sites)
-	if r.mark.Foreign(r.header.Map.Era) { // in doubt, nothing is foreign
-		r.mark = 0
+	r.clusterID = r.said.Cluster(r.File.Sites)
+	if r.clusterID.Foreign(r.header.Map.Cluster) { // in doubt, nothing is foreign
+		r.clusterID, r.header.Map.Cluster = 0, 0
 	}
-	r.epoch = volume.Epoch(lineage.Era(firstEpoch(r.header.Map, known, time.Now())).With(r.mark))
+	r.header.Map.Cluster = cmp.Or(r.clusterID, r.header.Map.Cluster)
+	r.epoch = volume.Epoch(lineage.EraFrom(firstEpoch(r.header.Map, known, time.Now())))
 	return r.header.Map.Stamp.Check(r.File)
 }

@@ -68,7 +68,7 @@ var (
 	Missed      = endpoint[wire.Empty, []string]("missed", gateway) // answers with those gateways of the caller's site that fail its probes
 	Blocks      = endpoint[BlocksRequest, Framed]("blocks", gateway)
 	Announce    = endpoint[Announcement, wire.Empty]("announce", gateway)
-	Pack        = endpoint[PackRequest, stripe.Extent]("pack", gateway)
+	Pack        = endpoint[PackRequest, Packed]("pack", gateway)
 	Compare     = endpoint[CompareRequest, CompareAnswer]("compare", healer, farHealer)
 	Probe       = endpoint[wire.Empty, placement.View]("probe", gateway, healer, farHealer)
 	Inspect     = endpoint[InspectRequest, Inspection]("inspect", gateway, admin, healer, farHealer)
@@ -76,7 +76,14 @@ var (
 	PollGateway = endpoint[GatewayPoll, GatewayState]("poll-gateway", healer)
 	LogCommand  = endpoint[logbook.Entry, wire.Empty]("log-command", admin)
 	SearchLog   = endpoint[logbook.Query, logbook.Found]("search-log", admin)
+	ListBackups = endpoint[wire.Empty, []string]("list-backups", admin)
+	ReadBackup  = endpoint[ReadBackupRequest, []byte]("read-backup", admin) // answers with the next few megabytes, and at the end with none
 	Status      = endpoint[StatusRequest, report.Status]("status", admin, console)
+
+	// For a gateway that puts the status together. Reach waits so long for the sites that have failed their last probes.
+	// SiteStatusOf passes SiteStatus and Reach on to a site that the caller does not reach.
+	Reach        = endpoint[time.Duration, Reached]("reach", gateway)
+	SiteStatusOf = endpoint[SiteStatusRequest, SiteAnswers]("site-status-of", gateway)
 )
 
 // What a healer answers. Editions are signed, so it does not matter who brings one.
@@ -94,6 +101,12 @@ var (
 	// Trade gives the healer an edition, and is answered at once with a later one, or with none.
 	Trade = endpoint[topology.Edition, topology.Edition]("trade", admin, console)
 )
+
+// ReadBackupRequest names a place in one of the files that ListBackups gives.
+type ReadBackupRequest struct {
+	Name   string `cbor:"1,keyasint"`
+	Offset int64  `cbor:"2,keyasint"`
+}
 
 // KeptRequest names at most MaxInspected stripes of one volume.
 type KeptRequest struct {
@@ -179,6 +192,12 @@ type PackRequest struct {
 	wire.Payload `cbor:"-"`
 	Group        stripe.Group `cbor:"1,keyasint,omitzero"`
 	Label        stripe.Label `cbor:"2,keyasint,omitzero"`
+}
+
+// Packed says where a part was stored.
+type Packed struct {
+	Extent stripe.Extent `cbor:"1,keyasint"`
+	Stray  bool          `cbor:"2,keyasint,omitempty"` // it was not, but the nodes may have a whole copy with no verdict
 }
 
 // InstallRequest hands rebuilt fragments, laid end to end, to the node that is to hold them.
