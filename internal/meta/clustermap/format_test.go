@@ -42,6 +42,12 @@ func TestEveryFieldOfVersion2IsRead(t *testing.T) {
 	if !reflect.DeepEqual(s.Volumes[7], want) || s.Nodes[4] != (health.Standing{Dead: true, Boot: 5, Absence: time.Minute}) {
 		t.Errorf("got %+v and %+v", s.Volumes[7], s.Nodes[4])
 	}
+	var saved Saved
+	backup := format.Encode(map[string]any{"Volumes": map[int]any{7: stored["m/v/7"]}, "Era": 1<<50 + 700<<8})
+	err := versioned.Positional(backup[1:], &saved)
+	if saved.FromVersion2(); err != nil || !reflect.DeepEqual(saved.Volumes[7], want) || saved.Cluster != 700 {
+		t.Errorf("a backup gives %+v in cluster %d: %v", saved.Volumes[7], saved.Cluster, err)
+	}
 	var again volume.Volume
 	if err := format.Decode(format.Encode(want), &again); err != nil || !reflect.DeepEqual(&again, want) {
 		t.Errorf("written again, it is %+v: %v", again, err)
