@@ -63,8 +63,8 @@ func TestTheJournalsIndexListsEveryEntry(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, entry := range entries {
-		if name := entry.Name(); name != "README.md" && !strings.Contains(index, "]("+name+") |") {
-			t.Errorf("journal/README.md needs a row for %s, which says what was decided", name)
+		if name := entry.Name(); name != "README.md" && strings.Count(index, "]("+name+") |") != 1 {
+			t.Errorf("journal/README.md needs exactly one row for %s, which says what was decided", name)
 		}
 	}
 }

@@ -269,15 +269,9 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [refused-delete-told-to-delete](bug-refused-delete-told-to-delete.md) | fixed | The 503 of a delete whose verdict found no room advised deleting objects. |
 | [restore-moves-dates](bug-restore-moves-dates.md) | fixed | An object that neither a backup nor a verdict has comes back from a restore dated when its write began. |
 | [restore-drops-old-checksums](bug-restore-drops-old-checksums.md) | fixed | An object that 0.1.0 wrote after the last backup comes back from a restore without its checksum. |
-| [writers-pass-a-tiny-quota](bug-writers-pass-a-tiny-quota.md) | **open** | With an etcd quota of a few MiB, fast writers can fill a catalog group, and deletes then get 503 for a while. |
-| [restore-moves-dates](bug-restore-moves-dates.md) | **open** | An object that neither a backup nor a verdict has comes back from a restore dated when its write began. |
-| [restore-drops-old-checksums](bug-restore-drops-old-checksums.md) | **open** | An object that 0.1.0 wrote after the last backup comes back from a restore without its checksum. |
-| [writers-pass-a-tiny-quota](bug-writers-pass-a-tiny-quota.md) | **open** | With an etcd quota of a few MiB, fast writers can fill a catalog group, and deletes then get 503 for a while. |
-| [refused-part-of-dead-owner](bug-refused-part-of-dead-owner.md) | fixed | A refused part could still return in a restore if the gateway that packed it died. |
-| [second-rack-crosses](bug-second-rack-crosses.md) | Fixed. A second rack that died before rebalancing sent repair between sites. |
 | [writers-pass-a-tiny-quota](bug-writers-pass-a-tiny-quota.md) | fixed | With an etcd quota of a few MiB, fast writers filled a catalog group, and deletes then got 503. |
-| [refused-part-of-dead-owner](bug-refused-part-of-dead-owner.md) | **open** | A refused part can still return in a restore if the gateway that packed it died. |
-| [second-rack-crosses](bug-second-rack-crosses.md) | Fixed. A second rack that died before rebalancing sent repair between sites. |
+| [refused-part-of-dead-owner](bug-refused-part-of-dead-owner.md) | fixed | A refused part could still return in a restore if the gateway that packed it died. |
+| [second-rack-crosses](bug-second-rack-crosses.md) | fixed | A second rack that died before rebalancing sent repair between sites. |
 | [misdated-backup](bug-misdated-backup.md) | fixed | A backup from a machine whose clock was over an hour ahead, with no gateway to tell the time, made a restore undo later deletes. |
 | [forged-volume-hides-lost-time](bug-forged-volume-hides-lost-time.md) | fixed | If a catalog group had lost changes, a stolen healer's certificate could hide them from its restore by forging where volumes lie. |
 | [forged-volume-that-is-written-to](bug-forged-volume-that-is-written-to.md) | fixed | A thief that forged a volume's nodes, and let clients write to them, had a restore drop the volume's earlier objects. |
