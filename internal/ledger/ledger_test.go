@@ -108,6 +108,7 @@ func TestALedgerAnswersNothingUntilItHasCaughtUp(t *testing.T) {
 	simulate(t, 3, 0, func(t *testing.T, c *cluster) {
 		c.run()
 		m := c.machines[0]
+		must(t, errors.Join(m.put("so that the old disk", ""), m.put("has entries to apply", "")))
 		old := m.image()
 		must(t, m.put("k", "v"))
 		m.stop(nil)
@@ -281,8 +282,8 @@ func TestALedgerThatTheLogHasLeftBehindGoesOnFromACopy(t *testing.T) {
 		must(t, b.config.FS.RemoveAll("ledger/"+StoreFolder))
 		_, err = vfs.Clone(a.config.FS, b.config.FS, "copy", "ledger/"+StoreFolder)
 		must(t, err)
-		cutPower(a) // whose store must have all that its log has dropped
-		a.start()
+		cutPower(c.machines[2]) // whose store must have all that its log has dropped
+		c.machines[2].start()
 		b.start()
 		b.awaitReady()
 		if n := b.versions("k"); n != 100 {
