@@ -27,17 +27,34 @@ The benchmarks record the real catalog's transactions, with a weight on each obj
 
     CGO_ENABLED=0 go test ./internal/ledger -run '^$' -bench . -benchtime 1x -timeout 0 -objects 5000000
 
-All were single runs on 5 or 6 cores of a 32-core Xeon whose load was 100 to 250. **Trust the processor times and bytes, and not the rates.** The cache was 256 MiB, and the files fitted the page cache, so no read waited for a disk.
+All were single runs on 3 to 6 cores of a 32-core Xeon whose load was 50 to 250. **Trust the processor times and bytes, and not the rates.** The files fitted the page cache, so no read waited for a disk.
 
-| | 1.5 million scene files |
-|---|---|
-| disk for an object and its reference | 116 B |
-| log for a commit | 146 B |
-| applying a commit | 118 µs |
-| a lookup | 45 µs |
-| a page of 1,000 keys | 0.8 ms |
-| a page of 1,000 folders of 20 keys | 7 ms |
-| peak memory | 500 MiB |
+| keys | scene files | scene files | UUIDs | UUIDs |
+|---|---|---|---|---|
+| objects, in millions | 1.5 | 5 | 0.5 | 2 |
+| cache, MiB | 256 | 256 | 32 | 32 |
+| disk for an object and its reference, B | 116 | 114 | 152 | 154 |
+| log for a commit, B | 146 | 146 | 142 | 142 |
+| processor time to apply a commit, µs | 118 | 108 | 120 | 196 |
+| commits a second | 14,500 | 12,500 | 16,300 | 10,700 |
+| processor time for a lookup, µs | 45 | 88 | 91 | 128 |
+| for a page of 1,000 keys, ms | 0.8 | 1.3 | 1.1 | 1.2 |
+| for 1,000 folders of 20 keys, ms | 7 | 15 | | |
+| for 1,000 of the 28,800 large folders, ms | 13 | 67 | | |
+| peak memory while applying, MiB | 500 | 761 | 225 | 241 |
+
+The first column is from before the change below. Memory should rise only until the cache and the 64 MiB of history are full, with as much again for Go's collector. With the small cache, four times the objects took 7% more.
+
+`BenchmarkLog` runs four ledgers, five members of etcd and the clients in one process, 30 ms apart and without TLS. It had 6 cores, and 160,000 commits.
+
+| offered a second | failed | median | 99th percentile | between sites for a commit |
+|---|---|---|---|---|
+| 8,000 | none | 112 ms | 504 ms | 855 B |
+| 20,000 | 31% | 2.4 s | 4.0 s | 774 B |
+
+In the second row the processors were short, and even the clients fell behind their schedule, from which the times count.
+
+**Not shown:** 20,000 commits a second, 100 million objects, ten minutes of steady compaction under the whole log, and reads that go to an SSD.
 
 ## What was tried for speed
 

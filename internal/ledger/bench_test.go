@@ -189,7 +189,7 @@ func BenchmarkLog(b *testing.B) {
 	var failed atomic.Int64
 	took, began := make([]time.Duration, len(commits)), time.Now()
 	c.peerBytes.Store(0)
-	measure(b, "commit", len(commits), func() {
+	measure(b, "offer", len(commits), func() {
 		for i, command := range commits {
 			due := began.Add(time.Duration(i) * time.Second / time.Duration(*rate))
 			time.Sleep(time.Until(due))
