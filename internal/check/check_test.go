@@ -349,9 +349,9 @@ func TestAWriteOnceStripeThatCannotBeReadIsNotErasedInSilence(t *testing.T) {
 		for p := range code.Position(c.silent) {
 			w.silent = w.silent.With(p)
 		}
-		d := NewDoomed(w.Checker, func(context.Context, protocol.QuarantinedStripe) ([]stripe.Label, error) {
+		d := NewDoomed(w.Checker, func(context.Context, protocol.QuarantinedStripe) ([]stripe.Labelled, error) {
 			return nil, stripe.ErrChecksum
-		})
+		}, nil)
 		now := time.Now()
 		d.now = func() time.Time { return now }
 		site := &protocol.SiteReport{Reprieved: []protocol.QuarantinedStripe{{Ref: stripe.Ref{ID: stripe.NewBlob(0, now).Stripe(0), Volume: c.volume}}}}

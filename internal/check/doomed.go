@@ -19,10 +19,11 @@ import (
 )
 
 const (
-	labelsAtOnce = 16
-	labelsKept   = 16 * protocol.MostQuarantinedReported
-	rereadAfter  = time.Minute // a stripe that could not be read
-	mostNamed    = 1000
+	labelsAtOnce    = 16
+	labelsKept      = 16 * protocol.MostQuarantinedReported
+	rereadAfter     = time.Minute // a stripe that could not be read
+	mostNamed       = 1000
+	comparisonsKept = 16 * mostNamed
 	// unreadFor is how long a write-once stripe must have been unreadable for a warning. One failed read says little.
 	unreadFor = 5 * time.Minute
 )
@@ -32,28 +33,51 @@ const (
 type Doomed struct {
 	checker *Checker
 	now     func() time.Time
-	labels  func(context.Context, protocol.QuarantinedStripe) ([]stripe.Label, error)
+	labels  func(context.Context, protocol.QuarantinedStripe) ([]stripe.Labelled, error)
 	read    *lru.Cache[protocol.QuarantinedStripe, reading] // not by the stripe alone, since a wrong length makes it unreadable
+
+	duplicates *duplicates
 }
 
 type reading struct {
-	runs   []run
+	runs []run
+	failure
+}
+
+// failure is zero for a read that has succeeded.
+type failure struct {
 	failed time.Time
 	since  time.Time // it has failed, although the nodes may have enough of it
 }
 
-// run is what a label says.
-type run struct {
-	catalog.Name
-	stripe stripe.ID
-	ends   bool // it was the last thing to be stored for an object, which was whole then
+func (f failure) again(now time.Time) failure { return failure{now, cmp.Or(f.since, now)} }
+
+func (f failure) lasting() bool { return !f.since.IsZero() && f.failed.Sub(f.since) >= unreadFor }
+
+func (f failure) retryDue(now time.Time) bool {
+	return !f.failed.IsZero() && now.Sub(f.failed) >= rereadAfter
 }
 
-// NewDoomed takes the function that reads a stripe's labels.
-func NewDoomed(c *Checker, labels func(context.Context, protocol.QuarantinedStripe) ([]stripe.Label, error)) *Doomed {
-	read, _ := lru.New[protocol.QuarantinedStripe, reading](labelsKept) // fails only for a size below 1
-	return &Doomed{c, time.Now, labels, read}
+type run stripe.Labelled
+
+func (r run) name() catalog.Name { return catalog.Name{Bucket: r.Label.Bucket, Key: r.Label.Key} }
+
+// ends says that it was the last thing to be stored for an object, which was whole then.
+func (r run) ends() bool {
+	return r.Label.Last && (r.Label.Upload == "" || r.Label.Part == catalog.TracePart)
 }
+
+// NewDoomed takes the function that reads a stripe's labels while a status waits, and an archive for reading in the background.
+func NewDoomed(c *Checker, labels func(context.Context, protocol.QuarantinedStripe) ([]stripe.Labelled, error), background Archive) *Doomed {
+	read, _ := lru.New[protocol.QuarantinedStripe, reading](labelsKept) // fails only for a size below 1
+	found, _ := lru.New[stripe.Extent, comparison](comparisonsKept)
+	return &Doomed{c, time.Now, labels, read, &duplicates{
+		checker: c, archive: background, now: time.Now, found: found, wake: make(chan chan struct{}), waiting: make(map[int][]pair),
+	}}
+}
+
+// Run makes the comparisons that Report asks for, until ctx ends.
+func (d *Doomed) Run(ctx context.Context) { d.duplicates.work(ctx) }
 
 // Report adds them to a status. What it cannot read before ctx ends is left for the next one.
 //
@@ -64,19 +88,19 @@ func (d *Doomed) Report(ctx context.Context, sites []*protocol.SiteReport, s *re
 	unread, hidden := make(map[stripe.ID]bool), make(map[stripe.Ref]int)
 	var mu sync.Mutex
 	var wg sync.WaitGroup
-	for _, r := range sites {
+	for site, r := range sites {
 		if r == nil || len(r.Lost)+len(r.Reprieved) == 0 {
 			continue
 		}
 		manyLost = manyLost || len(r.Lost) >= protocol.MostQuarantinedReported
 		wg.Go(func() {
-			whole := slices.DeleteFunc(d.runs(ctx, r.Lost), func(r run) bool { return !r.ends })
+			whole := slices.DeleteFunc(d.runs(ctx, r.Lost), func(r run) bool { return !r.ends() })
 			given := d.runs(ctx, r.Reprieved)
-			odd := d.unexplained(ctx, slices.Clone(given))
+			odd := d.unexplained(ctx, site, given)
 			mu.Lock()
 			defer mu.Unlock()
 			for _, s := range r.Reprieved[:min(len(r.Reprieved), protocol.MostQuarantinedReported)] {
-				if last, _ := d.read.Peek(s); !last.since.IsZero() && last.failed.Sub(last.since) >= unreadFor {
+				if last, _ := d.read.Peek(s); last.lasting() {
 					unread[s.Ref.ID] = true
 				}
 			}
@@ -110,9 +134,10 @@ func (d *Doomed) Report(ctx context.Context, sites []*protocol.SiteReport, s *re
 		}
 		s.Add(report.Problem{
 			Kind: report.ErasingWriteOnce, Severity: report.Warning,
-			Text: "The metadata has given up objects of write-once buckets. They are erased when their grace period ends." + nameless + among(names),
-			Action: "Unless those writes failed, records were forged. Replace the certificates (docs/security.md), " +
-				"and run `regrow restore --no-backup --group NAME` for each catalog group.",
+			Text: "The metadata has given up data of write-once buckets, and its keys cannot be shown to have the same bytes now. " +
+				"It is erased when its grace period ends." + nameless + among(names),
+			Action: "A write that failed, or lost a race for its key, looks the same. Otherwise records were forged. " +
+				"Replace the certificates (docs/security.md), and run `regrow restore --no-backup --group NAME` for each catalog group.",
 		})
 	}
 }
@@ -122,7 +147,7 @@ func (d *Doomed) unreadable(stripes []protocol.QuarantinedStripe) map[stripe.Ref
 	refs := make(map[stripe.Ref]bool)
 	for _, s := range stripes[:min(len(stripes), protocol.MostQuarantinedReported)] {
 		last, _ := d.read.Peek(s)
-		if len(last.runs) == 0 && !last.failed.IsZero() && (last.since.IsZero() || last.failed.Sub(last.since) >= unreadFor) {
+		if len(last.runs) == 0 && !last.failed.IsZero() && (last.since.IsZero() || last.lasting()) {
 			refs[s.Ref] = true
 		}
 	}
@@ -130,30 +155,47 @@ func (d *Doomed) unreadable(stripes []protocol.QuarantinedStripe) map[stripe.Ref
 }
 
 // unexplained leaves out what is ordinary in a write-once bucket: a piece of a write that was never finished, and
-// a stripe whose key is stored in others, after a second attempt, a lost race or recoding.
-func (d *Doomed) unexplained(ctx context.Context, runs []run) []run {
+// bytes that the key has in other stripes, after a second attempt or recoding.
+func (d *Doomed) unexplained(ctx context.Context, site int, runs []run) (odd []run) {
 	runs = runs[:min(len(runs), mostNamed)]
 	names := make([]catalog.Name, len(runs))
 	for i, r := range runs {
-		names[i] = r.Name
+		names[i] = r.name()
 	}
 	current, err := d.checker.Catalog.Current(ctx, names)
 	if err != nil {
 		return runs
 	}
-	return slices.DeleteFunc(runs, func(r run) bool {
-		o := current[r.Name]
-		if o.Revision == 0 {
-			return !r.ends
+	var replaced []pair
+	for _, r := range runs {
+		o := current[r.name()]
+		switch {
+		case o.Revision == 0 && !r.ends():
+		case o.Revision == 0 || uses(o, r.Extent.Stripe):
+			odd = append(odd, r)
+		default:
+			replaced = append(replaced, pair{r, writeOf(o, r.Label.Part)})
 		}
-		return !slices.ContainsFunc(o.Extents, func(e stripe.Extent) bool { return e.Stripe == r.stripe })
-	})
+	}
+	return append(odd, d.duplicates.differing(ctx, site, replaced)...)
+}
+
+func uses(o catalog.Stored, id stripe.ID) bool {
+	in := func(e stripe.Extent) bool { return e.Stripe == id }
+	return slices.ContainsFunc(o.Extents, in) || slices.ContainsFunc(writeOf(o, catalog.TracePart).Extents, in)
+}
+
+func writeOf(o catalog.Stored, part int) catalog.Write {
+	if i := slices.IndexFunc(o.Writes, func(w catalog.Write) bool { return w.Part == part }); i >= 0 {
+		return o.Writes[i]
+	}
+	return catalog.Write{}
 }
 
 func namesOf(runs []run) []string {
 	names := make([]string, len(runs))
 	for i, r := range runs {
-		names[i] = r.String()
+		names[i] = r.name().String()
 	}
 	slices.Sort(names)
 	names = slices.Compact(names)
@@ -184,21 +226,20 @@ func (d *Doomed) runs(ctx context.Context, stripes []protocol.QuarantinedStripe)
 
 func (d *Doomed) readOnce(ctx context.Context, s protocol.QuarantinedStripe) reading {
 	r, known := d.read.Get(s)
-	if ctx.Err() != nil || known && (r.failed.IsZero() || d.now().Sub(r.failed) < rereadAfter) {
+	if ctx.Err() != nil || known && !r.retryDue(d.now()) {
 		return r
 	}
 	labels, err := d.labels(ctx, s)
-	since := r.since
+	last := r.failure
 	r = reading{}
-	if err != nil || len(labels) == 0 {
+	if len(labels) == 0 && !d.checker.torn(ctx, s.Ref) {
+		r.failure = last.again(d.now())
+	} else if err != nil || len(labels) == 0 {
 		r.failed = d.now()
-		if len(labels) == 0 && !d.torn(ctx, s.Ref) {
-			r.since = cmp.Or(since, r.failed)
-		}
 	}
 	for _, l := range labels {
-		ends := l.Last && (l.Upload == "" || l.Part == catalog.TracePart)
-		r.runs = append(r.runs, run{catalog.Name{Bucket: l.Bucket, Key: l.Key}, s.Ref.ID, ends})
+		l.Label.Meta = nil // kilobytes, of no use here
+		r.runs = append(r.runs, run(l))
 	}
 	if ctx.Err() == nil {
 		d.read.Add(s, r)
@@ -207,9 +248,9 @@ func (d *Doomed) readOnce(ctx context.Context, s protocol.QuarantinedStripe) rea
 }
 
 // torn says that the nodes lack so much of a stripe that it cannot be of an object, as after a write that failed.
-func (d *Doomed) torn(ctx context.Context, ref stripe.Ref) bool {
+func (c *Checker) torn(ctx context.Context, ref stripe.Ref) bool {
 	o := catalog.Stored{Extents: []stripe.Extent{{Stripe: ref.ID, Volume: ref.Volume}}}
-	seen := d.checker.Look(ctx, []catalog.Stored{o}, protocol.InIndex, nil)
+	seen := c.Look(ctx, []catalog.Stored{o}, protocol.InIndex, nil)
 	v := seen.Volumes[ref.Volume]
 	return v != nil && !v.Code().Decodable(seen.Lacking[ref.ID])
 }

@@ -110,9 +110,10 @@ func New(c Config) *Gateway {
 	}
 	g.archive = archiveFor(pace.Foreground)
 	g.S3.Catalog.RequireVerdicts(witness{g.archive})
-	g.recoder = g.newRecoder(archiveFor(pace.Recode))
+	background := archiveFor(pace.Recode)
+	g.recoder = g.newRecoder(background)
 	g.patrol = g.newPatrol()
-	g.doomed = check.NewDoomed(&g.patrol.Checker, g.archive.Labels)
+	g.doomed = check.NewDoomed(&g.patrol.Checker, g.archive.Labels, background)
 	g.certificates = certwatch.Watch{Cluster: c.Cluster, Site: c.Self.Site, HTTPS: c.S3.CertFile != "", Records: c.Map.Records()}
 	g.backups = backup.Schedule{Cluster: g.metadata, Map: c.Map.Snapshot, Self: c.Self, Dir: c.Dir, Now: g.clock.Now}
 	g.backups.Serve(g.server)
@@ -200,6 +201,7 @@ func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
 	wg.Go(func() { g.clock.Run(rest) })
 	wg.Go(func() { g.relay.Run(rest) })
 	servers, ctx := errgroup.WithContext(ctx)
+	wg.Go(func() { g.doomed.Run(ctx) })
 	wg.Go(func() { g.runJobs(ctx) })
 	wg.Go(func() { g.disputes.Run(ctx, g.patrol.Inspect, g.Log) })
 	for group := range stripe.Group(len(g.Groups) - 1) {

@@ -5,37 +5,47 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/base/buffer"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/stripeio/gather"
 )
 
-// Only a small stripe is shared by several objects. Of a large one, the first label is enough.
-const largestShared, labelBytes = 2 << 20, 40 << 10
+// labelBytes holds any label.
+const labelBytes = 40 << 10
 
-// Labels says whose bytes a stripe holds, without the catalog.
-func (a *Archive) Labels(ctx context.Context, s protocol.QuarantinedStripe) (labels []stripe.Label, _ error) {
+// Labels says whose bytes a stripe holds, and where, without the catalog. An error comes with the runs before it.
+func (a *Archive) Labels(ctx context.Context, s protocol.QuarantinedStripe) (runs []stripe.Labelled, _ error) {
 	e := stripe.Extent{Stripe: s.Ref.ID, Volume: s.Ref.Volume}
 	v, err := a.volumeOf(ctx, e)
 	if err != nil {
 		return nil, err
 	}
 	e.PartSize = s.Length / uint32(v.Code().Parts())
-	length := v.Code().DataParts() * int(e.PartSize)
-	if length == 0 {
-		return nil, nil
-	} else if length > largestShared {
-		length = labelBytes
+	most := 1
+	if e.Stripe.Blob().Shared() {
+		most = packRuns
 	}
-	got, err := a.decode(ctx, v, e, 0, length, gather.Distrust{})
+	for offset := 0; len(runs) < most; {
+		label, first, err := a.labelAt(ctx, v, e, offset)
+		if label == nil {
+			return runs, err
+		}
+		e.Offset, e.Length, e.Key = uint32(first), label.Length, label.MACKey
+		runs, offset = append(runs, stripe.Labelled{Label: *label, Extent: e}), first+stripe.Framed(int(label.Length))
+	}
+	return runs, nil
+}
+
+// labelAt is stripe.ParseRun for the nodes.
+func (a *Archive) labelAt(ctx context.Context, v *volume.Volume, e stripe.Extent, offset int) (_ *stripe.Label, first int, _ error) {
+	length := min(labelBytes, v.Code().DataParts()*int(e.PartSize)-offset)
+	if length <= 0 {
+		return nil, 0, nil
+	}
+	got, err := a.decode(ctx, v, e, offset, length, gather.Distrust{})
 	defer buffer.Put(got.memory)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	for offset := 0; ; {
-		label, first, err := stripe.ParseRun(e.Stripe, got.data, offset)
-		if label == nil {
-			return labels, err
-		}
-		labels, offset = append(labels, *label), first+stripe.Framed(int(label.Length))
-	}
+	return stripe.ParseLabel(e.Stripe, got.data, offset)
 }

@@ -22,7 +22,8 @@ type Stored struct {
 	Name
 	Revision int64 // as in Object; zero if there is no such object
 	Extents  []stripe.Extent
-	Corrupt  bool // its record cannot be read, so nobody knows
+	Writes   []Write // the same extents by part, and the trace
+	Corrupt  bool    // its record cannot be read, so nobody knows
 }
 
 // Place is how far a walk has come. The zero value is the start.
@@ -154,6 +155,7 @@ func (g *group) stored(ctx context.Context, revision int64, n Name, kv *keyValue
 	s := Stored{Name: n, Revision: kv.GetModRevision()}
 	e, err := g.objectEntry(ctx, revision, n, kv)
 	if e != nil {
+		s.Writes = e.Writes()
 		e.Object.Trace = nil // no read needs it
 		s.Extents = e.Extents()
 		s.Corrupt = checkSize(e.Object.Size, s.Extents) != nil

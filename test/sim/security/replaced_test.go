@@ -6,14 +6,12 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
 // A gateway's certificate gives one key the record of another, and releases the first one's stripe.
 func TestAWriteOnceKeyThatIsPointedAtOtherBytesRaisesAWarning(t *testing.T) {
-	bug.Known(t, "write_once_replaced_unwarned")
 	labtest.Simulate(t, forgeable, func(t *testing.T, c *labtest.Cluster) {
 		refs := writeOnceOf(t, c, 2)
 		etcd := fixture.DialAs(c, "a-gateway1", 1)

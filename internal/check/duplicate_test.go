@@ -1,0 +1,115 @@
+package check
+
+import (
+	"context"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+)
+
+// shelf is an archive of stripes with one run each.
+type shelf map[stripe.ID]*shelved
+
+type shelved struct {
+	stripe.Labelled
+	data       string
+	inManifest string // the bucket
+	err        error
+}
+
+func (s shelf) write(key string, pieces ...string) (extents []stripe.Extent) {
+	var start int64
+	for i, data := range pieces {
+		e := stripe.Extent{Stripe: stripe.NewBlob(0, time.Now()).Stripe(0), Volume: 1, PartSize: 100, Length: uint32(len(data))}
+		if i > 0 {
+			e.Stripe = extents[0].Stripe.Blob().Stripe(uint16(i))
+		}
+		l := stripe.Label{Bucket: bucket, Key: key, Start: start, Length: e.Length, Last: i == len(pieces)-1}
+		s[e.Stripe] = &shelved{Labelled: stripe.Labelled{Label: l, Extent: e}, data: data, inManifest: bucket}
+		extents, start = append(extents, e), start+int64(e.Length)
+	}
+	return extents
+}
+
+func (s shelf) Labels(_ context.Context, q protocol.QuarantinedStripe) ([]stripe.Labelled, error) {
+	return []stripe.Labelled{s[q.Ref.ID].Labelled}, nil
+}
+
+func (s shelf) Read(_ context.Context, extents []stripe.Extent, offset, length int64) (io.ReadCloser, error) {
+	var all strings.Builder
+	for _, e := range extents {
+		if err := s[e.Stripe].err; err != nil {
+			return nil, err
+		}
+		all.WriteString(s[e.Stripe].data)
+	}
+	return io.NopCloser(strings.NewReader(all.String()[offset:][:length])), nil
+}
+
+// showManifests has the world's nodes give those of the shelf.
+func (s shelf) showManifests(w *world) {
+	w.Inspect = func(ctx context.Context, site topology.SiteID, q *protocol.InspectRequest) (*protocol.Inspection, error) {
+		id := q.Volumes[0].Stripes[0]
+		m := stripe.Manifest{ID: id, PartSize: 100, Shape: shape, Buckets: stripe.BucketsOf([]stripe.Label{{Bucket: s[id].inManifest}})}
+		m.Describe(make([][]byte, len(w.volume.Nodes)))
+		answer, err := w.inspect(ctx, site, q)
+		for p := range w.volume.Positions(site).All() {
+			answer.Manifests[p] = m.Marshal()
+		}
+		return answer, err
+	}
+}
+
+func TestWriteOnceGarbageIsSilentOnlyIfItsKeyHasAProtectedCopy(t *testing.T) {
+	w, s := start(t), make(shelf)
+	s.showManifests(w)
+	for name, c := range map[string]struct {
+		present    []string // the doomed run is "def", the end of "abcdef"
+		spoil      func(last *shelved)
+		torn       bool
+		now, later bool // whether it warns
+	}{
+		"the same bytes":          {present: []string{"abc", "def"}},
+		"in other runs":           {present: []string{"ab", "cd", "ef"}},
+		"one other byte":          {present: []string{"abcdeF"}, now: true, later: true},
+		"fewer bytes":             {present: []string{"abcde"}, now: true, later: true},
+		"more bytes":              {present: []string{"abcdefg"}, now: true, later: true},
+		"other bytes, but torn":   {present: []string{"ABCDEF"}, torn: true},
+		"another key's copy":      {present: []string{"abcdef"}, spoil: func(s *shelved) { s.Label.Key = "other" }, now: true, later: true},
+		"a copy that has no end":  {present: []string{"abcdef"}, spoil: func(s *shelved) { s.Label.Last = false }, now: true, later: true},
+		"a copy with no reprieve": {present: []string{"abcdef"}, spoil: func(s *shelved) { s.inManifest = "ordinary" }, later: true},
+		"an unreadable copy":      {present: []string{"abcdef"}, spoil: func(s *shelved) { s.err = stripe.ErrUnreadable }, later: true},
+	} {
+		doomed := s.write(name, "abc", "def")[1]
+		o := &catalog.Object{Key: name, Size: int64(len(strings.Join(c.present, ""))), Extents: s.write(name, c.present...)}
+		w.must(w.Catalog.Commit(t.Context(), bucket, o, catalog.Condition{}))
+		if c.spoil != nil {
+			c.spoil(s[o.Extents[len(o.Extents)-1].Stripe])
+		}
+		if c.torn {
+			w.lose(doomed.Stripe)
+		}
+		d, now := NewDoomed(w.Checker, s.Labels, s), time.Now()
+		d.duplicates.now = func() time.Time { return now }
+		sites := []*protocol.SiteReport{{Reprieved: []protocol.QuarantinedStripe{{Ref: stripe.Ref{ID: doomed.Stripe, Volume: 1}}}}}
+		for i, want := range []bool{c.now, c.later} {
+			var status report.Status
+			d.Report(t.Context(), sites, new(report.Status))
+			for _, p := range d.duplicates.oneOfEachSite() {
+				d.duplicates.settle(t.Context(), p)
+			}
+			d.Report(t.Context(), sites, &status)
+			if warned := len(status.Problems) > 0; warned != want {
+				t.Errorf("%s: at look %d the problems are %+v", name, i, status.Problems)
+			}
+			now = now.Add(unreadFor)
+		}
+	}
+}
