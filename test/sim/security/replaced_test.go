@@ -1,11 +1,17 @@
 package security_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -25,6 +31,54 @@ func TestAWriteOnceKeyThatIsPointedAtOtherBytesRaisesAWarning(t *testing.T) {
 		warned := func(s *report.Status) bool { return fixture.Warns(s, report.ErasingWriteOnce) }
 		if s, met := fixture.StatusWithin(c, grace/2, warned); !met {
 			t.Errorf("half of it has passed, and the problems are %v", s.Problems)
+		}
+		if r := fixture.RestoreMetadata(c, "--no-backup", "--group", "catalog1"); r.SetAside != 1 {
+			t.Errorf("the warning's remedy does not save the true object: %+v", r)
+		}
+		c.Await("nothing is to be erased", reprieves(0))
+	})
+}
+
+// recordOf reads the record of an object.
+func recordOf(t *testing.T, c *labtest.Cluster, key string) *catalog.Object {
+	etcd := fixture.DialAs(c, "admin", 1)
+	defer etcd.Close()
+	o, err := catalog.New([]*clientv3.Client{etcd}).Lookup(t.Context(), labtest.Bucket, key)
+	c.Must(err)
+	return o
+}
+
+// A thief frees two keys of packed parts, and uploads them again. The new objects are sound, and of the old sizes.
+func TestOnlyTheBytesTellAReplacedWriteOnceObjectFromARepeatedOne(t *testing.T) {
+	labtest.Simulate(t, fixture.TinySites+" --reclaim-after 1s --grace-period 1h", func(t *testing.T, c *labtest.Cluster) {
+		repeated := load.Object{Key: "repeated", Size: 9e6, Thin: true, Parts: load.Together}
+		replaced := load.Object{Key: "replaced", Size: 9e6, Thin: true, Parts: load.Together}
+		var refs []stripe.Ref
+		for _, o := range []load.Object{repeated, replaced} {
+			c.Must(c.Clients[0].Put(t.Context(), o))
+			refs = append(refs, stripe.RefsOf(recordOf(t, c, o.Key).Extents)...)
+		}
+		refs = append(slices.Compact(refs), stripe.RefsOf(recordOf(t, c, repeated.Key).Trace)...)
+		writeOnceOf(t, c, 0)
+		forgeDeaths(t, c, "a-gateway1", refs, "r", "o")
+		replaced.Seed++
+		c.Must(c.Clients[0].Put(t.Context(), repeated))
+		c.Must(c.Clients[0].Put(t.Context(), replaced))
+		c.Await("their grace periods have begun", reprieves(len(refs)))
+		names := func(key string) func(*report.Status) bool {
+			return func(s *report.Status) bool {
+				return slices.ContainsFunc(s.Problems, func(p report.Problem) bool {
+					return p.Kind == report.ErasingWriteOnce && strings.Contains(p.Text, labtest.Bucket+"/"+key)
+				})
+			}
+		}
+		if s, met := fixture.StatusWithin(c, time.Minute, names(replaced.Key)); !met {
+			t.Errorf("other bytes raise %v", s.Problems)
+		}
+		// A comparison that cannot be made warns after five minutes.
+		time.Sleep(5 * time.Minute)
+		if s, met := fixture.StatusWithin(c, time.Minute, names(repeated.Key)); met {
+			t.Errorf("the same bytes raise %v", s.Problems)
 		}
 	})
 }
