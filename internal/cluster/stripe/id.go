@@ -141,4 +141,7 @@ type Label struct {
 	MACKey KeyID `cbor:"15,keyasint,omitempty"`
 	// Cluster is the one that wrote it.
 	Cluster topology.ClusterID `cbor:"14,keyasint,omitempty"`
+	// Received is when the client's gateway had all of a part that may be packed, in Unix milliseconds. The stripe's own
+	// date is that of the upload's owner, which may have been paused until a later part of that number was stored.
+	Received int64 `cbor:"17,keyasint,omitempty"`
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/regrow-archive/regrow/internal/base/buffer"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
@@ -22,6 +23,7 @@ import (
 func (a *Archive) writePart(
 	ctx context.Context, group stripe.Group, label stripe.Label, in *source, size int,
 ) (stripe.Written, error) {
+	label.Received = math.MaxInt64 // so that Room counts it
 	release, err := in.reserve(ctx, a.uploads, label.Room()+size)
 	if err != nil {
 		return stripe.Written{}, err
@@ -38,6 +40,9 @@ func (a *Archive) writePart(
 		_ = a.announce(ctx, nil, label, len(run)) // there may be room by the time that it has come
 	}
 	label, err = in.whole(run, label, size)
+	if err == nil {
+		label.Received, err = a.date(ctx, group)
+	}
 	if err != nil {
 		_ = a.announce(ctx, owner, label, 0) // or else its siblings wait a little longer
 		return stripe.Written{}, err
@@ -57,6 +62,12 @@ func (a *Archive) writePart(
 		err = fmt.Errorf("%w: %s may have stored the part, and this gateway could not: %v", catalog.ErrUnknown, owner.Name, err)
 	}
 	return w, err
+}
+
+// date is the one that a stripe would get now, in Unix milliseconds.
+func (a *Archive) date(ctx context.Context, group stripe.Group) (int64, error) {
+	id, err := a.Ledger.NewBlob(ctx, group)
+	return id.Time().UnixMilli(), err
 }
 
 // pass has the owner store a part. It does so even if the client goes, and only its answer says where, or that it has not.

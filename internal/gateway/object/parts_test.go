@@ -126,6 +126,20 @@ func TestAPartThatFailsOnTheNodesComesWithAnExtentForItsVerdict(t *testing.T) {
 	}
 }
 
+func TestAPartIsDatedBeforeItsOwnerHasIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, sent := newPartGateway(protocol.Durable), time.Now().UnixMilli()
+		var passed stripe.Label
+		g.pass = func(q *protocol.PackRequest) (stripe.Extent, error) {
+			passed = q.Label
+			return stripe.Extent{}, nil
+		}
+		if _, err := g.write(t.Context(), 1000); err != nil || passed.Received != sent {
+			t.Errorf("a part of %d is passed on as %+v: %v", sent, passed, err)
+		}
+	})
+}
+
 func TestOnlyAnOwnersOwnRefusalRulesOutAStrayCopy(t *testing.T) {
 	refusal := &wire.RemoteError{Call: "pack", Text: "the archive is full"}
 	for answer, stray := range map[error]bool{refusal: false, io.ErrUnexpectedEOF: true, errors.Join(refusal): true} {

@@ -65,7 +65,7 @@ func (r *Relay) AnnouncePart(ctx context.Context, owner *topology.Process, q *pr
 func (r *Relay) PassPart(ctx context.Context, owner *topology.Process, q *protocol.PackRequest) (stripe.Extent, error) {
 	ctx, end := r.callOwner(ctx, owner, passPartLimit)
 	defer end()
-	packed, err := protocol.Pack.Call(ctx, r.Client, wire.Bulk, owner, q)
+	packed, err := protocol.Pack.CallOnce(ctx, r.Client, owner, q)
 	if err != nil {
 		return stripe.Extent{}, err
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
@@ -138,8 +139,12 @@ func (u *upload) take(w *write) {
 	}
 	u.ended = u.ended || w.disowned
 	origin := catalog.Part{Number: w.label.Part, Size: w.size, Extents: []stripe.Extent{w.origin()}}
+	received := w.time()
+	if w.label.Received != 0 {
+		received = time.UnixMilli(w.label.Received).UTC()
+	}
 	u.add(origin.Traced(), catalog.Part{
-		Number: w.label.Part, Size: w.size, MD5: w.md5, Checksum: w.checksum, Modified: w.time(), Extents: w.extents,
+		Number: w.label.Part, Size: w.size, MD5: w.md5, Checksum: w.checksum, Modified: received, Extents: w.extents,
 	}, w.torn)
 }
 

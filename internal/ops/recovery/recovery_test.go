@@ -339,6 +339,15 @@ func TestAPartOutlivesASiblingThatWasReleasedBeforeTheBackup(t *testing.T) {
 	}
 }
 
+func TestAPartThatAPausedOwnerStoredLateDisplacesNoLaterOne(t *testing.T) {
+	stray, acknowledged := wrote(30, "u", 1), wrote(20, "u", 1)
+	stray.label.Received, acknowledged.label.Received = at(10).UnixMilli(), at(20).UnixMilli()
+	keep, _ := must(digest([]*write{stray, acknowledged}, nil, nil))[name{Bucket: "b", Key: "k"}].resolve(nil, false)
+	if got := seconds(keep); got != "open[20]" {
+		t.Errorf("kept %s", got)
+	}
+}
+
 func TestARefusedCompletionLeavesItsUploadOpen(t *testing.T) {
 	part := wrote(10, "u", 1)
 	refused := traced(11, "u", part)

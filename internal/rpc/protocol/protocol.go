@@ -187,7 +187,7 @@ type Announcement struct {
 }
 
 // PackRequest has an upload's owner store a part. The payload is its run, with room for the label and the checksums.
-// Sent twice, it stores the part twice, and nothing ever refers to one of them.
+// It must not be sent twice, since the answer would then hide a copy that has no verdict.
 type PackRequest struct {
 	wire.Payload `cbor:"-"`
 	Group        stripe.Group `cbor:"1,keyasint,omitzero"`

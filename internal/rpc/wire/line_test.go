@@ -312,6 +312,24 @@ func TestARestartCostsOneDialAndNoCall(t *testing.T) {
 	})
 }
 
+// The server takes the question, and drops the line as if it had died. Its next life refuses.
+func TestACallThatIsMadeOnceGetsNoAnswerToASecondCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var heard atomic.Int32
+		r := newRig(t, makeKeys(t), func(context.Context, *note) (*note, error) {
+			if heard.Add(1) == 1 {
+				panic("dead")
+			}
+			return nil, errors.New("full")
+		})
+		r.warm(t, 1)
+		_, err := echo.CallOnce(t.Context(), r.caller, r.keys.cluster.Process("node"), noteOf("part", 100))
+		if err == nil || Refused(err) || heard.Load() != 1 {
+			t.Errorf("it is heard %d times, and gives %v", heard.Load(), err)
+		}
+	})
+}
+
 func TestAPanicEndsOnlyItsCall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var panics atomic.Int32
