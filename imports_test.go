@@ -29,7 +29,7 @@ var layers = []struct {
 	kind     kind
 	packages string
 }{
-	{pure, "code/internal/gf code/internal/simplex release"},
+	{pure, "code/internal/gf code/internal/simplex release ledger/consensus"},
 	{pure, "code base/units base/versioned cluster/health base/buffer base/pace base/random meta/guard deploy"},
 	{pure, "cluster/report"},
 	{described, "cluster/topology"},
@@ -42,9 +42,9 @@ var layers = []struct {
 	{pure, "healer/core ops/change"},
 
 	{edge, "meta/access"},
-	{edge, "meta/fence node/queue node/witness"},
-	{edge, "base/atomicfile rpc/route ops/web node/store meta/catalog ops/metrics"},
-	{edge, "rpc/pki meta/disk ops/explain logbook gateway/receipts gateway/checksum"},
+	{edge, "meta/fence node/queue node/witness ledger/lsm"},
+	{edge, "base/atomicfile rpc/route rpc/failover ops/web node/store meta/catalog ops/metrics ledger/kv ledger/wal"},
+	{edge, "rpc/pki meta/disk ops/explain logbook gateway/receipts gateway/checksum ledger ledger/etcdapi ledger/archive"},
 	{edge, "rpc/wire meta gateway/s3 ops/console"},
 	{edge, "rpc/protocol"},
 	{edge, "control/clock control/edition stripeio/gather stripeio/listing stripeio/census meta/clustermap"},
@@ -55,6 +55,7 @@ var layers = []struct {
 	{edge, "gateway ops/admin"},
 	{edge, "role"},
 
+	{scaffolding, "ledger/ledgertest"},
 	{scaffolding, "testbed/bug testbed/syncs testbed/disk testbed/thin testbed/phantom testbed/link testbed/sim/network testbed/bench/load testbed/bench/keys meta/metatest rpc/wire/wiretest"},
 	{scaffolding, "testbed/lab testbed/sim/etcd testbed/simulate"},
 	{scaffolding, "testbed/sim"},
