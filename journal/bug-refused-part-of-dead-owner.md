@@ -19,6 +19,9 @@ in the place of an acknowledged part of that number. The completion then got `In
 | Let the client's gateway name the write in its label, so that a verdict finds it anywhere | Exact, but it changes the stored label and the restore. |
 | **Doubt only what the owner has not ruled out** | Taken. |
 
-- **By reading only, two narrow cases remain.** An owner dies and serves again before the call is redialled, so that its refusal hides the first copy. Or a paused owner stores its copy after a later part of that number, and dies before the verdict.
-  Each also needs the catalog to be lost, and costs the same `InvalidPart`. The third option would close both.
+- **Two narrower cases** were found by reading, shown in unit tests, and closed later. Each also needed the catalog to be lost, and cost the same `InvalidPart`.
+  - An owner died and served again before the call was redialled, so that its answer hid the first copy. A part is now passed only once. The price is that one part is stored unpacked after an owner's restart.
+    The test is `TestACallThatIsMadeOnceGetsNoAnswerToASecondCopy` in internal/rpc/wire.
+  - A paused owner stored its copy after a later part of that number, and died before the verdict. The label now says when the client's gateway had the part, and a restore goes by that. It still compares two gateways' clocks, which may differ by seconds.
+    The test is `TestAPartThatAPausedOwnerStoredLateDisplacesNoLaterOne` in internal/ops/recovery.
 - **Tests:** `TestAPartWhoseOwnerDiedIsInDoubt` and its neighbours in internal/gateway/object, and `TestAPartWithAStrayCopyIsAcknowledgedOrInDoubt` in internal/gateway/s3.
