@@ -92,6 +92,43 @@ def moments(t):
             lab.do("slow", *lab.names("meta", site), "--by", "0")
 
 
+@scenario("--link", "200Mbit", eager=False)
+def late(t):
+    """Copies outlast their clients' patience on slow links. Some then lose a race, or their site, and must say so inside the 200."""
+    lab, c, patience = t.lab, t.clients, 8
+    c.large = False
+    gateway = t.rng.choice(lab.gateways)
+    other = next(g for g in lab.gateways if g.site != gateway.site)
+    etag = t.insist(lambda g: c.put(g, MAIN, "long/source", 65 * MIB))["etag"]
+
+    def race(names):
+        together(*(lambda name=name: c.put(other, MAIN, name, 100) for name in names))
+
+    def cut(_):
+        lab.do("cut", gateway.site)
+        t.sleep(25)
+        lab.do("join", gateway.site)
+
+    def copy(name, sdk):
+        return c.copy(gateway, MAIN, name, (MAIN, "long/source"), etag, ["if-none-match", "*"], fixed=True, sdk=sdk, patience=patience if sdk else 2 * SERVICE)
+
+    answers = []
+    for trouble in (lambda _: None, race, cut):
+        names = [f"long/{next(t.history.numbers)}" for _ in range(10)]
+        with t.span("apart", site=None):
+            copies = together(lambda: (time.sleep(3), trouble(names)), *(lambda n=n: copy(names[n], n > 2) for n in range(len(names))))[1:]
+            t.heals()
+        for record in [r for r in copies if r["status"] == 200 and "broken" in r][:1]:
+            t.breach("late", f"a copy's answer began, and then fell silent or broke: {judge.describe(record)} {record['broken']}")
+        for name in names:
+            c.get(other, MAIN, name, span="-70000")
+        t.insist(lambda g: c.bulk_delete(g, MAIN, names[1:]))
+        answers += copies
+    outlasted, failed = sum(ok(r) and r["sdk"] and r["ret"] - r["call"] > patience for r in answers), [r["code"] for r in answers if r.get("late")]
+    t.history.event("figure" if outlasted and failed else "doubt",
+                    text=f"{outlasted} copies outlasted their clients' patience, and {len(failed)} failed inside a 200: {sorted(set(failed))}")
+
+
 @scenario("--grace-period", "1h", eager=False)
 def absent(t):
     """The map is restored with no backup while a site's nodes are off. They return with every byte, so nothing is rebuilt over the links."""
@@ -145,7 +182,8 @@ def open_upload(t, key):
     named = "".join(f"<Part><PartNumber>{n}</PartNumber><ETag>{e}</ETag><ChecksumSHA256>{s}</ChecksumSHA256></Part>" for n, e, s in zip(parts, etags, sums))
 
     def complete(gateway):
-        record, _, answer = c.send("complete", gateway, "POST", MAIN, name, key, {**note, "write": write, "if": None}, query=upload,
+        signer = c.root if key.name in t.revoked else key  # a restore with no backup has no keys
+        record, _, answer = c.send("complete", gateway, "POST", MAIN, name, signer, {**note, "write": write, "if": None}, query=upload,
                                    body=f"<CompleteMultipartUpload>{named}</CompleteMultipartUpload>".encode())
         if ok(record):
             record["etag"] = s3.parse(answer).findtext("ETag").strip('"')

@@ -10,6 +10,7 @@ import socket
 import ssl
 import time
 
+import s3
 from clients import MAIN, MIB, ok, together
 from scenarios import break_site, leaders, lose, repaired, scenario
 from trial import SERVICE, wait
@@ -63,6 +64,23 @@ def dates(t):
         body = expect(t, "limits", [status], "GET", MAIN, "kept", headers=sent)[1]
         if body != {200: whole, 206: whole[10:20]}.get(status, body):
             t.breach("bytes", f"a read with {sent} gave other bytes")
+
+
+def extras(t):
+    """What asks for nothing is served, and what is at the edge of S3's limits gets S3's answer."""
+    whole = expect(t, "limits", [200], "GET", MAIN, "kept", query={"v": 3}, headers={"x-amz-cf-id": "proxy"})[1]
+    if expect(t, "limits", [206], "GET", MAIN, "kept", headers={"range": f"bytes=10-{1 << 63}"})[1] != whole[10:]:
+        t.breach("bytes", "a range that ends at 2^63 gave other bytes")
+    if expect(t, "limits", [416], "GET", MAIN, "kept", headers={"range": f"bytes={1 << 63}-"})[0].get("content-range") != f"bytes */{len(whole)}":
+        t.breach("limits", "a 416 does not give the object's size")
+    if expect(t, "limits", [403], "HEAD", MAIN, key=s3.ANONYMOUS)[0].get("x-amz-bucket-region") != "us-east-1":
+        t.breach("limits", "a refused HEAD does not name the region")
+
+
+def typed(t):
+    for words in [("bucket", "quota", MAIN, size) for size in ("1,5TB", "15")] + [("repair", "limit", rate) for rate in ("2,5Gbit", "40G")]:
+        if t.lab.operate(*words).returncode == 0:
+            t.breach("typed", f"`regrow {' '.join(words)}` could mean two things, and was accepted")
 
 
 def quota(t):
@@ -144,7 +162,7 @@ def backups(t):
 def manners(t):
     """What is not offered or is over a limit changes nothing; dates, a quota, strangers at the ports, and a restore from a scheduled backup."""
     t.clients.cycling = False
-    for step in (not_offered, dates, quota, ports, slow_clients, backups):
+    for step in (not_offered, dates, extras, typed, quota, ports, slow_clients, backups):
         step(t)
 
 

@@ -1,0 +1,145 @@
+"""Scenarios for restores that are broken off, the backups that a cluster takes unasked, and the labs of releases before 0.2.0."""
+
+import base64
+import contextlib
+import glob
+import os
+import random
+import re
+import subprocess
+import time
+import zlib
+
+from clients import MAIN, ok, together
+from lab import ProvesNothing
+from scenarios import EAGER, LATEST, lose, mend, node_states, repaired, scattered, scenario
+from trial import SERVICE, wait
+
+
+def unanswered(t):
+    """Acknowledged keys are overwritten by gateways that die meanwhile: some before all nodes have the bytes, and some after the commit."""
+    lab, c = t.lab, t.clients
+    victims, names = t.rng.sample(lab.gateways, 3), [f"unanswered/{next(t.history.numbers)}" for _ in range(60)]
+    first = together(*(lambda name=name: t.insist(lambda g: c.put(g, MAIN, name, c.size(random))) for name in names))
+    usual = sorted(r["ret"] - r["call"] for r in first)[len(first) // 2]
+
+    def overwrite(name):
+        time.sleep(random.uniform(0, usual))
+        return c.put(random.choice(victims), MAIN, name, c.size(random))
+
+    second = together(lambda: (time.sleep(usual), lab.do("kill", *(g.name for g in victims))), *(lambda name=name: overwrite(name) for name in names))[1:]
+    t.start_all()
+    return sum(r["sent"] and not r["status"] for r in second)
+
+
+@scenario()
+def again(t):
+    """Overwrites get no answer, the catalog is lost, and its restore is killed later each time until one ends."""
+    t.clients.large, counts = False, []
+    for erase in t.rng.sample([True, False], 2):
+        lose(t, 1, erase, groups=t.rng.choice([t.lab.groups, [g for g in t.lab.groups if g != "map"]]),
+             meanwhile=lambda: counts.append(unanswered(t)), kills=[.5 * 1.25 ** n for n in range(16)])
+    killed = sum(r.get("event") == "command" and r["exit"] == -9 for r in list(t.history.records))
+    t.history.event("figure" if sum(counts) and killed else "doubt", text=f"{sum(counts)} overwrites got no answer, and {killed} restores were killed")
+
+
+def unpacked(path):
+    """A backup's bytes, with those of every gzip stream in it."""
+    with open(path, "rb") as file:
+        data = file.read()
+    for start in re.finditer(b"\x1f\x8b\x08", data):
+        with contextlib.suppress(zlib.error):
+            data += zlib.decompressobj(wbits=31).decompress(data[start.start():])
+    return data
+
+
+def await_backups(t):
+    """Gives the contents of a backup of each site that ended after this call."""
+    since, found = time.time(), {}
+
+    def look():
+        for gateway in t.lab.gateways:
+            for path in glob.glob(t.lab.path(gateway.name) + "/backups/*"):
+                try:
+                    if gateway.site not in found and not path.endswith((".tmp", ".partial")) and os.path.getmtime(path) > since:
+                        found[gateway.site] = unpacked(path)
+                except FileNotFoundError:
+                    pass  # a later one has replaced it
+        return len(found) == len(t.lab.sites)
+
+    if not wait(SERVICE, look):
+        t.stuck("backups", f"after {SERVICE} s, only the sites {sorted(found)} have taken a backup")
+    return found
+
+
+@scenario(*(word for flag in EAGER.items() for word in flag))
+def unattended(t):
+    """Nobody sets up backups, and verdicts are freed within seconds. All metadata is erased twice, and comes back with its keys and dates."""
+    c = t.clients
+    c.large = False
+    for site, data in await_backups(t).items():
+        if b"little" not in data:
+            raise ProvesNothing("the names in a backup cannot be read, so neither could its secrets")
+        for key in (c.root, *c.keys.values()):
+            if key.secret.encode() in data or base64.b64encode(key.secret.encode()) in data:
+                t.breach("secrets", f"a backup of site {site} has the secret of the key {key.name}")
+    for source in t.rng.sample([LATEST, "--no-backup"], 2):
+        t.sleep(20)
+        lose(t, 1, erase=True, groups=t.lab.groups, source=source)
+        if source == LATEST and "reader" in t.revoked:
+            t.breach("backups", "a key that was made long before the loss is gone")
+
+
+def release_of(program):
+    return re.search(r"\d+\.\d+\.\d+", subprocess.run([program, "version"], capture_output=True, text=True).stdout).group()
+
+
+def stragglers(t, earlier):
+    """Commands, a node and a gateway of the earlier release are refused."""
+    lab, c = t.lab, t.clients
+    node, gateway = t.rng.choice(lab.names("node")), t.rng.choice(lab.gateways)
+    lab.do("kill", node, gateway.name)
+    lab.binary = earlier
+    try:
+        for words in [("repair", "pause"), ("key", "create", "--read", MAIN), ("bucket", "public", MAIN)]:
+            if lab.operate(*words, timeout=20).returncode == 0:
+                t.breach("upgrade", f"the earlier release's `regrow {' '.join(words)}` was accepted")
+        lab.operate("lab", "start", node, gateway.name, timeout=20)
+    finally:
+        lab.binary = lab.upgrade
+    t.sleep(10)
+    t.history.event("figure", text=f"{len({node, gateway.name} - lab.not_running())} of 2 processes of the earlier release stayed up")
+    if ok(c.put(gateway, MAIN, "straggler", 300_000, patience=10)) or ok(c.get(gateway, MAIN, c.shelf[0][0], patience=10)):
+        t.breach("upgrade", f"{gateway.name} serves with the earlier release")
+    if node_states(t).get(node, {}).get("state") == "up":
+        t.breach("upgrade", f"{node} is used with the earlier release")
+    lab.do("kill", node, gateway.name)
+
+
+@scenario(clients=False, eager=False)
+def reopen(t):
+    """The release before 0.2.0 that --earlier gives fills a lab, which is stopped and must open whole. Then old processes start, nodes die, and a restore."""
+    lab, c, earlier = t.lab, t.clients, t.lab.binary
+    t.stock()
+    c.large = False
+    c.start(only_browse=release_of(earlier) == "0.1.0")
+    t.sleep(15)
+    c.stop()
+    t.heals()
+    with t.span("apart", site=None):
+        lab.down()
+        lab.binary = lab.upgrade
+        lab.up([])
+        c.gateways = lab.gateways
+        before = wait(SERVICE, lambda: repaired(t))["rebuilt_bytes"]
+        t.heals()
+        t.sweep(lab.sites, "after the upgrade")
+        t.ranges(lab.sites, "after the upgrade")
+        if repaired(t)["rebuilt_bytes"] > before:
+            t.breach("upgrade", f"the upgrade rebuilt {repaired(t)['rebuilt_bytes'] - before} bytes")
+        stragglers(t, earlier)
+        t.heals()
+        c.start()
+        mend(t, scattered(t, 10))
+        t.heals()
+    lose(t, 1, erase=True, groups=t.rng.choice([lab.groups, [g for g in lab.groups if g != "map"]]), source=LATEST)
