@@ -13,6 +13,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [wider-shapes](wider-shapes.md) | 20+4 and 10+3 are offered as settings. They make a burst of failures cheaper and every day dearer, so 10+2 stays the default. |
 | [set-aside](set-aside.md) | Other codes and disk layouts were weighed and left out, each for a stated cost. |
 | [code-planner](code-planner.md) | Two small solvers find the plan for any read or repair, and each plan is tried on random bytes before use. |
+| [joint-solve](joint-solve.md) | As a last resort, the planner solves all sites' equations together. Whatever has full rank is decoded. |
 | [code-kernels](code-kernels.md) | The arithmetic runs on a Reed-Solomon library's kernels, with no SIMD of our own. |
 | [checksums](checksums.md) | Checksums are stored inside the data, so that a range is verified however it was decoded. |
 | [forecast](forecast.md) | `regrow plan` counts the bytes of real plans, and uses no formula for them. |
@@ -29,6 +30,8 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [small-put](small-put.md) | A small PUT takes about 3.5 round trips between sites. Three are the protocol's, and most of the rest is syncs that cannot be skipped. |
 | [parts](parts.md) | The parts of an upload that arrive together share one stripe. |
 | [ranges](ranges.md) | A range read is rounded out, so that each node gets one call. |
+| [open-ranges](open-ranges.md) | A range up to an object's end is fetched in steps, since its client may hang up early. |
+| [long-answers](long-answers.md) | A long copy's answer is kept alive with spaces, but only for clients that then look for a failure in its body. |
 | [cache](cache.md) | A site's gateways share one cache, in which each stripe has one owner. |
 | [write-once-reads](write-once-reads.md) | A read in a write-once bucket trusts the site's own replica of the catalog. |
 | [gateway-memory](gateway-memory.md) | One setting is divided into fixed shares of a gateway's memory. Stripes grow to 64 MiB. |
@@ -55,6 +58,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | entry | decision |
 |---|---|
 | [peer-health](peer-health.md) | A node's absences add up in one account, which neither a brief return nor a new leader resets. |
+| [node-state](node-state.md) | One struct holds the facts about a node, from its disk to the status. Its one word is only for display. |
 | [busy-or-sick](busy-or-sick.md) | A node is judged beside its peers, so that overload is not taken for failure. |
 | [late-or-gone](late-or-gone.md) | The more bytes a call would have to send again, the longer it waits for a late peer. |
 | [weak-disk](weak-disk.md) | Repair spares a slow disk. It goes round it over the links only at a price that the operator sets. |
@@ -92,6 +96,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [recovery](recovery.md) | A restore merges a backup of the records with what the fragments say about themselves. |
 | [rollback](rollback.md) | Nodes remember tokens from each etcd group, so a group that goes back in time is noticed and closed. |
 | [verdicts](verdicts.md) | No client hears of a decision until it is on the nodes, so that a restore gives back what clients were told. |
+| [backups-cover-verdicts](backups-cover-verdicts.md) | Backups are always on, no verdict is freed until they cover it, and a restore fetches one if it must. |
 | [out-of-trouble](out-of-trouble.md) | A restore works one group at a time and resumes, and a group can be re-formed from one member. |
 | [grace-period](grace-period.md) | Data that nothing refers to is quarantined before it is erased, and an unusual amount stops the erasing. |
 | [audit-in-bulk](audit-in-bulk.md) | The audit compares sorted ranges of stripes with the catalog, and asks about few on their own. |
@@ -114,7 +119,9 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [topology](topology.md) | The cluster's description is signed, kept in the metadata, and reviewed before each change. |
 | [maintenance](maintenance.md) | Nodes in maintenance do not count as dead, and only slots that a volume cannot spare are rebuilt. |
 | [logbook](logbook.md) | Each gateway keeps the access log in its own files, and one command searches them all. |
+| [background-jobs](background-jobs.md) | The gateways' background work shares one runner, which chooses owners by who answers. |
 | [releases](releases.md) | Tests keep the data and the calls of each release, so that later ones stay compatible. |
+| [formats-that-grow](formats-that-grow.md) | Records and messages have keyed fields, old layouts are migrated as they are read, and a cluster has one format version. |
 | [console](console.md) | The server renders the console, from the same code as `regrow status`. |
 
 ## How it is tested
@@ -130,6 +137,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [whole-cluster-tests](whole-cluster-tests.md) | What the tests on whole clusters found, and which of them were wrong. |
 | [mutation](mutation.md) | Conditions are forced false one by one, to find what the tests would not notice. |
 | [suite-time](suite-time.md) | The longest tests run only with `--all`, so that the rest fit on two cores. |
+| [seeds](seeds.md) | Every simulated process draws from a seed that follows from the test's name. New seeds are tried in a soak, outside the gate. |
 | [random-failures](random-failures.md) | Each test that failed now and then had its cause mended, and labs no longer run beside real etcd members. |
 | [reading-each-role](reading-each-role.md) | Readers deleted whatever they could not justify, which was little. |
 
@@ -166,6 +174,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [suspicions-repair](suspicions-repair.md) | The same for repair and the status. |
 | [random-histories](random-histories.md) | Racing clients, faults, power cuts and repeated restores, held against what the clients were told. |
 | [security-review](security-review.md) | Each "cannot" of the security page, tried again with stolen certificates. |
+| [security-limits](security-limits.md) | Each limit that the security page admitted, held against the fault model, and its fate. |
 
 ## Lost data and wrong answers
 
@@ -258,18 +267,23 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [refused-put-returns](bug-refused-put-returns.md) | fixed | A PUT that got `SlowDown` or 499 while it was at the disks could become current in a restore, also over an acknowledged object. |
 | [restore-believes-forged-volume](bug-restore-believes-forged-volume.md) | fixed | With a healer's certificate, a thief could forge where a volume lies, so that the next restore dropped its objects. |
 | [refused-delete-told-to-delete](bug-refused-delete-told-to-delete.md) | fixed | The 503 of a delete whose verdict found no room advised deleting objects. |
+| [restore-moves-dates](bug-restore-moves-dates.md) | fixed | An object that neither a backup nor a verdict has comes back from a restore dated when its write began. |
+| [restore-drops-old-checksums](bug-restore-drops-old-checksums.md) | fixed | An object that 0.1.0 wrote after the last backup comes back from a restore without its checksum. |
+| [writers-pass-a-tiny-quota](bug-writers-pass-a-tiny-quota.md) | **open** | With an etcd quota of a few MiB, fast writers can fill a catalog group, and deletes then get 503 for a while. |
 | [restore-moves-dates](bug-restore-moves-dates.md) | **open** | An object that neither a backup nor a verdict has comes back from a restore dated when its write began. |
 | [restore-drops-old-checksums](bug-restore-drops-old-checksums.md) | **open** | An object that 0.1.0 wrote after the last backup comes back from a restore without its checksum. |
 | [writers-pass-a-tiny-quota](bug-writers-pass-a-tiny-quota.md) | **open** | With an etcd quota of a few MiB, fast writers can fill a catalog group, and deletes then get 503 for a while. |
+| [refused-part-of-dead-owner](bug-refused-part-of-dead-owner.md) | fixed | A refused part could still return in a restore if the gateway that packed it died. |
+| [writers-pass-a-tiny-quota](bug-writers-pass-a-tiny-quota.md) | fixed | With an etcd quota of a few MiB, fast writers filled a catalog group, and deletes then got 503. |
 | [refused-part-of-dead-owner](bug-refused-part-of-dead-owner.md) | **open** | A refused part can still return in a restore if the gateway that packed it died. |
 | [misdated-backup](bug-misdated-backup.md) | fixed | A backup from a machine whose clock was over an hour ahead, with no gateway to tell the time, made a restore undo later deletes. |
 | [forged-volume-hides-lost-time](bug-forged-volume-hides-lost-time.md) | fixed | If a catalog group had lost changes, a stolen healer's certificate could hide them from its restore by forging where volumes lie. |
-| [forged-volume-that-is-written-to](bug-forged-volume-that-is-written-to.md) | **open** | A thief that forges a volume's nodes, and has clients write to them, can still make a restore drop the volume's earlier objects. |
+| [forged-volume-that-is-written-to](bug-forged-volume-that-is-written-to.md) | fixed | A thief that forged a volume's nodes, and let clients write to them, had a restore drop the volume's earlier objects. |
 | [backups-copy-set-aside](bug-backups-copy-set-aside.md) | fixed | A merge with a backup set a recoded object aside, if an earlier merge had done so with its old copy. |
 | [slow-clock-behind-a-backup](bug-slow-clock-behind-a-backup.md) | fixed | If a group went back within seconds of a backup, a restore from that could undo a change that a slow clock had dated before it. |
 | [second-restore-drops-keys](bug-second-restore-drops-keys.md) | fixed | A restore that was run again dropped keys whose last PUT had got no answer, with their acknowledged versions. |
 | [torn-write-displaces](bug-torn-write-displaces.md) | fixed | A restore let a PUT that had not reached all its nodes replace an acknowledged one. The loss of one site then gave 503. |
-| [old-nodes-outlast-deletes](bug-old-nodes-outlast-deletes.md) | **open** | If most of an emptied volume's former holders are started for a restore, it stops, or with a lost map brings deleted objects back. |
+| [old-nodes-outlast-deletes](bug-old-nodes-outlast-deletes.md) | fixed | If most of an emptied volume's former holders are started for a restore, it stops, or with a lost map brings deleted objects back. |
 | [unstarted-nodes-stop-service](bug-unstarted-nodes-stop-service.md) | fixed | If over half of the nodes in the topology were yet to be installed, or long dead, a restarted gateway gave 503, nothing was freed, and a new healer repaired nothing. |
 | [drain-on-unequal-disks](bug-drain-on-unequal-disks.md) | fixed | With a few large disks among barely enough nodes, `drain` and `apply` accepted a change that filled the small ones, so that every write got 507. |
 | [apply-accepts-outage](bug-apply-accepts-outage.md) | fixed | `apply` accepted a wider code together with its nodes, a quota below what a group holds, and wrong proxies for one site after another. Each stopped writes. |
@@ -278,7 +292,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [key-commands-miss-new-members](bug-key-commands-miss-new-members.md) | fixed | If a catalog group's members had all been replaced since `pki/trust` was copied, `regrow key revoke` and its like failed. |
 | [check-without-map](bug-check-without-map.md) | fixed | With the map erased, `regrow check` called every object unreadable. |
 | [restore-takes-unmapped-write](bug-restore-takes-unmapped-write.md) | fixed | After a restore of the map, a later restore could give a key a PUT that had got 503, in a volume that the map lacks, and set its acknowledged version aside. |
-| [old-apply-drops-removed-names](bug-old-apply-drops-removed-names.md) | **open** | If 0.1.0's `regrow apply` is used after 0.1.1's has removed a process, it drops the list of removed names. A copy of `pki` that never had that certificate then accepts the name again, and a stolen certificate would work. |
+| [old-apply-drops-removed-names](bug-old-apply-drops-removed-names.md) | fixed | If 0.1.0's `regrow apply` is used after 0.1.1's has removed a process, it drops the list of removed names. A copy of `pki` that never had that certificate then accepts the name again, and a stolen certificate would work. |
 | [restore-disowns-absent-site](bug-restore-disowns-absent-site.md) | fixed | If the cluster map was restored while a site's nodes were off, and no backup had their volumes, the site's fragments were rebuilt over the links when it returned, although it still had them. |
 | [partial-stripe-stops-a-restore](bug-partial-stripe-stops-a-restore.md) | fixed | After the loss of the map, a restore asked for `--accept-loss` if the first stripe of a volume was half freed or half written, although nothing was lost. |
 | [restore-takes-foreign-disks](bug-restore-takes-foreign-disks.md) | fixed | If disks of a pilot with the same cluster file and `pki` were running during a restore of all the metadata, its small objects became current, and one such disk could spoil the layout of a volume. |
@@ -332,11 +346,14 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [removed-healer-leads](bug-removed-healer-leads.md) | fixed | A stolen healer could leave its site without a leader for good, even after it had been removed. |
 | [log-hides-lost-pack](bug-log-hides-lost-pack.md) | fixed | The release of one part could pass for the delete of a stripe that it shared, if the catalog then lost the object. |
 | [backdated-tokens](bug-backdated-tokens.md) | fixed | A stolen healer that turned verdicts off and backdated a group's tokens had a restore repeat an old delete. |
-| [healer-lifts-fence](bug-healer-lifts-fence.md) | **open** | A healer's certificate can delete a group's fence. |
+| [healer-lifts-fence](bug-healer-lifts-fence.md) | fixed | A healer's certificate could delete a group's fence, revoke any lease, and rewrite other sites' parts of the map. |
+| [write-once-replaced-unwarned](bug-write-once-replaced-unwarned.md) | **open** | A gateway's certificate can point a write-once key at other bytes. The true ones go after the grace period, with no warning. |
+| [junk-passes-the-check](bug-junk-passes-the-check.md) | **open** | Junk that a hostile node has stored with a manifest to match passes the scrub and `regrow check --read`. |
+| [healer-stops-writes](bug-healer-stops-writes.md) | **open** | A healer's certificate can fence a group for no reason, which stops every site's clients. |
 | [missed-deletes-look-lost](bug-missed-deletes-look-lost.md) | fixed | If most holders were replaced in three sites while objects were deleted, a new leader named those as lost, and the erasing stopped. |
 | [forged-move-erases-thinned-object](bug-forged-move-erases-thinned-object.md) | fixed | A forged move had a site erase an object that the catalog had lost, if the site lacked a quarter of its fragments. |
 | [all-holders-missed-deletes](bug-all-holders-missed-deletes.md) | fixed | Deletes that nearly all holders had missed in three sites looked like lost objects when those returned. |
-| [long-missed-deletes](bug-long-missed-deletes.md) | **open** | Deletes that most holders missed in three sites look like lost objects if those return over a day later. |
+| [long-missed-deletes](bug-long-missed-deletes.md) | fixed | Deletes that most holders missed in three sites look like lost objects if those return over a day later. |
 | [forged-code-erases-lost-object](bug-forged-code-erases-lost-object.md) | fixed | A forged code in the cluster map made an object that the catalog had lost look like a leftover. |
 | [tombstone-skips-quarantine](bug-tombstone-skips-quarantine.md) | fixed | If the catalog had lost some objects' records, one healer's certificate could have every site erase them at once, or keep the warning from being raised. |
 | [drain-makes-deletes-look-lost](bug-drain-makes-deletes-look-lost.md) | fixed | The fix above made objects that were deleted during a drain of several nodes look lost, with a warning and a stop of the erasing. |
@@ -353,6 +370,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 |---|---|---|
 | [healerless-site-stops-writes](bug-healerless-site-stops-writes.md) | fixed | When one site lost its healers and two or more nodes while a gateway of it still answered, writes failed in every site. |
 | [requests-that-ask-for-nothing](bug-requests-that-ask-for-nothing.md) | fixed | The current aws CLI could not copy a small object, and other valid requests failed at the edge of S3's limits. |
+| [cut-off-site-is-slow-to-refuse](bug-cut-off-site-is-slow-to-refuse.md) | fixed | A site that was cut off took 5 s to refuse a read, or said `SlowDown`. |
+| [dead-rack-fails-puts](bug-dead-rack-fails-puts.md) | fixed | When a large rack died, a write could use up its attempts before the healer had said so. |
 | [idle-connections-starve-gateways](bug-idle-connections-starve-gateways.md) | fixed | With a low limit of open files, idle connections could leave a gateway none for a node that had restarted. |
 | [starved-gateways-stop-all-writes](bug-starved-gateways-stop-all-writes.md) | fixed | If one site's gateways still answered, but could not reach that site's nodes, all writes and deletes failed in every site, under a healthy status. |
 | [slow-nodes-put-sound-sites-out](bug-slow-nodes-put-sound-sites-out.md) | fixed | The fix above had gateways stand aside when their nodes were merely slow, so that two slow sites stopped all writes. |
@@ -443,11 +462,12 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [member-is-skipped-silently](bug-member-is-skipped-silently.md) | fixed | `regrow meta --all` did not start a member whose certificate was unreadable, half copied or expired, and logged nothing. |
 | [cut-site-keeps-cors](bug-cut-site-keeps-cors.md) | fixed | A site that was cut off went on approving an origin that had been withdrawn, until it was back. |
 | [long-reclaim-after](bug-long-reclaim-after.md) | fixed | With `reclaim_after` of more than a day, the record of a delete was pruned before any healer read it, so deleted objects looked like lost ones. |
+| [overwrites-stop-freeing](bug-overwrites-stop-freeing.md) | fixed | Steady overwrites stopped the freeing of verdicts, and hid unreferenced data. |
 | [burst-is-told-full-early](bug-burst-is-told-full-early.md) | fixed | A burst that filled the archive got 507 while several percent of its room was only held by failed attempts. Nothing was lost, and that room came back by itself. |
 | [slow-target-loses-its-work](bug-slow-target-loses-its-work.md) | fixed | If a repair's target turned slow, fragments that it had just stored could be rebuilt again on another node. |
 | [unused-parts-look-lost](bug-unused-parts-look-lost.md) | fixed | Over 4,096 unused parts of one upload raised the alarm for lost records. |
 | [latin1-command-is-not-logged](bug-latin1-command-is-not-logged.md) | fixed | A command with an argument that was not UTF-8 was not logged. |
-| [early-verdicts](bug-early-verdicts.md) | **open** | A cluster of 0.1.0 that is upgraded in its first 10 s stores verdicts that its healers take for unreferenced data. |
+| [early-verdicts](bug-early-verdicts.md) | fixed | A cluster of 0.1.0 that is upgraded in its first 10 s stores verdicts that its healers take for unreferenced data. |
 | [diskless-node-is-forgotten](bug-diskless-node-is-forgotten.md) | fixed | A node that ran without its disk was forgotten as a former holder, so its copies later raised a false warning. |
 
 ## Tests that failed at random
@@ -463,3 +483,5 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [open-slots-crowd-a-node](bug-open-slots-crowd-a-node.md) | fixed | After a bulk delete, one node could take over twice its share of the writes. |
 | [refused-part-returns](bug-refused-part-returns.md) | fixed | A part that had been refused replaced the acknowledged one in a restore. |
 | [quantities-as-typed](bug-quantities-as-typed.md) | fixed | A decimal comma multiplied a size by ten, and other slips in flags and in the cluster file were misread without a word. |
+| [check-reads-page-cache](bug-check-reads-page-cache.md) | fixed | The scrub and `regrow check --read` passed rot on the disk while the page cache had the sound bytes. |
+| [console-states-the-unknown](bug-console-states-the-unknown.md) | fixed | The console showed zeros and an old verdict as facts, hid cut links, and billed repair at the mean price of all links. |

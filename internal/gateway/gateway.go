@@ -1,7 +1,6 @@
 // Package gateway is the role that faces clients and other sites. It puts S3 in front of the catalog
-// and the archive, runs the site's relay, and gathers the cluster's status. One gateway in each
-// site also checks the catalog against the nodes, prunes it and takes backups, and they share the recoding and the
-// counting of usage. Beside backups, it stores only its logbook and the receipts of its last changes.
+// and the archive, runs the site's relay, and gathers the cluster's status. The gateways also share
+// the background jobs, which jobs.go lists. Beside backups, it stores only its logbook and the receipts of its last changes.
 package gateway
 
 import (
@@ -18,6 +17,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/backup"
 	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/base/random"
 	"github.com/regrow-archive/regrow/internal/check"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
@@ -33,6 +33,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/gateway/recode"
 	"github.com/regrow-archive/regrow/internal/gateway/relay"
 	"github.com/regrow-archive/regrow/internal/gateway/s3"
+	"github.com/regrow-archive/regrow/internal/jobs"
 	"github.com/regrow-archive/regrow/internal/logbook"
 	"github.com/regrow-archive/regrow/internal/meta"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
@@ -53,6 +54,7 @@ type Config struct {
 	S3       s3.Options // with the catalog and the keys; the gateway adds the rest
 	Wall     clock.Wall
 	Dir      string // for backups, the logbook and receipts
+	Seed     random.Seed
 	Log      *slog.Logger
 }
 
@@ -65,13 +67,13 @@ type Gateway struct {
 	watcher      *fence.Watcher
 	relay        *relay.Relay
 	archive      *object.Archive
-	witness      *witness
 	recoder      *recode.Recoder
 	patrol       *check.Patrol
 	doomed       *check.Doomed
 	disputes     dispute.Queue
 	certificates certwatch.Watch
 	backups      backup.Schedule
+	jobs         *jobs.Runner
 	logbook      *logbook.Book
 	receipts     *receipts.Files
 
@@ -87,7 +89,7 @@ func New(c Config) *Gateway {
 	g.S3.Catalog = c.S3.Catalog.WithClock(g.clock)
 	g.watcher = fence.NewWatcher(fence.Config{
 		Cluster: c.Cluster, Site: c.Self.Site, Ask: census.Ask(g.client), Map: c.Map, Catalog: g.S3.Catalog.Fences(),
-		Now: g.clock.AtLeast, Log: c.Log, Standby: true,
+		Now: g.clock.AtLeast, Log: c.Log, Standby: true, Seed: c.Seed.For("fence"),
 	})
 	g.S3.Catalog.RequireToken(g.watcher.Current)
 	g.receipts = receipts.New(c.Dir, len(c.Groups)-1, c.Log)
@@ -97,31 +99,28 @@ func New(c Config) *Gateway {
 	g.relay = relay.New(relay.Config{
 		Cluster: c.Cluster, Site: c.Self.Site, Name: c.Self.Name, Client: g.client, Map: c.Map, Log: c.Log,
 		Refusing: func() float32 { return g.S3.Gate.State().Refusing }, Silenced: g.S3.Gate.Stalled,
-		Requests: g.S3.Counter.Requests, Failing: g.failing,
+		Requests: g.S3.Counter.Requests, Failing: g.failing, Seed: c.Seed.For("relay"),
 	}, g.server)
 	g.disputes = dispute.NewQueue()
 	archiveFor := func(class pace.Class) *object.Archive {
 		return object.New(object.Config{
 			Cluster: c.Cluster, Map: c.Map, Sites: g.relay, Ledger: g.S3.Catalog, Class: class, Dispute: g.disputes.Add, Log: c.Log,
-			Secret: pki.MACSecret(c.S3.RootAccess, c.S3.RootSecret), Discard: g.discard,
+			Secret: pki.MACSecret(c.S3.RootAccess, c.S3.RootSecret), Discard: g.discard, Seed: c.Seed.For("archive", class),
 		})
 	}
 	g.archive = archiveFor(pace.Foreground)
-	g.witness = &witness{Archive: g.archive, looked: make(chan struct{})}
-	g.S3.Catalog.RequireVerdicts(g.witness)
+	g.S3.Catalog.RequireVerdicts(witness{g.archive})
 	g.recoder = g.newRecoder(archiveFor(pace.Recode))
 	g.patrol = g.newPatrol()
 	g.doomed = check.NewDoomed(&g.patrol.Checker, g.archive.Labels)
-	g.certificates = certwatch.Watch{
-		Cluster: c.Cluster, Site: c.Self.Site, OnDuty: g.relay.First, HTTPS: c.S3.CertFile != "", Records: c.Map.Records(),
-	}
-	g.backups = backup.Schedule{
-		Cluster: g.metadata, Self: c.Self, Dir: c.Dir, Now: g.clock.Now, Log: c.Log,
-		OnDuty: func() bool { return g.relay.First() && c.Map.Snapshot().Founded() },
-	}
+	g.certificates = certwatch.Watch{Cluster: c.Cluster, Site: c.Self.Site, HTTPS: c.S3.CertFile != "", Records: c.Map.Records()}
+	g.backups = backup.Schedule{Cluster: g.metadata, Map: c.Map.Snapshot, Self: c.Self, Dir: c.Dir, Now: g.clock.Now}
+	g.backups.Serve(g.server)
+	g.jobs = g.newJobs()
 	g.logbook = g.newLogbook()
 	g.S3.Record = g.logbook.Add
 	g.S3.Cluster, g.S3.Archive, g.S3.Live, g.S3.Ready = c.Cluster, g.archive, g.Live, g.Ready
+	g.S3.Connected = g.connected
 	m := memory.Of(c.Cluster()) // slow clients may hold half
 	g.S3.SlowUploads, g.S3.SlowDownloads = m.Uploads/2/object.ShortRun, max(m.LargeDownloads/2/(2*stripe.MaxRun), 1)
 	g.S3.XMLText, g.S3.XMLParsed = m.XMLText, m.XMLParsed
@@ -130,6 +129,8 @@ func New(c Config) *Gateway {
 	protocol.Announce.Handle(g.server, g.archive.ServeAnnouncement)
 	protocol.Pack.HandleApart(g.server, m.Packs, g.archive.ServePack) // the packer has made room for each
 	protocol.Status.Handle(g.server, g.status)
+	protocol.Reach.Handle(g.server, g.serveReach)
+	protocol.SiteStatusOf.Handle(g.server, g.serveSiteStatus)
 	return g
 }
 
@@ -192,23 +193,18 @@ func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
 	defer wg.Wait()
 	wg.Go(func() { g.logbook.Run(rest) })
 	wg.Go(func() { g.receipts.Run(rest) })
-	wg.Go(func() { g.awaitUpgrade(rest) })
 	wg.Go(func() { g.Map.Follow(rest) })
 	wg.Go(func() { g.S3.Catalog.Watch(rest) })
 	wg.Go(func() { g.watcher.Run(rest) })
+	wg.Go(func() { g.found(rest) })
 	wg.Go(func() { g.clock.Run(rest) })
 	wg.Go(func() { g.relay.Run(rest) })
-	wg.Go(func() { g.recoder.Run(rest) })
 	servers, ctx := errgroup.WithContext(ctx)
-	wg.Go(func() { g.patrol.Run(ctx) })
+	wg.Go(func() { g.runJobs(ctx) })
 	wg.Go(func() { g.disputes.Run(ctx, g.patrol.Inspect, g.Log) })
 	for group := range stripe.Group(len(g.Groups) - 1) {
 		wg.Go(func() { g.tally(ctx, group) })
 	}
-	wg.Go(func() { g.prune(ctx) })
-	wg.Go(func() { g.restate(ctx) })
-	wg.Go(func() { g.certificates.Run(ctx) })
-	wg.Go(func() { g.backups.Run(ctx) })
 	servers.Go(func() error { return g.server.Serve(rest, inside, g.Identity, g.Log) })
 	servers.Go(func() error {
 		defer stopRest()

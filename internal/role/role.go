@@ -18,6 +18,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/base/random"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/control/clock"
@@ -26,6 +27,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/gateway/s3"
 	"github.com/regrow-archive/regrow/internal/healer"
 	"github.com/regrow-archive/regrow/internal/meta"
+	"github.com/regrow-archive/regrow/internal/meta/access"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/node"
@@ -46,6 +48,7 @@ type Config struct {
 	Wall         clock.Wall                          // nil is the machine's
 	Inventory    func(node.Inventory) node.Inventory // for a node of a full-size lab
 	ProcessorUse func() float32                      // for a node; nil if they take no time
+	Seed         random.Seed                         // zero, unless it is simulated
 	Log          *slog.Logger
 }
 
@@ -114,7 +117,7 @@ func (p *Process) serve(ctx context.Context) error {
 	}
 	return meta.Run(ctx, meta.Config{
 		Cluster: p.Cluster(), Self: p.Self, Identity: p.Identity, Dir: p.Dir, Listen: p.Listen, Log: p.Log,
-		Latest: p.Cluster, Healers: p.restrictions(), Fence: p.fenceReformed, SetHealth: p.Metrics.SetHealth,
+		Latest: p.Cluster, Healers: p.HealerRules, Fence: p.fenceReformed, SetHealth: p.Metrics.SetHealth,
 	})
 }
 
@@ -135,19 +138,12 @@ func (p *Process) fenceReformed(ctx context.Context, kv clientv3.KV) error {
 	return group.Fence(ctx, h.Head.Era, "it was re-formed from "+p.Name+", which may have missed the last changes")
 }
 
-// restrictions are what this etcd member keeps healers from.
-func (p *Process) restrictions() meta.Restrictions {
+// HealerRules are all that this etcd member lets a site's healers do.
+func (p *Process) HealerRules(site topology.SiteID) []access.Rule {
 	if p.inMapGroup() {
-		history := clustermap.FenceOf(nil)
-		return meta.Restrictions{
-			ReadOnly: clustermap.NotHealers(), OfSite: clustermap.OfSite, Once: []string{history.EraKey()}, PerSite: []string{history.VouchPrefix()},
-		}
+		return clustermap.HealerRules(p.Cluster(), site)
 	}
-	history := catalog.FenceOf(nil) // whose era orders the verdicts, and whose nonces tell a restore that a key was revoked
-	return meta.Restrictions{
-		ReadOnly: append(catalog.ClientPrefixes(), history.NoncePrefix()), Secret: catalog.SecretPrefixes(), Once: []string{history.EraKey()},
-		Growing: catalog.MarkPrefixes(), Grows: catalog.TombstoneGrows, PerSite: []string{history.VouchPrefix()},
-	}
+	return catalog.HealerRules(site)
 }
 
 func (p *Process) node(ctx context.Context) error {
@@ -185,7 +181,7 @@ func (p *Process) gateway(ctx context.Context) error {
 	}
 	g := gateway.New(gateway.Config{
 		Cluster: p.Cluster, Self: p.Self, Identity: p.Identity, Groups: groups, Map: clusterMap, S3: face, Wall: p.Wall, Log: p.Log,
-		Dir: p.Dir,
+		Dir: p.Dir, Seed: p.Seed,
 	})
 	p.Metrics.SetHealth(g.Ready)
 	p.Metrics.Unlogged(g.Unlogged)
@@ -214,7 +210,7 @@ func (p *Process) healer(ctx context.Context) error {
 	})
 	return healer.Run(ctx, l, healer.Config{
 		Cluster: p.Cluster, Self: p.Self, Identity: p.Identity, Map: clusterMap, Catalog: objects, Wall: p.Wall, Log: p.Log,
-		Dir: p.Dir, Desk: edition.NewDesk(p.held),
+		Dir: p.Dir, Desk: edition.NewDesk(p.held), Seed: p.Seed,
 	})
 }
 
@@ -254,5 +250,5 @@ func (p *Process) metadata() (groups meta.Conns, _ *clustermap.Map, _ *catalog.C
 	clusterMap := clustermap.New(clients[0], p.Log)
 	clusterMap.RequireStamp(p.Cluster(), p.stop)
 	clusterMap.OnEdition(p.takeEdition)
-	return groups, clusterMap, catalog.New(clients[1:]), nil
+	return groups, clusterMap, catalog.New(clients[1:]).WithSeed(p.Seed.For("blobs")), nil
 }

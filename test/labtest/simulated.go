@@ -32,14 +32,15 @@ func Simulate(t *testing.T, flags string, body func(*testing.T, *Cluster)) {
 	}
 	inBubble(t, func(t *testing.T) {
 		c := newCluster(t)
-		var o sim.Options
+		o := sim.Options{Seed: Seed(t)}
 		_, err := kong.Must(&o).Parse(append(strings.Fields(flags), "--dir", c.Dir))
 		c.Must(err)
 		c.Sim, err = sim.Up(o)
 		c.Must(err)
 		t.Cleanup(c.stop)
 		c.Await("", func(s *report.Status) bool { return s.Healthy && s.WritableVolumes > 0 && s.WritesRefused == "" })
-		time.Sleep(time.Second) // for the other gateways to hear of it
+		// The other gateways get a second to hear of it. The body begins on a whole second, the same in nearly every run.
+		time.Sleep(time.Until(time.Now().Add(2 * time.Second).Truncate(time.Second)))
 		c.connect()
 		body(t, c)
 	})
@@ -58,9 +59,9 @@ type commands struct {
 	} `cmd:""`
 	Backup  names `cmd:""`
 	Restore struct {
-		JSON, NoBackup bool
-		Group          []string
-		File           string `arg:"" optional:""`
+		JSON, NoBackup, TrustBackup bool
+		Group                       []string
+		File                        string `arg:"" optional:""`
 	} `cmd:""`
 	Bucket struct {
 		WriteOnce names `cmd:""`
@@ -139,7 +140,10 @@ func (c *Cluster) simulate(args []string) ([]byte, error) {
 		})
 	case "restore":
 		err = client.WithMetadata(ctx, func(cluster recovery.Cluster) (err error) {
-			result, err = recovery.Restore(ctx, cluster, recovery.Options{Backup: line.Restore.File, Merge: line.Restore.Group, Progress: quiet})
+			r := line.Restore
+			result, err = recovery.Restore(ctx, cluster, recovery.Options{
+				Backup: r.File, Scheduled: r.File == "" && !r.NoBackup, TrustBackup: r.TrustBackup, Merge: r.Group, Progress: quiet,
+			})
 			return err
 		})
 	}

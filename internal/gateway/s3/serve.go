@@ -11,9 +11,10 @@
 //   - No byte of an object is sent before a linearizable lookup has confirmed its version, unless it can never change.
 //   - A whole object is neither sent to its end nor copied unless its bytes have the MD5 that the catalog has.
 //   - A read that fails after its first byte breaks the connection.
+//   - An answer says 200 before its outcome is known only to a client that then looks for a failure in its body.
 //   - A request is admitted or refused before it reads its body or takes memory, and ends when its client has gone.
 //   - No change is sent to the catalog once its client's close has arrived.
-//   - Every request is recorded before its answer starts, and never with its query, which may hold a signature.
+//   - Every request is recorded before its client hears the outcome, and never with its query, which may hold a signature.
 //
 // docs/s3.md lists the operations and the limits.
 package s3
@@ -49,8 +50,7 @@ type Archive interface {
 	// Write reads body to io.EOF, and returns once the bytes are durable. After an error nothing stays for long,
 	// and an extent is given only if the object may be whole on the nodes until then.
 	// If it has to wait for memory, it first calls the body's Yield.
-	Write(ctx context.Context, group stripe.Group, label stripe.Label, body io.Reader, size int64) (
-		[]stripe.Extent, error)
+	Write(ctx context.Context, group stripe.Group, label stripe.Label, body io.Reader, size int64) (stripe.Written, error)
 	// Read returns once the first bytes are fetched and verified.
 	Read(ctx context.Context, extents []stripe.Extent, offset, length int64) (io.ReadCloser, error)
 }
@@ -75,7 +75,8 @@ type Options struct {
 	SlowAnswers        int // the bytes of XML that may wait for slow clients
 
 	Ready, Live func() error                                    // answer GET /healthz and /livez
-	Observe     func(op string, status int, took time.Duration) // as each answer starts; may be nil
+	Connected   func() error                                    // its error is the answer to every other request
+	Observe     func(op string, status int, took time.Duration) // as each outcome is known; may be nil
 	Record      func(logbook.Kind, ...logbook.Entry)            // likewise
 	Counter     *Counter                                        // may be nil
 	Rations     *Rations                                        // may be nil

@@ -40,14 +40,12 @@ type NodePolled struct {
 	health.Observation
 	Boot       health.Boot
 	Used, Room int64
-	Full       bool    // it refuses writes
-	Spent      bool    // and verdicts too
-	Broken     bool    // its disk cannot be written at all
+	health.Disk
 	Seeks      bool    // its disk reads as slowly as a spinning one
 	Clients    float64 // the share of its disk's time that they take
 	Slots      []Usage
 	Damage     map[volume.ID]uint64 // changes whenever the node finds another bad fragment; see Core.Mended
-	Rebuilding map[volume.ID]int    // the batches that it is the worker of, or nil if it does not say
+	Rebuilding map[volume.ID]int    // the batches that it is the worker of
 }
 
 // Usage is what a node has in one slot.

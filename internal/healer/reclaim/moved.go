@@ -79,7 +79,7 @@ func onMost(v *volume.Volume, copies []place) bool {
 // volume's record has. A volume never changes its code. So the record is forged, and they may be whole.
 //
 // One node's stripe is a leftover under any code. The others cost a read of a manifest each, up to the first that fits: what
-// follows that was written later. A node that refuses, as one of 0.1.0 does, says nothing against the record.
+// follows that was written later.
 func (r *Reclaimer) misfits(
 	ctx context.Context, v *volume.Volume, stripes []stripe.Entry, copies map[stripe.Entry][]place,
 ) (map[stripe.ID]bool, error) {
@@ -94,7 +94,7 @@ func (r *Reclaimer) misfits(
 		read := false
 		for _, at := range all {
 			stored, err := protocol.Manifest.CallNode(ctx, r.Client, wire.Bulk, at.node, &protocol.ManifestRequest{Slot: at.slot, Stripe: e.ID})
-			if _, refused := errors.AsType[*wire.RemoteError](err); refused {
+			if errors.Is(err, wire.NotFound) { // it was freed, or has rotted, since it was listed
 				continue
 			} else if err != nil {
 				return nil, err
@@ -119,7 +119,12 @@ func (r *Reclaimer) misfits(
 // Kept tells another site which of some stripes this one has in most of a volume's positions.
 func (r *Reclaimer) Kept(ctx context.Context, q *protocol.KeptRequest) (*[]stripe.ID, error) {
 	v := r.Map.Snapshot().Volumes[q.Volume]
-	if v == nil || len(q.Stripes) > protocol.MaxInspected || !r.mostAnswerFor(v.ID) {
+	r.mu.Lock()
+	loaded := !r.loaded.IsZero()
+	r.mu.Unlock()
+	if !loaded {
+		return nil, errors.New("the last leader's records have not been read yet")
+	} else if v == nil || len(q.Stripes) > protocol.MaxInspected || !r.mostAnswerFor(v.ID) {
 		return nil, errors.New("too few of the volume's nodes answer, or the question is out of bounds")
 	}
 	slices.SortFunc(q.Stripes, func(a, b stripe.Entry) int { return a.ID.Compare(b.ID) })
@@ -130,7 +135,7 @@ func (r *Reclaimer) Kept(ctx context.Context, q *protocol.KeptRequest) (*[]strip
 	misfits, err := r.misfits(ctx, v, q.Stripes, copies)
 	var kept []stripe.ID
 	for e, at := range copies {
-		if onMost(v, at) || misfits[e.ID] {
+		if onMost(v, r.withoutMissed(v, at)) || misfits[e.ID] {
 			kept = append(kept, e.ID)
 		}
 	}

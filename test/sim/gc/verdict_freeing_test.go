@@ -1,21 +1,23 @@
 package gc_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
-	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/node"
 	"github.com/regrow-archive/regrow/internal/node/store"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
@@ -147,32 +149,6 @@ func TestADeleteThatCannotBeRecordedIsNotMade(t *testing.T) {
 	})
 }
 
-// A healer of 0.1.0 would take verdicts for lost objects. All that gateways see of it is the progress that it saves.
-func TestNoVerdictIsStoredBesideAnEarlierHealer(t *testing.T) {
-	labtest.Simulate(t, fixture.SmallAndSlowToFree, func(t *testing.T, c *labtest.Cluster) {
-		etcd, healers := fixture.DialAs(c, "admin", 0), labtest.Names(c.Processes("healer", "d"))
-		defer etcd.Close()
-		c.Lab("kill", healers...)
-		c.Must(clustermap.SiteRecords(etcd, 3).Set(t.Context(), map[string]any{"progress": struct{ Served time.Duration }{time.Hour}}))
-		c.Lab("restart", c.Processes("gateway", "a")[0].Name)
-		c.Eventually("a write just after the start", func() error { return c.At("a")[0].Put(t.Context(), load.Object{Key: "first", Size: 1}) })
-		time.Sleep(15 * time.Second)
-		fixture.PutSmall(t, c, "during", 5)
-		if n := mostVerdicts(c.Status()); n > 0 {
-			t.Errorf("%d stripes of verdicts were stored", n)
-		}
-		if !fixture.Warns(c.Status(), "no-verdicts") { // a stolen healer can pose as an earlier one
-			t.Error("the status does not say so")
-		}
-		c.Lab("start", healers...)
-		time.Sleep(15 * time.Second)
-		fixture.PutSmall(t, c, "after", 5)
-		if mostVerdicts(c.Status()) == 0 {
-			t.Error("none are stored once the upgrade is finished")
-		}
-	})
-}
-
 // Two PUTs overlap. The verdict on the one that was replaced has the later date, as when it was stored late or its
 // gateway's clock is a little ahead. So it is freed last, and the group is lost when only that one is left.
 func TestARestoreKeepsAWriteWhoseVerdictWasFreedBeforeAnEarlierOne(t *testing.T) {
@@ -270,6 +246,7 @@ func TestARestoreLeavesDeletedWhatOneSiteHasNotFreed(t *testing.T) {
 		time.Sleep(time.Minute)
 		c.Await("two sites have none of its verdicts", func(*report.Status) bool { return !fixture.KeepsVerdictsBefore(t, c, deleted, 2) })
 		c.Lab("kill", c.Nodes("b")...)
+		fixture.LoseBackups(c, c.Processes("gateway", "")...)
 		fixture.EraseMembers(c, "catalog1")
 		fixture.RestoreMetadata(c, "--no-backup")
 		c.Lab("start", c.Nodes("b")...)
@@ -383,5 +360,31 @@ func TestTheStatusSaysWhenVerdictsPileUp(t *testing.T) {
 		fixture.AwaitProblem(t, c, "verdicts-pile-up", "a")
 		unlisted.Store(false)
 		c.Await("the warning ends", func(s *report.Status) bool { return !fixture.Warns(s, "verdicts-pile-up") })
+	})
+}
+
+// Each time that a healer has freed what the log of releases named, the log names more.
+func TestSteadyOverwritesHoldBackNoVerdictAndHideNoOrphan(t *testing.T) {
+	labtest.Simulate(t, fixture.FreesVerdictsSoon+" --grace-period 5s --rtt 100ms", func(t *testing.T, c *labtest.Cluster) {
+		c.Must(c.At("b")[0].Put(t.Context(), load.Object{Key: "orphan/", Size: 1e4}))
+		ctx, stop := context.WithCancel(t.Context())
+		var writers sync.WaitGroup
+		defer writers.Wait()
+		defer stop()
+		writers.Go(func() { // on a timer and not in turn, so that no slow answer leaves a gap
+			for i := 0; pace.Sleep(ctx, 100*time.Millisecond) == nil; i++ {
+				writers.Go(func() { _ = c.At("b")[0].Put(ctx, load.Object{Key: fmt.Sprint(i % 20), Size: 100}) }) // the last are broken off
+			}
+		})
+		time.Sleep(5 * time.Second)
+		fixture.LoseRecords(t, c, "orphan/", true)
+		lost, found := time.Now(), false
+		for time.Since(lost) < 30*time.Second {
+			found = found || c.Status().Sites[1].Unreferenced.Stripes > 0
+			time.Sleep(time.Second)
+		}
+		if kept := fixture.KeepsVerdictsBefore(t, c, lost, 4); kept || !found {
+			t.Errorf("after 30 s the earlier verdicts are kept: %t; the orphan was found: %t", kept, found)
+		}
 	})
 }
