@@ -158,7 +158,7 @@ def absent(t):
     t.sleep(10)
 
 
-def open_upload(t, key):
+def open_upload(t, key, after_part=lambda: None):
     """Begins an upload with checksums, and sends its parts, one of them twice. Returns what completes it at a gateway."""
     c, name, parts = t.clients, f"race/open/{next(t.history.numbers)}", {}
     write, headers = c.version(MAIN, name, [], "")
@@ -177,6 +177,7 @@ def open_upload(t, key):
         parts[number] = pieces, hashlib.md5(body).hexdigest(), base64.b64encode(hashlib.sha256(body).digest()).decode()
         t.insist(lambda g: c.simple("part", g, "PUT", MAIN, name, key=key, note=note, query={**upload, "partNumber": number},
                                     body=body, headers={"x-amz-checksum-sha256": parts[number][2]}))
+        after_part()
     pieces, etags, sums = zip(*parts.values())
     write.update(etag=f"{hashlib.md5(bytes.fromhex(''.join(etags))).hexdigest()}-{len(parts)}", content=sum(pieces, []), parts=list(map(content.size, pieces)))
     named = "".join(f"<Part><PartNumber>{n}</PartNumber><ETag>{e}</ETag><ChecksumSHA256>{s}</ChecksumSHA256></Part>" for n, e, s in zip(parts, etags, sums))

@@ -1,16 +1,19 @@
 """Scenarios for restores that are broken off, the backups that a cluster takes unasked, and the labs of releases before 0.2.0."""
 
 import base64
+import concurrent.futures
 import contextlib
 import glob
 import os
 import random
 import re
 import subprocess
+import threading
 import time
 import zlib
 
 from clients import MAIN, ok, together
+from corners import open_upload
 from lab import ProvesNothing
 from scenarios import EAGER, LATEST, lose, mend, node_states, repaired, scattered, scenario
 from trial import SERVICE, wait
@@ -116,6 +119,23 @@ def stragglers(t, earlier):
     lab.do("kill", node, gateway.name)
 
 
+@contextlib.contextmanager
+def uploads_across(t, count=8):
+    """Uploads get their first part before the block, and the rest after it."""
+    sent, go_on = threading.Semaphore(0), threading.Event()
+    with concurrent.futures.ThreadPoolExecutor(count) as pool:
+        uploads = [pool.submit(open_upload, t, t.clients.root, lambda: (sent.release(), go_on.wait())) for _ in range(count)]
+        try:
+            if not all(sent.acquire(timeout=SERVICE) for _ in uploads):
+                raise ProvesNothing("an upload did not get its first part")
+            yield
+        finally:
+            go_on.set()
+    for upload in uploads:
+        if not wait(SERVICE, lambda: ok(upload.result()(t.clients.gateway(t.rng)))):
+            return t.breach("uploads", "an upload that was open across the upgrade cannot be completed")
+
+
 @scenario(clients=False, eager=False)
 def reopen(t):
     """The release before 0.2.0 that --earlier gives fills a lab, which is stopped and must open whole. Then old processes start, nodes die, and a restore."""
@@ -127,12 +147,13 @@ def reopen(t):
     c.stop()
     t.heals()
     with t.span("apart", site=None):
-        lab.down()
-        lab.binary = lab.upgrade
-        lab.up([])
-        c.gateways = lab.gateways
-        before = wait(SERVICE, lambda: repaired(t))["rebuilt_bytes"]
-        t.heals()
+        with uploads_across(t):
+            lab.down()
+            lab.binary = lab.upgrade
+            lab.up([])
+            c.gateways = lab.gateways
+            before = wait(SERVICE, lambda: repaired(t))["rebuilt_bytes"]
+            t.heals()
         t.sweep(lab.sites, "after the upgrade")
         t.ranges(lab.sites, "after the upgrade")
         if repaired(t)["rebuilt_bytes"] > before:
