@@ -414,7 +414,33 @@ func (k keyState) step(d deed) []any {
 }
 
 // explains says whether some order of the deeds gives what the clients were told. lenient allows what a restore may do.
+//
+// Each change with no answer doubles the search, and most wrote a version that no client has read or asked for. Any of those
+// may have had no effect, so an order without them will do. Otherwise they count as one version, since nobody tells them apart.
 func (s *story) explains(deeds []deed, lenient bool) bool {
+	seen := map[int]bool{0: true}
+	for _, d := range deeds {
+		if d.read {
+			seen[d.version] = true
+		} else {
+			seen[d.expects] = true
+		}
+	}
+	var needed, merged []deed
+	var unseen int
+	for _, d := range deeds {
+		if d.outcome == untold && !seen[d.version] {
+			unseen = cmp.Or(unseen, d.version)
+			d.version = unseen
+		} else {
+			needed = append(needed, d)
+		}
+		merged = append(merged, d)
+	}
+	return s.search(needed, lenient) || s.search(merged, lenient)
+}
+
+func (s *story) search(deeds []deed, lenient bool) bool {
 	model := porcupine.NondeterministicModel{
 		Init: func() []any { return []any{keyState{}} },
 		Step: func(state, input, _ any) []any { return state.(keyState).step(input.(deed)) },
