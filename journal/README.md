@@ -58,6 +58,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | entry | decision |
 |---|---|
 | [peer-health](peer-health.md) | A node's absences add up in one account, which neither a brief return nor a new leader resets. |
+| [node-state](node-state.md) | One struct holds the facts about a node, from its disk to the status. Its one word is only for display. |
 | [busy-or-sick](busy-or-sick.md) | A node is judged beside its peers, so that overload is not taken for failure. |
 | [late-or-gone](late-or-gone.md) | The more bytes a call would have to send again, the longer it waits for a late peer. |
 | [weak-disk](weak-disk.md) | Repair spares a slow disk. It goes round it over the links only at a price that the operator sets. |
@@ -95,6 +96,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [recovery](recovery.md) | A restore merges a backup of the records with what the fragments say about themselves. |
 | [rollback](rollback.md) | Nodes remember tokens from each etcd group, so a group that goes back in time is noticed and closed. |
 | [verdicts](verdicts.md) | No client hears of a decision until it is on the nodes, so that a restore gives back what clients were told. |
+| [backups-cover-verdicts](backups-cover-verdicts.md) | Backups are always on, no verdict is freed until they cover it, and a restore fetches one if it must. |
 | [out-of-trouble](out-of-trouble.md) | A restore works one group at a time and resumes, and a group can be re-formed from one member. |
 | [grace-period](grace-period.md) | Data that nothing refers to is quarantined before it is erased, and an unusual amount stops the erasing. |
 | [audit-in-bulk](audit-in-bulk.md) | The audit compares sorted ranges of stripes with the catalog, and asks about few on their own. |
@@ -117,6 +119,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [topology](topology.md) | The cluster's description is signed, kept in the metadata, and reviewed before each change. |
 | [maintenance](maintenance.md) | Nodes in maintenance do not count as dead, and only slots that a volume cannot spare are rebuilt. |
 | [logbook](logbook.md) | Each gateway keeps the access log in its own files, and one command searches them all. |
+| [background-jobs](background-jobs.md) | The gateways' background work shares one runner, which chooses owners by who answers. |
 | [releases](releases.md) | Tests keep the data and the calls of each release, so that later ones stay compatible. |
 | [formats-that-grow](formats-that-grow.md) | Records and messages have keyed fields, old layouts are migrated as they are read, and a cluster has one format version. |
 | [console](console.md) | The server renders the console, from the same code as `regrow status`. |
@@ -264,8 +267,13 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [refused-put-returns](bug-refused-put-returns.md) | fixed | A PUT that got `SlowDown` or 499 while it was at the disks could become current in a restore, also over an acknowledged object. |
 | [restore-believes-forged-volume](bug-restore-believes-forged-volume.md) | fixed | With a healer's certificate, a thief could forge where a volume lies, so that the next restore dropped its objects. |
 | [refused-delete-told-to-delete](bug-refused-delete-told-to-delete.md) | fixed | The 503 of a delete whose verdict found no room advised deleting objects. |
+| [restore-moves-dates](bug-restore-moves-dates.md) | fixed | An object that neither a backup nor a verdict has comes back from a restore dated when its write began. |
+| [restore-drops-old-checksums](bug-restore-drops-old-checksums.md) | fixed | An object that 0.1.0 wrote after the last backup comes back from a restore without its checksum. |
+| [writers-pass-a-tiny-quota](bug-writers-pass-a-tiny-quota.md) | **open** | With an etcd quota of a few MiB, fast writers can fill a catalog group, and deletes then get 503 for a while. |
 | [restore-moves-dates](bug-restore-moves-dates.md) | **open** | An object that neither a backup nor a verdict has comes back from a restore dated when its write began. |
 | [restore-drops-old-checksums](bug-restore-drops-old-checksums.md) | **open** | An object that 0.1.0 wrote after the last backup comes back from a restore without its checksum. |
+| [writers-pass-a-tiny-quota](bug-writers-pass-a-tiny-quota.md) | **open** | With an etcd quota of a few MiB, fast writers can fill a catalog group, and deletes then get 503 for a while. |
+| [refused-part-of-dead-owner](bug-refused-part-of-dead-owner.md) | fixed | A refused part could still return in a restore if the gateway that packed it died. |
 | [writers-pass-a-tiny-quota](bug-writers-pass-a-tiny-quota.md) | fixed | With an etcd quota of a few MiB, fast writers filled a catalog group, and deletes then got 503. |
 | [refused-part-of-dead-owner](bug-refused-part-of-dead-owner.md) | **open** | A refused part can still return in a restore if the gateway that packed it died. |
 | [misdated-backup](bug-misdated-backup.md) | fixed | A backup from a machine whose clock was over an hour ahead, with no gateway to tell the time, made a restore undo later deletes. |
@@ -275,7 +283,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [slow-clock-behind-a-backup](bug-slow-clock-behind-a-backup.md) | fixed | If a group went back within seconds of a backup, a restore from that could undo a change that a slow clock had dated before it. |
 | [second-restore-drops-keys](bug-second-restore-drops-keys.md) | fixed | A restore that was run again dropped keys whose last PUT had got no answer, with their acknowledged versions. |
 | [torn-write-displaces](bug-torn-write-displaces.md) | fixed | A restore let a PUT that had not reached all its nodes replace an acknowledged one. The loss of one site then gave 503. |
-| [old-nodes-outlast-deletes](bug-old-nodes-outlast-deletes.md) | **open** | If most of an emptied volume's former holders are started for a restore, it stops, or with a lost map brings deleted objects back. |
+| [old-nodes-outlast-deletes](bug-old-nodes-outlast-deletes.md) | fixed | If most of an emptied volume's former holders are started for a restore, it stops, or with a lost map brings deleted objects back. |
 | [unstarted-nodes-stop-service](bug-unstarted-nodes-stop-service.md) | fixed | If over half of the nodes in the topology were yet to be installed, or long dead, a restarted gateway gave 503, nothing was freed, and a new healer repaired nothing. |
 | [drain-on-unequal-disks](bug-drain-on-unequal-disks.md) | fixed | With a few large disks among barely enough nodes, `drain` and `apply` accepted a change that filled the small ones, so that every write got 507. |
 | [apply-accepts-outage](bug-apply-accepts-outage.md) | fixed | `apply` accepted a wider code together with its nodes, a quota below what a group holds, and wrong proxies for one site after another. Each stopped writes. |
@@ -345,7 +353,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [missed-deletes-look-lost](bug-missed-deletes-look-lost.md) | fixed | If most holders were replaced in three sites while objects were deleted, a new leader named those as lost, and the erasing stopped. |
 | [forged-move-erases-thinned-object](bug-forged-move-erases-thinned-object.md) | fixed | A forged move had a site erase an object that the catalog had lost, if the site lacked a quarter of its fragments. |
 | [all-holders-missed-deletes](bug-all-holders-missed-deletes.md) | fixed | Deletes that nearly all holders had missed in three sites looked like lost objects when those returned. |
-| [long-missed-deletes](bug-long-missed-deletes.md) | **open** | Deletes that most holders missed in three sites look like lost objects if those return over a day later. |
+| [long-missed-deletes](bug-long-missed-deletes.md) | fixed | Deletes that most holders missed in three sites look like lost objects if those return over a day later. |
 | [forged-code-erases-lost-object](bug-forged-code-erases-lost-object.md) | fixed | A forged code in the cluster map made an object that the catalog had lost look like a leftover. |
 | [tombstone-skips-quarantine](bug-tombstone-skips-quarantine.md) | fixed | If the catalog had lost some objects' records, one healer's certificate could have every site erase them at once, or keep the warning from being raised. |
 | [drain-makes-deletes-look-lost](bug-drain-makes-deletes-look-lost.md) | fixed | The fix above made objects that were deleted during a drain of several nodes look lost, with a warning and a stop of the erasing. |
@@ -363,6 +371,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [healerless-site-stops-writes](bug-healerless-site-stops-writes.md) | fixed | When one site lost its healers and two or more nodes while a gateway of it still answered, writes failed in every site. |
 | [requests-that-ask-for-nothing](bug-requests-that-ask-for-nothing.md) | fixed | The current aws CLI could not copy a small object, and other valid requests failed at the edge of S3's limits. |
 | [cut-off-site-is-slow-to-refuse](bug-cut-off-site-is-slow-to-refuse.md) | fixed | A site that was cut off took 5 s to refuse a read, or said `SlowDown`. |
+| [dead-rack-fails-puts](bug-dead-rack-fails-puts.md) | fixed | When a large rack died, a write could use up its attempts before the healer had said so. |
 | [idle-connections-starve-gateways](bug-idle-connections-starve-gateways.md) | fixed | With a low limit of open files, idle connections could leave a gateway none for a node that had restarted. |
 | [starved-gateways-stop-all-writes](bug-starved-gateways-stop-all-writes.md) | fixed | If one site's gateways still answered, but could not reach that site's nodes, all writes and deletes failed in every site, under a healthy status. |
 | [slow-nodes-put-sound-sites-out](bug-slow-nodes-put-sound-sites-out.md) | fixed | The fix above had gateways stand aside when their nodes were merely slow, so that two slow sites stopped all writes. |
@@ -453,6 +462,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [member-is-skipped-silently](bug-member-is-skipped-silently.md) | fixed | `regrow meta --all` did not start a member whose certificate was unreadable, half copied or expired, and logged nothing. |
 | [cut-site-keeps-cors](bug-cut-site-keeps-cors.md) | fixed | A site that was cut off went on approving an origin that had been withdrawn, until it was back. |
 | [long-reclaim-after](bug-long-reclaim-after.md) | fixed | With `reclaim_after` of more than a day, the record of a delete was pruned before any healer read it, so deleted objects looked like lost ones. |
+| [overwrites-stop-freeing](bug-overwrites-stop-freeing.md) | fixed | Steady overwrites stopped the freeing of verdicts, and hid unreferenced data. |
 | [burst-is-told-full-early](bug-burst-is-told-full-early.md) | fixed | A burst that filled the archive got 507 while several percent of its room was only held by failed attempts. Nothing was lost, and that room came back by itself. |
 | [slow-target-loses-its-work](bug-slow-target-loses-its-work.md) | fixed | If a repair's target turned slow, fragments that it had just stored could be rebuilt again on another node. |
 | [unused-parts-look-lost](bug-unused-parts-look-lost.md) | fixed | Over 4,096 unused parts of one upload raised the alarm for lost records. |
@@ -473,3 +483,5 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [open-slots-crowd-a-node](bug-open-slots-crowd-a-node.md) | fixed | After a bulk delete, one node could take over twice its share of the writes. |
 | [refused-part-returns](bug-refused-part-returns.md) | fixed | A part that had been refused replaced the acknowledged one in a restore. |
 | [quantities-as-typed](bug-quantities-as-typed.md) | fixed | A decimal comma multiplied a size by ten, and other slips in flags and in the cluster file were misread without a word. |
+| [check-reads-page-cache](bug-check-reads-page-cache.md) | fixed | The scrub and `regrow check --read` passed rot on the disk while the page cache had the sound bytes. |
+| [console-states-the-unknown](bug-console-states-the-unknown.md) | fixed | The console showed zeros and an old verdict as facts, hid cut links, and billed repair at the mean price of all links. |

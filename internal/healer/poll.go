@@ -108,8 +108,7 @@ func (h *leader) pollNode(ctx context.Context, w *polled) {
 		}
 		w.node = *state
 		e.Answered, e.Stalled, e.Failed, e.Recovering = true, state.Stalled, state.Failed, state.Recovering
-		e.Boot, e.Room, e.Full, e.Broken, e.Damage = state.Boot, state.Room, state.Full, state.Broken != "", state.Damage
-		e.Spent = state.Spent
+		e.Boot, e.Room, e.Disk, e.Damage = state.Boot, state.Room, state.Disk, state.Damage
 		e.Used, e.Rebuilding = state.Used, state.Rebuilding
 		e.Seeks, e.Took = state.Seeks, e.Took+state.DiskLatency // a client waits for both
 		e.Rate, e.Clients = state.StreamRate, float64(w.disk.Clients)
@@ -129,8 +128,7 @@ func (h *leader) pollGateway(ctx context.Context, w *polled) {
 	sharers := slices.DeleteFunc(slices.Clone(h.cluster.Sites[h.site].Gateways), func(g *topology.Process) bool {
 		return g.Name != w.Name && !slices.Contains(answering, g.Name)
 	})
-	first := len(sharers) > 0 && sharers[0].Name == w.Name
-	w.told = protocol.GatewayPoll{Receipt: h.receiptFor(w), View: h.core.View(), Gateways: len(sharers), First: first}
+	w.told = protocol.GatewayPoll{Receipt: h.receiptFor(w), View: h.core.View(), Gateways: len(sharers)}
 	q := w.told
 	h.mu.Unlock()
 
@@ -171,7 +169,7 @@ func (h *leader) noteAnswer(w *polled, asked time.Time, took time.Duration, m pr
 	}
 	claim := m.Totals.Minus(since)
 	if w.Role == topology.Node {
-		claim = w.allowed.Admit(claim, time.Since(h.began))
+		claim = w.allowed.Admit(claim, time.Since(h.began), h.cluster.HighestPrice())
 	}
 	h.totals = h.totals.Plus(claim)
 	w.askedAt, w.took, w.meter = asked, took, m

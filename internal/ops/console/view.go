@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/base/units"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/ops/monitor"
 )
@@ -18,24 +19,31 @@ const queueRows = 6
 
 // formats are the templates' functions.
 var formats = template.FuncMap{
-	"bytes":   units.Bytes[int64],
-	"rate":    units.Rate[float64],
-	"limit":   units.Rate[int64],
-	"count":   units.Count[int64],
-	"figure":  units.Figure,
-	"dollars": units.Dollars,
-	"seconds": units.Seconds,
-	"racks":   monitor.Racks,
-	"census":  monitor.Census,
-	"space":   monitor.Space,
-	"objects": monitor.Objects,
-	"rebuilt": monitor.Rebuilt,
-	"percent": func(share float32) string { return units.Percent(float64(share)) },
-	"length":  func(part, whole int64) float64 { return length(float64(part), float64(whole)) },
-	"state":   monitor.GroupState,
-	"plural":  monitor.Plural[int],
-	"clock":   func(t time.Time) string { return t.UTC().Format("15:04:05 UTC") },
-	"share":   func(part, whole int64) string { return units.Percent(float64(part) / float64(max(1, whole))) },
+	"bytes":     units.Bytes[int64],
+	"rate":      units.Rate[float64],
+	"limit":     units.Rate[int64],
+	"count":     units.Count[int64],
+	"figure":    units.Figure,
+	"stored":    monitor.Stored,
+	"tolerance": monitor.Tolerance,
+	"margin":    monitor.Margin,
+	"silence":   monitor.Silence,
+	"notes":     monitor.BillNotes,
+	"fill":      monitor.Fill,
+	"unwell":    unwell,
+	"seconds":   units.Seconds,
+	"racks":     monitor.Racks,
+	"census":    monitor.Census,
+	"space":     monitor.Space,
+	"objects":   monitor.Objects,
+	"rebuilt":   monitor.Rebuilt,
+	"percent":   func(share float32) string { return units.Percent(float64(share)) },
+	"length":    func(part, whole int64) float64 { return length(float64(part), float64(whole)) },
+	"state":     monitor.GroupState,
+	"plural":    units.Plural[int],
+	"clock":     func(t time.Time) string { return t.UTC().Format("15:04:05 UTC") },
+	"dated":     func(t time.Time) string { return t.UTC().Format("2 Jan at 15:04:05 UTC") },
+	"share":     func(part, whole int64) string { return units.Percent(float64(part) / float64(max(1, whole))) },
 }
 
 // view is a sample arranged for the page.
@@ -44,7 +52,9 @@ type view struct {
 	Cluster string
 	Verdict monitor.Verdict
 
+	Reporting        int // sites
 	Answering, Nodes int64
+	Unheard          int64 // the nodes of the other sites
 	Used, Capacity   int64
 	Lowest           marginBar
 	Finish           string
@@ -80,9 +90,9 @@ type (
 	}
 	// lossRow is the nodes of one rack that are gone.
 	lossRow struct {
-		Rack        string
-		Gone, Slots int64
-		Rebuilt     []string
+		Rack             string
+		Gone, Slots      int64
+		Waiting, Rebuilt []string
 	}
 	linkRow struct {
 		From string
@@ -103,12 +113,12 @@ func length(part, whole float64) float64 {
 }
 
 func newView(cluster string, sample monitor.Sample) *view {
-	v := &view{Sample: sample, Cluster: cluster, States: monitor.States}
+	v := &view{Sample: sample, Cluster: cluster, States: health.Words, Verdict: sample.Verdict()}
 	s := sample.Status
 	if s == nil {
 		return v
 	}
-	v.Verdict = monitor.Judge(s)
+	v.Reporting = monitor.Reporting(s)
 	for i, site := range s.Sites {
 		v.addSite(site)
 		v.addWork(site, sample.Paces[i])
@@ -136,14 +146,27 @@ func newView(cluster string, sample monitor.Sample) *view {
 }
 
 func (v *view) addSite(site report.Site) {
-	for state, n := range site.States {
-		v.Nodes += int64(n)
-		if site.Reachable && monitor.Answers(state) {
-			v.Answering += int64(n)
-		}
+	v.Nodes += int64(site.NodeCount)
+	if !site.Reachable {
+		v.Unheard += int64(site.NodeCount)
 	}
+	v.Answering += int64(site.Answering)
 	v.Used, v.Capacity = v.Used+site.Used, v.Capacity+site.Capacity
 	v.Dense = v.Dense || len(site.Nodes) > 64
+}
+
+// unwell names a site's nodes that are not simply up, by state. Those that are gone have a table of their own.
+func unwell(site report.Site) (lines []string) {
+	names := make(map[string][]string)
+	for _, n := range site.Nodes {
+		if n.State != "up" && !n.Gone() {
+			names[n.State] = append(names[n.State], n.Name)
+		}
+	}
+	for _, state := range slices.Sorted(maps.Keys(names)) {
+		lines = append(lines, state+": "+report.Some(names[state]))
+	}
+	return lines
 }
 
 func (v *view) addWork(site report.Site, pace monitor.Pace) {
@@ -161,11 +184,13 @@ func (v *view) addLosses(site report.Site) {
 	for _, rack := range monitor.Racks(site) {
 		row := lossRow{Rack: rack.Name}
 		for _, n := range rack.Nodes {
-			if monitor.Gone(n) {
+			if n.Gone() {
 				row.Gone, row.Slots = row.Gone+1, row.Slots+int64(n.Slots)
 			}
 			if monitor.Rebuilt(n) {
 				row.Rebuilt = append(row.Rebuilt, n.Name)
+			} else if n.Gone() {
+				row.Waiting = append(row.Waiting, n.Name)
 			}
 		}
 		if row.Gone > 0 {
