@@ -28,6 +28,6 @@ func (g *Group) HealerRules(site topology.SiteID) []access.Rule {
 func valid[V any](test func(V) bool) func(string, []byte) bool {
 	return func(_ string, value []byte) bool {
 		var v V
-		return format.Decode(value, &v) == nil && test(v)
+		return formatOf(&v).Decode(value, &v) == nil && test(v)
 	}
 }

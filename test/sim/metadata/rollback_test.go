@@ -490,3 +490,21 @@ func TestABucketThatALostHistoryDeletedKeepsItsLaterObjects(t *testing.T) {
 		c.Must(fixture.SettledRead(t, c, client, o))
 	})
 }
+
+// Gateways fence too, and would hide that the members' rules refuse a healer's fence.
+func TestHealersAloneFenceAGroupThatHasGoneBack(t *testing.T) {
+	labtest.Simulate(t, fixture.TinySites, func(t *testing.T, c *labtest.Cluster) {
+		rollBack := c.CopyGroup("catalog1")
+		time.Sleep(20 * time.Second) // for tokens that the copy lacks
+		c.Lab("kill", labtest.Names(c.Processes("gateway", ""))...)
+		rollBack()
+		time.Sleep(fixture.FenceWithin)
+		etcd := fixture.DialAs(c, "admin", 1)
+		defer etcd.Close()
+		h, err := catalog.FenceOf(etcd).Read(t.Context(), nil)
+		c.Must(err)
+		if h.Fence == "" {
+			t.Errorf("it is open, with the objections %v", h.Objections)
+		}
+	})
+}

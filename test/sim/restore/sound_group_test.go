@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"net/http"
 	"net/url"
 	"path/filepath"
@@ -20,10 +19,8 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/meta"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
-	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
@@ -395,15 +392,10 @@ func TestAMergeMendsALargeObjectWhosePartRecordsWereDeleted(t *testing.T) {
 		}
 		c.Must(readSome())
 
-		c.Must(fixture.WithSimulatedMetadata(t, c, func(cluster recovery.Cluster) error {
-			id, err := pki.Load(c.PKI(), "a-healer1")
-			c.Must(err)
-			etcd, err := meta.Dial(cluster.File, cluster.File.Groups[1], 0, id, slog.New(slog.DiscardHandler))
-			c.Must(err)
-			defer etcd.Close()
-			_, err = etcd.Delete(ctx, "p", clientv3.WithPrefix())
-			return err
-		}))
+		etcd := fixture.DialAs(c, "a-healer1", 1)
+		defer etcd.Close()
+		_, err = etcd.Delete(ctx, "p", clientv3.WithPrefix())
+		c.Must(err)
 		r := fixture.RestoreMetadata(c, "--no-backup", "--group", "catalog1")
 		_ = fixture.SettledRead(t, c, client, load.Object{Key: "absent"})
 		if err := readSome(); err != nil {
