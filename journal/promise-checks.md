@@ -847,3 +847,36 @@ Someone who wrote none of the code ran the outside check, unchanged. Nothing was
 The root key's uploads all completed. The scenario is not mended, and the seed was not run again.
 
 Not run on these builds: `upgrade`, `twice`, `brim`, `removal`, `patient`, `flood`, `calm`, `traffic`, `crumbs`, `bench faults`, other shapes, and wrong clocks but for the scripts above.
+
+## The check of release 0.2.0 (2027-01-08)
+
+Someone who wrote none of the code added P67 to P78 to the list, and ran the outside check while the fixes came in. Nothing was excused, each seed was new and ran once, and every run is listed. The load average was 90 to 230, on 32 cores.
+
+From seed 81005 on, the checker had these additions:
+
+- **Four scenarios.** `again` kills a restore later each time. `unattended` restores from the backups that nobody set up. `late` has copies fail inside a 200. `reopen` opens a lab that 0.1.0 or 0.1.1 has filled, and starts their programs beside it.
+- **A stricter judge.** An error inside a 200 used to count as an unknown outcome, and is now held to its code. A restore may no longer redate an old acknowledged write, nor drop a checksum that 0.1.0 took. Five more doctored histories are caught, 58 in all.
+- **`resumed` is mended.** It completes an upload with the root key if a restore with no backup has lost the upload's own.
+
+| build | what | seed | profile | faults | requests | acknowledged writes | outcome |
+|---|---|---:|---|---:|---:|---:|---|
+| `10cc222` | `restore` | 81001 | local | 6 | 16,640 | 1,660 | held |
+| `10cc222` | `rollback` | 81002 | rs | 9 | 14,785 | 1,814 | held |
+| `10cc222` | `twice` | 81003 | mbr | 10 | 42,357 | 4,550 | held |
+| `3d7da02` | `bench faults --copies --merge --rounds 3` | 81004 |  |  |  |  | **stopped** in round 2: **U** |
+| `63b5c27` | `again` | 81005 | mbr | 8 | 29,389 | 2,016 | held: 90 overwrites got no answer, and 29 restores were killed |
+| `453b744` | `reopen` from 0.1.1 | 81007 | local | 27 | 21,563 | 1,603 | **broken** (command, survives): **V** |
+| `453b744` | `reopen` from 0.1.0 | 81008 | local | 24 | 18,629 | 1,193 | **broken** (command, survives): **V** |
+| `d9e1f89` | `late` | 81009 | mbr | 2 | 9,637 | 1,405 | held: 6 copies outlasted their clients, and 14 failed inside a 200 |
+| `d9e1f89` | `manners` | 81010 | rs | 2 | 14,071 | 1,954 | held |
+| `3ab3f7d` | `unattended` | 81011 | local | 4 | 22,873 | 2,921 | held |
+| `961cec5` | `bench faults --copies --merge --rounds 3` | 81012 | mbr | 49 | 39,656 | 8,469 | held |
+| `d996729` | `reopen` from 0.1.0 | 81013 | mbr | 31 | 16,212 | 1,519 | held |
+| `4556b2b` | `resumed` | 81014 | local | 3 | 10,233 | 1,294 | held |
+| `4556b2b` | `reform` | 81015 | hybrid | 5 | 15,725 | 1,806 | held |
+
+**U. `bench faults` could not fill a node** (system). It sets a capacity of 64 KiB, which the stricter reading of the cluster file refused. Such a capacity is accepted again. No client saw it.
+
+**V. `reopen` ran `regrow restore` with no file, on a build that did not have that yet** (the check). So the groups stayed fenced. All before that step had held.
+
+Not checked: power cuts, stolen certificates, rot behind the page cache, the console, losses that only the joint solve survives, and the ledger, which no role runs.

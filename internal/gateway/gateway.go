@@ -38,6 +38,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/meta"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/meta/fence"
+	"github.com/regrow-archive/regrow/internal/rpc/failover"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
@@ -77,7 +78,7 @@ type Gateway struct {
 	logbook      *logbook.Book
 	receipts     *receipts.Files
 
-	leaders [256]atomic.Int32             // by site: the healer that answered last
+	leaders failover.Sticky
 	saved   atomic.Pointer[report.Totals] // the totals that were last made durable for a status
 }
 
@@ -88,7 +89,7 @@ func New(c Config) *Gateway {
 	g.clock = clock.New(clock.Config{Cluster: c.Cluster, Self: c.Self, Wall: c.Wall, Read: clock.OverWire(g.client)})
 	g.S3.Catalog = c.S3.Catalog.WithClock(g.clock)
 	g.watcher = fence.NewWatcher(fence.Config{
-		Cluster: c.Cluster, Site: c.Self.Site, Ask: census.Ask(g.client), Map: c.Map, Catalog: g.S3.Catalog.Fences(),
+		Cluster: c.Cluster, Site: c.Self.Site, Ask: census.Ask(g.client, c.Map.Cluster), Map: c.Map, Catalog: g.S3.Catalog.Fences(),
 		Now: g.clock.AtLeast, Log: c.Log, Standby: true, Seed: c.Seed.For("fence"),
 	})
 	g.S3.Catalog.RequireToken(g.watcher.Current)

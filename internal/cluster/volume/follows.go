@@ -9,7 +9,7 @@ import (
 
 // Unused says that v is as a volume is opened, with nothing of any repair in it.
 func (v *Volume) Unused() bool {
-	return v.Moved == 0 && len(v.Intents)+len(v.Gaps)+len(v.Former) == 0
+	return v.Moved == 0 && v.Guessed.Empty() && len(v.Intents)+len(v.Gaps)+len(v.Former) == 0
 }
 
 // Follows says that one step of a site can have made v of old. Both have passed Check. A site changes nothing that concerns
@@ -32,7 +32,7 @@ func (v *Volume) tidy(site topology.SiteID) bool {
 	} else if len(intents) == 1 && len(intents[0].Moves) > v.Width() {
 		return false
 	}
-	return slices.Equal(v.Former, v.WithGuessed(v.Guessed()).formerAfter(nil, nil))
+	return slices.Equal(v.Former, v.formerAfter(nil, nil))
 }
 
 // apartFrom blanks all that a site may change. So a field that is added to Volume is protected until it is named here.
@@ -46,6 +46,7 @@ func (v *Volume) apartFrom(site topology.SiteID) Volume {
 	rest.Intents = except(v.Intents, func(in Intent) bool { return in.Site == site })
 	rest.Gaps = except(v.Gaps, func(g Gap) bool { return g.Site == site })
 	rest.Former = except(v.Former, func(f Former) bool { return own.Has(f.Position) })
+	rest.Guessed = v.Guessed.Minus(own)
 	return rest
 }
 

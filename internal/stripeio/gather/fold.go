@@ -20,7 +20,7 @@ import (
 // Contradicted gives those of a repair's cuts whose outputs, the wanted fragments, do not fit with what all the other holders have.
 // It is for stripes whose manifests a forger can match. Each holder folds its fragment into a few bytes, with a seed that is drawn
 // only now. A forger can lie about its own, but while the others can decode without it, they then do not make a stripe.
-// A holder that does not answer, as none of 0.1.0 does, is no evidence. It also gives the holders that were asked.
+// A holder that does not answer is no evidence. It also gives the holders that were asked.
 //
 // The folds of stripes that have the same holders add up to a stripe too, which fits only if each of them does. So there are at most three
 // rounds. The first asks each site for a few bytes, which show whether all the holders fit in all the cuts. If not, the second has each

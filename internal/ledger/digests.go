@@ -1,0 +1,103 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/ledger/consensus"
+)
+
+const (
+	keptDigests     = 4096
+	comparisonLasts = 10 * time.Second
+)
+
+// ErrStoreDiffers stops a ledger whose store was damaged in a way that no checksum showed, or that runs a faulty program.
+var ErrStoreDiffers = errors.New("this ledger's store differs from the others' after the same entries")
+
+// digest is that of a store after an entry.
+type digest struct {
+	Index uint64 `cbor:"1,keyasint"`
+	Sum   uint64 `cbor:"2,keyasint"`
+}
+
+// digests compares this ledger's store with the others', at whichever entries they report.
+type digests struct {
+	mu    sync.Mutex
+	own   [keptDigests]digest
+	last  digest
+	peers []*comparison
+}
+
+type comparison struct {
+	peer    consensus.ID
+	pending digest // until this ledger has come as far
+	differs bool
+	made    time.Time
+}
+
+func (d *digests) latest() digest {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.last
+}
+
+func (d *digests) add(own digest) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.own[own.Index%keptDigests], d.last = own, own
+	for _, c := range d.peers {
+		d.compare(c)
+	}
+}
+
+func (d *digests) heard(peer consensus.ID, theirs digest) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	i := slices.IndexFunc(d.peers, func(c *comparison) bool { return c.peer == peer })
+	if i < 0 {
+		i, d.peers = len(d.peers), append(d.peers, &comparison{peer: peer})
+	}
+	if c := d.peers[i]; c.pending.Index == 0 {
+		c.pending = theirs
+		d.compare(c)
+	}
+}
+
+func (d *digests) compare(c *comparison) {
+	if c.pending.Index == 0 || c.pending.Index > d.last.Index {
+		return
+	}
+	if own := d.own[c.pending.Index%keptDigests]; own.Index == c.pending.Index {
+		c.differs, c.made = own != c.pending, time.Now()
+	}
+	c.pending = digest{}
+}
+
+// vote sorts the voters that have been compared lately by whether their stores differ from this one.
+func (d *digests) vote(voters []consensus.ID) (agreeing, differing []consensus.ID) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, c := range d.peers {
+		switch {
+		case !slices.Contains(voters, c.peer) || time.Since(c.made) > comparisonLasts:
+		case c.differs:
+			differing = append(differing, c.peer)
+		default:
+			agreeing = append(agreeing, c.peer)
+		}
+	}
+	return agreeing, differing
+}
+
+// checkDigests stops a ledger that is not on the larger side. One against one proves nothing.
+func (l *Ledger) checkDigests() error {
+	agreeing, differing := l.digests.vote(l.consensus.Load().Members.Voters)
+	if len(differing) > max(1, len(agreeing)) {
+		return fmt.Errorf("%w (ledgers %v): replace it with a copy of theirs", ErrStoreDiffers, differing)
+	}
+	return nil
+}
