@@ -17,6 +17,9 @@
 Equal bytes turned out not to be enough. A thief could point the key at a true copy, wait until the original is gone, and then release the copy. That would be silent if the copy's manifests named
 an ordinary bucket, or its label did not end an object. So the copy's labels and manifests are checked too.
 
+At first every difference raised `erasing-write-once`, and a part was looked for only in the part of its number. A review showed that an aborted upload which was sent again whole then told the operator to replace
+the certificates, for a week. So a part is also looked for where its size puts it, and a mere difference has its own kind, `conflicting-write-once`. It cannot be dismissed, since the thief could do that too.
+
 Recoding can leave terabytes of such garbage, and a status has 2.5 s. So the comparisons run in the background, at 1 MiB/s, and only for the stripes that a status has sampled.
 
 Two more gaps showed on the way. A trace that its object still used did not count as in use. And of a pack of parts over 2 MiB only the first label was read.

@@ -83,7 +83,7 @@ func (d *Doomed) Run(ctx context.Context) { d.duplicates.work(ctx) }
 //
 // A healer may lie, so each site's lists are read on their own: none can displace another's, or use up its time.
 func (d *Doomed) Report(ctx context.Context, sites []*protocol.SiteReport, s *report.Status) {
-	var lost, reprieved, unexplained []run
+	var lost, reprieved, unexplained, conflicting []run
 	var manyLost bool
 	unread, hidden := make(map[stripe.ID]bool), make(map[stripe.Ref]int)
 	var mu sync.Mutex
@@ -96,7 +96,7 @@ func (d *Doomed) Report(ctx context.Context, sites []*protocol.SiteReport, s *re
 		wg.Go(func() {
 			whole := slices.DeleteFunc(d.runs(ctx, r.Lost), func(r run) bool { return !r.ends() })
 			given := d.runs(ctx, r.Reprieved)
-			odd := d.unexplained(ctx, site, given)
+			odd, differing := d.unexplained(ctx, site, given)
 			mu.Lock()
 			defer mu.Unlock()
 			for _, s := range r.Reprieved[:min(len(r.Reprieved), protocol.MostQuarantinedReported)] {
@@ -108,6 +108,7 @@ func (d *Doomed) Report(ctx context.Context, sites []*protocol.SiteReport, s *re
 				hidden[ref]++
 			}
 			lost, reprieved, unexplained = append(lost, whole...), append(reprieved, given...), append(unexplained, odd...)
+			conflicting = append(conflicting, differing...)
 		})
 	}
 	wg.Wait()
@@ -134,10 +135,19 @@ func (d *Doomed) Report(ctx context.Context, sites []*protocol.SiteReport, s *re
 		}
 		s.Add(report.Problem{
 			Kind: report.ErasingWriteOnce, Severity: report.Warning,
-			Text: "The metadata has given up data of write-once buckets, and its keys cannot be shown to have the same bytes now. " +
-				"It is erased when its grace period ends." + nameless + among(names),
-			Action: "A write that failed, or lost a race for its key, looks the same. Otherwise records were forged. " +
-				"Replace the certificates (docs/security.md), and run `regrow restore --no-backup --group NAME` for each catalog group.",
+			Text: "The metadata has given up objects of write-once buckets. They are erased when their grace period ends." + nameless + among(names),
+			Action: "Unless those writes failed, records were forged. Replace the certificates (docs/security.md), " +
+				"and run `regrow restore --no-backup --group NAME` for each catalog group.",
+		})
+	}
+	if names := namesOf(conflicting); len(names) > 0 {
+		s.Add(report.Problem{
+			Kind: report.ConflictingWriteOnce, Severity: report.Warning,
+			Text: "Keys of write-once buckets cannot be shown to have the bytes of another write to them. " +
+				"Those are erased when their grace period ends." + among(names),
+			Action: "A write that failed, was aborted or lost a race leaves this, but so does a forged record. Check that the keys have " +
+				"what their clients stored. If not, replace the certificates (docs/security.md), " +
+				"and run `regrow restore --no-backup --group NAME` for each catalog group.",
 		})
 	}
 }
@@ -156,7 +166,7 @@ func (d *Doomed) unreadable(stripes []protocol.QuarantinedStripe) map[stripe.Ref
 
 // unexplained leaves out what is ordinary in a write-once bucket: a piece of a write that was never finished, and
 // bytes that the key has in other stripes, after a second attempt or recoding.
-func (d *Doomed) unexplained(ctx context.Context, site int, runs []run) (odd []run) {
+func (d *Doomed) unexplained(ctx context.Context, site int, runs []run) (odd, differing []run) {
 	runs = runs[:min(len(runs), mostNamed)]
 	names := make([]catalog.Name, len(runs))
 	for i, r := range runs {
@@ -164,7 +174,11 @@ func (d *Doomed) unexplained(ctx context.Context, site int, runs []run) (odd []r
 	}
 	current, err := d.checker.Catalog.Current(ctx, names)
 	if err != nil {
-		return runs
+		return runs, nil
+	}
+	hashes := make(map[catalog.Name]recordHash)
+	for name, o := range current {
+		hashes[name] = hashOf(o)
 	}
 	var replaced []pair
 	for _, r := range runs {
@@ -174,22 +188,17 @@ func (d *Doomed) unexplained(ctx context.Context, site int, runs []run) (odd []r
 		case o.Revision == 0 || uses(o, r.Extent.Stripe):
 			odd = append(odd, r)
 		default:
-			replaced = append(replaced, pair{r, writeOf(o, r.Label.Part)})
+			replaced = append(replaced, pairOf(r, o, hashes[r.name()]))
 		}
 	}
-	return append(odd, d.duplicates.differing(ctx, site, replaced)...)
+	stolen, differing := d.duplicates.judge(ctx, site, replaced)
+	return append(odd, stolen...), differing
 }
 
 func uses(o catalog.Stored, id stripe.ID) bool {
-	in := func(e stripe.Extent) bool { return e.Stripe == id }
-	return slices.ContainsFunc(o.Extents, in) || slices.ContainsFunc(writeOf(o, catalog.TracePart).Extents, in)
-}
-
-func writeOf(o catalog.Stored, part int) catalog.Write {
-	if i := slices.IndexFunc(o.Writes, func(w catalog.Write) bool { return w.Part == part }); i >= 0 {
-		return o.Writes[i]
-	}
-	return catalog.Write{}
+	return slices.ContainsFunc(o.Writes, func(w catalog.Write) bool {
+		return slices.ContainsFunc(w.Extents, func(e stripe.Extent) bool { return e.Stripe == id })
+	})
 }
 
 func namesOf(runs []run) []string {

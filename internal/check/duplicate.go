@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -12,11 +13,8 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/cluster/volume"
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
@@ -48,22 +46,17 @@ type duplicates struct {
 	waiting map[int][]pair // by site
 }
 
-// pair is a doomed run, and the write that its key now has in its place, if any.
-type pair struct {
-	run
-	present catalog.Write
-}
-
 type comparison struct {
-	with    []stripe.Extent
-	differs bool
+	with [sha256.Size]byte
+	outcome
 	failure
 }
 
-// differing gives the runs that are known to differ, or have long been impossible to compare. Those that have yet to
-// be compared replace what the site had waiting. A result stands until the next one, so a record that keeps changing hides none.
-func (d *duplicates) differing(ctx context.Context, site int, pairs []pair) (runs []run) {
+// judge gives the runs whose keys' records are forged, and those that differ or have long been impossible to compare. Those that have
+// yet to be compared replace what the site had waiting. A result stands until the next one, so a record that keeps changing hides none.
+func (d *duplicates) judge(ctx context.Context, site int, pairs []pair) (stolen, differing []run) {
 	due := slices.DeleteFunc(slices.Clone(pairs), d.settled)
+	slices.SortStableFunc(due, func(a, b pair) int { return cmp.Compare(min(a.cost(), 1), min(b.cost(), 1)) }) // first what needs no read
 	d.mu.Lock()
 	d.waiting[site] = due
 	d.mu.Unlock()
@@ -71,16 +64,18 @@ func (d *duplicates) differing(ctx context.Context, site int, pairs []pair) (run
 		d.begin(ctx)
 	}
 	for _, p := range pairs {
-		if c, _ := d.found.Get(p.Extent); c.differs || c.lasting() {
-			runs = append(runs, p.run)
+		if c, _ := d.found.Get(p.Extent); c.outcome == forged {
+			stolen = append(stolen, p.run)
+		} else if c.outcome == differs || c.lasting() {
+			differing = append(differing, p.run)
 		}
 	}
-	return runs
+	return stolen, differing
 }
 
 func (d *duplicates) settled(p pair) bool {
 	c, known := d.found.Get(p.Extent)
-	return known && slices.Equal(c.with, p.present.Extents) && !c.retryDue(d.now())
+	return known && c.with == p.record && !c.retryDue(d.now())
 }
 
 // begin wakes the worker, and gives it a moment. One that is busy already may be so for hours.
@@ -132,120 +127,18 @@ func (d *duplicates) settle(ctx context.Context, p pair) {
 	}
 	limited, cancel := context.WithTimeout(ctx, compareLimit)
 	defer cancel()
-	same, err := d.compare(limited, p)
+	found, err := d.compare(limited, p)
 	last, _ := d.found.Get(p.Extent)
-	c := comparison{with: p.present.Extents}
+	c := comparison{with: p.record}
 	switch {
-	case err == nil && same:
+	case err == nil && found == harmless:
 	case d.checker.torn(ctx, stripe.Ref{ID: p.Extent.Stripe, Volume: p.Extent.Volume}):
 		c.failed = d.now()
 	case err != nil:
-		c.differs, c.failure = last.differs, last.again(d.now())
+		c.outcome, c.failure = last.outcome, last.again(d.now())
 	default:
-		c.differs = true
+		c.outcome = found
 	}
 	d.found.Add(p.Extent, c)
-	_ = pace.Sleep(ctx, time.Duration(p.Extent.Length)*time.Second/comparedPerSecond)
-}
-
-// compare says whether the key has the run's bytes at the same place, in stripes that cannot go unnoticed in their turn.
-func (d *duplicates) compare(ctx context.Context, p pair) (same bool, _ error) {
-	start, length, size := p.Label.Start, int64(p.Extent.Length), p.present.Size()
-	digest := digestOfBytes
-	if p.Label.Part == catalog.TracePart {
-		start, length, digest = 0, size, digestInTrace
-	}
-	end := start + length
-	if inside := start >= 0 && start < end && end <= size; !inside || p.Label.Last && end < size {
-		return false, nil
-	}
-	var at int64
-	for _, e := range p.present.Extents {
-		want, next := p.Label, at+int64(e.Length)
-		want.Start, want.Last = at, next == size
-		if at < end && next > start {
-			if is, err := d.isStoredAs(ctx, e, want); !is {
-				return false, err
-			}
-		}
-		at = next
-	}
-	doomed, err := d.read(ctx, []stripe.Extent{p.Extent}, 0, int64(p.Extent.Length), digest)
-	if err != nil {
-		return false, err
-	}
-	present, err := d.read(ctx, p.present.Extents, start, length, digest)
-	return doomed == present, err
-}
-
-// read holds one reader's memory at a time.
-func (d *duplicates) read(
-	ctx context.Context, extents []stripe.Extent, offset, length int64, digest func(io.Reader) (string, error),
-) (string, error) {
-	r, err := d.archive.Read(ctx, extents, offset, length)
-	if err != nil {
-		return "", err
-	}
-	defer r.Close()
-	return digest(r)
-}
-
-func digestOfBytes(r io.Reader) (string, error) {
-	h := sha256.New()
-	_, err := io.Copy(h, r)
-	return string(h.Sum(nil)), err
-}
-
-// digestInTrace is what two uploads of the same parts have in common. The parts themselves are compared when they are doomed.
-func digestInTrace(r io.Reader) (string, error) {
-	encoded, err := io.ReadAll(io.LimitReader(r, longestTrace))
-	if err != nil {
-		return "", err
-	}
-	trace, err := catalog.ParseTrace(encoded)
-	return string(trace.MD5[:]), err
-}
-
-// isStoredAs says whether the nodes have an extent as what its record takes it for. Otherwise a thief could point
-// the key at a true copy that gets no reprieve or no warning, wait until the original is gone, and release the copy.
-func (d *duplicates) isStoredAs(ctx context.Context, e stripe.Extent, want stripe.Label) (bool, error) {
-	v := d.checker.Map.Snapshot().Volumes[e.Volume]
-	if v == nil {
-		return false, stripe.ErrUnreadable
-	}
-	s := protocol.QuarantinedStripe{Ref: stripe.Ref{ID: e.Stripe, Volume: v.ID}, Length: e.PartSize * uint32(v.Code().Parts())}
-	runs, err := d.archive.Labels(ctx, s)
-	i := slices.IndexFunc(runs, func(r stripe.Labelled) bool { return r.Extent.Offset == e.Offset && r.Extent.Length == e.Length })
-	if i < 0 || !samePlace(runs[i].Label, want) {
-		return false, err
-	}
-	if !v.Code().Decodable(d.unprotected(ctx, v, e.Stripe, want.Bucket)) {
-		return false, errUnprotected
-	}
-	return true, nil
-}
-
-// samePlace says whether two labels are of the same place in the same key, in whichever write or upload.
-func samePlace(a, b stripe.Label) bool {
-	key := a.Bucket == b.Bucket && a.Key == b.Key
-	part := a.Part == b.Part && (a.Upload == "") == (b.Upload == "")
-	span := a.Start == b.Start && a.Last == b.Last
-	return key && part && span
-}
-
-// unprotected gives the positions that show no manifest which names the bucket. Healers give reprieves by those.
-func (d *duplicates) unprotected(ctx context.Context, v *volume.Volume, id stripe.ID, bucket string) (positions code.Set) {
-	volumes, refs := map[volume.ID]*volume.Volume{v.ID: v}, []stripe.Ref{{ID: id, Volume: v.ID}}
-	for _, site := range v.Sites {
-		answer, err := d.checker.Inspect(ctx, site, question(volumes, site, refs, protocol.WithManifest))
-		if err != nil {
-			answer = new(protocol.Inspection)
-		}
-		for p := range v.Positions(site).All() {
-			if m, err := stripe.ParseManifest(answer.Manifests[p]); err != nil || !slices.Contains(m.Buckets, stripe.HashBucket(bucket)) {
-				positions = positions.With(p)
-			}
-		}
-	}
-	return positions
+	_ = pace.Sleep(ctx, time.Duration(p.cost())*time.Second/comparedPerSecond)
 }

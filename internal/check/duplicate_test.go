@@ -3,6 +3,7 @@ package check
 import (
 	"context"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -110,6 +111,23 @@ func TestWriteOnceGarbageIsSilentOnlyIfItsKeyHasAProtectedCopy(t *testing.T) {
 				t.Errorf("%s: at look %d the problems are %+v", name, i, status.Problems)
 			}
 			now = now.Add(unreadFor)
+		}
+	}
+}
+
+func TestAnAbortedPartIsLookedForWhereItsBytesBelong(t *testing.T) {
+	write := func(part int, size uint32) catalog.Write {
+		return catalog.Write{Part: part, Extents: []stripe.Extent{{Length: size}}}
+	}
+	for name, writes := range map[string][]catalog.Write{
+		"whole":          {write(0, 25)},
+		"in other parts": {write(1, 20), write(2, 5), write(catalog.TracePart, 99)},
+	} {
+		for i, size := range []uint32{10, 10, 5} {
+			r := run{Label: stripe.Label{Part: i + 1, Last: true}, Extent: stripe.Extent{Length: size}}
+			if got := pairOf(r, catalog.Stored{Writes: writes}, recordHash{}).offsets(); !slices.Contains(got, int64(10*i)) {
+				t.Errorf("in the object sent again %s, part %d is looked for at %v", name, i+1, got)
+			}
 		}
 	}
 }

@@ -9,9 +9,10 @@ const (
 	InDanger    Kind = "in-danger"
 	Unreachable Kind = "unreachable"
 
-	UnreferencedObjects Kind = "unreferenced-objects"
-	ErasingWriteOnce    Kind = "erasing-write-once"
-	ReplacedWriteOnce   Kind = "replaced-write-once"
+	UnreferencedObjects  Kind = "unreferenced-objects"
+	ConflictingWriteOnce Kind = "conflicting-write-once"
+	ErasingWriteOnce     Kind = "erasing-write-once"
+	ReplacedWriteOnce    Kind = "replaced-write-once"
 )
 
 // Check is what that check knows. It names only some objects of each kind, at least 100, as BUCKET/KEY.

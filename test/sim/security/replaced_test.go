@@ -68,17 +68,33 @@ func TestOnlyTheBytesTellAReplacedWriteOnceObjectFromARepeatedOne(t *testing.T) 
 		names := func(key string) func(*report.Status) bool {
 			return func(s *report.Status) bool {
 				return slices.ContainsFunc(s.Problems, func(p report.Problem) bool {
-					return p.Kind == report.ErasingWriteOnce && strings.Contains(p.Text, labtest.Bucket+"/"+key)
+					return strings.Contains(p.Text, labtest.Bucket+"/"+key)
 				})
 			}
 		}
-		if s, met := fixture.StatusWithin(c, time.Minute, names(replaced.Key)); !met {
+		if s, met := fixture.StatusWithin(c, time.Minute, names(replaced.Key)); !met || !fixture.Warns(s, report.ConflictingWriteOnce) {
 			t.Errorf("other bytes raise %v", s.Problems)
 		}
 		// A comparison that cannot be made warns after five minutes.
 		time.Sleep(5 * time.Minute)
 		if s, met := fixture.StatusWithin(c, time.Minute, names(repeated.Key)); met {
 			t.Errorf("the same bytes raise %v", s.Problems)
+		}
+	})
+}
+
+func TestAnAbortedUploadThatIsSentAgainWholeRaisesNoWarning(t *testing.T) {
+	labtest.Simulate(t, forgeable, func(t *testing.T, c *labtest.Cluster) {
+		writeOnceOf(t, c, 0)
+		ctx, o := t.Context(), load.Object{Key: "scene", Size: 300e3}
+		u, err := c.Clients[0].StartUpload(ctx, o)
+		c.Must(err)
+		c.Must(u.SendParts(ctx, 120e3))
+		c.Must(u.Abort(ctx))
+		c.Must(c.Clients[0].Put(ctx, o))
+		c.Await("the parts' grace periods have begun", reprieves(3))
+		if s, met := fixture.StatusWithin(c, 10*time.Second, func(s *report.Status) bool { return len(s.Problems) > 0 }); met {
+			t.Errorf("%+v", s.Problems)
 		}
 	})
 }
