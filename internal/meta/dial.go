@@ -107,7 +107,7 @@ func endpointsOf(c *topology.Cluster, g *topology.Group, from topology.SiteID, i
 			}
 			security = grpccreds.NewTLS(creds.client(""))
 		}
-		conn, err := connect(u.Host, security)
+		conn, err := connect(u.Host, security, stating(c.Edition.Formats()))
 		if err != nil {
 			return nil, err
 		}

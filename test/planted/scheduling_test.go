@@ -47,6 +47,6 @@ var schedulingBugs = []bug{
 		"!slices.Contains(v.GivenUp, n.ID) && ", "", `other faults last.* could be rebuilt`),
 	inSimulator("scheduling: empty disks elsewhere do not count", "healer/schedule/schedule.go",
 		".Union(v.UnverifiedElsewhere)", "", `in two sites.* the pause holds`),
-	inSimulator("scheduling: rebalancing without a gain", "healer/schedule/moves.go",
+	inSimulator("scheduling: rebalancing without a gain", "healer/schedule/rebalance.go",
 		"imbalance = 0.7", "imbalance = 2", "still being sealed|the repair does not end"),
 }
