@@ -23,6 +23,6 @@ the certificates, for a week. So a part is also looked for where its size puts i
 Recoding can leave terabytes of such garbage, and a status has 2.5 s. So the comparisons run in the background, at 1 MiB/s, and only for the stripes that a status has sampled.
 
 Two more gaps showed on the way. A trace that its object still used did not count as in use. And of a pack of parts over 2 MiB only the first label was read.
-A third, in which the key is absent, [is open](bug-write-once-pieces-unwarned.md).
+A third, in which the key is absent, [was fixed apart](bug-write-once-pieces-unwarned.md).
 
 - **Tests:** `TestAWriteOnceKeyThatIsPointedAtOtherBytesRaisesAWarning` and its neighbour in test/sim/security, and `TestWriteOnceGarbageIsSilentOnlyIfItsKeyHasAProtectedCopy` in internal/check.

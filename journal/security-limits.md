@@ -22,7 +22,7 @@ Each limit was read against that, for default settings. A fate with no link was 
 | a node | spoils a whole read of data without MACs | Within the promises: the read ends in an error before its last bytes. |
 | a node | is believed if a site and two more nodes are lost, or if only its site answers a repair | Beyond the code's tolerance, in which it counts as one more loss. |
 | a node | reads any fragment; delays repair; misstates itself or its totals; claims a guessed slot; calls a bucket write-once | Within the model. Each costs time or space, and none a right answer. |
-| a gateway | points a write-once key at other bytes with no warning | [fixed](bug-write-once-replaced-unwarned.md), but for [pieces whose key is absent](bug-write-once-pieces-unwarned.md) |
+| a gateway | points a write-once key at other bytes with no warning | [fixed](bug-write-once-replaced-unwarned.md), as are [pieces whose key is absent](bug-write-once-pieces-unwarned.md) |
 | a gateway | puts junk in the place of a dead disk's write-once fragment | The same cause as [a node's junk](bug-junk-passes-the-check.md). |
 | a gateway | lies in the status that it puts together; changes any metadata | Within the model. Other sites' gateways still warn. |
 | anyone | reads S3 secrets in a backup | A bug of the backups, and not of these rules. |

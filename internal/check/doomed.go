@@ -164,8 +164,8 @@ func (d *Doomed) unreadable(stripes []protocol.QuarantinedStripe) map[stripe.Ref
 	return refs
 }
 
-// unexplained leaves out what is ordinary in a write-once bucket: a piece of a write that was never finished, and
-// bytes that the key has in other stripes, after a second attempt or recoding.
+// unexplained leaves out only what loses nothing: bytes that the key has in other stripes, after a second attempt or recoding.
+// A piece whose key is absent is most likely of an aborted upload, but a thief can make a finished object look like one.
 func (d *Doomed) unexplained(ctx context.Context, site int, runs []run) (odd, differing []run) {
 	runs = runs[:min(len(runs), mostNamed)]
 	names := make([]catalog.Name, len(runs))
@@ -185,14 +185,15 @@ func (d *Doomed) unexplained(ctx context.Context, site int, runs []run) (odd, di
 		o := current[r.name()]
 		switch {
 		case o.Revision == 0 && !r.ends():
+			differing = append(differing, r)
 		case o.Revision == 0 || uses(o, r.Extent.Stripe):
 			odd = append(odd, r)
 		default:
 			replaced = append(replaced, pairOf(r, o, hashes[r.name()]))
 		}
 	}
-	stolen, differing := d.duplicates.judge(ctx, site, replaced)
-	return append(odd, stolen...), differing
+	stolen, other := d.duplicates.judge(ctx, site, replaced)
+	return append(odd, stolen...), append(differing, other...)
 }
 
 func uses(o catalog.Stored, id stripe.ID) bool {

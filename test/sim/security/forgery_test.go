@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -137,6 +138,10 @@ func TestOrdinaryGarbageInAWriteOnceBucketGoesWithNoWarning(t *testing.T) {
 		u, err := c.Clients[0].StartUpload(ctx, load.Object{Key: "aborted", Size: 6e6})
 		c.Must(err)
 		c.Must(errors.Join(u.SendPart(ctx, 5<<20), u.Abort(ctx)))
+		// Its part cannot be told from one of a stolen object, so it is named. Nothing else may be, and there is no alarm.
+		onlyTheAborted := func(p report.Problem) bool {
+			return p.Kind == report.ConflictingWriteOnce && strings.Contains(p.Text, "/aborted") && !strings.Contains(p.Text, raced.Key)
+		}
 		other := fixture.ClientOf(c, "ordinary", load.Credentials{})
 		defer other.Close()
 		c.Must(errors.Join(other.CreateBucket(ctx), other.Put(ctx, raced), other.Delete(ctx, raced.Key)))
@@ -144,11 +149,11 @@ func TestOrdinaryGarbageInAWriteOnceBucketGoesWithNoWarning(t *testing.T) {
 
 		c.Run("drain", c.Nodes("b")[0])
 		for began := time.Now(); time.Since(began) < grace; time.Sleep(5 * time.Second) {
-			if s := c.Status(); len(s.Problems) > 0 {
+			if s := c.Status(); len(s.Problems) != 1 || !onlyTheAborted(s.Problems[0]) {
 				t.Fatalf("%+v", s.Problems)
 			}
 		}
-		c.Await("it is erased", func(s *report.Status) bool { return reprieves(0)(s) && fixture.Has(11)(s) })
+		c.Await("it is erased", func(s *report.Status) bool { return reprieves(0)(s) && fixture.Has(11)(s) && len(s.Problems) == 0 })
 		c.Held("b")
 		c.Verify(c.Clients)
 	})

@@ -9,14 +9,12 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
 // A gateway's certificate moves a multipart object's record to another key, so that its trace stays in use, and releases its part.
 func TestAWriteOnceObjectThatLosesItsKeyAndOnlyItsPartsRaisesAWarning(t *testing.T) {
-	bug.Known(t, "write_once_pieces_unwarned")
 	labtest.Simulate(t, forgeable, func(t *testing.T, c *labtest.Cluster) {
 		o := load.Object{Key: "kept", Size: 1e6, Parts: load.Serial}
 		c.Must(c.Clients[0].Put(t.Context(), o))
