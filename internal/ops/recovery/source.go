@@ -49,6 +49,7 @@ func (r *restore) chooseBackup(ctx context.Context, lost []bool) error {
 	// What 0.1.0 wrote after its last backup has no verdicts. It is in the backup that the upgrade took.
 	beforeVerdicts := r.backup != nil && r.header.Positions == nil && slices.Contains(lost, true)
 	var unfetched error
+	noBackup, header := r.backup == nil && !r.Scheduled, r.header
 	if r.Scheduled || !r.TrustBackup && (beforeVerdicts || leavesGap()) {
 		unfetched = r.fetchLatest(ctx)
 	}
@@ -57,6 +58,8 @@ func (r *restore) chooseBackup(ctx context.Context, lost []bool) error {
 		return ctx.Err()
 	case r.Scheduled && unfetched != nil:
 		return fmt.Errorf("%w; start the gateways, name a backup file, or say --no-backup", unfetched)
+	case noBackup && leavesGap(): // only a backup that makes the restore exact is used against the operator's word
+		r.backup, r.header, r.report.Backup = nil, header, ""
 	case !r.Scheduled && r.fetched != nil:
 		r.warn("a gateway's backup was used, since the nodes no longer know of every change. To do without it, add --trust-backup")
 	}
@@ -67,7 +70,7 @@ func (r *restore) chooseBackup(ctx context.Context, lost []bool) error {
 	if unfetched != nil {
 		gap += fmt.Sprintf(" (%v)", unfetched)
 	}
-	if r.backup == nil { // which the operator has asked for
+	if noBackup { // which the operator has asked for
 		r.warn(gap)
 		return nil
 	}

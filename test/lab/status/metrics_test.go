@@ -55,7 +55,7 @@ func scrape(c *labtest.Cluster, job, addr string) (all []series) {
 
 // expressions finds every value of a key "expr" in a YAML or JSON file of deploy/.
 func expressions(c *labtest.Cluster, name string) (found []string) {
-	data, err := os.ReadFile(filepath.Join("..", "deploy", name))
+	data, err := os.ReadFile(filepath.Join("../../../deploy", name))
 	c.Must(err)
 	var root yaml.Node
 	c.Must(yaml.Unmarshal(data, &root))
