@@ -35,6 +35,7 @@ type change struct {
 
 	verdict  *Verdict              // if set, it is put on the nodes once the change has applied
 	released *backlog[stripe.Blob] // optional, for that
+	ended    *backlog[string]      // with released
 
 	applied stripe.Position // is known only if there is a verdict
 	follows *Link           // likewise

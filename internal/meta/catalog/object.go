@@ -194,6 +194,7 @@ type replacement struct {
 	cond        Condition
 	date        time.Time            // zero unless the caller has chosen it
 	released    backlog[stripe.Blob] // of the versions that it has met, which are all gone once it has applied
+	ended       backlog[string]      // the uploads that made those
 	tried       *snapshot            // what its last try saw
 }
 
@@ -212,7 +213,8 @@ func replacementReads(bucket, key string) []span {
 func (s *replacement) change(decide func(context.Context, bucketRecord, snapshot) (txn, error)) change {
 	key := objectKey(s.bucket, s.key)
 	return change{
-		group: s.c.groupOf(s.bucket, s.key), bucket: s.bucket, reads: replacementReads(s.bucket, s.key), record: key, decide: decide, released: &s.released,
+		group: s.c.groupOf(s.bucket, s.key), bucket: s.bucket, reads: replacementReads(s.bucket, s.key), record: key, decide: decide,
+		released: &s.released, ended: &s.ended,
 		release: func(kv *keyValue) []clientv3.Op {
 			old, _ := decodeObject(s.key, kv) // an unreadable record names no stripes
 			return s.release(old)
@@ -296,6 +298,9 @@ func follow(now, date, other time.Time) time.Time {
 func (s *replacement) release(old *Object) []clientv3.Op {
 	if old != nil {
 		s.released.add(mostReplaced, blobsOf(slices.Concat(old.Trace, old.Extents))...)
+	}
+	if old != nil && old.Upload != "" {
+		s.ended.add(mostReplaced, old.Upload)
 	}
 	switch g := s.c.groupOf(s.bucket, s.key); {
 	case old == nil:

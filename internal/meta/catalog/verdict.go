@@ -169,7 +169,7 @@ func (ch *change) decision() Verdict {
 	v := *ch.verdict
 	v.At, v.Follows = ch.applied, ch.follows
 	if ch.released != nil {
-		v.Released = slices.Compact(ch.released.take())
+		v.Released, v.Ended = slices.Compact(ch.released.take()), slices.Compact(ch.ended.take())
 	}
 	if len(ch.extents) == 0 {
 		v.Receipt = []byte(ch.receipt)

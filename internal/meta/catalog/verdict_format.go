@@ -49,6 +49,8 @@ type Verdict struct {
 	Follows *Link `cbor:"11,keyasint,omitempty"`
 	// Released are the blobs of the version that was deleted or replaced, or some. It says why those are half freed, and frees nothing.
 	Released []stripe.Blob `cbor:"12,keyasint,omitempty"`
+	// Ended are the uploads that made those versions. Their completions may have no verdicts of their own.
+	Ended []string `cbor:"18,keyasint,omitempty"`
 
 	// A verdict on a bucket, an upload or an empty part is stored again from time to time. It then has no Receipt, and At and Modified say when it was seen.
 	// So they do for a delete that found nothing in a crowded group.

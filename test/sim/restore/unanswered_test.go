@@ -376,3 +376,26 @@ func TestATornPartDisplacesNoAcknowledgedPart(t *testing.T) {
 		c.Must(client.Get(ctx, o))
 	})
 }
+
+// An upload is completed, and its gateway dies before the verdict. The object is then deleted, and its stripes are freed.
+func TestAnUploadWhoseObjectWasDeletedStaysClosedWithoutAVerdict(t *testing.T) {
+	labtest.Simulate(t, twoCatalogGroups, func(t *testing.T, c *labtest.Cluster) {
+		ctx, client, o := t.Context(), c.At("b")[0], load.Object{Key: "scene", Size: 3000}
+		u := beginRawUpload(t, c, client, o, nil)
+		c.Must(u.send(ctx))
+		rollBack := copyBothGroups(c)
+		began := time.Now().Add(-time.Second / 2)
+		c.Must(u.complete(ctx))
+		fixture.FreeAsHealers(t, c, func(id stripe.ID, _ topology.SiteID, _ code.Position) bool {
+			return !fixture.VerdictBefore(id, began)
+		})
+		c.Must(client.Delete(ctx, o.Key))
+		rollBack()
+
+		fixture.RestoreMetadata(c, "--no-backup", "--trust-backup") // since the nodes remember that a verdict was freed
+		time.Sleep(15 * time.Second)
+		if open := fixture.CountOpenUploads(t, client); open > 0 {
+			t.Errorf("it is open again, and to complete it gives %v", u.complete(ctx))
+		}
+	})
+}
