@@ -9,8 +9,9 @@
 //   - A fragment counts as missing only if, after the node was asked, a quorum of the catalog still had the same
 //     version of the object, and a quorum of the map still had the same holders. Deletes, overwrites, recoding and
 //     repair all change one of those before anything is erased, so they raise no alarm.
-//   - An object is unreadable only by what nodes said that they lack, and by nodes that their healer has found dead.
-//   - Nothing here erases or writes data.
+//   - An object is unreadable only by what nodes said that they lack, by nodes that their healer has found dead,
+//     and by fragments whose manifest most of the stripe's positions contradict.
+//   - Nothing here writes data. Only a check that reads has any discarded: rot, and what loses a dispute.
 package check
 
 import (
@@ -117,6 +118,7 @@ func (c *Checker) Look(ctx context.Context, objects []catalog.Stored, depth prot
 	var sites sync.WaitGroup
 	// An answer also lists the sites that its gateway would need and does not reach. The best placed gateway counts.
 	cutOff := make(map[volume.ID]code.Set)
+	votes := make(ballots)
 	for site, refs := range bySite {
 		sites.Go(func() {
 			for some := range slices.Chunk(refs, atOnce) {
@@ -137,6 +139,7 @@ func (c *Checker) Look(ctx context.Context, objects []catalog.Stored, depth prot
 					}
 				}
 				seen.merge(answer)
+				votes.add(q, answer)
 				mu.Unlock()
 			}
 		})
@@ -144,6 +147,7 @@ func (c *Checker) Look(ctx context.Context, objects []catalog.Stored, depth prot
 	sites.Wait()
 	maps.DeleteFunc(cutOff, func(_ volume.ID, s code.Set) bool { return s.Empty() })
 	seen.merge(&protocol.Inspection{Silent: cutOff})
+	seen.count(votes)
 	return seen
 }
 
@@ -182,7 +186,7 @@ type Result struct {
 	Unreachable []string `json:"unreachable"` // those of the degraded that cannot be read until absent nodes answer
 }
 
-// Run examines every object of a walk, and adds what is unreadable or in danger to the register.
+// Run examines every object of a walk, and adds what is unreadable or in danger to the register. It has forged fragments mended.
 func (c *Checker) Run(ctx context.Context, w catalog.Walk, depth protocol.Depth, r Register, progress func(int64)) (*Result, error) {
 	result := &Result{Unreadable: []string{}, Degraded: []string{}, InDanger: []string{}, Unreachable: []string{}}
 	for done := false; !done; progress(result.Checked) {
@@ -210,6 +214,7 @@ func (c *Checker) Run(ctx context.Context, w catalog.Walk, depth protocol.Depth,
 			}
 		}
 		_, _ = r.enter(ctx, grades) // a map that takes no writes is a problem in the status already
+		c.settle(ctx, found)
 		result.Checked, done = result.Checked+int64(len(objects)), end
 	}
 	slices.Sort(result.Unreadable)

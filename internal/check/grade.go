@@ -54,6 +54,9 @@ type Sighting struct {
 	protocol.Inspection
 
 	dead func(topology.NodeID) bool
+
+	outvoted  map[stripe.ID]code.Set // have a fragment, but not the one that most holders describe; also in Lacking
+	undecided map[stripe.ID]bool     // the holders differ on the manifest, and none has a majority
 }
 
 func newSighting(m *clustermap.Snapshot, c *topology.Cluster) *Sighting {
@@ -82,6 +85,9 @@ func (s *Sighting) grade(o catalog.Stored, away func(*volume.Volume) code.Set) G
 	dead := func(v *volume.Volume) code.Set { return away(v).Intersect(v.Where(s.dead)) }
 	if grade == Unreadable && s.gradeWithout(o, dead) != Unreadable {
 		return Unreachable
+	}
+	if slices.ContainsFunc(o.Extents, func(e stripe.Extent) bool { return s.undecided[e.Stripe] }) {
+		return max(grade, Unreachable)
 	}
 	return grade
 }

@@ -46,7 +46,10 @@ func (s Site) Inspect(ctx context.Context, q *protocol.InspectRequest) (*protoco
 			questions[node].Slots = append(questions[node].Slots, protocol.SlotStripes{Slot: slot, Stripes: v.Stripes})
 		}
 	}
-	all := &protocol.Inspection{Silent: map[volume.ID]code.Set{}, Lacking: map[stripe.ID]code.Set{}, Manifests: map[code.Position][]byte{}}
+	all := &protocol.Inspection{
+		Silent: map[volume.ID]code.Set{}, Lacking: map[stripe.ID]code.Set{},
+		Manifests: map[code.Position][]byte{}, Holders: map[stripe.ID][]protocol.Holders{},
+	}
 	var mu sync.Mutex
 	var nodes sync.WaitGroup
 	var took []time.Duration // in ascending order
@@ -67,7 +70,7 @@ func (s Site) Inspect(ctx context.Context, q *protocol.InspectRequest) (*protoco
 			}
 			for i, asked := range q.Slots {
 				v, p := asked.Slot.Volume, code.Position(asked.Slot.Position)
-				if err != nil || len(absent.Stripes) != len(q.Slots) {
+				if err != nil || !answers(absent, q, i) {
 					all.Silent[v] = all.Silent[v].With(p)
 					continue
 				}
@@ -77,6 +80,9 @@ func (s Site) Inspect(ctx context.Context, q *protocol.InspectRequest) (*protoco
 				for _, id := range absent.Stripes[i] {
 					all.Lacking[id] = all.Lacking[id].With(p)
 				}
+				if q.Depth == protocol.OnDisk {
+					addHolder(all, asked, absent.Hashes[i])
+				}
 			}
 		})
 	}
@@ -85,6 +91,12 @@ func (s Site) Inspect(ctx context.Context, q *protocol.InspectRequest) (*protoco
 		all.Took = took[len(took)/2]
 	}
 	return all, nil
+}
+
+// answers says whether a node has said all that it was asked about slot i.
+func answers(a *protocol.Absent, q *protocol.HaveRequest, i int) bool {
+	hashed := i < len(a.Hashes) && len(a.Hashes[i]) == len(q.Slots[i].Stripes)
+	return len(a.Stripes) == len(q.Slots) && (hashed || q.Depth != protocol.OnDisk)
 }
 
 // Gateways asks other sites, each through the gateway that answered last.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -19,10 +20,15 @@ func (n *node) have(ctx context.Context, q *protocol.HaveRequest) (*protocol.Abs
 		return nil, err // its index may still answer, from memory
 	}
 	absent := &protocol.Absent{Stripes: make([][]stripe.ID, len(q.Slots)), Manifests: map[code.Position][]byte{}}
+	if q.Depth == protocol.OnDisk {
+		absent.Hashes = make([][]protocol.ManifestHash, len(q.Slots))
+	}
 	for i, s := range q.Slots {
 		for _, id := range s.Stripes {
 			manifest, err := n.lookFor(ctx, s.Slot, id, q)
-			if manifest != nil {
+			if q.Depth == protocol.OnDisk {
+				absent.Hashes[i] = append(absent.Hashes[i], manifestHash(manifest))
+			} else if manifest != nil {
 				absent.Manifests[code.Position(s.Slot.Position)] = manifest
 			}
 			if errors.Is(err, store.ErrNotFound) {
@@ -38,6 +44,14 @@ func (n *node) have(ctx context.Context, q *protocol.HaveRequest) (*protocol.Abs
 	return absent, nil
 }
 
+func manifestHash(manifest []byte) protocol.ManifestHash {
+	if manifest == nil {
+		return protocol.ManifestHash{}
+	}
+	return protocol.ManifestHash(stripe.Fingerprint(manifest))
+}
+
+// lookFor gives a manifest for WithManifest, and for OnDisk if the fragment matches its proof there.
 func (n *node) lookFor(ctx context.Context, slot volume.Slot, id stripe.ID, q *protocol.HaveRequest) (manifest []byte, err error) {
 	length, err := n.store.Length(slot, id)
 	if err == nil && q.Depth == protocol.WithManifest {
@@ -51,11 +65,19 @@ func (n *node) lookFor(ctx context.Context, slot volume.Slot, id stripe.ID, q *p
 			return nil, err
 		}
 	}
+	// A forger can match a digest. But whole copies share one proof, so a failed proof discards nothing without a vote.
+	prove := func(w store.Want) {
+		if _, err := verified(slot, w.Manifest, w.Dst, forForgery); err == nil {
+			manifest = bytes.Clone(w.Manifest)
+		}
+	}
 	// An operator is waiting, as a client would be.
-	read := func() error { return n.examine(nil, slot, q.Against, stripe.Entry{ID: id, Length: uint32(length)}) }
+	read := func() error {
+		return n.examine(nil, slot, q.Against, prove, stripe.Entry{ID: id, Length: uint32(length)})
+	}
 	if err := n.disk.Do(ctx, queue.Client, length, read); err != nil {
 		return nil, err
 	}
 	_, err = n.store.Length(slot, id) // a bad one has been thrown away
-	return nil, err
+	return manifest, err
 }

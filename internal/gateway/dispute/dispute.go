@@ -1,8 +1,8 @@
 // Package dispute has forged fragments discarded, so that repair makes them again.
 //
-// A forged fragment matches a forged manifest, so its node and the scrub take it for sound. It shows only when a read
-// is wrong with it and right without. The holders' manifests are then put to the vote. A node whose manifest loses
-// tests its fragment against the one that won, and treats a mismatch as it would rot.
+// A forged fragment matches a forged manifest, so its node and the scrub take it for sound. It shows when a read
+// is wrong with it and right without, or when a check compares the holders' manifests. Those are then put to the vote.
+// A node whose manifest loses tests its fragment against the one that won, and treats a mismatch as it would rot.
 //
 // A manifest wins with more than half of all the volume's positions, whether they answer or not. No site has so many.
 package dispute
@@ -29,8 +29,9 @@ type Inspect func(context.Context, topology.SiteID, *protocol.InspectRequest) (*
 type Queue chan disputed
 
 type disputed struct {
-	volume *volume.Volume
-	stripe stripe.ID
+	volume   *volume.Volume
+	stripe   stripe.ID
+	suspects code.Set // are tested even if they have the manifest that wins
 }
 
 // NewQueue returns an empty one.
@@ -39,7 +40,7 @@ func NewQueue() Queue { return make(Queue, mostWaiting) }
 // Add does not wait. A stripe that finds no room is added again by the next read that meets it.
 func (q Queue) Add(v *volume.Volume, id stripe.ID) {
 	select {
-	case q <- disputed{v, id}:
+	case q <- disputed{volume: v, stripe: id}:
 	default:
 	}
 }
@@ -56,6 +57,11 @@ func (q Queue) Run(ctx context.Context, inspect Inspect, log *slog.Logger) {
 			}
 		}
 	}
+}
+
+// Settle holds a stripe's vote at once. The suspects test their fragments too, whichever manifest they have.
+func Settle(ctx context.Context, inspect Inspect, v *volume.Volume, id stripe.ID, suspects code.Set) {
+	disputed{v, id, suspects}.settle(ctx, inspect)
 }
 
 func (d disputed) settle(ctx context.Context, inspect Inspect) (outvoted code.Set) {
@@ -75,17 +81,20 @@ func (d disputed) settle(ctx context.Context, inspect Inspect) (outvoted code.Se
 	for _, site := range v.Sites {
 		maps.Copy(manifests, ask(site, v.Positions(site), protocol.InspectRequest{Depth: protocol.WithManifest}))
 	}
-	winner, outvoted := elect(manifests, len(v.Nodes))
+	winner, outvoted := Elect(manifests, len(v.Nodes))
+	if winner == nil {
+		return outvoted
+	}
 	for _, site := range v.Sites {
-		if here := outvoted.Intersect(v.Positions(site)); !here.Empty() {
+		if here := outvoted.Union(d.suspects).Intersect(v.Positions(site)); !here.Empty() {
 			ask(site, here, protocol.InspectRequest{Depth: protocol.OnDisk, Against: winner})
 		}
 	}
 	return outvoted
 }
 
-// elect gives the manifest that wins, if any does, and the positions that have another.
-func elect(manifests map[code.Position][]byte, positions int) (winner []byte, outvoted code.Set) {
+// Elect gives the manifest that wins, if any does, and the positions that have another. Hashes may stand for the manifests.
+func Elect(manifests map[code.Position][]byte, positions int) (winner []byte, outvoted code.Set) {
 	for _, candidate := range manifests {
 		var others code.Set
 		for p, m := range manifests {

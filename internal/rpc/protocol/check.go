@@ -15,7 +15,7 @@ type Depth uint8
 // The depths.
 const (
 	InIndex      Depth = iota
-	OnDisk             // read it, and compare it with its write-time digest
+	OnDisk             // read it, compare it with its write-time digest, and give its ManifestHash
 	Demand             // as InIndex, and it ought to be there: if not, tell the healer as of any other damage
 	WithManifest       // as InIndex, and give its manifest. This is for one stripe
 )
@@ -40,6 +40,16 @@ type SlotStripes struct {
 type Absent struct {
 	Stripes   [][]stripe.ID            `cbor:"1,keyasint,omitzero"`
 	Manifests map[code.Position][]byte `cbor:"2,keyasint,omitzero"` // of the others, if they were asked for
+	Hashes    [][]ManifestHash         `cbor:"3,keyasint,omitzero"` // for OnDisk: by slot and stripe, in the order of the question
+}
+
+// ManifestHash is the stripe.Fingerprint of a fragment's manifest. It is zero unless the fragment matches its proof there.
+type ManifestHash [12]byte
+
+// Holders are the positions that give the same hash for a stripe.
+type Holders struct {
+	Hash      ManifestHash `cbor:"1,keyasint,omitzero"`
+	Positions code.Set     `cbor:"2,keyasint,omitzero"`
 }
 
 // InspectRequest has a gateway put a HaveRequest to the nodes of its site.
@@ -57,11 +67,12 @@ type VolumeStripes struct {
 	Stripes []stripe.ID       `cbor:"4,keyasint,omitzero"`
 }
 
-// Inspection lists only the positions that are amiss.
+// Inspection lists the positions that are amiss, and of the others only what the depth asks for.
 type Inspection struct {
 	Silent  map[volume.ID]code.Set `cbor:"1,keyasint,omitzero"`
 	Lacking map[stripe.ID]code.Set `cbor:"2,keyasint,omitzero"`
 	Took    time.Duration          `cbor:"3,keyasint,omitzero"` // by the median node that answered
 
 	Manifests map[code.Position][]byte `cbor:"4,keyasint,omitzero"` // of all that have the stripe, if they were asked for
+	Holders   map[stripe.ID][]Holders  `cbor:"5,keyasint,omitzero"` // for OnDisk; one for a stripe on which the site's nodes agree
 }
