@@ -18,7 +18,7 @@ type checkCmd struct {
 	Within string `arg:"" optional:"" name:"bucket[/prefix]" help:"What to check (default: everything)."`
 	// Read also finds rot that the scrub has not reached. It is off because it reads the disks at a client's priority: 4.2 s against
 	// 0.6 s for 5,000 small objects in a lab. Use it when you doubt the disks. See journal/catalog-to-disks.md.
-	Read bool `help:"Read every fragment and compare it with its digest, in place of asking the nodes' indexes."`
+	Read bool `help:"Read every fragment to find rot and forgeries, in place of asking the nodes' indexes."`
 	clusterFlags
 }
 
