@@ -188,6 +188,10 @@ func readRelease(t *testing.T, file string) {
 	if s := c.Healed(); s.Repair.RebuiltBytes > 0 { // which would hide a disk that could not be read
 		t.Errorf("repair counts %+v", s.Repair.Totals)
 	}
+	var read struct{ Degraded []string }
+	if err := json.Unmarshal(c.Run("check", "--read", "--json"), &read); err != nil || len(read.Degraded) > 0 {
+		t.Errorf("a check that reads finds %v degraded: %v", read.Degraded, err)
+	}
 
 	fixture.EraseMembers(c, "")
 	if r := fixture.RestoreMetadata(c, filepath.Join(c.Dir, "backup"), "--trust-backup"); int(r.FromBackup) != len(has.Objects)+1 {
