@@ -346,11 +346,9 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [log-hides-lost-pack](bug-log-hides-lost-pack.md) | fixed | The release of one part could pass for the delete of a stripe that it shared, if the catalog then lost the object. |
 | [backdated-tokens](bug-backdated-tokens.md) | fixed | A stolen healer that turned verdicts off and backdated a group's tokens had a restore repeat an old delete. |
 | [healer-lifts-fence](bug-healer-lifts-fence.md) | fixed | A healer's certificate could delete a group's fence, revoke any lease, and rewrite other sites' parts of the map. |
-| [write-once-replaced-unwarned](bug-write-once-replaced-unwarned.md) | **open** | A gateway's certificate can point a write-once key at other bytes. The true ones go after the grace period, with no warning. |
 | [junk-passes-the-check](bug-junk-passes-the-check.md) | fixed | Junk that a hostile node had stored with a manifest to match passed `regrow check --read`. |
 | [write-once-pieces-unwarned](bug-write-once-pieces-unwarned.md) | **open** | A gateway's certificate can take a write-once object's key away, and have all its stripes but the last erased with no warning. |
 | [write-once-replaced-unwarned](bug-write-once-replaced-unwarned.md) | fixed | A gateway's certificate could point a write-once key at other bytes. The true ones went after the grace period, with no warning. |
-| [junk-passes-the-check](bug-junk-passes-the-check.md) | **open** | Junk that a hostile node has stored with a manifest to match passes the scrub and `regrow check --read`. |
 | [healer-stops-writes](bug-healer-stops-writes.md) | **open** | A healer's certificate can fence a group for no reason, which stops every site's clients. |
 | [missed-deletes-look-lost](bug-missed-deletes-look-lost.md) | fixed | If most holders were replaced in three sites while objects were deleted, a new leader named those as lost, and the erasing stopped. |
 | [forged-move-erases-thinned-object](bug-forged-move-erases-thinned-object.md) | fixed | A forged move had a site erase an object that the catalog had lost, if the site lacked a quarter of its fragments. |
