@@ -281,6 +281,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [backups-copy-set-aside](bug-backups-copy-set-aside.md) | fixed | A merge with a backup set a recoded object aside, if an earlier merge had done so with its old copy. |
 | [slow-clock-behind-a-backup](bug-slow-clock-behind-a-backup.md) | fixed | If a group went back within seconds of a backup, a restore from that could undo a change that a slow clock had dated before it. |
 | [second-restore-drops-keys](bug-second-restore-drops-keys.md) | fixed | A restore that was run again dropped keys whose last PUT had got no answer, with their acknowledged versions. |
+| [ended-upload-returns](bug-ended-upload-returns.md) | fixed | An upload whose completion had got no verdict, and whose object had been deleted, came back open and empty from a restore. |
 | [torn-write-displaces](bug-torn-write-displaces.md) | fixed | A restore let a PUT that had not reached all its nodes replace an acknowledged one. The loss of one site then gave 503. |
 | [old-nodes-outlast-deletes](bug-old-nodes-outlast-deletes.md) | fixed | If most of an emptied volume's former holders are started for a restore, it stops, or with a lost map brings deleted objects back. |
 | [unstarted-nodes-stop-service](bug-unstarted-nodes-stop-service.md) | fixed | If over half of the nodes in the topology were yet to be installed, or long dead, a restarted gateway gave 503, nothing was freed, and a new healer repaired nothing. |
@@ -347,8 +348,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [backdated-tokens](bug-backdated-tokens.md) | fixed | A stolen healer that turned verdicts off and backdated a group's tokens had a restore repeat an old delete. |
 | [healer-lifts-fence](bug-healer-lifts-fence.md) | fixed | A healer's certificate could delete a group's fence, revoke any lease, and rewrite other sites' parts of the map. |
 | [write-once-pieces-unwarned](bug-write-once-pieces-unwarned.md) | fixed | A gateway's certificate could take a write-once object's key away, and have all its stripes but the last erased with no warning. |
+| [junk-passes-the-check](bug-junk-passes-the-check.md) | fixed | Junk that a hostile node had stored with a manifest to match passed `regrow check --read`. |
 | [write-once-replaced-unwarned](bug-write-once-replaced-unwarned.md) | fixed | A gateway's certificate could point a write-once key at other bytes. The true ones went after the grace period, with no warning. |
-| [junk-passes-the-check](bug-junk-passes-the-check.md) | **open** | Junk that a hostile node has stored with a manifest to match passes the scrub and `regrow check --read`. |
 | [healer-stops-writes](bug-healer-stops-writes.md) | **open** | A healer's certificate can fence a group for no reason, which stops every site's clients. |
 | [missed-deletes-look-lost](bug-missed-deletes-look-lost.md) | fixed | If most holders were replaced in three sites while objects were deleted, a new leader named those as lost, and the erasing stopped. |
 | [forged-move-erases-thinned-object](bug-forged-move-erases-thinned-object.md) | fixed | A forged move had a site erase an object that the catalog had lost, if the site lacked a quarter of its fragments. |
