@@ -366,9 +366,14 @@ func TestNoTopologyIsAppliedThatCannotBeRead(t *testing.T) {
 			}
 			return string(wide)
 		})
-		if !strings.Contains(fmt.Sprint(err), "UTF-8") || c.Map().Edition.Version > 1 {
-			t.Errorf("it gives %v, and the map has version %d", err, c.Map().Edition.Version)
+		c.Must(err) // a file in UTF-16 is as good as any other
+		applied := c.Map().Edition
+		cluster, err := applied.Parse()
+		c.Must(err)
+		if cluster.Process("a-gateway2") != nil || !slices.Contains(applied.RemovedNames(), "a-gateway2") {
+			t.Errorf("version %d has not removed the gateway", applied.Version)
 		}
+		c.Await("the gateways run it", func(s *report.Status) bool { return s.Topology == uint64(applied.Version) })
 	})
 }
 
