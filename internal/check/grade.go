@@ -36,11 +36,11 @@ func gradeExtent(c *code.Code, e stripe.Extent, lost code.Set) Grade {
 		return InDanger
 	}
 	// A small object may lie wholly in what is left of its stripe.
-	from, _ := e.MACs()
-	if !e.MayHaveMACs() || from < 0 {
-		from = int(e.Offset)
+	from := int(e.Offset)
+	if e.HasMACTable() {
+		from, _ = e.MACTable()
 	}
-	for _, w := range c.Windows(int(max(e.PartSize, 1)), from, int(e.Offset)-from+stripe.Framed(int(e.Length))) {
+	for _, w := range c.Windows(int(max(e.PartSize, 1)), from, e.End()-from) {
 		if _, err := c.PlanRead(w.First, w.Count, code.Situation{Unusable: lost}); err != nil {
 			return Unreadable
 		}

@@ -51,7 +51,7 @@ func TestPackedPartsAndSmallObjectsGiveExactBytes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := start(t, o)
 			var writes []*future[*version]
-			sizes := around(1, stripe.BlockSize, stripe.BlockStride, 2*stripe.BlockSize, topology.DefaultCopiesUpTo-1)
+			sizes := around(1, stripe.BlockSize, stripe.Authenticated.Stride(), 2*stripe.BlockSize, topology.DefaultCopiesUpTo-1)
 			for _, size := range sizes {
 				writes = append(writes, later(func() (*version, error) { return c.tryWrite(fmt.Sprint(size), content(size)) }))
 			}

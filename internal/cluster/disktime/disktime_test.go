@@ -19,8 +19,8 @@ func TestTheLoadCostsWhatSumsByHandSay(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	// An image is 48 fragments of 2 MB, so a range of 1 MB touches one and a half, and fetches 6 bytes of MAC for each of its 3,663 blocks.
-	near(t, "a range", Reference.Busy(Load{Ranges: 1, RangeBytes: 1e6, ImageBytes: 60e6}.Reading(c)), 2.5*0.008+0.005+6*3663/Rate)
+	// An image is 48 fragments of 2 MB, so a range of 1 MB touches one and a half.
+	near(t, "a range", Reference.Busy(Load{Ranges: 1, RangeBytes: 1e6, ImageBytes: 60e6}.Reading(c)), 1.5*0.008+0.005)
 	near(t, "a whole image, read", Reference.Busy(Load{Ranges: 1, RangeBytes: 60e6, ImageBytes: 60e6}.Reading(c)), 30*0.018)
 	near(t, "an image", Reference.Busy(Load{Images: 1, ImageBytes: 60e6}.Steady(c)), 48*(3*0.008+0.01))
 	near(t, "small objects", Reference.Busy(Load{SmallReads: 1, SmallPuts: 1}.Steady(c)), 0.008+0.85*3*0.008)

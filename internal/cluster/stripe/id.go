@@ -90,7 +90,7 @@ type Entry struct {
 
 // Possible says whether a stripe of this code can have fragments of the entry's length.
 func (e Entry) Possible(c *code.Code) bool {
-	const mostData = MaxRun + MaxRun/4 // with its label and checksums, and to spare
+	const mostData = MaxRun + MaxRun/4 // with its label and trailers, and to spare
 	return e.Length > 0 && int(e.Length)%c.Parts() == 0 && int(e.Length) <= c.Parts()*c.PartSize(mostData)
 }
 
@@ -102,8 +102,9 @@ type Extent struct {
 	Volume   volume.ID
 	PartSize uint32 // the stripe's geometry, so that a read needs no header
 	Offset   uint32 // where in the stripe the run's first block starts
-	Length   uint32 // the object's bytes in the run, without checksums
+	Length   uint32 // the object's bytes in the run, without trailers
 	Key      KeyID  // of its MACs
+	Framing  Framing
 }
 
 // RefsOf gives each extent's stripe.
@@ -135,9 +136,9 @@ type Label struct {
 	Start  int64  `cbor:"6,keyasint,omitempty"` // the extent's offset in the object or part
 	Length uint32 `cbor:"7,keyasint,omitempty"`
 	Last   bool   `cbor:"8,keyasint,omitempty"`
-	// MACs is how many the padding has room for. It is the same in all runs of a write: a restore knows them by their offset.
-	MACs int `cbor:"12,keyasint,omitempty"`
-	// MACKey is the key that made them.
+	// Key 12 was the length of 0.1.1's table of MACs.
+	Framing Framing `cbor:"16,keyasint,omitempty"`
+	// MACKey is the key that made the MACs.
 	MACKey KeyID `cbor:"15,keyasint,omitempty"`
 	// Cluster is the one that wrote it.
 	Cluster topology.ClusterID `cbor:"14,keyasint,omitempty"`

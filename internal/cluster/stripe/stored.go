@@ -28,14 +28,26 @@ func (id ID) band() int {
 	return (int(id.Seq()) - firstBand) / bandWidth
 }
 
+// HasMACTable says whether 0.1.1 wrote the extent. That put the MACs of all its blocks together, at the end of its label's padding.
+func (e Extent) HasMACTable() bool {
+	offset, _ := e.MACTable()
+	return e.Framing == Checksummed && e.Stripe.band() >= 0 && offset > 0
+}
+
+// MACTable gives the range of the stripe that holds those MACs.
+func (e Extent) MACTable() (offset, length int) {
+	length = BlocksIn(int(e.Length)) * MACSize
+	return int(e.Offset) - sumSize - length, length
+}
+
 // There is an extent for every object, so it is stored as an array. That is in records, backups and stripes, which
-// no one version covers. So its own first byte tells the layout of 0.1.0 and 0.1.1, which ends before Key.
-const fiveElements, sixElements = 0x85, 0x86
+// no one version covers. So its own first byte tells the layout of 0.1.0 and 0.1.1, which ends before Key and Framing.
+const fiveElements, sevenElements = 0x85, 0x87
 
 // UnmarshalCBOR reads both layouts.
 func (e *Extent) UnmarshalCBOR(stored []byte) error {
 	if stored[0] == fiveElements {
-		stored = slices.Concat([]byte{sixElements}, stored[1:], []byte{0})
+		stored = slices.Concat([]byte{sevenElements}, stored[1:], []byte{0, byte(Checksummed)})
 	}
 	type plain Extent
 	return cbor.Unmarshal(stored, (*plain)(e))

@@ -12,28 +12,38 @@ import (
 	"github.com/regrow-archive/regrow/code"
 )
 
-func sealed(id ID, object []byte) ([]byte, Extent) {
-	label := Label{Bucket: "b", Key: "k", Length: uint32(len(object)), Last: true}
-	data := make([]byte, label.Room()+Framed(len(object)))
+var testKey = NewKey("secret")
+
+func sealed(f Framing, id ID, object []byte) ([]byte, Extent) {
+	label := Label{Bucket: "b", Key: "k", Length: uint32(len(object)), Last: true, Framing: f, MACKey: testKey.ID()}
+	data := make([]byte, label.RunSize(len(object)))
 	for i, block := range slices.Collect(slices.Chunk(object, BlockSize)) {
-		copy(data[label.Room()+i*BlockStride:], block)
+		copy(data[label.Room()+i*f.Stride():], block)
 	}
-	return data, Extent{Stripe: id, Offset: uint32(SealRun(id, data, 0, label)), Length: label.Length}
+	return data, label.Extent(Ref{ID: id}, 0, testKey.SealRun(id, data, 0, label))
 }
 
 func TestAnyBlocksOfARunOpen(t *testing.T) {
+	t.Run("checksummed", func(t *testing.T) { openAnyBlocks(t, Checksummed) })
+	t.Run("authenticated", func(t *testing.T) { openAnyBlocks(t, Authenticated) })
+}
+
+func openAnyBlocks(t *testing.T, f Framing) {
 	id := NewBlob(3, time.Now()).Stripe(7)
 	for _, size := range []int{1, BlockSize - 1, BlockSize, BlockSize + 1, 3*BlockSize + 5} {
 		object := make([]byte, size)
 		rand.Read(object)
-		data, e := sealed(id, object)
+		data, e := sealed(f, id, object)
 		if l, first, err := ParseRun(id, data, 0); err != nil || l.Key != "k" || int(l.Length) != size || first != int(e.Offset) {
 			t.Fatalf("%d bytes: label %+v, %v", size, l, err)
 		}
 		for last := range (size + BlockSize - 1) / BlockSize {
 			for first := range last + 1 {
 				offset, length := e.Blocks(first, last)
-				got, err := OpenBlocks(id, offset, bytes.Clone(data[offset:offset+length]))
+				if f == Authenticated && !testKey.Vouches(e, first, data[offset:offset+length], nil) {
+					t.Fatalf("%d bytes: blocks %d to %d lack their MACs", size, first, last)
+				}
+				got, err := f.Open(id, offset, bytes.Clone(data[offset:offset+length]))
 				if err != nil || !bytes.Equal(got, object[first*BlockSize:min(size, (last+1)*BlockSize)]) {
 					t.Fatalf("%d bytes, blocks %d to %d: %v", size, first, last, err)
 				}
@@ -44,19 +54,34 @@ func TestAnyBlocksOfARunOpen(t *testing.T) {
 
 func TestBlocksOfAnotherStripeOrPlaceDoNotOpen(t *testing.T) {
 	blob := NewBlob(0, time.Now())
-	data, e := sealed(blob.Stripe(0), make([]byte, 2*BlockSize))
+	data, e := sealed(Authenticated, blob.Stripe(0), make([]byte, 2*BlockSize))
 	offset, length := e.Blocks(0, 0)
 	block := func() []byte { return bytes.Clone(data[offset : offset+length]) }
 	flipped := block()
 	flipped[100] ^= 1
-	_, otherStripe := OpenBlocks(blob.Stripe(1), offset, block())
-	_, otherPlace := OpenBlocks(e.Stripe, offset+BlockStride, block())
-	_, rotten := OpenBlocks(e.Stripe, offset, flipped)
-	_, zeros := OpenBlocks(e.Stripe, offset, make([]byte, length))
+	_, otherStripe := e.Framing.Open(blob.Stripe(1), offset, block())
+	_, otherPlace := e.Framing.Open(e.Stripe, offset+e.Framing.Stride(), block())
+	_, rotten := e.Framing.Open(e.Stripe, offset, flipped)
+	_, zeros := e.Framing.Open(e.Stripe, offset, make([]byte, length))
 	for i, err := range []error{otherStripe, otherPlace, rotten, zeros} {
 		if !errors.Is(err, ErrChecksum) {
 			t.Errorf("case %d: %v", i, err)
 		}
+	}
+}
+
+func TestAMACHoldsOnlyForItsKeyItsBytesAndItsPlace(t *testing.T) {
+	data, e := sealed(Authenticated, ID{1}, make([]byte, 2*BlockSize))
+	block, elsewhere := e.Framing.Frames(data[e.Offset:], 1, 1), e
+	elsewhere.Stripe = ID{2}
+	if NewKey("another").Vouches(e, 1, block, nil) || testKey.Vouches(e, 0, block, nil) || testKey.Vouches(elsewhere, 1, block, nil) {
+		t.Error("a block passes under another key, or in another place")
+	}
+	label, _, _ := ParseRun(e.Stripe, data, 0)
+	block[0] ^= 1
+	SealRun(e.Stripe, data, 0, *label) // as a node can
+	if err := e.Framing.Check(e.Stripe, int(e.Offset), data[e.Offset:]); err != nil || testKey.Vouches(e, 0, data[e.Offset:], nil) {
+		t.Errorf("a forged block should have its checksum, and not its MAC: %v", err)
 	}
 }
 
@@ -70,13 +95,14 @@ func FuzzManifest(f *testing.F) {
 }
 
 func FuzzRun(f *testing.F) {
-	data, _ := sealed(ID{}, []byte("hello"))
+	data, _ := sealed(Authenticated, ID{}, []byte("hello"))
 	f.Add(data, uint16(0))
 	f.Fuzz(func(t *testing.T, b []byte, offset uint16) {
 		if l, first, err := ParseRun(ID{}, b, int(offset)); err == nil && l != nil && first > len(b) {
 			t.Fatal("the first block starts after the end")
 		}
-		OpenBlocks(ID{}, int(offset), b)
+		Checksummed.Open(ID{}, int(offset), b)
+		Authenticated.Open(ID{}, int(offset), b)
 	})
 }
 

@@ -7,8 +7,6 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 
 // mostRuns bounds the reads that one range with holes is cut into.
@@ -34,7 +32,7 @@ func newCache(size int64) *cache {
 	return &cache{hot: newHot(size), flights: make(map[blockKey]*flight)}
 }
 
-// fetcher reads verified blocks, with their checksums, into memory of just that length.
+// fetcher reads verified blocks, with their trailers, into memory of just that length.
 type fetcher func(ctx context.Context, run blocks, into []byte) error
 
 // through puts blocks into framed. It fetches those that are neither kept nor on their way, and keeps only the far ones.
@@ -44,12 +42,12 @@ func (c *cache) through(ctx context.Context, b blocks, far []bool, framed []byte
 	lacking := make([]bool, b.count())
 	for i := range lacking {
 		lacking[i] = kept[i] == nil && (flights[i] == nil || flights[i] == mine)
-		kept[i].copyTo(frames(framed, i, i))
+		kept[i].copyTo(b.Framing.Frames(framed, i, i))
 	}
 	err := fetchRuns(ctx, b, lacking, framed, fetch)
 	for i, f := range flights {
 		if f == mine && err == nil {
-			mine.blocks[b.first+i] = newBlock(frames(framed, i, i))
+			mine.blocks[b.first+i] = newBlock(b.Framing, b.Framing.Frames(framed, i, i))
 		}
 	}
 	// Every read lands its own flight before it waits for another, so none can wait in a circle.
@@ -67,7 +65,7 @@ func (c *cache) through(ctx context.Context, b blocks, far []bool, framed []byte
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		lacking[i] = !f.blocks[b.first+i].copyTo(frames(framed, i, i)) // its reader may have gone away
+		lacking[i] = !f.blocks[b.first+i].copyTo(b.Framing.Frames(framed, i, i)) // its reader may have gone away
 	}
 	return fetchRuns(ctx, b, lacking, framed, fetch)
 }
@@ -110,15 +108,11 @@ func (c *cache) land(b blocks, flights []*flight, mine *flight) {
 	}
 }
 
-func frames(framed []byte, first, last int) []byte {
-	return framed[first*stripe.BlockStride : min((last+1)*stripe.BlockStride, len(framed))]
-}
-
 func fetchRuns(ctx context.Context, b blocks, lacking []bool, framed []byte, fetch fetcher) error {
 	fetches, ctx := errgroup.WithContext(ctx)
 	for _, r := range cover(lacking, mostRuns) {
 		fetches.Go(func() error {
-			return fetch(ctx, blocks{b.Extent, b.first + r.first, b.first + r.last}, frames(framed, r.first, r.last))
+			return fetch(ctx, blocks{b.Extent, b.first + r.first, b.first + r.last}, b.Framing.Frames(framed, r.first, r.last))
 		})
 	}
 	return fetches.Wait()

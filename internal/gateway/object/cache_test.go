@@ -28,15 +28,15 @@ type shelf struct {
 }
 
 func newShelf(t *testing.T, size int64) *shelf {
-	s := &shelf{t: t, cache: newCache(size), extent: stripe.Extent{Length: 300*stripe.BlockSize + 1}}
-	s.framed = make([]byte, stripe.Framed(int(s.extent.Length)))
+	s := &shelf{t: t, cache: newCache(size), extent: stripe.Extent{Length: 300*stripe.BlockSize + 1, Framing: stripe.Authenticated}}
+	s.framed = make([]byte, s.extent.End())
 	rand.NewChaCha8([32]byte{}).Read(s.framed)
 	return s
 }
 
 // read has each fetch end with what comes from outcome, if that is set.
 func (s *shelf) read(first, last int, outcome chan error) error {
-	b, want := blocks{s.extent, first, last}, frames(s.framed, first, last)
+	b, want := blocks{s.extent, first, last}, s.extent.Framing.Frames(s.framed, first, last)
 	far, got := make([]bool, b.count()), make([]byte, len(want))
 	for i := range far {
 		far[i] = first+i >= 10
@@ -50,7 +50,7 @@ func (s *shelf) read(first, last int, outcome chan error) error {
 				return err
 			}
 		}
-		copy(into, frames(s.framed, r.first, r.last))
+		copy(into, s.extent.Framing.Frames(s.framed, r.first, r.last))
 		return nil
 	})
 	if err == nil && !bytes.Equal(got, want) {
@@ -136,7 +136,7 @@ func TestABlockIsFarJustIfItsPlanCrossesALink(t *testing.T) {
 			t.Fatal(err)
 		}
 		e := stripe.Extent{Offset: 100, Length: 1e6}
-		partSize := c.PartSize(int(e.Offset) + stripe.Framed(int(e.Length)))
+		partSize := c.PartSize(e.End())
 		e.PartSize = uint32(partSize)
 		for i, far := range outside(c, c.SiteSet(1), blocks{e, 0, int(e.Length) / stripe.BlockSize}) {
 			offset, length := e.Blocks(i, i)

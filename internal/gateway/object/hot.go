@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	blockOverhead = 160 // of its entry and its place in the index
+	blockOverhead = 176 // of its entry and its place in the index
 	candidates    = 8   // of which the coldest is pushed out
 
 	// With these, a count halves while the cache's size is read about ten times.
@@ -42,24 +42,24 @@ type entry struct {
 	*block
 }
 
-// block holds its checksum apart: with it, Go would round each 16 KiB up to 18.
+// block holds its trailer apart: with it, Go would round each 16 KiB up to 18.
 type block struct {
-	data []byte
-	sum  [stripe.BlockStride - stripe.BlockSize]byte
+	data    []byte
+	trailer [stripe.MaxTrailer]byte
 }
 
-func newBlock(framed []byte) *block {
+func newBlock(f stripe.Framing, framed []byte) *block {
 	b := new(block)
-	end := len(framed) - len(b.sum)
+	end := len(framed) - f.Trailer()
 	b.data = bytes.Clone(framed[:end])
-	copy(b.sum[:], framed[end:])
+	copy(b.trailer[:], framed[end:])
 	return b
 }
 
-// copyTo says whether there was a block to copy.
+// copyTo says whether there was a block to copy. framed ends where its trailer does.
 func (b *block) copyTo(framed []byte) bool {
 	if b != nil {
-		copy(framed[copy(framed, b.data):], b.sum[:])
+		copy(framed[copy(framed, b.data):], b.trailer[:])
 	}
 	return b != nil
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 
-var fullBlock = newBlock(make([]byte, stripe.BlockStride))
+var fullBlock = newBlock(stripe.Authenticated, make([]byte, stripe.Authenticated.Stride()))
 
 func extent(number, blocks int) (e stripe.Extent) {
 	binary.BigEndian.PutUint32(e.Stripe[:], uint32(number))

@@ -36,6 +36,6 @@ func (a *Archive) Labels(ctx context.Context, s protocol.QuarantinedStripe) (lab
 		if label == nil {
 			return labels, err
 		}
-		labels, offset = append(labels, *label), first+stripe.Framed(int(label.Length))
+		labels, offset = append(labels, *label), first+label.Framing.Size(int(label.Length))
 	}
 }

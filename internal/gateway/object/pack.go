@@ -44,7 +44,7 @@ type pack struct {
 	timer     *time.Timer
 }
 
-// part is a run, with room for its label and checksums.
+// part is a run, with room for its label and trailers.
 type part struct {
 	group  stripe.Group
 	label  stripe.Label

@@ -27,7 +27,7 @@ func (a *Archive) writePart(
 		return stripe.Written{}, err
 	}
 	defer release()
-	run := buffer.Reserve(label.Room() + stripe.Framed(size))
+	run := buffer.Reserve(label.RunSize(size))
 	defer buffer.Put(run)
 
 	owner := a.Sites.Owner([]byte(label.Upload))
@@ -93,7 +93,7 @@ func (a *Archive) ServeAnnouncement(_ context.Context, q *protocol.Announcement)
 // An error promises that it has left nothing which a restore would take.
 func (a *Archive) ServePack(ctx context.Context, q *protocol.PackRequest) (*protocol.Packed, error) {
 	l := q.Label
-	if l.Length == 0 || l.Length > ShortRun || l.MACs != stripe.BlocksIn(int(l.Length)) || q.Len() != l.Room()+stripe.Framed(int(l.Length)) {
+	if l.Length == 0 || l.Length > ShortRun || l.Framing != stripe.Authenticated || q.Len() != l.RunSize(int(l.Length)) {
 		return nil, errors.New("a part does not have its label's length")
 	} else if l.MACKey != a.key.ID() { // the part's gateway then stores it
 		return nil, errors.New("this gateway has another root key")

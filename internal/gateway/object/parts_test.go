@@ -52,7 +52,7 @@ func TestAPartWhoseOwnerDiedIsInDoubt(t *testing.T) {
 	defer hangUp()
 	owner := dyingOwner{hangUp: hangUp}
 	a := &Archive{Config: Config{Sites: owner, Ledger: owner}, uploads: admission.NewShare(1 << 30)}
-	label := stripe.Label{Bucket: "bucket", Key: "key", Upload: "upload", Part: 1, MACs: 1}
+	label := stripe.Label{Bucket: "bucket", Key: "key", Upload: "upload", Part: 1, Framing: stripe.Authenticated}
 	if _, err := a.writePart(ctx, 0, label, &source{body: strings.NewReader("part")}, 4); !errors.Is(err, catalog.ErrUnknown) {
 		t.Errorf("it gives %v, which is answered as a refusal", err)
 	}

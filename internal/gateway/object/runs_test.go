@@ -14,7 +14,7 @@ import (
 )
 
 func TestAnImageIsOneStripeWhileThereIsMemory(t *testing.T) {
-	const room = 100
+	label := stripe.Label{Framing: stripe.Authenticated}
 	data := bytes.Repeat([]byte("0123456789a"), (longestInLongRuns+11)/11)
 	for _, c := range []struct{ size, stated, spare, runs int }{
 		{60e6, 60e6, 1 << 30, 1},
@@ -29,12 +29,12 @@ func TestAnImageIsOneStripeWhileThereIsMemory(t *testing.T) {
 		in, done, runs := &source{body: bytes.NewReader(data[:c.size])}, 0, 0
 		for last := false; !last; runs++ {
 			short, long := runLengths(int64(c.stated), int64(done), longestRun(&topology.Cluster{Profile: "local", PerSite: 10}))
-			r, err := a.readRun(t.Context(), in, room, short, long)
+			r, err := a.readRun(t.Context(), in, label, short, long)
 			if err != nil {
 				t.Fatal(err)
 			}
-			for block := range slices.Chunk(r.data[room:], stripe.BlockStride) {
-				block = block[:len(block)-(stripe.BlockStride-stripe.BlockSize)]
+			for block := range slices.Chunk(r.data[label.Room():], label.Framing.Stride()) {
+				block = block[:len(block)-label.Framing.Trailer()]
 				if !bytes.HasPrefix(data[done:], block) {
 					t.Fatalf("%+v: wrong bytes at %d", c, done)
 				}
@@ -60,7 +60,7 @@ func TestASitesFragmentsOfTheLongestRunFitOneMessage(t *testing.T) {
 				}
 				const label = 16 << 10
 				run := longestRun(cluster)
-				if site := c.Width() * c.Parts() * c.PartSize(label+stripe.Framed(run)); site > protocol.MaxPieceBytes || perSite >= 10 && run < 60e6 {
+				if site := c.Width() * c.Parts() * c.PartSize(label+stripe.Authenticated.Size(run)); site > protocol.MaxPieceBytes || perSite >= 10 && run < 60e6 {
 					t.Errorf("%s with %d in each of %d sites: a run of %d bytes puts %d in a site", profile, perSite, sites, run, site)
 				}
 			}

@@ -34,7 +34,7 @@ func (a *Archive) readCached(ctx context.Context, v *volume.Volume, b blocks) (d
 		return nil, nil, err // the nodes' own answer
 	}
 	if err == nil {
-		if data, err = stripe.OpenBlocks(b.Stripe, offset, memory); err == nil {
+		if data, err = b.Framing.Open(b.Stripe, offset, memory); err == nil {
 			return data, memory, nil
 		}
 		a.Log.Error("cached blocks did not match their checksums", "stripe", b.Stripe)

@@ -1,12 +1,78 @@
 package object
 
 import (
+	"bytes"
 	"context"
 	"sync"
 
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/base/buffer"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/gateway/admission"
+	"github.com/regrow-archive/regrow/internal/stripeio/gather"
 )
+
+// This file reads what 0.1.1 stored, whose MACs lie in a table in front of each extent.
+
+func (a *Archive) byMACTable(ctx context.Context, v *volume.Volume, b blocks, d gather.Distrust) (decoded, error) {
+	offset, _ := b.framed()
+	got, macs, err := a.withMACTable(ctx, v, b, d)
+	if err == nil {
+		err = b.Framing.Check(b.Stripe, offset, got.data)
+	}
+	switch {
+	case err != nil:
+	case macs == nil:
+		err = errNoMACs
+	case !a.key.Vouches(b.Extent, b.first, got.data, macs):
+		a.tables.forget(b.Extent)
+		err = errWrongMAC
+	}
+	return got, err
+}
+
+// withMACTable gives blocks, and all the MACs of their extent, or nil if those cannot be read.
+func (a *Archive) withMACTable(ctx context.Context, v *volume.Volume, b blocks, d gather.Distrust) (got decoded, macs []byte, err error) {
+	offset, length := b.framed()
+	at, size := b.MACTable()
+	if v.Shape.Whole() || b.first == 0 { // one access brings both
+		if got, err = a.decode(ctx, v, b.Extent, at, offset+length-at, d); err == nil {
+			macs, got.data = got.data[:size], got.data[offset-at:]
+		}
+		return got, macs, err
+	}
+	macsFrom := make(chan code.Set, 1) // a read that others wait for may outlast this one
+	// Admission judges a read by the disks of its blocks. If it turned reads away from the MACs' disk, no MACs would come to relieve that.
+	read := func(unwatched context.Context) []byte {
+		unwatched, cancel := context.WithTimeout(unwatched, a.stripeLimit())
+		defer cancel()
+		table, err := a.decode(unwatched, v, b.Extent, at, size, d)
+		defer buffer.Put(table.memory)
+		macsFrom <- table.asked
+		if err != nil {
+			return nil
+		}
+		return bytes.Clone(table.data)
+	}
+	shared := a.tables
+	if d != (gather.Distrust{}) {
+		shared = &tables{kept: make(map[stripe.Extent]*table)} // with nobody
+	}
+	found := shared.claim(ctx, b.Extent, read)
+	defer shared.leave(b.Extent, found)
+	got, err = a.decode(ctx, v, b.Extent, offset, length, d)
+	if err != nil {
+		return got, nil, err
+	}
+	macs = found.await(ctx)
+	select {
+	case asked := <-macsFrom:
+		got.asked = got.asked.Union(asked)
+	default:
+	}
+	return got, macs, err
+}
 
 // tables keeps the MACs of extents that were read of late. They lie on one disk, which every range of a popular image
 // would otherwise ask. Nothing here is trusted: a wrong MAC matches no block.
@@ -25,7 +91,7 @@ type table struct {
 }
 
 func tableWeight(e stripe.Extent) int {
-	_, size := e.MACs()
+	_, size := e.MACTable()
 	return size + size/8 + 2*blockOverhead
 }
 

@@ -23,7 +23,7 @@ func (a *Archive) AwaitRoom(ctx context.Context, lasts bool) error {
 // WriteVerdicts stores a few bytes that nothing refers to, under an id that says so.
 func (a *Archive) WriteVerdicts(ctx context.Context, group stripe.Group, label stripe.Label, encoded []byte) error {
 	label.Cluster = a.Map.Snapshot().Cluster()
-	run := make([]byte, label.Room()+stripe.Framed(len(encoded)))
+	run := make([]byte, label.RunSize(len(encoded)))
 	label, err := (&source{body: bytes.NewReader(encoded)}).whole(run, label, len(encoded))
 	if err != nil {
 		return err

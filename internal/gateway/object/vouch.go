@@ -28,11 +28,11 @@ var (
 // readFramed gives blocks from the nodes, which no one node can have forged, unless the caller has a hash to find that out.
 func (a *Archive) readFramed(ctx context.Context, v *volume.Volume, b blocks) (data, memory []byte, err error) {
 	var got decoded
-	if a.hasMACs(b.Extent) {
+	if a.key.Authenticates(b.Extent) {
 		got, err = a.pastJunk(v, b.Stripe, func(d gather.Distrust) (decoded, error) { return a.byMACs(ctx, v, b, d) })
 	}
 	// The MACs may be of an earlier key with the same band. That must lose no data.
-	if !a.hasMACs(b.Extent) || errors.Is(err, errWrongMAC) || errors.Is(err, errNoMACs) {
+	if !a.key.Authenticates(b.Extent) || errors.Is(err, errWrongMAC) || errors.Is(err, errNoMACs) {
 		got, err = a.pastJunk(v, b.Stripe, func(d gather.Distrust) (decoded, error) { return a.confirmed(ctx, v, b, d) })
 	}
 	if err != nil {
@@ -64,32 +64,33 @@ func (a *Archive) pastJunk(v *volume.Volume, id stripe.ID, read func(gather.Dist
 	return got, err
 }
 
-func (a *Archive) byMACs(ctx context.Context, v *volume.Volume, b blocks, d gather.Distrust) (decoded, error) {
-	offset, _ := b.framed()
-	got, macs, err := a.withMACs(ctx, v, b, d)
+// checked gives blocks that match their checksums.
+func (a *Archive) checked(ctx context.Context, v *volume.Volume, b blocks, d gather.Distrust) (decoded, error) {
+	offset, length := b.framed()
+	got, err := a.decode(ctx, v, b.Extent, offset, length, d)
 	if err == nil {
-		err = stripe.CheckBlocks(b.Stripe, offset, got.data)
+		err = b.Framing.Check(b.Stripe, offset, got.data)
 	}
-	switch {
-	case err != nil:
-	case macs == nil:
-		err = errNoMACs
-	case !a.key.Vouches(b.Stripe, offset, got.data, macs[b.first*stripe.MACSize:]):
-		a.tables.forget(b.Extent)
+	return got, err
+}
+
+func (a *Archive) byMACs(ctx context.Context, v *volume.Volume, b blocks, d gather.Distrust) (decoded, error) {
+	if b.HasMACTable() {
+		return a.byMACTable(ctx, v, b, d)
+	}
+	got, err := a.checked(ctx, v, b, d)
+	if err == nil && !a.key.Vouches(b.Extent, b.first, got.data, nil) {
 		err = errWrongMAC
 	}
 	return got, err
 }
 
 func (a *Archive) confirmed(ctx context.Context, v *volume.Volume, b blocks, d gather.Distrust) (decoded, error) {
-	offset, length := b.framed()
-	got, err := a.decode(ctx, v, b.Extent, offset, length, d)
-	if err == nil {
-		err = stripe.CheckBlocks(b.Stripe, offset, got.data)
-	}
+	got, err := a.checked(ctx, v, b, d)
 	if err != nil || a.leftToHash(ctx, b.Extent) {
 		return got, err
 	}
+	offset, length := b.framed()
 	down, _ := a.Sites.Health().Trouble(v)
 	c := &confirmation{volume: v, gone: down.Minus(got.asked), same: func(without code.Set) (code.Set, error) {
 		again, err := a.decode(ctx, v, b.Extent, offset, length, gather.Distrust{Examine: d.Examine, Without: without.Union(d.Without)})
@@ -99,7 +100,7 @@ func (a *Archive) confirmed(ctx context.Context, v *volume.Volume, b blocks, d g
 		}
 		return again.asked, cmp.Or(ctx.Err(), err)
 	}}
-	if a.hasMACs(b.Extent) {
+	if a.key.Authenticates(b.Extent) {
 		c.doubt = ofSites
 	} else if d != (gather.Distrust{}) {
 		c.doubt = ofNodes
@@ -111,54 +112,7 @@ func (a *Archive) confirmed(ctx context.Context, v *volume.Volume, b blocks, d g
 
 // leftToHash says whether an extent's blocks are given out on their checksums alone. They must then stay out of the cache.
 func (a *Archive) leftToHash(ctx context.Context, e stripe.Extent) bool {
-	return stripe.IsHashed(ctx) && !a.hasMACs(e)
-}
-
-func (a *Archive) hasMACs(e stripe.Extent) bool {
-	at, _ := e.MACs()
-	return at > 0 && a.key.Authenticates(e)
-}
-
-// withMACs gives blocks, and all the MACs of their extent, or nil if those cannot be read.
-func (a *Archive) withMACs(ctx context.Context, v *volume.Volume, b blocks, d gather.Distrust) (got decoded, macs []byte, err error) {
-	offset, length := b.framed()
-	at, size := b.MACs()
-	if v.Shape.Whole() || b.first == 0 { // one access brings both
-		if got, err = a.decode(ctx, v, b.Extent, at, offset+length-at, d); err == nil {
-			macs, got.data = got.data[:size], got.data[offset-at:]
-		}
-		return got, macs, err
-	}
-	macsFrom := make(chan code.Set, 1) // a read that others wait for may outlast this one
-	// Admission judges a read by the disks of its blocks. If it turned reads away from the MACs' disk, no MACs would come to relieve that.
-	read := func(unwatched context.Context) []byte {
-		unwatched, cancel := context.WithTimeout(unwatched, a.stripeLimit())
-		defer cancel()
-		table, err := a.decode(unwatched, v, b.Extent, at, size, d)
-		defer buffer.Put(table.memory)
-		macsFrom <- table.asked
-		if err != nil {
-			return nil
-		}
-		return bytes.Clone(table.data)
-	}
-	shared := a.tables
-	if d != (gather.Distrust{}) {
-		shared = &tables{kept: make(map[stripe.Extent]*table)} // with nobody
-	}
-	found := shared.claim(ctx, b.Extent, read)
-	defer shared.leave(b.Extent, found)
-	got, err = a.decode(ctx, v, b.Extent, offset, length, d)
-	if err != nil {
-		return got, nil, err
-	}
-	macs = found.await(ctx)
-	select {
-	case asked := <-macsFrom:
-		got.asked = got.asked.Union(asked)
-	default:
-	}
-	return got, macs, err
+	return stripe.IsHashed(ctx) && !a.key.Authenticates(e)
 }
 
 // doubt is what a confirmation will not take the word of.

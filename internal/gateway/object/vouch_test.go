@@ -3,6 +3,7 @@ package object
 import (
 	"bytes"
 	"context"
+	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/binary"
@@ -56,21 +57,48 @@ const writersSecret, heldBytes = "the writer's", 20*stripe.BlockSize + 5
 
 // hold writes an object with MACs, or without them as 0.1.0 did.
 func hold(t *testing.T, shape code.Shape, macs bool) *held {
-	return holdUnder(t, shape, writersSecret, func(_ *blob, l *stripe.Label) {
-		if macs {
-			l.MACs, l.MACKey = stripe.BlocksIn(heldBytes), stripe.NewKey(writersSecret).ID()
-		}
-	})
+	h, label := newHeld(t, shape), stripe.Label{}
+	if macs {
+		label.Framing, label.MACKey = stripe.Authenticated, stripe.NewKey(writersSecret).ID()
+	}
+	run := make([]byte, label.RunSize(heldBytes))
+	label, _ = (&source{body: bytes.NewReader(h.object)}).whole(run, label, heldBytes)
+	extents, err := h.gateway(0, writersSecret).attempt(t.Context(), new(blob), h.v, run, []stripe.Label{label}, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	h.extent = extents[0]
+	return h
 }
 
-// holdInBand writes it as 0.1.1 did, with the key's band in the stripe's number.
+// holdInBand writes it as 0.1.1 did, with the key's band in the stripe's number, and the MACs in a table. No read looks at the label.
 func holdInBand(t *testing.T, shape code.Shape, secret string) *held {
-	return holdUnder(t, shape, secret, func(b *blob, l *stripe.Label) { b.first, l.MACs = 4096+1024*bandOf(secret), stripe.BlocksIn(heldBytes) })
+	sum := func(key []byte, message ...[]byte) []byte {
+		mac := hmac.New(sha256.New, key)
+		mac.Write(slices.Concat(message...))
+		return mac.Sum(nil)
+	}
+	const tableSize = 21 * 6
+	h, label := newHeld(t, shape), stripe.Label{Meta: make([]byte, tableSize)}
+	id, key := stripe.Blob{}.Stripe(uint16(4096+1024*bandOf(secret))), sum([]byte(secret), []byte("regrow: the tags of blocks"))
+	run := make([]byte, label.RunSize(heldBytes))
+	label, _ = (&source{body: bytes.NewReader(h.object)}).whole(run, label, heldBytes)
+	first := stripe.SealRun(id, run, 0, label)
+	table := run[first-4-tableSize:]
+	for i, block := range slices.Collect(slices.Chunk(run[first:], stripe.BlockSize+4)) {
+		copy(table[6*i:], sum(key, binary.BigEndian.AppendUint64(id[:], uint64(first+i*(stripe.BlockSize+4))), block)[:6])
+	}
+	c := h.v.Code()
+	h.extent = label.Extent(stripe.Ref{ID: id, Volume: h.v.ID}, c.PartSize(len(run)), first)
+	coded := make([]byte, c.Fragments()*c.Parts()*int(h.extent.PartSize))
+	c.Encode(coded, run)
+	h.fragments = buffer.Rows(coded, c.Fragments())
+	return h
 }
 
 func bandOf(secret string) int { return stripe.BandOf(sha256.Sum256([]byte(secret))) }
 
-func holdUnder(t *testing.T, shape code.Shape, secret string, prepare func(*blob, *stripe.Label)) *held {
+func newHeld(t *testing.T, shape code.Shape) *held {
 	h := &held{t: t, file: simulate.Uniform("mbr", shape.Sites, shape.Width(), 1, 1, 0), v: &volume.Volume{ID: 1, Shape: shape}}
 	for _, site := range h.file.Sites {
 		h.v.Sites = append(h.v.Sites, site.ID)
@@ -80,15 +108,6 @@ func holdUnder(t *testing.T, shape code.Shape, secret string, prepare func(*blob
 	}
 	h.object, h.fragments = make([]byte, heldBytes), make([][]byte, len(h.v.Nodes))
 	_, _ = rand.NewChaCha8([32]byte{}).Read(h.object)
-	a, b, label := h.gateway(0, secret), new(blob), stripe.Label{}
-	prepare(b, &label)
-	run := make([]byte, label.Room()+stripe.Framed(heldBytes))
-	label, _ = (&source{body: bytes.NewReader(h.object)}).whole(run, label, heldBytes)
-	extents, err := a.attempt(t.Context(), b, h.v, run, []stripe.Label{label}, 0)
-	if err != nil {
-		t.Fatal(err)
-	}
-	h.extent = extents[0]
 	return h
 }
 
@@ -160,10 +179,15 @@ func (h *held) help(ctx context.Context, _ topology.NodeID, q *protocol.HelpRequ
 // forge changes five of the object's bytes, and leaves their checksum as it was. It does so at some positions, or if none are given at
 // their first holder, as if the object had been written so.
 func (h *held) forge(at int, positions code.Set) code.Set {
+	at = int(h.extent.Offset) + at/stripe.BlockSize*h.extent.Framing.Stride() + at%stripe.BlockSize
+	return h.flip(at, binary.LittleEndian.AppendUint32([]byte{1}, crc32.MakeTable(crc32.Castagnoli)[1]), positions)
+}
+
+// flip is forge for any bits of the stripe's data.
+func (h *held) flip(at int, bits []byte, positions code.Set) code.Set {
 	c, size := h.v.Code(), int(h.extent.PartSize)
 	change, coded := make([]byte, c.DataParts()*size), make([]byte, c.Fragments()*c.Parts()*size)
-	at = int(h.extent.Offset) + at/stripe.BlockSize*stripe.BlockStride + at%stripe.BlockSize
-	copy(change[at:], binary.LittleEndian.AppendUint32([]byte{1}, crc32.MakeTable(crc32.Castagnoli)[1]))
+	copy(change[at:], bits)
 	c.Encode(coded, change)
 	if positions.Empty() {
 		positions = code.SetOf(c.Holder(at / size))
@@ -260,7 +284,10 @@ func TestAReadGetsTheRightBytesPastAForger(t *testing.T) {
 
 func TestForgedTagsChangeNoRead(t *testing.T) {
 	forEachStripe(t, func(h *held, secret string, hasMACs bool) {
-		if at, size := h.extent.MACs(); at > 0 && secret == writersSecret {
+		if h.extent.Framing == stripe.Authenticated && secret == writersSecret {
+			at, size := h.extent.Blocks(0, forgedAt/stripe.BlockSize)
+			h.flip(at+size-1, []byte{1}, h.v.Positions(0))
+		} else if at, size := h.extent.MACTable(); h.extent.HasMACTable() && secret == writersSecret {
 			for p := range h.v.Positions(0).All() {
 				clear(h.fragments[p][at:][:size])
 			}
@@ -356,11 +383,13 @@ func TestStaleNewsOfDeadSitesMakesNoForgerBelieved(t *testing.T) {
 	})
 }
 
-func TestTagsCostAnExtentOneCallAndASmallObjectNone(t *testing.T) {
+func TestMACsCostNoCallButOneForATableThatLiesApart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		rs := code.Shape{Profile: "rs", Sites: 4, PerSite: 3}
-		for shape, want := range map[code.Shape]int64{rs: 11, rs.Copies(): 10} {
-			h := hold(t, shape, true)
+		for h, want := range map[*held]int64{
+			hold(t, rs, true): 10, hold(t, rs.Copies(), true): 10,
+			holdInBand(t, rs, writersSecret): 11, holdInBand(t, rs.Copies(), writersSecret): 10,
+		} {
 			a := h.gateway(0, writersSecret)
 			var reads sync.WaitGroup
 			for range 10 {
@@ -371,7 +400,7 @@ func TestTagsCostAnExtentOneCallAndASmallObjectNone(t *testing.T) {
 				})
 			}
 			if reads.Wait(); h.calls.Load() != want {
-				t.Errorf("ten ranges of %v took %d calls, not %d", shape, h.calls.Load(), want)
+				t.Errorf("ten ranges of %v in framing %d took %d calls, not %d", h.v.Shape, h.extent.Framing, h.calls.Load(), want)
 			}
 		}
 	})
@@ -380,7 +409,7 @@ func TestTagsCostAnExtentOneCallAndASmallObjectNone(t *testing.T) {
 // Every disk is slow, and that of the MACs slowest, so no read ends for seconds.
 func TestReadsThatWaitForTagsHideNoOverloadAndAddNoWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		h := hold(t, code.Shape{Profile: "rs", Sites: 4, PerSite: 3}, true)
+		h := holdInBand(t, code.Shape{Profile: "rs", Sites: 4, PerSite: 3}, writersSecret)
 		a, gate := h.gateway(0, writersSecret), admission.New(func() int { return 4 })
 		var mu sync.Mutex
 		var asked code.Set

@@ -16,15 +16,15 @@ const testRun = 2 * stripe.BlockSize
 func runs(t *testing.T, body io.Reader) (all []byte, err error) {
 	in := &source{body: body}
 	for last := false; !last; {
-		blocks := make([]byte, stripe.Framed(testRun))
+		blocks := make([]byte, stripe.Authenticated.Size(testRun))
 		var n int
-		if n, last, err = in.fill(blocks, testRun); err != nil {
+		if n, last, err = in.fill(stripe.Authenticated, blocks, testRun); err != nil {
 			return nil, err
 		}
 		if !last && n < testRun {
 			t.Fatalf("after %d bytes, a run of %d is not the last", len(all), n)
 		}
-		for at := 0; n > 0; at, n = at+stripe.BlockStride, n-stripe.BlockSize {
+		for at := 0; n > 0; at, n = at+stripe.Authenticated.Stride(), n-stripe.BlockSize {
 			all = append(all, blocks[at:at+min(n, stripe.BlockSize)]...)
 		}
 	}

@@ -116,10 +116,10 @@ func TestBillsAndTimesAgreeWithSumsDoneByHand(t *testing.T) {
 	if rs := f.Profile("rs"); rs.Rack.LimitedBy != "links" || local.Node.LimitedBy != "disks" {
 		t.Errorf("the limits are %s and %s", rs.Rack.LimitedBy, local.Node.LimitedBy)
 	}
-	// An image is 48 fragments, each written and synced. A fragment holds 2 MB, so a range touches one and a half, and one for its MACs.
+	// An image is 48 fragments, each written and synced. A fragment holds 2 MB, so a range touches one and a half.
 	// The other writes are small, and share their syncs. So does the verdict on each write.
 	const images = 5e9 / 60e6
-	writes, reads := images*(48*3*0.008+60e6*1.6/200e6)+(2000-images+2000)*0.85*3*0.008, 9000*(2.5*0.008+1.022e6/200e6)
+	writes, reads := images*(48*3*0.008+60e6*1.6/200e6)+(2000-images+2000)*0.85*3*0.008, 9000*(1.5*0.008+1e6/200e6)
 	near(t, "the clients' share of local's disks", local.ClientShare, (writes+reads)/1200, 0.01)
 	// With a rack lost, 13% of what ranges want is on dead nodes, and takes 10 disks to work out.
 	near(t, "their share with a rack lost", local.Rack.ClientShare, (writes+reads*(1+40.0/300*9))/4/260, 0.03)
@@ -130,8 +130,7 @@ func TestBillsAndTimesAgreeWithSumsDoneByHand(t *testing.T) {
 
 func TestReadsAreBilledAtTheFilesOwnRate(t *testing.T) {
 	local := asItIs().Profile("local")
-	// Each range of 1 MB brings its image's 22 kB of MACs.
-	near(t, "a year of reads", local.Bill.Reads, 9000*1.022e6*yearSeconds*0.75*0.02/1e9, 50_000)
+	near(t, "a year of reads", local.Bill.Reads, 9000*1e6*yearSeconds*0.75*0.02/1e9, 50_000)
 	// Four gateways with 32 GiB each keep the other sites' three quarters of the most popular images.
 	var hits, all float64
 	for rank := 1.0; rank <= 9.6e15/60e6; rank += math.Ceil(rank / 1e4) {
@@ -150,7 +149,7 @@ func TestRoomAndTheLoadWithASiteOutAgreeWithSumsDoneByHand(t *testing.T) {
 	near(t, "its seconds at the peak", local.Room.PeakSeconds, room/5e9, room/5e9/50)
 	// A quarter of the ranges read 30 disks, and an image is 36 fragments of 3 MB. 900 disks do all that.
 	const images = 5e9 / 60e6
-	busy := (9000*(0.75+0.25*30)*(2.5*0.008+1.022e6/200e6) + images*36*(3*0.008+3e6/200e6) + (2000-images+2000)*0.85*3*0.008) / 900
+	busy := (9000*(0.75+0.25*30)*(1.5*0.008+1e6/200e6) + images*36*(3*0.008+3e6/200e6) + (2000-images+2000)*0.85*3*0.008) / 900
 	near(t, "the share that fits", local.SiteOut.PeakShare, bearable/busy, 0.005)
 }
 

@@ -94,11 +94,7 @@ func (m *model) readCost(c *code.Code) (crossSite, perGB float64, err error) {
 	total := float64(length) * offsets * float64(len(m.sites))
 	for site := range m.sites {
 		for i := range offsets {
-			windows := c.Windows(partSize, (data-length)*(2*i+1)/(2*offsets), length)
-			if length < data { // its MACs are at the stripe's start
-				windows = append(windows, c.Windows(partSize, 0, int(disktime.MACBytes(float64(m.load.ObjectSize))))...)
-			}
-			for _, w := range windows {
+			for _, w := range c.Windows(partSize, (data-length)*(2*i+1)/(2*offsets), length) {
 				plan, err := c.PlanRead(w.First, w.Count, code.Situation{Site: site, Prices: m.prices})
 				if err != nil {
 					return 0, 0, fmt.Errorf("no plan for a healthy read: %w", err)

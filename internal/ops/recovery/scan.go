@@ -222,14 +222,12 @@ func openStripe(id stripe.ID, v volume.ID, partSize int, data []byte) (runs []ru
 		if label == nil {
 			return runs, err
 		}
-		offset = first + stripe.Framed(int(label.Length))
+		r := run{label: *label, extent: label.Extent(stripe.Ref{ID: id, Volume: v}, partSize, first)}
+		offset = r.extent.End()
 		if offset > len(data) {
 			return nil, errors.New("a run ends after its stripe")
 		}
-		r := run{label: *label, extent: stripe.Extent{
-			Stripe: id, Volume: v, PartSize: uint32(partSize), Offset: uint32(first), Length: label.Length, Key: label.MACKey,
-		}}
-		if r.data, err = stripe.OpenBlocks(id, first, data[first:offset]); err != nil {
+		if r.data, err = label.Framing.Open(id, first, data[first:offset]); err != nil {
 			return nil, err
 		}
 		runs = append(runs, r)

@@ -72,7 +72,7 @@ func TestASiteHasOneCacheAndNoReadDependsOnIt(t *testing.T) {
 
 // reversedBlocks leaves each block with its own checksum.
 func reversedBlocks(framed []byte) []byte {
-	blocks := slices.Collect(slices.Chunk(framed, stripe.BlockStride))
+	blocks := slices.Collect(slices.Chunk(framed, stripe.Authenticated.Stride()))
 	slices.Reverse(blocks)
 	return slices.Concat(blocks...)
 }

@@ -1,6 +1,7 @@
 package traffic_test
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -76,13 +77,36 @@ func TestARangeIsOneAccessOnEachDiskThatHoldsIt(t *testing.T) {
 	})
 }
 
+// Each gateway reads each image once, so it has kept nothing of it. The ranges start evenly over the image, and over a fragment.
+func TestAFirstReadOfAnImageTakesNoAccessForItsMACs(t *testing.T) {
+	labtest.Simulate(t, quietDisks+"--link 0", func(t *testing.T, c *labtest.Cluster) {
+		const length, fragment, fragments = 1e6, 2e6, 30
+		images := c.Fill(480e6, labtest.Images)
+		for _, n := range c.Nodes("") {
+			c.Sim.Disk(n).SetFactor(0) // so that no read goes round a busy disk
+		}
+		count := len(images) * len(c.Clients)
+		spent := fixture.DiskCost(c, func() {
+			var reads sync.WaitGroup
+			for i := range count {
+				reads.Go(func() {
+					offset := int64(i%(fragments-1)*fragment + i*fragment/count)
+					if _, err := c.Clients[i/len(images)].GetRange(t.Context(), images[i%len(images)], offset, length); err != nil {
+						t.Error(err)
+					}
+				})
+			}
+			reads.Wait()
+		})
+		fixture.AtMost(t, "accesses for a first range of 1 MB", spent.Accesses/float64(count), 1.55)
+	})
+}
+
 func TestPartsThatComeTogetherThroughALoadBalancerShareAStripe(t *testing.T) {
 	labtest.Simulate(t, quietDisks+"--link 0 --node-capacity 64GiB", func(t *testing.T, c *labtest.Cluster) {
 		site, images := c.At("a"), fixture.InParts(c.Fresh(240e6, labtest.Images))
 		site.Balance()
 		c.Must(site.PutAll(t.Context(), images, load.Batch{Workers: 2}).Err())
-		// Among the first 2,000 ranges, each of 8 gateways also fetches the MACs of each of 32 parts.
-		fixture.AtMost(t, "accesses for the first ranges of 1 MB", rangeAccesses(t, c, images, 1e6), 1.7+8*32/2000.0)
 		fixture.AtMost(t, "accesses for a range of 1 MB", rangeAccesses(t, c, images, 1e6), 1.7)
 		if stripes := c.Healed().StripesByMargin; stripes[10] != 4 || stripes[11] != 4 {
 			t.Errorf("four images should have a coded stripe each, and their traces whole copies; by margin: %v", stripes)

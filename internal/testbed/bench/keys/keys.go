@@ -65,7 +65,8 @@ func (c Catalog) image(i int) *catalog.Object {
 		length := min(partSize, o.Size-start)
 		o.Parts = append(o.Parts, catalog.PartSize{Number: len(o.Parts) + 1, Size: length})
 		o.Extents = append(o.Extents, stripe.Extent{
-			Stripe: pack.Stripe(0), Volume: 9000, PartSize: 31400, Offset: uint32(start + start/1000 + 150), Length: uint32(length), Key: 1<<31 | 1,
+			Stripe: pack.Stripe(0), Volume: 9000, PartSize: 31400, Offset: uint32(start + start/1000 + 150), Length: uint32(length),
+			Key: 1<<31 | 1, Framing: stripe.Authenticated,
 		})
 	}
 	return o
