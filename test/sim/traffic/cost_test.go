@@ -78,8 +78,9 @@ func TestARangeIsOneAccessOnEachDiskThatHoldsIt(t *testing.T) {
 }
 
 // Each gateway reads each image once, so it has kept nothing of it. The ranges start evenly over the image, and over a fragment.
+// With no round trips the reads take next to no time, which keeps out the 90 accesses a second of an idle cluster.
 func TestAFirstReadOfAnImageTakesNoAccessForItsMACs(t *testing.T) {
-	labtest.Simulate(t, quietDisks+"--link 0", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, quietDisks+"--link 0 --rtt 0", func(t *testing.T, c *labtest.Cluster) {
 		const length, fragment, fragments = 1e6, 2e6, 30
 		images := c.Fill(480e6, labtest.Images)
 		for _, n := range c.Nodes("") {
