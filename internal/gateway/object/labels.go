@@ -30,8 +30,8 @@ func (a *Archive) Labels(ctx context.Context, s protocol.QuarantinedStripe) (run
 		if label == nil {
 			return runs, err
 		}
-		e.Offset, e.Length, e.Key = uint32(first), label.Length, label.MACKey
-		runs, offset = append(runs, stripe.Labelled{Label: *label, Extent: e}), first+stripe.Framed(int(label.Length))
+		e = label.Extent(s.Ref, int(e.PartSize), first)
+		runs, offset = append(runs, stripe.Labelled{Label: *label, Extent: e}), e.End()
 	}
 	return runs, nil
 }
