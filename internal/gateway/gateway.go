@@ -105,7 +105,7 @@ func New(c Config) *Gateway {
 	g.disputes = dispute.NewQueue()
 	archiveFor := func(class pace.Class) *object.Archive {
 		return object.New(object.Config{
-			Cluster: c.Cluster, Map: c.Map, Sites: g.relay, Ledger: g.S3.Catalog, Class: class, Dispute: g.disputes.Add, Log: c.Log,
+			Cluster: c.Cluster, Map: c.Map, Sites: g.relay, Registry: g.S3.Catalog, Class: class, Dispute: g.disputes.Add, Log: c.Log,
 			Secret: pki.MACSecret(c.S3.RootAccess, c.S3.RootSecret), Discard: g.discard, Seed: c.Seed.For("archive", class),
 		})
 	}

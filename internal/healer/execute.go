@@ -103,10 +103,10 @@ func listed(from []core.Stripe) []listing.Stripe {
 func (h *leader) rebuild(ctx context.Context, q core.Rebuild) core.Rebuilt {
 	ctx, cancel := context.WithTimeout(ctx, batchLimit)
 	defer cancel()
-	tickets, revoke := h.orders.issue(q)
+	capabilities, revoke := h.orders.issue(q)
 	defer revoke()
 	a, err := protocol.Rebuild.CallNode(ctx, h.client, wire.Control, q.Worker, &protocol.RebuildRequest{
-		Volume: q.Volume, Wanted: holders(q.Wanted), Tickets: tickets, Stripes: q.Stripes, Unusable: q.Unusable, Gateways: q.Gateways,
+		Volume: q.Volume, Wanted: holders(q.Wanted), Capabilities: capabilities, Stripes: q.Stripes, Unusable: q.Unusable, Gateways: q.Gateways,
 		Absent: q.Absent, Slow: q.Spare, Avoid: q.Avoid, Margin: q.Margin, Urgent: q.Urgent,
 	})
 	if err != nil {

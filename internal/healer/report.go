@@ -268,7 +268,7 @@ func (h *leader) reportRepair(r *report.Repair, detail bool) {
 
 // reportStandstill names what keeps lost fragments from being rebuilt, if waiting does not seem to cure it.
 func (h *leader) reportStandstill(r *protocol.SiteReport) {
-	stuck := slices.DeleteFunc(h.core.Queue(), func(j core.JobStatus) bool { return j.Stuck == "" || j.Order.Chore })
+	stuck := slices.DeleteFunc(h.core.Queue(), func(j core.JobStatus) bool { return j.Stuck == "" || j.Order.LowPriority })
 	if len(stuck) > 0 {
 		r.Problems = append(r.Problems, report.Problem{
 			Kind: "repair-stuck", Severity: report.Warning, Subject: r.Site.Name,

@@ -38,7 +38,7 @@ func (m *member) enter(ctx context.Context) error {
 			return err
 		}
 		if view.Self.Voter && view.Behind() {
-			if _, err := m.record(func(l *disk.Ledger) { l.Voter = false }); err != nil {
+			if _, err := m.record(func(l *disk.MemberState) { l.Voter = false }); err != nil {
 				return err
 			}
 		}
@@ -93,10 +93,10 @@ func (m *member) enter(ctx context.Context) error {
 
 // inspect checks the folder, so that the member can say what it holds. An error means that it cannot tell, and is fatal.
 func (m *member) inspect() (log disk.Log, err error) {
-	if ledger, _ := m.snapshot(); ledger.Voter {
+	if memberState, _ := m.snapshot(); memberState.Voter {
 		var doubtful bool
-		if err = m.folder.Adopt(ledger.History); err == nil {
-			log, doubtful, err = m.folder.Inspect(ledger.History)
+		if err = m.folder.Adopt(memberState.History); err == nil {
+			log, doubtful, err = m.folder.Inspect(memberState.History)
 		}
 		if disk.Hindered(err) {
 			return log, m.hindrance(err)
@@ -138,11 +138,11 @@ func (w *watch) timeout() time.Duration {
 func (m *member) look(ctx context.Context, log disk.Log, w *watch) (guard.View, error) {
 	began := time.Now()
 	peers, failures := callEach[guard.Report](ctx, m.caller, "report", w.timeout(), struct{}{})
-	ledger, _ := m.snapshot()
+	memberState, _ := m.snapshot()
 	self := guard.Report{
-		Name: m.Self.Name, Blank: m.folder.Blank(), History: ledger.History, Term: log.Term, Last: log.Last,
-		Voter: ledger.Voter && !m.damaged, Sound: ledger.Voter && !m.damaged,
-		Origin: ledger.Origin(), Generation: ledger.Generation, Latest: ledger.Latest, Seats: ledger.Seats,
+		Name: m.Self.Name, Blank: m.folder.Blank(), History: memberState.History, Term: log.Term, Last: log.Last,
+		Voter: memberState.Voter && !m.damaged, Sound: memberState.Voter && !m.damaged,
+		Origin: memberState.Origin(), Generation: memberState.Generation, Latest: memberState.Latest, Seats: memberState.Seats,
 	}
 	all := append([]guard.Report{self}, peers...)
 	for i := range peers {
@@ -154,7 +154,7 @@ func (m *member) look(ctx context.Context, log disk.Log, w *watch) (guard.View, 
 	w.answered = len(peers)
 	return guard.View{
 		Self:  self.Among(all...),
-		Count: ledger.Count, First: m.group.Members[0].Name == m.Self.Name,
+		Count: memberState.Count, First: m.group.Members[0].Name == m.Self.Name,
 		Size: len(m.group.Members), Peers: peers, Waited: time.Since(w.since) > patience,
 	}, barred(failures)
 }
@@ -201,14 +201,14 @@ func (m *member) found(history guard.History) error {
 		return err
 	}
 	m.Log.Info("founding an empty group", "group", m.group.Name)
-	_, err := m.record(func(l *disk.Ledger) { l.History, l.Voter, l.Founders = history, true, names })
+	_, err := m.record(func(l *disk.MemberState) { l.History, l.Voter, l.Founders = history, true, names })
 	return err
 }
 
 // resume prepares to start as the voter that the folder says it is.
 func (m *member) resume(ctx context.Context, d guard.Decision, peers []guard.Report) error {
 	// It missed the counts that were sent while it was blank, and a peer that nobody has heard passes for a founder.
-	_, err := m.record(func(l *disk.Ledger) {
+	_, err := m.record(func(l *disk.MemberState) {
 		for _, p := range peers {
 			if p.History == l.History {
 				l.Heard[p.Name] = max(l.Heard[p.Name], p.Count)
@@ -229,7 +229,7 @@ func (m *member) resume(ctx context.Context, d guard.Decision, peers []guard.Rep
 
 // rejoin prepares to start as the learner that the leader has just added.
 func (m *member) rejoin(ctx context.Context, place admission, view guard.View, keep bool) error {
-	_, err := m.record(func(l *disk.Ledger) {
+	_, err := m.record(func(l *disk.MemberState) {
 		clear(l.Heard) // counts from a history that the group has lost would make its sound members seem old
 		if l.Origin() != place.Origin {
 			l.Latest = 0
@@ -272,7 +272,7 @@ func (m *member) trust(d guard.Decision) {
 // count makes every earlier copy of the folder recognisably old. It also exchanges word of the latest generation.
 func (m *member) count(ctx context.Context) error {
 	_, run := m.snapshot()
-	ledger, err := m.record(func(l *disk.Ledger) {
+	memberState, err := m.record(func(l *disk.MemberState) {
 		l.Count++
 		if l.Seats != 0 && run != nil {
 			l.Seats = max(l.Seats, run.voters())
@@ -281,6 +281,6 @@ func (m *member) count(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	heard := callAll[guard.Generation](ctx, m.caller, "count", askTimeout, tally{ledger.History, ledger.Count, ledger.Origin(), ledger.Latest})
+	heard := callAll[guard.Generation](ctx, m.caller, "count", askTimeout, tally{memberState.History, memberState.Count, memberState.Origin(), memberState.Latest})
 	return m.learn(slices.Max(append(heard, 0)))
 }

@@ -187,9 +187,9 @@ func TestTwoOldCopiesRejoin(t *testing.T) {
 	g.start(1)
 	g.awaitServing(1)
 	runningCopy := g.copyOf(2, "")
-	count := must(disk.Folder(g.folder(2)).ReadLedger()).Count
+	count := must(disk.Folder(g.folder(2)).ReadMemberState()).Count
 	g.await("its peers hear a higher count", func() bool {
-		return must(disk.Folder(g.folder(3)).ReadLedger()).Heard["m2"] > count
+		return must(disk.Folder(g.folder(3)).ReadMemberState()).Heard["m2"] > count
 	})
 
 	g.kill(everyone...) // so that no leader remembers anything: only the counts tell
@@ -200,7 +200,7 @@ func TestTwoOldCopiesRejoin(t *testing.T) {
 	l.verify()
 }
 
-// Rolling back etcd's files and not the ledger makes a copy that is too fresh for the count to show.
+// Rolling back etcd's files and not the state file makes a copy that is too fresh for the count to show.
 const freshCopy = "member"
 
 func TestLeaderCatchesAFreshCopy(t *testing.T) {

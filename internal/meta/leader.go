@@ -26,8 +26,8 @@ var (
 
 // lead proves that this member leads a quorum now, by committing an entry.
 func (m *member) lead(ctx context.Context) (*run, raftStatus, error) {
-	ledger, run := m.snapshot()
-	if run == nil || ledger.Retired() {
+	memberState, run := m.snapshot()
+	if run == nil || memberState.Retired() {
 		return nil, raftStatus{}, errStopped
 	}
 	before, err := run.status()
@@ -72,7 +72,7 @@ type admission struct {
 	Term       uint64
 	Origin     guard.History
 	Generation guard.Generation
-	Seats      int // as in the ledger
+	Seats      int // as in the state file
 }
 
 // readmit replaces whichever member has the asker's name by a learner with a new id. Nothing promised
@@ -94,11 +94,11 @@ func (m *member) readmit(ctx context.Context, asker string, _ struct{}) (admissi
 	learner := etcdMember(types.ID(rand.Uint64()|1), self)
 	learner.IsLearner = true
 	_, err = run.AddMember(ctx, *learner)
-	ledger, _ := m.snapshot()
+	memberState, _ := m.snapshot()
 	place := admission{History: guard.History(run.Cluster().ID()), ID: learner.ID, Term: status.Term}
-	place.Origin, place.Generation = ledger.Origin(), ledger.Generation
-	if ledger.Seats != 0 {
-		place.Seats = max(ledger.Seats, run.voters()+1)
+	place.Origin, place.Generation = memberState.Origin(), memberState.Generation
+	if memberState.Seats != 0 {
+		place.Seats = max(memberState.Seats, run.voters()+1)
 	}
 	return place, err
 }

@@ -63,21 +63,21 @@ type member struct {
 
 	reformations chan reformation // taken while etcd is stopped
 
-	doubtful    atomic.Bool   // the database should be replaced, if the group can spare this member
-	hung        atomic.Bool   // see watchProgress
-	ledgerSteps atomic.Uint64 // rises when a write of the ledger begins, and again when it ends
-	defragged   usage
-	listed      map[string]bool // the members that its topologies have had; see hasLeft
-	recording   sync.Mutex      // held while the ledger is written, so that a slow disk does not silence the member
-	changing    sync.Mutex      // held by a leader while it changes the membership
+	doubtful         atomic.Bool   // the database should be replaced, if the group can spare this member
+	hung             atomic.Bool   // see watchProgress
+	memberStateSteps atomic.Uint64 // rises when a write of the state file begins, and again when it ends
+	defragged        usage
+	listed           map[string]bool // the members that its topologies have had; see hasLeft
+	recording        sync.Mutex      // held while the state file is written, so that a slow disk does not silence the member
+	changing         sync.Mutex      // held by a leader while it changes the membership
 
-	mu        sync.Mutex
-	ledger    disk.Ledger
-	damaged   bool          // not in the ledger: what looks like damage may pass, like an error in reading
-	stopped   *guard.Report // what the folder holds; nil while that is unknown, or etcd may be changing it
-	run       *run          // nil while etcd is stopped
-	trusted   []string      // the peers that may hear from etcd until it has caught up
-	trustsAll bool
+	mu          sync.Mutex
+	memberState disk.MemberState
+	damaged     bool          // not in the state file: what looks like damage may pass, like an error in reading
+	stopped     *guard.Report // what the folder holds; nil while that is unknown, or etcd may be changing it
+	run         *run          // nil while etcd is stopped
+	trusted     []string      // the peers that may hear from etcd until it has caught up
+	trustsAll   bool
 }
 
 // Run runs one member until ctx ends, and then hands over its leadership and stops.
@@ -154,36 +154,36 @@ func (m *member) peers() []*topology.Process {
 
 // seats is the number of the group's voters.
 func (m *member) seats() int {
-	ledger, _ := m.snapshot()
-	return cmp.Or(ledger.Seats, len(m.group.Members))
+	memberState, _ := m.snapshot()
+	return cmp.Or(memberState.Seats, len(m.group.Members))
 }
 
-// open reads the ledger, and refuses a folder that is another member's.
+// open reads the state file, and refuses a folder that is another member's.
 func (m *member) open() (err error) {
 	if err := os.MkdirAll(m.Dir, 0o700); err != nil {
 		return err
 	}
-	m.ledger, err = m.folder.ReadLedger()
+	m.memberState, err = m.folder.ReadMemberState()
 	if errors.Is(err, disk.ErrDamaged) {
 		m.Log.Warn("the folder is damaged", "err", err)
 	} else if err != nil {
 		return err
 	}
-	if l := m.ledger; l.Member != "" && (l.Stamp.Cluster != m.Cluster.Name || l.Group != m.group.Name || l.Member != m.Self.Name) {
+	if l := m.memberState; l.Member != "" && (l.Stamp.Cluster != m.Cluster.Name || l.Group != m.group.Name || l.Member != m.Self.Name) {
 		return fmt.Errorf("%s belongs to %s of group %s in cluster %s; give %s of group %s its own folder",
 			m.Dir, l.Member, l.Group, l.Stamp.Cluster, m.Self.Name, m.group.Name)
 	}
-	if err := m.ledger.Stamp.Check(m.Cluster); err != nil {
+	if err := m.memberState.Stamp.Check(m.Cluster); err != nil {
 		return fmt.Errorf("the folder %s: %w", m.Dir, err)
 	}
-	m.ledger.Stamp, m.ledger.Group, m.ledger.Member = m.Cluster.Stamp(), m.group.Name, m.Self.Name
+	m.memberState.Stamp, m.memberState.Group, m.memberState.Member = m.Cluster.Stamp(), m.group.Name, m.Self.Name
 	crashed, err := m.folder.RecordCrashes()
 	m.doubtful.Store(crashed)
 	return err
 }
 
-// record changes the ledger durably, and returns what it now holds.
-func (m *member) record(change func(*disk.Ledger)) (disk.Ledger, error) {
+// record changes the state file durably, and returns what it now holds.
+func (m *member) record(change func(*disk.MemberState)) (disk.MemberState, error) {
 	m.recording.Lock()
 	defer m.recording.Unlock()
 	last, _ := m.snapshot()
@@ -194,14 +194,14 @@ func (m *member) record(change func(*disk.Ledger)) (disk.Ledger, error) {
 	if next.History == 0 {
 		return next, nil // a blank folder stays blank
 	}
-	m.ledgerSteps.Add(1)
-	defer m.ledgerSteps.Add(1)
-	if err := m.folder.WriteLedger(next); err != nil {
+	m.memberStateSteps.Add(1)
+	defer m.memberStateSteps.Add(1)
+	if err := m.folder.WriteMemberState(next); err != nil {
 		return next, err
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.ledger = next
+	m.memberState = next
 	return next, nil
 }
 
@@ -221,8 +221,8 @@ func (m *member) health() error {
 	return nil
 }
 
-func (m *member) snapshot() (disk.Ledger, *run) {
+func (m *member) snapshot() (disk.MemberState, *run) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.ledger, m.run
+	return m.memberState, m.run
 }

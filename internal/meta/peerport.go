@@ -187,7 +187,7 @@ func (m *member) report(ctx context.Context, asker string, _ struct{}) (r guard.
 		}
 	}
 	m.mu.Lock()
-	ledger, stopped, run, voter := m.ledger, m.stopped, m.run, m.ledger.Voter && !m.damaged
+	memberState, stopped, run, voter := m.memberState, m.stopped, m.run, m.memberState.Voter && !m.damaged
 	m.mu.Unlock()
 	switch {
 	case run != nil:
@@ -196,7 +196,7 @@ func (m *member) report(ctx context.Context, asker string, _ struct{}) (r guard.
 			return r, err
 		}
 		r = guard.Report{Current: run.current.Load(), Leader: run.nameOf(status.Leader), Term: status.Term}
-		if r.Leader == "" || ledger.Retired() {
+		if r.Leader == "" || memberState.Retired() {
 			log, err := m.folder.Tail()
 			if err != nil {
 				return r, err
@@ -208,10 +208,10 @@ func (m *member) report(ctx context.Context, asker string, _ struct{}) (r guard.
 	default:
 		return r, errors.New("it is checking its folder")
 	}
-	r.Name, r.History, r.Voter = m.Self.Name, ledger.History, voter
-	r.Count, r.Heard = ledger.Count, ledger.Heard[asker]
-	r.Stranger, r.Doubtful, r.Sound = !slices.Contains(ledger.Founders, asker), m.doubtful.Load(), voter
-	r.Origin, r.Generation, r.Latest, r.Seats = ledger.Origin(), ledger.Generation, ledger.Latest, m.seats()
+	r.Name, r.History, r.Voter = m.Self.Name, memberState.History, voter
+	r.Count, r.Heard = memberState.Count, memberState.Heard[asker]
+	r.Stranger, r.Doubtful, r.Sound = !slices.Contains(memberState.Founders, asker), m.doubtful.Load(), voter
+	r.Origin, r.Generation, r.Latest, r.Seats = memberState.Origin(), memberState.Generation, memberState.Latest, m.seats()
 	return r.Among(r), nil
 }
 
@@ -228,7 +228,7 @@ func (m *member) hear(_ context.Context, asker string, t tally) (latest guard.Ge
 	if m.hung.Load() { // or the calls would pile up behind the write that hangs
 		return 0, errHung
 	}
-	_, err := m.record(func(l *disk.Ledger) {
+	_, err := m.record(func(l *disk.MemberState) {
 		if l.History == t.History {
 			l.Heard[asker] = max(l.Heard[asker], t.Count)
 		}

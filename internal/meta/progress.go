@@ -9,7 +9,7 @@ import (
 )
 
 // Raft stops with the disk, and etcd then names its last leader for ever. So a member's word counts only while its work
-// is seen to end: the writes of the ledger, which come every few seconds, and the entries that the group commits.
+// is seen to end: the writes of the state file, which come every few seconds, and the entries that the group commits.
 //
 // A hung member is late, and does not fail. Clients and peers then do without it if they can, and wait if every disk has stalled.
 
@@ -38,10 +38,10 @@ func (s *standstill) note(position uint64, waiting bool) time.Duration {
 
 // watchProgress keeps m.hung up to date.
 func (m *member) watchProgress(ctx context.Context) {
-	var ledger, log standstill
+	var memberState, log standstill
 	for pace.Sleep(ctx, time.Second) == nil {
-		steps := m.ledgerSteps.Load()
-		hung := max(ledger.note(steps, steps%2 == 1), log.note(m.applying())) >= hungAfter
+		steps := m.memberStateSteps.Load()
+		hung := max(memberState.note(steps, steps%2 == 1), log.note(m.applying())) >= hungAfter
 		if was := m.hung.Swap(hung); hung && !was {
 			m.Log.Error("not answering, since its disk does not; check this machine's disk")
 		}

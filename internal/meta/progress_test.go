@@ -101,7 +101,7 @@ func TestTheStatusNamesAMemberWhoseDiskHangs(t *testing.T) {
 	})
 }
 
-// The ledger can still be written, as when only the log lies on a bad part of the disk.
+// The state file can still be written, as when only the log lies on a bad part of the disk.
 func TestClientsLeaveAMemberWhoseLogAloneHangs(t *testing.T) {
 	t.Parallel()
 	g := startGroup(t, 0)

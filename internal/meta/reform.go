@@ -115,17 +115,17 @@ func (m *member) askedToReform(ctx context.Context, _ string, latest guard.Gener
 
 // learn records that there is a generation.
 func (m *member) learn(latest guard.Generation) error {
-	if ledger, _ := m.snapshot(); latest <= ledger.Latest {
+	if memberState, _ := m.snapshot(); latest <= memberState.Latest {
 		return nil
 	}
-	_, err := m.record(func(l *disk.Ledger) { l.Latest = max(l.Latest, latest) })
+	_, err := m.record(func(l *disk.MemberState) { l.Latest = max(l.Latest, latest) })
 	return err
 }
 
 // stopIfRetired ends a run once the group has been re-formed.
 func (m *member) stopIfRetired(ctx context.Context) error {
 	for pace.Sleep(ctx, heartbeat) == nil {
-		if ledger, _ := m.snapshot(); ledger.Retired() {
+		if memberState, _ := m.snapshot(); memberState.Retired() {
 			m.Log.Warn("the group is being re-formed, so this member's log is retired")
 			return errReenter
 		}
@@ -133,12 +133,12 @@ func (m *member) stopIfRetired(ctx context.Context) error {
 	return nil
 }
 
-// reform makes the folder that of a new group's only voter. Writing the ledger is the step that decides. After a crash
+// reform makes the folder that of a new group's only voter. Writing the state file is the step that decides. After a crash
 // before that the member stays retired, and can be asked again.
 func (m *member) reform(ctx context.Context, generation guard.Generation) error {
-	if ledger, _ := m.snapshot(); !ledger.Voter || m.damaged {
+	if memberState, _ := m.snapshot(); !memberState.Voter || m.damaged {
 		return errors.New("its folder is damaged; run this again, to use another member")
-	} else if ledger.Latest != generation {
+	} else if memberState.Latest != generation {
 		return errors.New("the group has been re-formed again meanwhile")
 	}
 	if err := errors.Join(m.count(ctx), m.folder.CommitAll()); err != nil {
@@ -151,7 +151,7 @@ func (m *member) reform(ctx context.Context, generation guard.Generation) error 
 	if err != nil {
 		return err
 	}
-	_, err = m.record(func(l *disk.Ledger) {
+	_, err = m.record(func(l *disk.MemberState) {
 		clear(l.Heard)
 		l.Reformed, l.History, l.Founders, l.Generation, l.Seats = l.Origin(), history, nil, generation, 1
 	})

@@ -66,7 +66,7 @@ func TestAnOldMajorityNeverServesOnceItHasHeard(t *testing.T) {
 	g.wantKeys(2, "last", "after", fencedKey)
 }
 
-// The member's folder is put back as a crash would have left it just after the ledger was written.
+// The member's folder is put back as a crash would have left it just after the state file was written.
 func TestAReformationIsFinishedAfterACrash(t *testing.T) {
 	t.Parallel()
 	g := startGroup(t, 0)

@@ -67,12 +67,12 @@ func (m *member) work(ctx context.Context, run *run) error {
 		return err
 	}
 	m.trust(guard.Decision{Best: true})
-	ledger, _ := m.snapshot()
-	run.current.Store(ledger.Voter)
+	memberState, _ := m.snapshot()
+	run.current.Store(memberState.Voter)
 	if err := m.heed(ctx, run, m.verify(ctx, run)); err != nil {
 		return err
 	}
-	if !ledger.Voter {
+	if !memberState.Voter {
 		if err := m.becomeVoter(ctx, run); err != nil {
 			return err
 		}
@@ -147,7 +147,7 @@ func awaitStream(ctx context.Context, run *run) error {
 func (m *member) becomeVoter(ctx context.Context, run *run) error {
 	for {
 		if self := run.Cluster().Member(run.MemberID()); self != nil && !self.IsLearner {
-			_, err := m.record(func(l *disk.Ledger) { l.Voter = true })
+			_, err := m.record(func(l *disk.MemberState) { l.Voter = true })
 			run.current.Store(err == nil)
 			return err
 		}

@@ -43,7 +43,7 @@ func alone(f testing.TB, v *volume.Volume) (n *node, m *stripe.Manifest, fragmen
 	for _, data := range fragments {
 		m.Digests = append(m.Digests, stripe.DigestOf(data))
 	}
-	n.orderOf = func(context.Context, protocol.Ticket) (*protocol.Order, error) {
+	n.orderOf = func(context.Context, protocol.Capability) (*protocol.Order, error) {
 		return &protocol.Order{Node: self.ID, Slot: v.Slot(0), Stripes: []stripe.Entry{{ID: m.ID, Length: uint32(len(fragments[0]))}}}, nil
 	}
 	for p, data := range fragments {

@@ -65,7 +65,7 @@ func TestAWriteDoesNotQueueBehindInstalls(t *testing.T) {
 		}
 		manifest, run := fragment(14 << 20)
 		orders := wire.NewServer(cluster, 0)
-		protocol.Redeem.Handle(orders, func(_ context.Context, t *protocol.Ticket) (*protocol.Order, error) {
+		protocol.Redeem.Handle(orders, func(_ context.Context, t *protocol.Capability) (*protocol.Order, error) {
 			slot := volume.Slot{Volume: volume.ID(len(t.Secret))}
 			return &protocol.Order{Node: self.ID, Slot: slot, Stripes: []stripe.Entry{{ID: stripe.ID{1}, Length: uint32(run.Len())}}}, nil
 		})
@@ -73,7 +73,7 @@ func TestAWriteDoesNotQueueBehindInstalls(t *testing.T) {
 		for v := range volume.ID(5) {
 			running.Go(func() {
 				q := &protocol.InstallRequest{Payload: run, Slot: volume.Slot{Volume: 2 + v}, Parts: 1, Manifests: [][]byte{manifest}}
-				q.Ticket = protocol.Ticket{Healer: healer.Name, Secret: strings.Repeat("x", int(q.Slot.Volume))}
+				q.Capability = protocol.Capability{Healer: healer.Name, Secret: strings.Repeat("x", int(q.Slot.Volume))}
 				if _, err := protocol.Install.Call(ctx, wire.NewClient(cluster, 0, asNode), wire.Bulk, self, q); err != nil && ctx.Err() == nil {
 					t.Error(err)
 				}

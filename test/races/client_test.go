@@ -86,7 +86,7 @@ func (c *cluster) startGateway(p *topology.Process) *gateway {
 	// What the archive releases, it releases in the background, and so maybe after the test has stopped listening.
 	silent := slog.New(slog.NewTextHandler(g, nil))
 	g.archive = object.New(object.Config{
-		Cluster: c.file.Load, Map: m, Sites: g, Ledger: c.catalog, Dispute: func(*volume.Volume, stripe.ID) {}, Log: silent,
+		Cluster: c.file.Load, Map: m, Sites: g, Registry: c.catalog, Dispute: func(*volume.Volume, stripe.ID) {}, Log: silent,
 	})
 	c.serve(p.Name, func(ctx context.Context, l net.Listener) error {
 		var wg sync.WaitGroup
@@ -248,18 +248,20 @@ func (c *cluster) install(name string, p code.Position, data, manifest []byte) e
 	to := c.full.Process(name)
 	m, err := stripe.ParseManifest(manifest)
 	c.must(err)
-	ticket := protocol.Ticket{Healer: c.full.Sites[to.Site].Healers[0].Name, Secret: "the test's"}
+	capability := protocol.Capability{Healer: c.full.Sites[to.Site].Healers[0].Name, Secret: "the test's"}
 	order := &protocol.Order{Node: to.ID, Slot: c.volume().Slot(p), Stripes: []stripe.Entry{{ID: m.ID, Length: uint32(len(data))}}}
-	defer intercept(c, protocol.Redeem, func(_ *topology.Process, t *protocol.Ticket) bool { return *t == ticket },
-		func(*protocol.Ticket, func() (*protocol.Order, error)) (*protocol.Order, error) { return order, nil })()
-	return c.installBy(ticket, name, p, data, manifest)
+	defer intercept(c, protocol.Redeem, func(_ *topology.Process, t *protocol.Capability) bool { return *t == capability },
+		func(*protocol.Capability, func() (*protocol.Order, error)) (*protocol.Order, error) {
+			return order, nil
+		})()
+	return c.installBy(capability, name, p, data, manifest)
 }
 
-func (c *cluster) installBy(ticket protocol.Ticket, name string, p code.Position, data, manifest []byte) error {
+func (c *cluster) installBy(capability protocol.Capability, name string, p code.Position, data, manifest []byte) error {
 	to, v := c.full.Process(name), c.volume()
 	client := wire.NewClient(c.direct.Load, to.Site, c.identity(name))
 	defer client.Close()
-	q := &protocol.InstallRequest{Slot: v.Slot(p), Parts: v.Code().Parts(), Manifests: [][]byte{manifest}, Ticket: ticket}
+	q := &protocol.InstallRequest{Slot: v.Slot(p), Parts: v.Code().Parts(), Manifests: [][]byte{manifest}, Capability: capability}
 	q.Chunks = [][]byte{data}
 	_, err := protocol.Install.Call(c.ctx, client, wire.Bulk, to, q)
 	return err

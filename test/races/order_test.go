@@ -32,11 +32,11 @@ func (c *cluster) junk(id stripe.ID, partSize uint32) (data, manifest []byte) {
 func TestATicketIsGoodForItsOrderAlone(t *testing.T) {
 	c := start(t, options{spares: 1})
 	e := c.put("key").extents[0]
-	var ticket protocol.Ticket
+	var capability protocol.Capability
 	var to string
 	var at code.Position
 	g := hold(c, protocol.Install, func(p *topology.Process, q *protocol.InstallRequest) bool {
-		ticket, to, at = q.Ticket, p.Name, code.Position(q.Slot.Position)
+		capability, to, at = q.Capability, p.Name, code.Position(q.Slot.Position)
 		return true
 	})
 	finish := c.drainTwo()
@@ -44,7 +44,7 @@ func TestATicketIsGoodForItsOrderAlone(t *testing.T) {
 
 	try := func(name string, p code.Position, id stripe.ID, partSize uint32) error {
 		data, manifest := c.junk(id, partSize)
-		return c.installBy(ticket, name, p, data, manifest)
+		return c.installBy(capability, name, p, data, manifest)
 	}
 	for what, err := range map[string]error{
 		"node":   try(c.holder(2), at, e.Stripe, e.PartSize),
@@ -57,7 +57,7 @@ func TestATicketIsGoodForItsOrderAlone(t *testing.T) {
 		}
 	}
 	data, manifest := c.fragment(c.full.Process(c.holder(at)), c.volume(), at, e)
-	c.must(c.installBy(ticket, to, at, data, manifest))
+	c.must(c.installBy(capability, to, at, data, manifest))
 	c.must(try(to, at, e.Stripe, e.PartSize)) // which changes nothing
 	g.open()
 	finish()
@@ -74,10 +74,10 @@ func TestANodePassesForNoHealerAndNoClient(t *testing.T) {
 	c := start(t, options{})
 	thief, to := c.full.Sites[siteA].Nodes[3], c.full.Process(c.holder(0))
 	data, manifest := c.junk(stripe.ID{1}, 1)
-	defer intercept(c, protocol.Redeem, at[protocol.Ticket](thief.Name), func(*protocol.Ticket, func() (*protocol.Order, error)) (*protocol.Order, error) {
+	defer intercept(c, protocol.Redeem, at[protocol.Capability](thief.Name), func(*protocol.Capability, func() (*protocol.Order, error)) (*protocol.Order, error) {
 		return &protocol.Order{Node: to.ID, Slot: c.volume().Slot(0), Stripes: []stripe.Entry{{ID: stripe.ID{1}, Length: uint32(len(data))}}}, nil
 	})()
-	if c.installBy(protocol.Ticket{Healer: thief.Name}, to.Name, 0, data, manifest) == nil {
+	if c.installBy(protocol.Capability{Healer: thief.Name}, to.Name, 0, data, manifest) == nil {
 		t.Error("a node passed for a healer")
 	}
 
@@ -113,7 +113,7 @@ func TestAHealerThatDoesNotConfirmCostsOnlyTime(t *testing.T) {
 	c := start(t, options{spares: 1})
 	c.put("key")
 	var refused atomic.Int32
-	refuse(c, protocol.Redeem, func(*topology.Process, *protocol.Ticket) bool { return refused.Add(1) == 1 })
+	refuse(c, protocol.Redeem, func(*topology.Process, *protocol.Capability) bool { return refused.Add(1) == 1 })
 	c.drainTwo()()
 	if c.verify(); refused.Load() == 0 {
 		t.Error("no ticket was shown")

@@ -45,8 +45,8 @@ type Sites interface {
 	AvoidOwner(*topology.Process)
 }
 
-// Ledger names writes, and hears of those that take long and of stripes that failed. It is the catalog.
-type Ledger interface {
+// Registry names writes, and hears of those that take long and of stripes that failed. It is the catalog.
+type Registry interface {
 	NewBlob(context.Context, stripe.Group) (stripe.Blob, error)
 	Renew(context.Context, stripe.Blob) error
 	Release(context.Context, []stripe.Ref) error
@@ -55,16 +55,16 @@ type Ledger interface {
 
 // Config is what an archive needs from outside.
 type Config struct {
-	Cluster func() *topology.Cluster
-	Map     *clustermap.Map
-	Sites   Sites
-	Ledger  Ledger
-	Secret  string                          // which all gateways have and no node does, for the MACs
-	Class   pace.Class                      // of all its reads and writes
-	Dispute func(*volume.Volume, stripe.ID) // is told of a stripe that was right only without fragments that look good
-	Discard func(*volume.Volume, stripe.ID) // if it is not nil, has the room of an attempt freed that a full node refused
-	Seed    random.Seed
-	Log     *slog.Logger
+	Cluster  func() *topology.Cluster
+	Map      *clustermap.Map
+	Sites    Sites
+	Registry Registry
+	Secret   string                          // which all gateways have and no node does, for the MACs
+	Class    pace.Class                      // of all its reads and writes
+	Dispute  func(*volume.Volume, stripe.ID) // is told of a stripe that was right only without fragments that look good
+	Discard  func(*volume.Volume, stripe.ID) // if it is not nil, has the room of an attempt freed that a full node refused
+	Seed     random.Seed
+	Log      *slog.Logger
 }
 
 // Archive writes and reads through one gateway.

@@ -66,7 +66,7 @@ func (a *Archive) writePart(
 
 // date is the one that a stripe would get now, in Unix milliseconds.
 func (a *Archive) date(ctx context.Context, group stripe.Group) (int64, error) {
-	id, err := a.Ledger.NewBlob(ctx, group)
+	id, err := a.Registry.NewBlob(ctx, group)
 	return id.Time().UnixMilli(), err
 }
 
@@ -119,7 +119,7 @@ func (a *Archive) ServePack(ctx context.Context, q *protocol.PackRequest) (*prot
 		a.release(&blob{tried: stripe.RefsOf(extents)}, nil)
 		err = ctx.Err()
 	}
-	if a.Ledger.Refuse(context.WithoutCancel(ctx), l, extents[0]) != nil {
+	if a.Registry.Refuse(context.WithoutCancel(ctx), l, extents[0]) != nil {
 		return &protocol.Packed{Stray: true}, nil
 	}
 	return nil, err
@@ -127,7 +127,7 @@ func (a *Archive) ServePack(ctx context.Context, q *protocol.PackRequest) (*prot
 
 // storeRuns makes a stripe of whole writes, in a blob of its own.
 func (a *Archive) storeRuns(ctx context.Context, group stripe.Group, data []byte, runs []stripe.Label) ([]stripe.Extent, error) {
-	id, err := a.Ledger.NewBlob(ctx, group)
+	id, err := a.Registry.NewBlob(ctx, group)
 	if err != nil {
 		return nil, err
 	}

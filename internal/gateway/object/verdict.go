@@ -28,7 +28,7 @@ func (a *Archive) WriteVerdicts(ctx context.Context, group stripe.Group, label s
 	if err != nil {
 		return err
 	}
-	id, err := a.Ledger.NewBlob(ctx, group)
+	id, err := a.Registry.NewBlob(ctx, group)
 	if err != nil {
 		return err
 	}

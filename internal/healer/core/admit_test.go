@@ -58,10 +58,10 @@ func TestADrainWaitsBehindRepair(t *testing.T) {
 	c, start := queued("mbr", 64, []int{0}, []int{5}, nil)
 	chores := 0
 	for _, j := range c.queue {
-		if j.order.Chore {
+		if j.order.LowPriority {
 			chores++
 		}
-		if j.order.Chore && j.waits != Queued {
+		if j.order.LowPriority && j.waits != Queued {
 			t.Fatalf("%+v", j)
 		}
 	}
@@ -119,7 +119,7 @@ func TestAJobWaitsForWhatIsUnderWay(t *testing.T) {
 }
 
 func TestChoresComeAfterRepairAndTheQueuedAfterTheRunning(t *testing.T) {
-	repair, drain := &job{order: schedule.Job{Margin: 5}}, &job{order: schedule.Job{Margin: 1, Chore: true}}
+	repair, drain := &job{order: schedule.Job{Margin: 5}}, &job{order: schedule.Job{Margin: 1, LowPriority: true}}
 	queued := &job{order: repair.order, admission: admission{waits: Queued, next: true}}
 	for _, queue := range [][]*job{{drain, queued, repair}, {repair, queued, drain}} {
 		(&Core{queue: queue}).rank()

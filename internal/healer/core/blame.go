@@ -55,7 +55,7 @@ func (c *Core) weigh(j *job, b *batch, e Rebuilt) {
 		for _, h := range j.pass.holders(b.wanted) {
 			c.blameFor(j, h)
 		}
-	case e.Err == nil && j.setbacks > c.tuning.Postponements: // it may be the worker that reaches no helper
+	case e.Err == nil && j.failedAttempts > c.tuning.Postponements: // it may be the worker that reaches no helper
 		j.unfit = append(without(j.unfit, b.worker), b.worker)
 	}
 }

@@ -53,7 +53,7 @@ func (c *Core) settleFailures(j *job) {
 	for i, f := range failures {
 		ids[i] = f.ID
 		// It may be of a slow write. But it may be garbage too, so a helper that stays silent is not waited for without end.
-		if j.setbacks < c.tuning.Postponements && !c.hopeless(j, f) {
+		if j.failedAttempts < c.tuning.Postponements && !c.hopeless(j, f) {
 			spared, failures[i].spared = append(spared, Stripe{Entry: f.Entry}), true
 		}
 	}

@@ -135,9 +135,9 @@ func (c *Core) Queue() []JobStatus {
 		queue[i] = JobStatus{c.entry(j), j.state, j.waits, j.order, ""}
 		if j.waits == schedule.NoRoom {
 			queue[i].Stuck = j.waits
-		} else if j.setbacks >= c.tuning.Postponements {
+		} else if j.failedAttempts >= c.tuning.Postponements {
 			queue[i].Stuck = j.trouble
-		} else if j.failedBefore || len(j.givenUp) > 0 && j.setbacks > 0 {
+		} else if j.failedBefore || len(j.givenUp) > 0 && j.failedAttempts > 0 {
 			queue[i].Stuck = "nodes that answer their polls keep failing it"
 		}
 	}

@@ -17,7 +17,7 @@ type State uint8
 // The states.
 const (
 	Waiting    State = iota // for an intent, or to be admitted
-	Resting                 // after a setback
+	Resting                 // after a failed attempt
 	Sealing                 // its intent is on its way to the map
 	Listing                 // it has yet to get its first page
 	Rebuilding              // it hands out batches, and lists a page ahead
@@ -45,8 +45,8 @@ type job struct {
 
 	deadline time.Time // while Stopping: when its batches are cancelled, or zero
 	backoff
-	trouble   string // its last setback
-	postponed int    // how many of its setbacks a helper caused that seemed well
+	trouble   string // its last failed attempt
+	postponed int    // how many of its failed attempts a helper caused that seemed well
 
 	awaited      code.Set // the positions whose absence would explain the last of those
 	blames       map[topology.NodeID]blame
@@ -137,8 +137,8 @@ func (c *Core) takeQueue(queue []schedule.Job) {
 	}
 }
 
-// repairing looks at the head of the queue, since chores come last.
-func (c *Core) repairing() bool { return len(c.queue) > 0 && !c.queue[0].order.Chore }
+// repairing looks at the head of the queue, since low-priority jobs come last.
+func (c *Core) repairing() bool { return len(c.queue) > 0 && !c.queue[0].order.LowPriority }
 
 func (c *Core) sealed(j *job, err error) {
 	if err != nil {

@@ -182,12 +182,12 @@ func (c *Core) salvageCopied(s *salvage, b *batch, e Rebuilt) {
 	case len(e.Postponed) > 0:
 		c.salvageFailed(s, "the former holder did not answer the worker")
 	default: // what failed has turned out rotten at the source
-		s.wanted, s.copied, s.setbacks = s.wanted[len(b.stripes):], s.copied || len(e.Failed) < len(b.stripes), 0
+		s.wanted, s.copied, s.failedAttempts = s.wanted[len(b.stripes):], s.copied || len(e.Failed) < len(b.stripes), 0
 		c.pursue(s)
 	}
 }
 
 func (c *Core) salvageFailed(s *salvage, why string) {
 	c.warn("cannot copy from a former holder", "volume", s.volume.ID, "node", s.from.Name, "detail", why)
-	c.setBack(&s.backoff)
+	c.backOff(&s.backoff)
 }

@@ -105,7 +105,7 @@ func (c *Core) situation() *schedule.Site {
 		}
 		sv.Due = len(v.Gaps) > 0 && (j == nil || c.now.Sub(j.finished) >= v.RetryAfter(c.deadAfter()))
 		if j != nil {
-			sv.Due, sv.Failing = sv.Due || j.state.underWay(), j.setbacks > 0
+			sv.Due, sv.Failing = sv.Due || j.state.underWay(), j.failedAttempts > 0
 			sv.Unreached, sv.GivenUp = j.unreached, j.givenUp
 			if j.pass != nil {
 				sv.Delivered = j.pass.delivered

@@ -38,11 +38,11 @@ const (
 	finish                // nothing is wrong with them
 )
 
-// reasons says what each Reason means. After a setback the job rests, and its next listing waits for every node.
+// reasons says what each Reason means. After a failed attempt the job rests, and its next listing waits for every node.
 var reasons = [...]struct {
-	text    string
-	batches ending
-	setback bool
+	text     string
+	batches  ending
+	backsOff bool
 }{
 	GivesWay:       {"the schedule has it wait", shorten, false},
 	VolumeChanged:  {"the volume's intent or nodes have changed", shorten, false},
@@ -66,13 +66,13 @@ func (r Reason) String() string { return reasons[r].text }
 
 // backoff spaces out the attempts of a job or a salvage.
 type backoff struct {
-	setbacks int       // since it last made progress
-	retry    time.Time // when the rest after the last one ends
+	failedAttempts int       // since it last made progress
+	retry          time.Time // when the rest after the last one ends
 }
 
-func (c *Core) setBack(b *backoff) {
-	b.retry = c.now.Add(min(c.tuning.FirstRest<<min(b.setbacks, 16), c.tuning.LongestRest))
-	b.setbacks++
+func (c *Core) backOff(b *backoff) {
+	b.retry = c.now.Add(min(c.tuning.FirstBackoff<<min(b.failedAttempts, 16), c.tuning.LongestBackoff))
+	b.failedAttempts++
 }
 
 // review stops a job that is under way if anything since the last Tick calls for that. Only the first reason counts, so
@@ -112,9 +112,9 @@ func (c *Core) stop(j *job, why Reason, detail string) {
 		if detail != "" {
 			args, j.trouble = append(args, "detail", detail), reason.text+": "+detail
 		}
-		c.send(Log{reason.setback, "a repair stops", args})
-		if reason.setback {
-			c.setBack(&j.backoff)
+		c.send(Log{reason.backsOff, "a repair stops", args})
+		if reason.backsOff {
+			c.backOff(&j.backoff)
 		}
 		if why == BatchPostponed {
 			j.postponed++

@@ -116,7 +116,7 @@ func TestAGapIsTriedAgainWhileADeadNodeHasNoReplacement(t *testing.T) {
 }
 
 // A stripe in a gap had too few fragments left. Once just enough are back it is the most endangered data there is,
-// and the status gives it a margin of -1. So its repair is no chore, and no pause may hold it back.
+// and the status gives it a margin of -1. So its repair is no low-priority job, and no pause may hold it back.
 func TestAStripeInAGapIsRebuiltAlthoughRepairIsPaused(t *testing.T) {
 	for name, paused := range map[string]bool{"not paused": false, "paused": true} {
 		t.Run(name, func(t *testing.T) {
@@ -135,7 +135,7 @@ func TestAStripeInAGapIsRebuiltAlthoughRepairIsPaused(t *testing.T) {
 			m.run(10 * time.Minute)
 			if m.Volumes[1].Lost() > 0 {
 				job := m.core.Queue()[0]
-				t.Fatalf("after ten minutes the stripe is not rebuilt; its job has margin %d, and chore is %t", job.Margin, job.Order.Chore)
+				t.Fatalf("after ten minutes the stripe is not rebuilt; its job has margin %d, and chore is %t", job.Margin, job.Order.LowPriority)
 			}
 		})
 	}

@@ -30,9 +30,9 @@ func check(t *testing.T, err error) {
 
 func TestLedgerNoticesEveryFlippedBit(t *testing.T) {
 	f := Folder(t.TempDir())
-	want := Ledger{Group: "c", Member: "m", History: 7, Voter: true, Count: 3, Heard: map[string]uint64{"n": 4}}
-	check(t, f.WriteLedger(want))
-	if got, err := f.ReadLedger(); err != nil || !reflect.DeepEqual(got, want) {
+	want := MemberState{Group: "c", Member: "m", History: 7, Voter: true, Count: 3, Heard: map[string]uint64{"n": 4}}
+	check(t, f.WriteMemberState(want))
+	if got, err := f.ReadMemberState(); err != nil || !reflect.DeepEqual(got, want) {
 		t.Fatalf("read %+v, %v", got, err)
 	}
 	data, err := os.ReadFile(f.path("ledger"))
@@ -40,7 +40,7 @@ func TestLedgerNoticesEveryFlippedBit(t *testing.T) {
 	for bit := range 8 * len(data) {
 		data[bit/8] ^= 1 << (bit % 8)
 		check(t, os.WriteFile(f.path("ledger"), data, 0o600))
-		if _, err := f.ReadLedger(); !errors.Is(err, ErrDamaged) || f.Blank() {
+		if _, err := f.ReadMemberState(); !errors.Is(err, ErrDamaged) || f.Blank() {
 			t.Fatalf("with bit %d flipped: %v", bit, err)
 		}
 		data[bit/8] ^= 1 << (bit % 8)

@@ -13,8 +13,8 @@ type Order struct {
 	Stripes []stripe.Entry
 }
 
-// Ticket stands for an Order while its batch is under way. The healer gives it to the worker alone. The worker
+// Capability stands for an Order while its batch is under way. The healer gives it to the worker alone. The worker
 // shows it to the node, which asks the healer what it stands for.
-type Ticket struct {
+type Capability struct {
 	Healer, Secret string
 }

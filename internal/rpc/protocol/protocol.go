@@ -90,7 +90,7 @@ var (
 var (
 	SiteStatus = endpoint[StatusRequest, SiteReport]("site-status", gateway) // while it leads
 	Discard    = endpoint[stripe.Ref, wire.Empty]("discard", gateway)        // an attempt that a full node refused
-	Redeem     = endpoint[Ticket, Order]("redeem", node)
+	Redeem     = endpoint[Capability, Order]("redeem", node)
 	CensusOf   = endpoint[topology.NodeID, Holdings]("census-of", gateway, healer, farHealer) // one of its site's nodes
 
 	// Kept is answered by a leader, with those of the stripes that its site has in most positions, on whichever nodes.
@@ -206,7 +206,7 @@ type InstallRequest struct {
 	Slot         volume.Slot `cbor:"1,keyasint,omitzero"`
 	Parts        int         `cbor:"2,keyasint,omitzero"`
 	Manifests    [][]byte    `cbor:"3,keyasint,omitzero"`
-	Ticket       Ticket      `cbor:"4,keyasint,omitzero"`
+	Capability   Capability  `cbor:"4,keyasint,omitzero"`
 }
 
 // ListRequest seals a slot's volume, unless the epoch is zero, and then lists the slot.
@@ -308,17 +308,17 @@ type CompareAnswer struct {
 
 // RebuildRequest has a node make the wanted fragments of some stripes, and get each to its holder.
 type RebuildRequest struct {
-	Volume   *volume.Volume
-	Wanted   []Holder                 // in position order
-	Tickets  map[code.Position]Ticket // for those that are other nodes
-	Stripes  []stripe.Entry
-	Unusable code.Set // a wanted position that is not among these is copied
-	Absent   code.Set // those of them that may be back soon
-	Slow     code.Set // done without, if that sends no more between sites
-	Avoid    code.Set // done without at any price, as long as the others answer
-	Gateways []string // of the node's site, that answer
-	Margin   int      // disks serve the least first
-	Urgent   bool     // a helper that fails or stalls may be replaced even by bytes from other sites
+	Volume       *volume.Volume
+	Wanted       []Holder                     // in position order
+	Capabilities map[code.Position]Capability // for those that are other nodes
+	Stripes      []stripe.Entry
+	Unusable     code.Set // a wanted position that is not among these is copied
+	Absent       code.Set // those of them that may be back soon
+	Slow         code.Set // done without, if that sends no more between sites
+	Avoid        code.Set // done without at any price, as long as the others answer
+	Gateways     []string // of the node's site, that answer
+	Margin       int      // disks serve the least first
+	Urgent       bool     // a helper that fails or stalls may be replaced even by bytes from other sites
 }
 
 // Rebuilt lists the stripes that could not be rebuilt. All others are durable on their holders.

@@ -14,7 +14,7 @@ type Calls syscall.Signal
 // The choices.
 const (
 	All      = Calls(syscall.SIGUSR1)
-	OnlyData = Calls(syscall.SIGUSR2) // fdatasync, which etcd uses and a member's ledger does not
+	OnlyData = Calls(syscall.SIGUSR2) // fdatasync, which etcd uses and a member's state file does not
 )
 
 // What a process writes to its log when it has been asked.

@@ -621,7 +621,7 @@ func TestForgedFragmentsStopNoRestore(t *testing.T) {
 		c.Must(err)
 		rogue := wire.NewClient(func() *topology.Cluster { return file }, 0, identity)
 		defer rogue.Close()
-		ticketFor, end := fixture.PliantHealer(t, c)
+		capabilityFor, end := fixture.PliantHealer(t, c)
 		for _, n := range file.Sites[0].Nodes {
 			state, err := operator.NodeState(t.Context(), n.Name)
 			c.Must(err)
@@ -632,7 +632,7 @@ func TestForgedFragmentsStopNoRestore(t *testing.T) {
 					Digests: slices.Repeat([]stripe.Digest{stripe.DigestOf(data)}, 12),
 				}
 				q := &protocol.InstallRequest{Slot: s.Slot, Parts: 1, Manifests: [][]byte{m.Marshal()}}
-				q.Ticket = ticketFor(protocol.Order{Node: n.ID, Slot: s.Slot, Stripes: []stripe.Entry{{ID: m.ID, Length: uint32(len(data))}}})
+				q.Capability = capabilityFor(protocol.Order{Node: n.ID, Slot: s.Slot, Stripes: []stripe.Entry{{ID: m.ID, Length: uint32(len(data))}}})
 				q.Chunks = [][]byte{data}
 				_, err := protocol.Install.Call(t.Context(), rogue, wire.Bulk, n, q)
 				c.Must(err)

@@ -59,19 +59,19 @@ func unreadable(t *testing.T, c *labtest.Cluster) (n int) {
 func TestAStolenNodeCertificateReplacesNoFragment(t *testing.T) {
 	labtest.Simulate(t, fixture.ThiefsSites, func(t *testing.T, c *labtest.Cluster) {
 		all := firstSite(t, c)
-		install := func(v fixture.Victim, ticket protocol.Ticket) error {
-			q := &protocol.InstallRequest{Slot: v.Slot(), Parts: v.Was.Code().Parts(), Manifests: [][]byte{v.Forged}, Ticket: ticket}
+		install := func(v fixture.Victim, capability protocol.Capability) error {
+			q := &protocol.InstallRequest{Slot: v.Slot(), Parts: v.Was.Code().Parts(), Manifests: [][]byte{v.Forged}, Capability: capability}
 			q.Chunks = [][]byte{v.Junk}
 			return fixture.CallAs(v, v.File.Sites[0].Nodes[0].Name, protocol.Install, q)
 		}
 		for _, v := range all {
-			if install(v, protocol.Ticket{Healer: v.File.Sites[0].Healers[int(v.At)%2].Name}) == nil {
+			if install(v, protocol.Capability{Healer: v.File.Sites[0].Healers[int(v.At)%2].Name}) == nil {
 				t.Fatal("a fragment was taken without an order")
 			}
 		}
-		ticketFor, end := fixture.PliantHealer(t, c)
+		capabilityFor, end := fixture.PliantHealer(t, c)
 		for _, v := range all {
-			c.Must(install(v, ticketFor(protocol.Order{Node: v.Node, Slot: v.Slot(), Stripes: []stripe.Entry{{ID: v.Victim.ID, Length: uint32(len(v.Junk))}}})))
+			c.Must(install(v, capabilityFor(protocol.Order{Node: v.Node, Slot: v.Slot(), Stripes: []stripe.Entry{{ID: v.Victim.ID, Length: uint32(len(v.Junk))}}})))
 		}
 		end()
 		wantAllIntact(all)

@@ -1,12 +1,12 @@
 // Package disk reads and prepares an etcd member's folder. Only Tail and Entry may be used while etcd runs.
 //
-//	ledger        whose folder this is, and the counts of package guard
+//	ledger        the state file: whose folder this is, and the counts of package guard
 //	crash         Go's report of the last run's crash, if it crashed
 //	member/       etcd's own log and database
 //	reformed/     what is to take its place, while the group is re-formed from this member
 //	history-HEX/  a member/ of another founding of the group, or with changes that it has lost; kept for the operator
 //
-// The ledger is a version byte, a CBOR map, and the CRC-32C of both, big-endian.
+// The state file is a version byte, a CBOR map, and the CRC-32C of both, big-endian.
 package disk
 
 import (
@@ -27,7 +27,7 @@ import (
 )
 
 // Releases before 0.2.0 read only version 2. So they do not start on a database that may hold later records.
-var ledgerFormat = versioned.Format{Version: 3, Earlier: versioned.Migrations{2: versioned.Unchanged}}
+var memberStateFormat = versioned.Format{Version: 3, Earlier: versioned.Migrations{2: versioned.Unchanged}}
 
 // ErrDamaged marks files that fail their checks.
 var ErrDamaged = errors.New("damaged")
@@ -35,8 +35,8 @@ var ErrDamaged = errors.New("damaged")
 // Folder is the path of a member's folder.
 type Folder string
 
-// Ledger is what a member keeps outside Raft.
-type Ledger struct {
+// MemberState is what a member keeps outside Raft.
+type MemberState struct {
 	Stamp   topology.Stamp
 	Group   string
 	Member  string
@@ -53,30 +53,30 @@ type Ledger struct {
 }
 
 // Origin is the founding that the log descends from.
-func (l Ledger) Origin() guard.History { return cmp.Or(l.Reformed, l.History) }
+func (l MemberState) Origin() guard.History { return cmp.Or(l.Reformed, l.History) }
 
 // Retired says that the group has been re-formed since the log was begun.
-func (l Ledger) Retired() bool { return l.Latest > l.Generation }
+func (l MemberState) Retired() bool { return l.Latest > l.Generation }
 
 func (f Folder) path(name string) string { return filepath.Join(string(f), name) }
 
-// Blank says whether the folder holds neither a ledger nor any of etcd's files.
+// Blank says whether the folder holds neither a state file nor any of etcd's files.
 func (f Folder) Blank() bool {
-	_, noLedger := os.Stat(f.path("ledger"))
+	_, noStateFile := os.Stat(f.path("ledger"))
 	_, noMember := os.Stat(datadir.ToMemberDir(string(f)))
-	return errors.Is(noLedger, fs.ErrNotExist) && errors.Is(noMember, fs.ErrNotExist)
+	return errors.Is(noStateFile, fs.ErrNotExist) && errors.Is(noMember, fs.ErrNotExist)
 }
 
-// ReadLedger returns the ledger, which is zero if there is none.
-func (f Folder) ReadLedger() (Ledger, error) {
-	var l Ledger
+// ReadMemberState returns the state file, which is zero if there is none.
+func (f Folder) ReadMemberState() (MemberState, error) {
+	var l MemberState
 	data, err := os.ReadFile(f.path("ledger"))
 	if errors.Is(err, fs.ErrNotExist) {
 		return l, nil
 	} else if err != nil {
 		return l, err
 	}
-	if err := ledgerFormat.DecodeFile(data, &l); errors.Is(err, versioned.ErrChecksum) {
+	if err := memberStateFormat.DecodeFile(data, &l); errors.Is(err, versioned.ErrChecksum) {
 		return l, fmt.Errorf("%s is %w", f.path("ledger"), ErrDamaged)
 	} else if err != nil {
 		return l, fmt.Errorf("%s: %w", f.path("ledger"), err)
@@ -84,9 +84,9 @@ func (f Folder) ReadLedger() (Ledger, error) {
 	return l, nil
 }
 
-// WriteLedger replaces the ledger, atomically and durably.
-func (f Folder) WriteLedger(l Ledger) error {
-	return atomicfile.Write(f.path("ledger"), ledgerFormat.EncodeFile(l), 0o600)
+// WriteMemberState replaces the state file, atomically and durably.
+func (f Folder) WriteMemberState(l MemberState) error {
+	return atomicfile.Write(f.path("ledger"), memberStateFormat.EncodeFile(l), 0o600)
 }
 
 // RecordCrashes has this process's crash, should it come, written to the folder, and says whether one
