@@ -41,16 +41,34 @@ In 2004 the judge was still searching after half an hour, so that run proves not
 
 `regrow reform`, which needs real etcd members, data of 0.1.0, objects of several stripes or parts, and more than two catalog groups.
 
-## Not explained
+## A loss that was not explained
 
 Six more seeds were run to their end or stopped, on the last day. Four passed, as did twelve of a second tester.
 
 - In one run of seed 3015, an acknowledged object of a write-once bucket gave `NoSuchKey` after its second restore, a merge with a backup into a group that had gone back twice to the same copy. Its PUT had taken 2 s, while a gateway was killed. A [bug that fits](bug-backups-copy-set-aside.md) was then found by reading, and fixed.
 - In seed 3009, twice, the judge was still searching after 20 minutes. That may mean a history that is wrong, or only one with many unanswered requests.
 
-With that fix, 8 more new seeds passed, and a few were cut off after three or four minutes. Seed 3015 was run four more times: three were cut off, after four to eight minutes, and **one failed in another way, which is not mended**.
+With that fix, 8 more new seeds passed, and a few were cut off after three or four minutes. Seed 3015 was run four more times: three were cut off, after four to eight minutes, and **one failed in another way**.
 
 - An acknowledged object of an ordinary bucket gave `NoSuchKey` after the map and the catalog had gone back. Two later PUTs of its key had got no answer, two nodes were off, and the restore was broken off three times.
   The first two attempts set one version aside and gave nothing up. The third reported the key as on no node.
-- A guess, not checked: one attempt made an unanswered, half-stored PUT current and set the acknowledged version aside, and the next could no longer read that PUT. The bytes would then be in `regrow-set-aside`.
-- It has no marked test. The seed does not replay exactly, and its runs can outlast any limit.
+- It was never replayed. But two bugs that fit were then found and fixed: [a restore that is run again drops such a key](bug-second-restore-drops-keys.md), and [a torn PUT displaces an acknowledged one](bug-torn-write-displaces.md).
+  The first gives the same signs: a version set aside by one attempt, and the key reported as on no node by a later one. That makes it the likely cause, and is no proof.
+
+## After those fixes
+
+Eighty new seeds ran once each, while other fixes came in. None lost an acknowledged object. The last twenty had all the fixes, and **two of them failed**.
+
+| seeds | passed | the others |
+|---|---|---|
+| 7101 to 7120 | 17 | In three the judge was stopped after eight minutes, so they prove nothing. It now leaves out or merges the versions that no client saw, which accepts the same histories, and has ended every time since. Those seeds then passed, with other histories. |
+| 7201 to 7220 | 19 | In 7208 [an ended upload came back empty](bug-ended-upload-returns.md), which is fixed. |
+| 7301 to 7320 | 20 | By mistake these ran the same program as the row above. |
+| 7401 to 7420 | 18 | 7405 and 7416, below. |
+
+Both failures began in the second or two between a rollback and its fence. The causes are read from the logs, and no test confirms them. They are limits on rollbacks, and are left to the catalog's planned ledger, whose log cannot go back.
+
+- **7416: two false `NoSuchKey`s.** A site was cut off, the catalog went back to that very moment, and the site was joined again. Two GETs that had been waiting got 404, 0.2 s before the first log line about the fence. The restore lost neither key.
+  The likely cause: a gateway believes a group once its own site's nodes agree with it, and that site had been given none of the lost tokens.
+- **7405: a status that stayed unhealthy.** Every key was as its clients had been told, but one stripe counted as lacking 11 fragments until the test gave up. Two seconds after a rollback, a repair had recorded a gap.
+  The likely cause: the old catalog called a half-freed stripe alive, and a gap is looked at again only after `dead_after`, which was an hour.

@@ -28,5 +28,5 @@ Each limit was read against that, for default settings. A fate with no link was 
 | anyone | reads S3 secrets in a backup | A bug of the backups, and not of these rules. |
 | anyone | reads a stolen disk; floods a port; keeps an operator's certificate until the authorities are replaced | Outside the model. |
 
-The ledger is the planned replacement of the catalog's groups by one log that cannot go back. Only limits on rollbacks and on two histories are left to it: the two above, and
+The ledger is the planned replacement of the catalog's groups by one log that cannot go back. Only limits on rollbacks and on two histories are left to it: the two above, [two that random histories met](random-histories.md#after-those-fixes), and
 [the dates below a gap in the verdicts](bug-slow-clock-behind-a-backup.md). The three bugs that this reading left open are not among them. None had a fix of a few lines.
