@@ -129,6 +129,19 @@ def late(t):
                     text=f"{outlasted} copies outlasted their clients' patience, and {len(failed)} failed inside a 200: {sorted(set(failed))}")
 
 
+@scenario("--nodes-per-site", "12", "--racks-per-site", "6", clients=False, profiles=["local"])
+def joint(t):
+    """Six of the twelve nodes of each of two sites are erased. Most stripes can then be read and rebuilt only with both sites' parities."""
+    t.stock()
+    t.clients.large = False
+    t.clients.start()
+    t.sleep(10)
+    with t.span("apart", site=None):
+        t.lab.do("destroy", *(n for site in t.rng.sample(t.lab.sites, 2) for n in t.rng.sample(t.lab.names("node", site), 6)))
+        t.sweep(t.lab.sites, "without twelve nodes")
+        t.heals()
+
+
 @scenario("--grace-period", "1h", eager=False)
 def absent(t):
     """The map is restored with no backup while a site's nodes are off. They return with every byte, so nothing is rebuilt over the links."""
