@@ -19,6 +19,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unicode/utf8"
 
 	"github.com/regrow-archive/regrow/internal/base/atomicfile"
 	"github.com/regrow-archive/regrow/internal/base/versioned"
@@ -43,6 +44,9 @@ func Sign(keys pki.Folder, e topology.Edition) (topology.Edition, error) {
 	e.Made = time.Now().UnixNano()
 	if len(e.Text) > mostText {
 		return e, errors.New("the cluster file is over 1 MiB; shorten it with ranges, as in node{001..300}")
+	}
+	if !utf8.ValidString(e.Text) { // YAML may be UTF-16, which no call could carry to the nodes
+		return e, errors.New("the cluster file is not UTF-8; save it as UTF-8")
 	}
 	err := pki.Sign(keys, &e)
 	return e, err

@@ -356,7 +356,7 @@ func TestACommandOnKeysFindsTheCatalogFromAnOlderFolder(t *testing.T) {
 	})
 }
 
-// The parser takes UTF-16, but not with the list of removed names after it.
+// The parser takes UTF-16, but calls between processes do not.
 func TestNoTopologyIsAppliedThatCannotBeRead(t *testing.T) {
 	labtest.Simulate(t, twoServersEach, func(t *testing.T, c *labtest.Cluster) {
 		err := applyToSimulated(t, c, func(text string) string {
@@ -366,14 +366,9 @@ func TestNoTopologyIsAppliedThatCannotBeRead(t *testing.T) {
 			}
 			return string(wide)
 		})
-		c.Must(err) // a file in UTF-16 is as good as any other
-		applied := c.Map().Edition
-		cluster, err := applied.Parse()
-		c.Must(err)
-		if cluster.Process("a-gateway2") != nil || !slices.Contains(applied.RemovedNames(), "a-gateway2") {
-			t.Errorf("version %d has not removed the gateway", applied.Version)
+		if !strings.Contains(fmt.Sprint(err), "UTF-8") || c.Map().Edition.Version > 1 {
+			t.Errorf("it gives %v, and the map has version %d", err, c.Map().Edition.Version)
 		}
-		c.Await("the gateways run it", func(s *report.Status) bool { return s.Topology == uint64(applied.Version) })
 	})
 }
 
