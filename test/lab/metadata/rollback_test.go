@@ -85,7 +85,7 @@ func TestARestoreNeverWidensAccess(t *testing.T) {
 		if _, err := c.Try("backup", backup); err == nil {
 			t.Fatal("a good backup was replaced by one of a fenced group")
 		}
-		if r := fixture.RestoreMetadata(c, backup); r.AccessKeys != 3 || !slices.Contains(r.UnconfirmedBuckets, labtest.Bucket) {
+		if r := fixture.RestoreMetadata(c, backup, "--trust-backup"); r.AccessKeys != 3 || !slices.Contains(r.UnconfirmedBuckets, labtest.Bucket) {
 			t.Fatalf("%+v", r)
 		}
 		c.Verify(c.Clients)

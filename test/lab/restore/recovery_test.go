@@ -108,7 +108,7 @@ func TestEveryEtcdMemberIsErased(t *testing.T) {
 		t.Fatal("a good backup was replaced by one of nothing")
 	}
 
-	if r := fixture.RestoreMetadata(c, backup); r.FromBackup == 0 || r.FromFragments == 0 || r.Uploads != 1 || r.Gone != 0 {
+	if r := fixture.RestoreMetadata(c, backup, "--trust-backup"); r.FromBackup == 0 || r.FromFragments == 0 || r.Uploads != 1 || r.Gone != 0 {
 		t.Fatalf("%+v", r)
 	}
 	restored := time.Now()
@@ -167,7 +167,7 @@ func TestRestoreWithNoBackup(t *testing.T) {
 
 	asleep := slices.Concat(c.Nodes(c.Sites[0]), c.Nodes(c.Sites[1]))
 	c.Lab("kill", asleep...)
-	if _, err := c.Try("restore", "--no-backup"); err == nil {
+	if _, err := c.Try("restore", "--no-backup", "--trust-backup"); err == nil {
 		t.Fatal("a restore gave up on data whose nodes were only stopped")
 	}
 	c.Lab("start", asleep...)
@@ -175,7 +175,7 @@ func TestRestoreWithNoBackup(t *testing.T) {
 	// One site comes back blank, and its slots are found new homes.
 	c.Lab("destroy", c.Nodes(c.Sites[0])...)
 	c.Lab("start", c.Nodes(c.Sites[0])...)
-	if r := fixture.RestoreMetadata(c, "--no-backup"); r.FromFragments != len(c.Stored) {
+	if r := fixture.RestoreMetadata(c, "--no-backup", "--trust-backup"); r.FromFragments != len(c.Stored) {
 		t.Fatalf("%+v, for %d objects", r, len(c.Stored))
 	}
 	c.Lab("start", fixture.GatewaysAndHealers(c)...)
@@ -238,7 +238,7 @@ func TestARestoreLeavesOutWhatWasFreedSinceTheBackup(t *testing.T) {
 	c.Await("its stripe is freed", func(s *report.Status) bool { return s.Healthy && s.StripesByMissing[0] == 1 })
 
 	fixture.EraseMembers(c, "catalog")
-	if r := fixture.RestoreMetadata(c, backup); !slices.Equal(r.GoneExamples, []string{labtest.Bucket + "/" + deleted.Key}) {
+	if r := fixture.RestoreMetadata(c, backup, "--trust-backup"); !slices.Equal(r.GoneExamples, []string{labtest.Bucket + "/" + deleted.Key}) {
 		t.Fatalf("%+v", r)
 	}
 	if err := client.Get(ctx, deleted); load.StatusOf(err) != http.StatusNotFound {
