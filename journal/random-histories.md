@@ -66,9 +66,9 @@ Eighty new seeds ran once each, while other fixes came in. None lost an acknowle
 | 7301 to 7320 | 20 | By mistake these ran the same program as the row above. |
 | 7401 to 7420 | 18 | 7405 and 7416, below. |
 
-Both failures began in the second or two between a rollback and its fence. The causes are read from the logs, and no test confirms them. They are limits on rollbacks, and are left to the catalog's planned ledger, whose log cannot go back.
+Both failures began in the second or two between a rollback and its fence. The likely causes were read from the logs. A simulated test now builds each failure.
 
 - **7416: two false `NoSuchKey`s.** A site was cut off, the catalog went back to that very moment, and the site was joined again. Two GETs that had been waiting got 404, 0.2 s before the first log line about the fence. The restore lost neither key.
-  The likely cause: a gateway believes a group once its own site's nodes agree with it, and that site had been given none of the lost tokens.
+  The likely cause: a gateway believes a group once its own site's nodes agree with it, and that site had been given none of the lost tokens. That was [one of two causes](bug-cut-off-site-believes-rollback.md).
 - **7405: a status that stayed unhealthy.** Every key was as its clients had been told, but one stripe counted as lacking 11 fragments until the test gave up. Two seconds after a rollback, a repair had recorded a gap.
-  The likely cause: the old catalog called a half-freed stripe alive, and a gap is looked at again only after `dead_after`, which was an hour.
+  The likely cause: the old catalog called a half-freed stripe alive, and a gap is looked at again only after `dead_after`, which was an hour. The test [bears that out](bug-gap-outlasts-restore.md).

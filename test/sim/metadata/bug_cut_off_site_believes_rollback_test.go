@@ -1,0 +1,45 @@
+package metadata_test
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/internal/testbed/bug"
+	"github.com/regrow-archive/regrow/test/fixture"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+// Site d is cut off for all the time that the group loses. The other sites' gateways and healers, which would fence the
+// group within seconds, are down until d has answered. Every node runs, and keeps its tokens.
+func TestASiteThatWasCutOffDeniesNoWriteThatARollbackLost(t *testing.T) {
+	bug.Known(t, "cut_off_site_believes_rollback")
+	labtest.Simulate(t, fixture.TinySites+" --dead-after 1h", func(t *testing.T, c *labtest.Cluster) {
+		ctx, lost := t.Context(), load.Object{Key: "lost", Size: 3000}
+		c.Lab("cut", "d")
+		rollBack := c.CopyGroup("catalog1")
+		c.Eventually("a write without d", func() error { return c.At("a")[0].Put(ctx, lost) })
+		c.Stored = append(c.Stored, lost)
+		time.Sleep(20 * time.Second) // for tokens that the copy lacks
+
+		others := slices.DeleteFunc(fixture.GatewaysAndHealers(c), func(name string) bool { return strings.HasPrefix(name, "d-") })
+		c.Lab("kill", others...)
+		rollBack()
+		c.Lab("join", "d")
+		for joined := time.Now(); time.Since(joined) < fixture.ChanceForHarm; time.Sleep(time.Second) {
+			if err := c.At("d")[0].Get(ctx, lost); load.StatusOf(err) == http.StatusNotFound {
+				t.Errorf("%v after its site was joined, a gateway answers %v", time.Since(joined), err)
+				break
+			}
+		}
+
+		c.Lab("start", others...)
+		fixture.AwaitFence(t, c, "catalog1")
+		fixture.RestoreMetadata(c, "--no-backup")
+		c.Healed()
+		c.Verify(c.Clients)
+	})
+}
