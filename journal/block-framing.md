@@ -40,7 +40,19 @@ The accesses are counted on the real roles, in virtual time (`test/sim/traffic`)
 | the peak load that fits with a site out | 31% | 43% |
 | a year of reads between sites | $4.35 million | $4.26 million |
 
-The model only lost its term for the table. We timed no real heal: a lab's gateways had kept nearly all its tables, so it would show little of the gain.
+The model only lost its term for the table.
+
+We guessed that a lab would show little of the gain, since its gateways keep nearly all its tables. It showed more than that. `regrow bench heal --scenario rack --disk hdd --load tidewater --data 64GiB --quiet 3s` ran
+on a quiet machine of 32 cores, with d38de1f and ddc913e in turn. The latter has all of 0.2.0's fixes so far, so this is not the change alone, though no other was meant to be faster.
+
+| | 0.1.1 | now |
+|---|---|---|
+| MB/s a disk | 9.06, 8.94, 8.54 | 10.59, 10.98, 11.13 |
+| read p99 when quiet, ms | 112, 102, 110 | 95, 92, 94 |
+| read p99 while healing, over that | 1.61, 1.56, 1.45 | 1.42, 1.36, 1.33 |
+| accesses for each MB rebuilt | 5.6, 5.9, 6.6 | 4.5, 4.2, 4.2 |
+
+The goals of 14 MB/s and 1.15 are still missed. In 0.1.1's first two runs the processors waited 52 and 27 s for their host, against 3 to 9 s in the rest. One new run sent 0.0001 between sites, and we did not find out why.
 
 ## A wrong count
 

@@ -26,3 +26,6 @@ The 384 cluster tests were one package. A program moved each test, with all that
 Packages are separate processes, so the count of free cores became a set of abstract sockets that they share.
 
 The simulations used to wait for the labs, and the labs for the unit tests. A simulation cannot be starved into failing, so they now run from the start under the idle policy.
+
+`.ci/run` then took 16 min 37 s on 32 cores, where it had taken 21 to 23, with more tests and 19,700 processor-seconds. **The goal of 15 is missed.** The unit tests take 5.6 minutes and the labs 10.6, five at a time, and the simulations end before the labs do.
+A sixth lab at once would about close the gap. We did not try it, since starved labs are what fails now and then.
