@@ -850,11 +850,11 @@ Not run on these builds: `upgrade`, `twice`, `brim`, `removal`, `patient`, `floo
 
 ## The check of release 0.2.0 (2027-01-08)
 
-Someone who wrote none of the code added P67 to P78 to the list, and ran the outside check while the fixes came in. Nothing was excused, each seed was new and ran once, and every run is listed. The load average was 90 to 230, on 32 cores.
+Someone who wrote none of the code added P67 to P79 to the list, and ran the outside check while the fixes came in. Nothing was excused, each seed was new and ran once, and every run is listed. **No run lost data or gave wrong bytes.** The load average was 38 to 230, on 32 cores.
 
 From seed 81005 on, the checker had these additions:
 
-- **Four scenarios.** `again` kills a restore later each time. `unattended` restores from the backups that nobody set up. `late` has copies fail inside a 200. `reopen` opens a lab that 0.1.0 or 0.1.1 has filled, and starts their programs beside it.
+- **Five scenarios.** `again` kills a restore later each time. `unattended` restores from the backups that nobody set up. `late` has copies fail inside a 200. `reopen` opens a lab that 0.1.0 or 0.1.1 has filled, and starts their programs beside it. From 81023 on it keeps uploads open across the upgrade. `joint`, added last, erases six nodes in each of two sites.
 - **A stricter judge.** An error inside a 200 used to count as an unknown outcome, and is now held to its code. A restore may no longer redate an old acknowledged write, nor drop a checksum that 0.1.0 took. Five more doctored histories are caught, 58 in all.
 - **`resumed` is mended.** It completes an upload with the root key if a restore with no backup has lost the upload's own.
 
@@ -874,9 +874,27 @@ From seed 81005 on, the checker had these additions:
 | `d996729` | `reopen` from 0.1.0 | 81013 | mbr | 31 | 16,212 | 1,519 | held |
 | `4556b2b` | `resumed` | 81014 | local | 3 | 10,233 | 1,294 | held |
 | `4556b2b` | `reform` | 81015 | hybrid | 5 | 15,725 | 1,806 | held |
+| `11af246` | `storm` | 81016 | local | 65 | 18,779 | 2,630 | held |
+| `d10db89` | `blink` | 81017 | mbr | 6 | 5,302 | 619 | held |
+| `d10db89` | `merge` | 81018 | local | 7 | 13,194 | 1,809 | held |
+| `8083c64` | `storm` | 81019 | local | 55 | 21,712 | 3,132 | held |
+| `515bbef` | `blink` | 81020 | local | 6 | 5,434 | 651 | held |
+| `0af2e0a` | `merge` | 81021 | local | 7 | 19,056 | 2,143 | held |
+| `2ae8dd4` | `stale` | 81022 | hybrid | 3 | 13,205 | 1,895 | held |
+| `0bd4712` | `reopen` from 0.1.1 | 81023 | msr | 25 | 22,064 | 2,325 | held |
+| `ddc913e` | `reopen` from 0.1.1 | 81024 | local | 35 | 22,495 | 2,342 | held |
+| `ddc913e` | `unattended` | 81025 | local | 5 | 23,780 | 3,075 | held |
+| `ddc913e` | `reopen` from 0.1.0 | 81026 | local | 27 | 18,855 | 1,853 | held |
+| `ddc913e` | `joint` | 81027 | local | 2 | 5,815 | 632 | held |
+| `ddc913e` | `again` | 81028 | local | 9 | 30,084 | 2,370 | held |
+| `84c8d4d` | `bench faults --copies --merge --rounds 2` | 81029 | local | 26 | 13,353 | 2,649 | held |
+| `84c8d4d` | `late` | 81030 | rs | 2 | 12,582 | 1,895 | held |
+| `bc36735` | `storm` | 81031 | hybrid | 53 | 19,290 | 2,710 | held |
 
 **U. `bench faults` could not fill a node** (system). It sets a capacity of 64 KiB, which the stricter reading of the cluster file refused. Such a capacity is accepted again. No client saw it.
 
 **V. `reopen` ran `regrow restore` with no file, on a build that did not have that yet** (the check). So the groups stayed fenced. All before that step had held.
 
-Not checked: power cuts, stolen certificates, rot behind the page cache, the console, losses that only the joint solve survives, and the ledger, which no role runs.
+Builds from `ddc913e` on, and `0bd4712`, have each block's MAC beside it. No scenario that is not in the table was run on this release, nor any other shape.
+
+Not checked: power cuts, stolen certificates, rot behind the page cache, the console, and the ledger, which no role runs.
