@@ -66,6 +66,8 @@ Eighty new seeds ran once each, while other fixes came in. None lost an acknowle
 | 7301 to 7320 | 20 | By mistake these ran the same program as the row above. |
 | 7401 to 7420 | 18 | 7405 and 7416, below. |
 
+Twenty more, 2391132891 to 2391132910, ran in the [first soak](seeds.md#the-first-soak) after the last change to the product. All passed, which does not undo those two.
+
 Both failures began in the second or two between a rollback and its fence. The likely causes were read from the logs. A simulated test now builds each failure.
 
 - **7416: two false `NoSuchKey`s.** A site was cut off, the catalog went back to that very moment, and the site was joined again. Two GETs that had been waiting got 404, 0.2 s before the first log line about the fence. The restore lost neither key.

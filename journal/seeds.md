@@ -29,3 +29,7 @@ The simulations used to wait for the labs, and the labs for the unit tests. A si
 
 `.ci/run` then took 16 min 37 s on 32 cores, where it had taken 21 to 23, with more tests and 19,700 processor-seconds. **The goal of 15 is missed.** The unit tests take 5.6 minutes and the labs 10.6, five at a time, and the simulations end before the labs do.
 A sixth lab at once would about close the gap. We did not try it, since starved labs are what fails now and then.
+
+## The first soak
+
+`REGROW_TEST_SEED=2391132891 ./test/run --soak` passed: every simulation, 20 random histories and the eight fault runs. It took 19 minutes, beside two other labs.
