@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -131,7 +132,9 @@ type refusing struct {
 	answering
 	health *placement.Health
 	times  int
-	tried  []volume.ID
+
+	mu    sync.Mutex // the stripes of a long write are stored side by side
+	tried []volume.ID
 }
 
 func (s *refusing) Health() *placement.Health { return s.health }
@@ -140,6 +143,8 @@ func (*refusing) Gatherer() *gather.Gatherer  { return nil }
 func (s *refusing) Spread(ctx context.Context, v *volume.Volume, site topology.SiteID, _, _ []byte, _ pace.Class, _ time.Duration) ([]protocol.Outcome, error) {
 	nodes := s.answering
 	if site == 1 {
+		s.mu.Lock()
+		defer s.mu.Unlock()
 		if s.tried = append(s.tried, v.ID); len(s.tried) > s.times {
 			nodes.last = protocol.Durable
 		}
