@@ -14,6 +14,8 @@ type View struct {
 	Nodes      map[topology.NodeID]health.Node `cbor:"1,keyasint,omitempty"` // those that are not well
 	Bottleneck topology.NodeID                 `cbor:"2,keyasint,omitzero"`  // whose weak disk repair is waiting for, or zero
 	AtLimit    bool                            `cbor:"3,keyasint,omitzero"`  // the site holds all that Limit allows
+	// Strained says that the site is rebuilding several nodes on disks that seek, so every access that it is spared ends that sooner.
+	Strained bool `cbor:"4,keyasint,omitzero"`
 }
 
 // Set lists a node, unless it is well.
@@ -51,7 +53,7 @@ func (v View) Down() (ids []topology.NodeID) {
 
 // Equal says whether two views say the same.
 func (v View) Equal(w View) bool {
-	return v.Bottleneck == w.Bottleneck && v.AtLimit == w.AtLimit && maps.Equal(v.Nodes, w.Nodes)
+	return v.Bottleneck == w.Bottleneck && v.AtLimit == w.AtLimit && v.Strained == w.Strained && maps.Equal(v.Nodes, w.Nodes)
 }
 
 // trouble is what a node's state means for placement. It is bits, so that a volume's is the union of its nodes'.

@@ -64,6 +64,11 @@ type Totals struct {
 	RebuiltFragments     int64 `json:"rebuilt_fragments"`
 	MovedBytes           int64 `json:"moved_bytes"` // copied by drains and rebalancing, not rebuilt
 
+	// OffloadedReads are clients' reads of lost fragments that other sites decoded, to spare the disks of a site under repair.
+	// OffloadedBytes is what that added between sites. It is part of CrossSiteBytes.
+	OffloadedReads int64 `json:"offloaded_reads"`
+	OffloadedBytes int64 `json:"offloaded_cross_site_bytes"`
+
 	// What the bytes between sites cost, each at the price that its link then had. Releases before 0.2.0 kept no costs, so
 	// these are for PricedBytes of RebuiltBytes.
 	PricedBytes         int64       `json:"priced_rebuilt_bytes"`
@@ -101,6 +106,8 @@ func (t Totals) combine(u Totals, sign int64) Totals {
 	t.DiskBytes += sign * u.DiskBytes
 	t.RebuiltFragments += sign * u.RebuiltFragments
 	t.MovedBytes += sign * u.MovedBytes
+	t.OffloadedReads += sign * u.OffloadedReads
+	t.OffloadedBytes += sign * u.OffloadedBytes
 	t.PricedBytes += sign * u.PricedBytes
 	t.CrossSiteCost += Nanodollars(sign) * u.CrossSiteCost
 	t.OptimumCost += Nanodollars(sign) * u.OptimumCost

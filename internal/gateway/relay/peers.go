@@ -154,6 +154,7 @@ func (r *Relay) refresh() map[topology.SiteID]placement.View {
 		r.views, r.basis = views, c
 		r.health.Store(placement.NewHealth(c, views))
 	}
+	r.earn(c, views)
 	sharers, r.hearing = max(sharers, 1), r.hear(c)
 	for to, l := range r.links {
 		l.spare.SetRate((c.Links[r.Site][to].Rate + sharers - 1) / sharers)
