@@ -52,7 +52,7 @@ var layers = []struct {
 	{edge, "backup gateway/dispute gateway/recode"},
 	{edge, "healer/reclaim check gateway/certwatch"},
 	{edge, "node gateway/relay gateway/object healer ops/recovery"},
-	{edge, "gateway ops/admin"},
+	{edge, "gateway ops/admin ledger/server"},
 	{edge, "role"},
 
 	{scaffolding, "ledger/ledgertest"},

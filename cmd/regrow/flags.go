@@ -101,6 +101,8 @@ func serve(ctx context.Context, p *role.Process) error {
 	case os.Getenv("GOMEMLIMIT") != "":
 	case p.Role == topology.Node:
 		debug.SetMemoryLimit(c.NodeShares().Heap)
+	case p.Role == topology.Ledger:
+		debug.SetMemoryLimit(c.Ledgers.Memory / 10 * 9)
 	case p.Role == topology.Gateway:
 		debug.SetMemoryLimit((c.GatewayMemory + c.CacheBytes) / 10 * 9) // the runtime does not count the program itself
 	}

@@ -18,7 +18,7 @@ import (
 
 // labRunCmd is the only way in which a role gets a lab's disks and ports.
 type labRunCmd struct {
-	Role topology.Role `arg:"" enum:"node,gateway,healer,meta,link" help:"The process's role."`
+	Role topology.Role `arg:"" enum:"node,gateway,healer,meta,ledger,link" help:"The process's role."`
 	roleFlags
 	RTT time.Duration `help:"For the link, the round-trip time between sites."`
 }

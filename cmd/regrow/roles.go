@@ -32,3 +32,13 @@ func (*healerCmd) Help() string {
 }
 
 func (c *healerCmd) Run(ctx context.Context) error { return c.run(ctx, topology.Healer) }
+
+type ledgerCmd struct{ roleFlags }
+
+func (*ledgerCmd) Help() string {
+	return "Each ledger keeps the whole catalog, so put its folder on an SSD. A new cluster's ledgers serve once all have started. " +
+		"One that starts on an empty or old folder answers nothing until it has caught up with the others.\n\n" +
+		example("regrow ledger --name a-ledger1 --dir /var/lib/regrow/a-ledger1")
+}
+
+func (c *ledgerCmd) Run(ctx context.Context) error { return c.run(ctx, topology.Ledger) }

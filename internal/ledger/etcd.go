@@ -33,7 +33,7 @@ const (
 func (l *Ledger) put(ctx context.Context, p consensus.Proposal) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	_, err := pb.NewKVClient(l.config.Etcd).Put(ctx, &pb.PutRequest{Key: []byte(Key), Value: format.EncodeFile(p)}, grpc.WaitForReady(true))
+	_, err := pb.NewKVClient(l.config.Etcd).Put(ctx, &pb.PutRequest{Key: []byte(l.config.KeyPrefix + Key), Value: format.EncodeFile(p)})
 	l.etcdErr.Store(&err)
 	return err
 }
@@ -80,7 +80,7 @@ func (l *Ledger) watchOnce(ctx context.Context) (opened bool, _ error) {
 		if err := l.hear(ctx, r.Events); err != nil {
 			return true, err
 		}
-		if time.Now().After(compactAt) {
+		if time.Now().After(compactAt) && !l.config.SharedEtcd {
 			request := &pb.CompactionRequest{Revision: old}
 			compactions.TryGo(func() error { return l.compact(ctx, request) })
 			old, compactAt = r.Header.GetRevision(), time.Now().Add(compactEvery)
@@ -89,11 +89,11 @@ func (l *Ledger) watchOnce(ctx context.Context) (opened bool, _ error) {
 }
 
 func (l *Ledger) openWatch(ctx context.Context) (pb.Watch_WatchClient, error) {
-	stream, err := pb.NewWatchClient(l.config.Etcd).Watch(ctx, grpc.WaitForReady(true), grpc.MaxCallRecvMsgSize(mostWatchBytes))
+	stream, err := pb.NewWatchClient(l.config.Etcd).Watch(ctx, grpc.MaxCallRecvMsgSize(mostWatchBytes))
 	if err != nil {
 		return nil, err
 	}
-	create := &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte(Key)}}
+	create := &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte(l.config.KeyPrefix + Key)}}
 	if err := stream.Send(&pb.WatchRequest{RequestUnion: create}); err != nil {
 		return nil, err
 	}

@@ -208,7 +208,7 @@ func (m *machine) NewStream(ctx context.Context, kind *grpc.StreamDesc, method s
 
 // connect gives a ledger another etcd.
 func (m *machine) connect(target string, options ...grpc.DialOption) {
-	conn, err := grpc.NewClient(target, append(options, grpc.WithTransportCredentials(insecure.NewCredentials()))...)
+	conn, err := grpc.NewClient(target, append(options, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithDefaultCallOptions(grpc.WaitForReady(true)))...)
 	must(m.t, err)
 	m.t.Cleanup(func() { conn.Close() })
 	if old := m.etcd.Swap(conn); old != nil {

@@ -3,18 +3,15 @@ package meta
 import (
 	"context"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	grpccreds "google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/access"
-	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
 // HealerRules give all that a site's healers may do to a group's keys.
@@ -32,38 +29,31 @@ type callers struct {
 	latest  func() *topology.Cluster
 }
 
-// identify gives the owner of a certificate that still counts. To take a process out of the topology revokes its own.
-func (a callers) identify(ctx context.Context) (*topology.Process, error) {
-	var name string
-	var role topology.Role
-	if p, ok := peer.FromContext(ctx); ok {
-		if info, ok := p.AuthInfo.(grpccreds.TLSInfo); ok {
-			name, role = pki.PeerOf(&info.State)
-		}
-	}
-	if role == topology.Admin {
-		return &topology.Process{Name: name, Role: role}, nil
-	} else if p := a.latest().Process(name); p != nil && p.Role == role {
-		return p, nil
-	}
-	return nil, status.Errorf(codes.PermissionDenied, "this member's topology has no %s named %q", role, name)
-}
-
-// admit is nil if the caller may make this request.
-func (p *clientPort) admit(ctx context.Context, request any) error {
-	caller, err := p.callers.identify(ctx)
-	if err != nil {
-		return err
+// admit is for Door.
+func (p *clientPort) admit(ctx context.Context, caller *topology.Process, request any) error {
+	c := p.callers.latest()
+	if c.OnLedgers() && p.callers.group.Name != topology.MapGroup {
+		return AdmitToLog(caller, request)
 	}
 	switch caller.Role {
 	case topology.Admin, topology.Gateway, topology.Meta:
 		return nil
 	case topology.Healer:
-		gate := p.callers.healers.Gate(p.callers.latest(), p.callers.group, caller)
+		gate := p.callers.healers.Gate(c, p.callers.group, caller)
 		gate.Get = func(key []byte, applied int64) (*mvccpb.KeyValue, error) { return p.get(ctx, key, applied) }
 		return gate.Admit(request)
 	}
 	return status.Errorf(codes.PermissionDenied, "the certificate of a %s does not open etcd", caller.Role)
+}
+
+// AdmitToLog is the rule of a catalog group's members once ledgers hold the catalog. Whoever may write their log may change
+// every record. An operator, who has the authority's key anyway, moves the old rows.
+func AdmitToLog(caller *topology.Process, request any) error {
+	_, probe := request.(*pb.StatusRequest)
+	if probe || caller.Role == topology.Ledger || caller.Role == topology.Admin {
+		return nil
+	}
+	return status.Errorf(codes.PermissionDenied, "this etcd group orders the ledgers' log, and a %s may not use it", caller.Role)
 }
 
 // get is for access.Gate.
@@ -82,29 +72,4 @@ func (p *clientPort) get(ctx context.Context, key []byte, applied int64) (*mvccp
 		return nil, nil
 	}
 	return now.KVs[0], nil
-}
-
-// checkStream checks each request of a stream as it arrives.
-func (p *clientPort) checkStream(srv any, s grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-	return handle(srv, checkedStream{s, p})
-}
-
-type checkedStream struct {
-	grpc.ServerStream
-	port *clientPort
-}
-
-func (s checkedStream) RecvMsg(request any) error {
-	if err := s.ServerStream.RecvMsg(request); err != nil {
-		return err
-	}
-	return s.port.admit(s.Context(), request)
-}
-
-// SendMsg stops a watch that was opened before its caller was removed.
-func (s checkedStream) SendMsg(answer any) error {
-	if _, err := s.port.callers.identify(s.Context()); err != nil {
-		return err
-	}
-	return s.ServerStream.SendMsg(answer)
 }

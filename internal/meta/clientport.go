@@ -11,11 +11,9 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"go.etcd.io/etcd/server/v3/etcdserver/txn"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
-	"github.com/regrow-archive/regrow/internal/release"
 )
 
 const (
@@ -28,6 +26,7 @@ const (
 type clientPort struct {
 	run     *run
 	callers callers
+	door    Door
 	barrier *barrier
 	closing context.Context
 }
@@ -38,12 +37,11 @@ func serveClients(r *run, listener net.Listener, config *tls.Config, c callers) 
 	closing, refuse := context.WithCancel(ctx)
 	port := &clientPort{run: r, callers: c, closing: closing}
 	port.barrier = newBarrier(ctx, r.untilNewLeader(r.readIndex), r.untilNewLeader(r.commitNothing))
-	server := v3rpc.Server(r.EtcdServer, config, port.call,
-		grpc.ChainStreamInterceptor(port.checkStreamFormats, port.checkStream, port.endWithPort, port.holdStream),
+	port.door = Door{c.latest, port.admit}
+	server := v3rpc.Server(r.EtcdServer, config, port.call, PortOptions(
+		grpc.ChainStreamInterceptor(port.door.CheckStream, port.endWithPort, port.holdStream),
 		grpc.UnaryInterceptor(callUnseated), grpc.StreamInterceptor(streamUnseated), // these come before etcd's own
-		grpc.InitialWindowSize(grpcWindow), grpc.InitialConnWindowSize(grpcWindow),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: pingEvery / 2}),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}))
+	)...)
 	go server.Serve(listener)
 	go r.watchLeader(ctx, port.barrier)
 	r.serving.Store(true)
@@ -84,14 +82,11 @@ func (s streamUntil) SendMsg(m any) error {
 }
 
 func (p *clientPort) call(ctx context.Context, req any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-	if err := p.checkFormats(ctx); err != nil {
-		return nil, err
-	}
-	if err := p.admit(ctx, req); err != nil {
+	if err := p.door.Check(ctx, req); err != nil {
 		return nil, err
 	}
 	if _, probe := req.(*pb.StatusRequest); probe {
-		_ = grpc.SetHeader(ctx, metadata.Pairs(release.Header, p.formats().String())) // which fails only once it is sent
+		p.door.StateFormats(ctx)
 		if p.run.hung() {
 			_ = grpc.SendHeader(ctx, metadata.Pairs(hungHeader, "")) // which fails only if the client has gone
 		}

@@ -57,18 +57,33 @@ func Dial(
 // Values are stored with a checksum after them. Callers never see it, but it takes part in comparisons of
 // values by "<" and ">", so these are exact only where neither value is a prefix of the other, or the
 // stored one is the longer.
+//
+// If ledgers hold the catalog, they stand for the members of each of its groups. Their values need no checksum.
 func Connect(c *topology.Cluster, g *topology.Group, from topology.SiteID, id *pki.Identity, log *slog.Logger) (*Conn, error) {
+	if c.OnLedgers() && g.Name != topology.MapGroup {
+		return connectLedgers(c, g, from, id, log)
+	}
+	return ConnectEtcd(c, g, from, id, log)
+}
+
+// ConnectEtcd is Connect to the group's own etcd, even if that only orders the ledgers' log.
+func ConnectEtcd(c *topology.Cluster, g *topology.Group, from topology.SiteID, id *pki.Identity, log *slog.Logger) (*Conn, error) {
 	endpoints, err := endpointsOf(c, g, from, id)
 	if err != nil {
 		return nil, fmt.Errorf("connect to etcd group %s: %w", g.Name, err)
 	}
+	conn := newConn(g.Name, namespaceOf(c, g), endpoints, log)
+	conn.external = len(g.Endpoints) > 0
+	return conn, nil
+}
+
+func newConn(group, prefix string, endpoints []*endpoint, log *slog.Logger) *Conn {
 	client := clientv3.NewCtxClient(context.Background())
-	conn := newRouter(client.Ctx(), g.Name, endpoints, log)
-	prefix := namespaceOf(c, g)
+	conn := newRouter(client.Ctx(), group, endpoints, log)
 	client.KV = namespace.NewKV(clientv3.NewKVFromKVClient(pb.NewKVClient(conn), client), prefix)
 	client.Watcher = namespace.NewWatcher(clientv3.NewWatchFromWatchClient(pb.NewWatchClient(conn), client), prefix)
 	client.Lease = namespace.NewLease(clientv3.NewLeaseFromLeaseClient(pb.NewLeaseClient(conn), client, pingEvery), prefix)
-	return &Conn{client, conn, len(g.Endpoints) > 0}, nil
+	return &Conn{Client: client, router: conn}
 }
 
 // Follow has the client take a member for down once the latest topology lacks it, whatever it says.
@@ -80,7 +95,7 @@ func (c *Conn) Follow(latest func() *topology.Cluster) {
 
 func namespaceOf(c *topology.Cluster, g *topology.Group) string { return c.Name + "/" + g.Name + "/" }
 
-// endpointsOf makes idle connections, in random order so that a site's clients spread over its members.
+// endpointsOf makes idle connections.
 func endpointsOf(c *topology.Cluster, g *topology.Group, from topology.SiteID, id *pki.Identity) ([]*endpoint, error) {
 	var endpoints []*endpoint
 	creds, noCreds := loadCredentials(id) // plain HTTP needs none
@@ -113,8 +128,13 @@ func endpointsOf(c *topology.Cluster, g *topology.Group, from topology.SiteID, i
 		}
 		endpoints = append(endpoints, &endpoint{name: address, conn: conn})
 	}
+	return shuffled(endpoints), nil
+}
+
+// shuffled spreads a site's clients over its members.
+func shuffled(endpoints []*endpoint) []*endpoint {
 	rand.Shuffle(len(endpoints), func(i, j int) { endpoints[i], endpoints[j] = endpoints[j], endpoints[i] })
-	return endpoints, nil
+	return endpoints
 }
 
 func connect(target string, security grpccreds.TransportCredentials, more ...grpc.DialOption) (*grpc.ClientConn, error) {

@@ -1,15 +1,12 @@
 package meta
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"strings"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
 
 	"github.com/regrow-archive/regrow/internal/release"
 )
@@ -23,24 +20,6 @@ const agentPrefix = "regrow/"
 func stating(formats release.Formats) grpc.DialOption {
 	return grpc.WithUserAgent(agentPrefix + formats.String())
 }
-
-// checkFormats refuses a client with which this member has no format in common.
-func (p *clientPort) checkFormats(ctx context.Context) error {
-	product, _, _ := strings.Cut(strings.Join(metadata.ValueFromIncomingContext(ctx, "user-agent"), " "), " ")
-	if err := release.Check(release.ParseFormats(strings.TrimPrefix(product, agentPrefix)), p.formats()); err != nil {
-		return status.Error(codes.PermissionDenied, err.Error())
-	}
-	return nil
-}
-
-func (p *clientPort) checkStreamFormats(srv any, s grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-	if err := p.checkFormats(s.Context()); err != nil {
-		return err
-	}
-	return handle(srv, s)
-}
-
-func (p *clientPort) formats() release.Formats { return p.callers.latest().Edition.Formats() }
 
 // checkFormats refuses a member by the header of its answer to a probe. The user's own etcd is no release of regrow.
 func (r *router) checkFormats(e *endpoint, header metadata.MD) error {

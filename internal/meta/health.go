@@ -42,7 +42,7 @@ func (c *Conn) Led() bool {
 	r := c.router
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.current != nil && r.current.health >= shunned || time.Since(r.led) < outageAfter
+	return r.leads() || time.Since(r.led) < outageAfter
 }
 
 // Crowded says whether the member in use has passed its soft limit, or is full. It goes by the probes too.

@@ -17,7 +17,9 @@ import (
 // Invoke sends a read until it is answered, and a write until it may have been acted on.
 func (r *router) Invoke(ctx context.Context, method string, req, reply any, opts ...grpc.CallOption) error {
 	k, garbled := kindOf(req), 0
-	req = addChecksums(req)
+	if r.checksums() {
+		req = addChecksums(req)
+	}
 	for giveUp := time.Now().Add(resendFor); ; {
 		e, until, err := r.pick(ctx, k)
 		if err != nil {
@@ -32,7 +34,7 @@ func (r *router) Invoke(ctx context.Context, method string, req, reply any, opts
 		if status.Code(err) == codes.Canceled && ctx.Err() == nil && until.Err() != nil {
 			err = status.Errorf(codes.Unavailable, "etcd member %s stopped answering", e.name)
 		}
-		if err == nil && !stripChecksums(reply) {
+		if err == nil && r.checksums() && !stripChecksums(reply) {
 			r.shun(ctx, e, until)
 			garbled++
 			if garbled == 3 || time.Now().After(giveUp) {
@@ -49,6 +51,8 @@ func (r *router) Invoke(ctx context.Context, method string, req, reply any, opts
 		}
 	}
 }
+
+func (r *router) checksums() bool { return !r.endpoints[0].ledger }
 
 // shun turns away from a member that gave a bad checksum, and gives the probes a moment to find another.
 func (r *router) shun(ctx context.Context, e *endpoint, until context.Context) {
@@ -72,7 +76,7 @@ func (r *router) NewStream(
 	attempt, cancel := context.WithCancel(ctx)
 	stop := context.AfterFunc(until, cancel)
 	context.AfterFunc(attempt, func() { stop() })
-	s := &stream{caller: ctx, cancel: cancel, shun: func() { r.shun(ctx, e, until) }}
+	s := &stream{caller: ctx, cancel: cancel, checksums: r.checksums(), shun: func() { r.shun(ctx, e, until) }}
 	if s.ClientStream, err = e.conn.NewStream(attempt, desc, method, opts...); err != nil {
 		return nil, s.fail(err)
 	}
@@ -82,16 +86,17 @@ func (r *router) NewStream(
 // stream reports the router's giving up as the member's failure, and not as the caller's wish.
 type stream struct {
 	grpc.ClientStream
-	caller context.Context
-	cancel context.CancelFunc
-	shun   func()
+	caller    context.Context
+	cancel    context.CancelFunc
+	checksums bool
+	shun      func()
 }
 
 func (s *stream) RecvMsg(m any) error {
 	if err := s.ClientStream.RecvMsg(m); err != nil {
 		return s.fail(err)
 	}
-	if !stripChecksums(m) {
+	if s.checksums && !stripChecksums(m) {
 		s.shun()
 		return s.fail(errGarbled)
 	}

@@ -44,10 +44,11 @@ const (
 	healthy
 )
 
-// endpoint is one member, as a client sees it. The router's lock guards all but the first four fields.
+// endpoint is one member, as a client sees it. The router's lock guards all but the first five fields.
 type endpoint struct {
 	name   string
 	member bool // and not the user's own etcd
+	ledger bool // whose disk has checksums of its own
 	local  bool
 	conn   *grpc.ClientConn
 
@@ -305,6 +306,9 @@ func (r *router) outage() error {
 		if e.local {
 			example = e
 		}
+	}
+	if example.ledger {
+		return status.Errorf(codes.Unavailable, "no ledger can be reached that can commit (%s: %v)", example.name, example.problem)
 	}
 	return status.Errorf(codes.Unavailable, "no member of etcd group %s can be reached that has a leader (%s: %v)",
 		r.group, example.name, example.problem)

@@ -26,6 +26,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/gateway"
 	"github.com/regrow-archive/regrow/internal/gateway/s3"
 	"github.com/regrow-archive/regrow/internal/healer"
+	"github.com/regrow-archive/regrow/internal/ledger/server"
 	"github.com/regrow-archive/regrow/internal/meta"
 	"github.com/regrow-archive/regrow/internal/meta/access"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
@@ -44,7 +45,7 @@ type Config struct {
 	Dir          string
 	Listen       func(addr string) (net.Listener, error)
 	Network      topology.Network                    // nil is TCP
-	FS           vfs.FS                              // for a node; nil is the real disk
+	FS           vfs.FS                              // for a node or a ledger; nil is the real disk
 	Wall         clock.Wall                          // nil is the machine's
 	Inventory    func(node.Inventory) node.Inventory // for a node of a full-size lab
 	ProcessorUse func() float32                      // for a node; nil if they take no time
@@ -114,6 +115,11 @@ func (p *Process) serve(ctx context.Context) error {
 		return p.gateway(ctx)
 	case topology.Healer:
 		return p.healer(ctx)
+	case topology.Ledger:
+		return server.Run(ctx, server.Config{
+			Cluster: p.Cluster, Self: p.Self, Identity: p.Identity, Dir: p.Dir, FS: p.FS, Listen: p.Listen, Log: p.Log,
+			SetHealth: p.Metrics.SetHealth,
+		})
 	}
 	return meta.Run(ctx, meta.Config{
 		Cluster: p.Cluster(), Self: p.Self, Identity: p.Identity, Dir: p.Dir, Listen: p.Listen, Log: p.Log,

@@ -125,7 +125,7 @@ type parser struct {
 func (p *parser) file(v value) {
 	v = v.only("version", "name", "region", "domains", "profile", "fragments_per_site", "local_parities", "repair_share", "cache", "scrub_rate",
 		"copies_up_to", "gateway_memory", "node_memory", "hour_worth", "timing", "steps", "links", "sites", "etcd", "workload", "backups",
-		"access_log")
+		"access_log", "ledgers")
 	if !v.need("version", "1").isFormat() {
 		return
 	}
@@ -194,6 +194,7 @@ func (p *parser) file(v value) {
 	c.ScrubRate = v.get("scrub_rate").speed(c.usualScrubRate())
 	p.domains(v.get("domains"))
 	p.links(v.get("links"))
+	p.ledgers(v.get("ledgers"))
 	p.etcd(v.need("etcd", "{map: ..., catalog: [...]}"))
 	if !v.doc.failed() {
 		p.checkProfile(v.get("profile"), sites)
@@ -280,14 +281,16 @@ func (p *parser) nodes(v value, site SiteID, rack string) []*Process {
 func (p *parser) processes(v value, role Role, site SiteID) []*Process {
 	name, addr := v.need("name", "east-1").pattern(), v.need("addr", "10.1.0.1:7400").pattern()
 	metrics := v.get("metrics").pattern()
-	var s3, peer pattern
+	var s3, peer, catalog pattern
 	switch role {
 	case Gateway:
 		s3 = v.need("s3", "10.1.0.1:9000").pattern()
 	case Meta:
 		peer = v.need("peer", "10.1.0.1:2380").pattern()
+	case Ledger:
+		catalog = v.need("catalog", "10.1.0.1:7401").pattern()
 	}
-	n := together(name, addr, metrics, s3, peer)
+	n := together(name, addr, metrics, s3, peer, catalog)
 	if len(p.names)+n > maxProcesses {
 		v.errorf("the cluster would have more than %d processes; check the range in %q", maxProcesses, name.text(""))
 		return nil
@@ -302,7 +305,7 @@ func (p *parser) processes(v value, role Role, site SiteID) []*Process {
 		}
 		p.names[q.Name] = name.line
 		q.Addr, q.MetricsAddr = p.claim(addr, i, q.Name), p.claim(metrics, i, q.Name)
-		q.S3Addr, q.PeerAddr = p.claim(s3, i, q.Name), p.claim(peer, i, q.Name)
+		q.S3Addr, q.PeerAddr, q.CatalogAddr = p.claim(s3, i, q.Name), p.claim(peer, i, q.Name), p.claim(catalog, i, q.Name)
 		all = append(all, q)
 	}
 	return all

@@ -21,7 +21,7 @@ var live, fixed, ownRestart = Effect{}, Effect{Fixed: true}, Effect{Own: true}
 func restart(roles ...Role) Effect { return Effect{Restart: roles} }
 
 // etcdClients connect to the members that they know when they start.
-var etcdClients = restart(Gateway, Healer)
+var etcdClients = restart(Gateway, Healer, Ledger)
 
 // A setting is read from a T as a value that can be compared, and that prints well.
 type setting[T any] struct {
@@ -50,6 +50,10 @@ var (
 		{"access_log", live, func(c *Cluster) any { return size(c.AccessLog) }},
 		{"node_memory", restart(Node), func(c *Cluster) any { return size(c.NodeMemory) }},
 		{"quota", restart(Meta), func(c *Cluster) any { return size(c.Quota) }},
+		{"catalog on ledgers", fixed, func(c *Cluster) any { return c.OnLedgers() }},
+		{"ledgers", restart(Gateway, Healer), func(c *Cluster) any { return sortedNames(c.Ledgers.Members) }},
+		{"ledgers' memory", restart(Ledger), func(c *Cluster) any { return size(c.Ledgers.Memory) }},
+		{"ledgers' capacity", live, func(c *Cluster) any { return size(c.Ledgers.Capacity) }},
 		{"dead_after", live, func(c *Cluster) any { return c.Timing.DeadAfter }},
 		{"reclaim_after", live, func(c *Cluster) any { return c.Timing.ReclaimAfter }},
 		{"abandon_after", live, func(c *Cluster) any { return c.Timing.AbandonAfter }},
@@ -60,7 +64,7 @@ var (
 		{"workload", live, func(c *Cluster) any { return c.Workload }},
 	}
 	siteSettings = []setting[*Site]{
-		{"proxy", restart(Gateway, Healer, Meta), func(s *Site) any { return s.Proxy }},
+		{"proxy", restart(Gateway, Healer, Meta, Ledger), func(s *Site) any { return s.Proxy }},
 	}
 	linkSettings = []setting[Link]{
 		{"rate", live, func(l Link) any { return speed(l.Rate) }},
@@ -68,7 +72,7 @@ var (
 	}
 	groupSettings = []setting[*Group]{
 		{"number of members", fixed, func(g *Group) any { return len(g.Members) }},
-		{"members", etcdClients, func(g *Group) any { return strings.Join(slices.Sorted(slices.Values(names(g.Members))), ", ") }},
+		{"members", etcdClients, func(g *Group) any { return sortedNames(g.Members) }},
 		{"endpoints", etcdClients, func(g *Group) any { return strings.Join(g.Endpoints, ", ") }},
 	}
 	processSettings = []setting[placed]{
@@ -82,6 +86,7 @@ var (
 		{"metrics", ownRestart, func(p placed) any { return p.MetricsAddr }},
 		{"addr", ownRestart, func(p placed) any { return only(p.Role != Meta, p.Addr) }},
 		{"client address", fixed, func(p placed) any { return only(p.Role == Meta, p.Addr) }},
+		{"catalog", fixed, func(p placed) any { return p.CatalogAddr }},
 		{"peer", fixed, func(p placed) any { return p.PeerAddr }},
 	}
 )
@@ -101,11 +106,13 @@ func only(when bool, text string) string {
 	return ""
 }
 
-func names(processes []*Process) (all []string) {
+func sortedNames(processes []*Process) string {
+	var all []string
 	for _, p := range processes {
 		all = append(all, p.Name)
 	}
-	return all
+	slices.Sort(all)
+	return strings.Join(all, ", ")
 }
 
 // placed is a process with what the file says of it by where it is listed.

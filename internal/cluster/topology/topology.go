@@ -35,6 +35,7 @@ const (
 	Gateway Role = "gateway"
 	Healer  Role = "healer"
 	Meta    Role = "meta"
+	Ledger  Role = "ledger"
 	Admin   Role = "admin"
 	Console Role = "console"
 )
@@ -55,8 +56,11 @@ type Cluster struct {
 	Extra  int // local parities beyond two
 	Sites  []*Site
 	Groups []*Group // etcd: the cluster map first, then the catalog's groups
-	Links  [][]Link // by sending site, then receiving site; the diagonal prices traffic inside a site
-	Timing Timing
+	// Ledgers (`ledgers`) hold the catalog in place of etcd, and let it grow from 400 million objects to billions. They are off until
+	// they can be restored from the archive, and can take over an old catalog. Set them to try a new cluster. See journal/ledger.md.
+	Ledgers Ledgers
+	Links   [][]Link // by sending site, then receiving site; the diagonal prices traffic inside a site
+	Timing  Timing
 	// Steps (`steps`) gains nothing in production, so it is off. It is for tests: see lab.Options.TinySteps.
 	Steps Steps
 
@@ -149,8 +153,9 @@ type Process struct {
 	// disk, or to make a heal last in a trial, as in journal/real-machines.md. No gain was measured, and no entry is about it.
 	DiskRate int64 // Node only: bytes a second, or 0 for no cap
 
-	S3Addr   string // Gateway only
-	PeerAddr string // Meta only: etcd's peer port
+	S3Addr      string // Gateway only
+	PeerAddr    string // Meta only: etcd's peer port
+	CatalogAddr string // Ledger only: where it serves the catalog
 	// MetricsAddr (`metrics`) serves the process's figures to Prometheus. It is off because that port asks for no credentials. Set it
 	// where a firewall admits only Prometheus. There is no gain to measure. See journal/console.md and deploy/README.md.
 	MetricsAddr string // optional
@@ -215,7 +220,7 @@ func (c *Cluster) Site(name string) *Site {
 	return nil
 }
 
-// Processes lists every process: each site's nodes, gateways and healers, then the etcd members.
+// Processes lists every process: each site's nodes, gateways and healers, then the etcd members and the ledgers.
 func (c *Cluster) Processes() []*Process {
 	var all []*Process
 	for _, s := range c.Sites {
@@ -224,7 +229,7 @@ func (c *Cluster) Processes() []*Process {
 	for _, g := range c.Groups {
 		all = append(all, g.Members...)
 	}
-	return all
+	return append(all, c.Ledgers.Members...)
 }
 
 // Index makes Node and Process work on a Cluster that was put together in code, and returns it.

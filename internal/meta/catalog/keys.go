@@ -92,3 +92,8 @@ func after(key string) string { return key + "\x00" }
 
 // beyond is the least key greater than all that begin with prefix.
 func beyond(prefix string) string { return clientv3.GetPrefixRangeEnd(prefix) }
+
+// BusiestSpaces begin the few keys that nearly every change reads or writes.
+func BusiestSpaces() []string {
+	return []string{groupSpace, floorSpace, copySpace, stampKey, fenceSpace}
+}

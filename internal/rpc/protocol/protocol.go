@@ -26,6 +26,7 @@ const (
 	gateway = topology.Gateway
 	healer  = topology.Healer
 	member  = topology.Meta
+	ledger  = topology.Ledger
 	admin   = topology.Admin
 	console = topology.Console
 
@@ -97,7 +98,7 @@ var (
 	Kept = endpoint[KeptRequest, []stripe.ID]("kept", healer, farHealer)
 
 	// CheckIn is answered with a later edition as soon as there is one, or with none after a while.
-	CheckIn = endpoint[CheckInRequest, topology.Edition]("check-in", node, gateway, healer, member)
+	CheckIn = endpoint[CheckInRequest, topology.Edition]("check-in", node, gateway, healer, member, ledger)
 	// Trade gives the healer an edition, and is answered at once with a later one, or with none.
 	Trade = endpoint[topology.Edition, topology.Edition]("trade", admin, console)
 )

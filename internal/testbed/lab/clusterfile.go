@@ -38,6 +38,10 @@ func format(c *topology.Cluster) []byte {
 		fmt.Fprintf(w, "    - name: %s\n", g.Name)
 		formatGroup(w, "      ", c, g)
 	}
+	if l := c.Ledgers; c.OnLedgers() {
+		fmt.Fprintf(w, "ledgers:\n  memory: %s\n  capacity: %s\n", units.Exact(l.Memory), units.Exact(l.Capacity))
+		formatGroup(w, "  ", c, &topology.Group{Members: l.Members})
+	}
 	return w.Bytes()
 }
 
@@ -112,9 +116,9 @@ func racksOf(s *topology.Site) []string {
 }
 
 func formatGroup(w io.Writer, indent string, c *topology.Cluster, g *topology.Group) {
-	if len(g.Members) == 0 {
+	if len(g.Endpoints) > 0 {
 		fmt.Fprintf(w, "%sendpoints:\n", indent)
-	} else {
+	} else if len(g.Members) > 0 {
 		fmt.Fprintf(w, "%smembers:\n", indent)
 	}
 	for _, url := range g.Endpoints {
@@ -128,7 +132,7 @@ func formatGroup(w io.Writer, indent string, c *topology.Cluster, g *topology.Gr
 func formatProcess(p *topology.Process) string {
 	var fields []string
 	for _, f := range [][2]string{
-		{"name", p.Name}, {"addr", p.Addr}, {"s3", p.S3Addr}, {"peer", p.PeerAddr}, {"metrics", p.MetricsAddr},
+		{"name", p.Name}, {"addr", p.Addr}, {"s3", p.S3Addr}, {"peer", p.PeerAddr}, {"catalog", p.CatalogAddr}, {"metrics", p.MetricsAddr},
 	} {
 		if f[1] != "" {
 			fields = append(fields, fmt.Sprintf("%s: %q", f[0], f[1]))

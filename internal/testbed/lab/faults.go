@@ -129,7 +129,7 @@ func (l *Lab) Slow(by time.Duration, names ...string) ([]Process, error) {
 				if q == nil {
 					return errors.New("the link cannot be slowed; slow a site, or start a lab with a longer --rtt")
 				}
-				for _, addr := range []string{q.Addr, q.S3Addr, q.PeerAddr} {
+				for _, addr := range []string{q.Addr, q.S3Addr, q.PeerAddr, q.CatalogAddr} {
 					if addr != "" {
 						board.SetDelay(addr, by)
 					}

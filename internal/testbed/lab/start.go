@@ -98,7 +98,7 @@ func (s *session) environment(p *Process) []string {
 	switch {
 	case runtime.NumCPU() < ampleCores:
 		threads = 1
-	case p.Role == topology.Gateway || p.Role == Link:
+	case p.Role == topology.Gateway || p.Role == topology.Ledger || p.Role == Link:
 		threads = max(4, runtime.NumCPU()/4)
 	case p.Role == topology.Node && len(s.info.Processes) > largeLab:
 		threads = 2

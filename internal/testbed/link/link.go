@@ -99,7 +99,7 @@ func (p *Proxy) tunnel(ctx context.Context, from topology.SiteID, client *net.TC
 		return
 	}
 
-	isMeta := target.Role == topology.Meta
+	isMeta := target.Role == topology.Meta || target.Role == topology.Ledger
 	out := &stream{proxy: p, ctx: ctx, from: from, to: to, isMeta: isMeta, src: client, dst: server}
 	back := &stream{proxy: p, ctx: ctx, from: to, to: from, isMeta: isMeta, src: server, dst: client}
 	var both sync.WaitGroup
@@ -111,7 +111,7 @@ func (p *Proxy) tunnel(ctx context.Context, from topology.SiteID, client *net.TC
 // listenerAt finds the process that has a mutual-TLS port at addr.
 func (p *Proxy) listenerAt(addr string) *topology.Process {
 	for _, q := range p.Cluster().Processes() {
-		if addr != "" && (addr == q.Addr || addr == q.PeerAddr) {
+		if addr != "" && (addr == q.Addr || addr == q.PeerAddr || addr == q.CatalogAddr) {
 			return q
 		}
 	}

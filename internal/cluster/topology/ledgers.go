@@ -1,0 +1,70 @@
+package topology
+
+import "hash/crc32"
+
+// Ledgers are the processes that each keep the whole catalog. With them, a catalog group is only a range of their keys,
+// and the first group's etcd members only put their log in order.
+type Ledgers struct {
+	Members  []*Process
+	Memory   int64 // what each may use
+	Capacity int64 // the bytes that each may keep on its SSD
+}
+
+// What a ledger may be given.
+const (
+	DefaultLedgerMemory = 32 << 30
+	LeastLedgerMemory   = 256 << 20
+	leastLedgerCapacity = 16 << 20
+)
+
+// OnLedgers says that ledgers hold the catalog, and not etcd.
+func (c *Cluster) OnLedgers() bool { return len(c.Ledgers.Members) > 0 }
+
+// LogGroup is the etcd group that orders the ledgers' log.
+func (c *Cluster) LogGroup() *Group { return c.Groups[1] }
+
+// LedgerNumber tells a ledger from the others of its site, in their log. It follows from the name, so that adding or
+// removing one renumbers nothing.
+func LedgerNumber(name string) uint8 { return uint8(crc32.ChecksumIEEE([]byte(name))) }
+
+// CacheBytes is the part of a ledger's memory that holds blocks of its disk. Go's collector needs as much again.
+func (l Ledgers) CacheBytes() int64 { return l.Memory / 3 }
+
+// HistoryBytes is the part that holds recent changes. The default has a minute of them at 20,000 commits a second.
+func (l Ledgers) HistoryBytes() int64 { return l.Memory / 16 }
+
+// LogBytes is the part of its SSD that keeps the log for ledgers which were away.
+func (l Ledgers) LogBytes() int64 { return min(l.Capacity/16, 16<<30) }
+
+func (p *parser) ledgers(v value) {
+	if v = v.only("memory", "capacity", "members"); !v.present() {
+		return
+	}
+	l := &p.cluster.Ledgers
+	memory, capacity := v.get("memory"), v.need("capacity", "4TB")
+	if l.Memory = memory.size(DefaultLedgerMemory); l.Memory < LeastLedgerMemory {
+		memory.errorf("memory is %s; use 256MiB or more, and 32GiB for billions of objects", memory.text(""))
+	}
+	if l.Capacity = capacity.size(leastLedgerCapacity); l.Capacity < leastLedgerCapacity {
+		capacity.errorf("capacity is %s; give the bytes that each ledger may keep on its SSD, such as 4TB", capacity.text(""))
+	}
+	for _, e := range v.need("members", "[{name: ..., site: ..., addr: ..., catalog: ...}]").list() {
+		e = e.only("name", "site", "addr", "catalog", "metrics")
+		for _, q := range p.processes(e, Ledger, p.siteOf(e.need("site", p.cluster.Sites[0].Name))) {
+			for _, other := range l.Members {
+				if other.Site == q.Site && other.Name != q.Name && LedgerNumber(other.Name) == LedgerNumber(q.Name) {
+					e.errorf("the names %s and %s give the same number in the ledgers' log; rename whichever is new", other.Name, q.Name)
+				}
+			}
+			l.Members = append(l.Members, q)
+		}
+	}
+	if v.doc.failed() {
+		return
+	} else if len(l.Members) == 0 {
+		v.errorf("ledgers has no members; list five, with one or two in each site")
+	} else if site, n := p.decisiveSite(l.Members); site != nil {
+		v.errorf("%d of the %d ledgers are in site %s, and the others could not serve without it; keep fewer than half in any one site",
+			n, len(l.Members), site.Name)
+	}
+}

@@ -1,0 +1,96 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"net"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/ledger/etcdapi"
+	"github.com/regrow-archive/regrow/internal/meta"
+	"github.com/regrow-archive/regrow/internal/meta/access"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+)
+
+// serveCatalog serves the catalog port until ctx ends. Calls under way then fail, and their clients turn to another ledger.
+func (s *server) serveCatalog(ctx context.Context, l net.Listener) error {
+	door, config := s.door(), s.Identity.Server()
+	config.SessionTicketsDisabled = true // no client resumes
+	check := func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+		if err := door.Check(ctx, request); err != nil {
+			return nil, err
+		}
+		return handle(ctx, request)
+	}
+	port := grpc.NewServer(meta.PortOptions(
+		grpc.Creds(credentials.NewTLS(config)), grpc.UnaryInterceptor(check), grpc.StreamInterceptor(door.CheckStream), grpc.WaitForHandlers(true),
+	)...)
+	etcdapi.Register(port, s.ledger)
+	pb.RegisterMaintenanceServer(port, probed{server: s})
+	port.RegisterService(&peerService, s)
+	defer port.Stop()
+	defer context.AfterFunc(ctx, port.Stop)()
+	if err := port.Serve(l); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func (s *server) door() meta.Door { return meta.Door{Latest: s.Cluster, Admit: s.admit} }
+
+func (s *server) admit(ctx context.Context, caller *topology.Process, request any) error {
+	_, fromPeer := request.(*peerMessage)
+	switch {
+	case fromPeer != (caller.Role == topology.Ledger):
+	case fromPeer, caller.Role == topology.Gateway, caller.Role == topology.Admin:
+		return nil
+	case caller.Role == topology.Healer:
+		return s.admitHealer(ctx, caller, request)
+	}
+	return status.Errorf(codes.PermissionDenied, "the certificate of a %s does not allow this request to a ledger", caller.Role)
+}
+
+// admitHealer allows what the rules of any one catalog group do.
+func (s *server) admitHealer(ctx context.Context, healer *topology.Process, request any) (err error) {
+	gate := access.Gate{
+		Caller: healer.Name, Rules: catalog.HealerRules(healer.Site),
+		Unwrap: func(_, stored []byte) ([]byte, bool) { return stored, true },
+		Get:    func(key []byte, applied int64) (*mvccpb.KeyValue, error) { return s.get(ctx, key, applied) },
+	}
+	for g := range stripe.Group(len(s.Cluster().Groups) - 1) {
+		gate.Namespace = meta.LedgerNamespace(g)
+		if err = gate.Admit(request); !errors.Is(err, access.ErrDenied) {
+			break
+		}
+	}
+	return err
+}
+
+// get is for access.Gate.
+func (s *server) get(ctx context.Context, key []byte, applied int64) (*mvccpb.KeyValue, error) {
+	store, err := s.ledger.Local()
+	if err == nil && store.Revision() < applied {
+		store, err = s.ledger.Latest(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	r, err := store.Read(&pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key}}}}})
+	if err != nil {
+		return nil, err
+	} else if r.Header.Revision < applied {
+		return nil, rpctypes.ErrGRPCFutureRev
+	} else if found := r.Responses[0].GetResponseRange().Kvs; len(found) > 0 {
+		return found[0], nil
+	}
+	return nil, nil
+}

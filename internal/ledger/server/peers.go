@@ -1,0 +1,155 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/ledger/consensus"
+	"github.com/regrow-archive/regrow/internal/meta"
+)
+
+// A ledger reports to each peer up to a thousand times a second, over a billed link. So reports go on a stream that
+// has no answers, and one that has not left yet gives way to the next.
+
+// peerMessage is all that ledgers send each other, and no client sends one.
+type peerMessage = wrapperspb.BytesValue
+
+const (
+	reportsMethod = "/regrow.Ledger/Reports"
+	supplyMethod  = "/regrow.Ledger/Supply"
+)
+
+var peerService = grpc.ServiceDesc{
+	ServiceName: "regrow.Ledger", HandlerType: (*any)(nil),
+	Streams: []grpc.StreamDesc{
+		{StreamName: "Reports", ClientStreams: true, Handler: func(s any, in grpc.ServerStream) error { return s.(*server).receive(in) }},
+		{StreamName: "Supply", Handler: func(s any, in grpc.ServerStream) error { return s.(*server).supply(in) }},
+	},
+}
+
+func (s *server) receive(stream grpc.ServerStream) error {
+	ctx := stream.Context()
+	from, err := s.door().Caller(ctx)
+	for err == nil {
+		var m peerMessage
+		if err = stream.RecvMsg(&m); err == nil {
+			err = s.ledger.Receive(ctx, IDOf(from), m.Value)
+		}
+	}
+	return err
+}
+
+func (s *server) supply(stream grpc.ServerStream) error {
+	var request peerMessage
+	if err := stream.RecvMsg(&request); err != nil {
+		return err
+	}
+	answer, err := s.ledger.Supply(request.Value)
+	if err != nil {
+		return err
+	}
+	return stream.SendMsg(wrapperspb.Bytes(answer))
+}
+
+// peers is a ledger.Peers.
+type peers struct {
+	config  Config
+	ctx     context.Context
+	end     context.CancelFunc
+	senders sync.WaitGroup
+
+	mu    sync.Mutex
+	links map[string]*link // by name
+}
+
+// link is the way to one other ledger.
+type link struct {
+	conn *grpc.ClientConn
+	next chan []byte // the report that has not left yet
+}
+
+func newPeers(c Config) *peers {
+	ctx, end := context.WithCancel(context.Background())
+	return &peers{config: c, ctx: ctx, end: end, links: map[string]*link{}}
+}
+
+// close comes after the last Send and Fetch.
+func (p *peers) close() {
+	p.end()
+	p.senders.Wait()
+}
+
+func (p *peers) linkTo(id consensus.ID) (*link, error) {
+	c := p.config
+	members := c.Cluster().Ledgers.Members
+	i := slices.IndexFunc(members, func(m *topology.Process) bool { return IDOf(m) == id })
+	if i < 0 {
+		return nil, fmt.Errorf("the topology has no ledger %v", id)
+	}
+	name := members[i].Name
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.links[name] == nil {
+		conn, err := meta.DialLedger(c.Cluster, c.Self.Site, c.Identity, name)
+		if err != nil {
+			return nil, err
+		}
+		l := &link{conn, make(chan []byte, 1)}
+		p.links[name] = l
+		p.senders.Go(func() {
+			defer conn.Close()
+			pace.Every(p.ctx, consensus.TickEvery, func() { l.stream(p.ctx) })
+		})
+	}
+	return p.links[name], nil
+}
+
+// Send is called by one goroutine.
+func (p *peers) Send(to consensus.ID, message []byte) {
+	l, err := p.linkTo(to)
+	if err != nil {
+		return
+	}
+	select {
+	case <-l.next:
+	default:
+	}
+	l.next <- message
+}
+
+// stream sends reports until that fails.
+func (l *link) stream(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var out grpc.ClientStream
+	for err := error(nil); err == nil; {
+		select {
+		case <-ctx.Done():
+			return
+		case message := <-l.next:
+			if out == nil {
+				if out, err = l.conn.NewStream(ctx, &peerService.Streams[0], reportsMethod); err != nil {
+					return
+				}
+			}
+			err = out.SendMsg(wrapperspb.Bytes(message))
+		}
+	}
+}
+
+func (p *peers) Fetch(ctx context.Context, from consensus.ID, request []byte) ([]byte, error) {
+	l, err := p.linkTo(from)
+	if err != nil {
+		return nil, err
+	}
+	var answer peerMessage
+	err = l.conn.Invoke(ctx, supplyMethod, wrapperspb.Bytes(request), &answer)
+	return answer.Value, err
+}

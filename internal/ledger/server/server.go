@@ -1,0 +1,108 @@
+// Package server is the role `ledger`: package ledger behind two ports.
+//
+//   - Its catalog port speaks etcd's gRPC API to gateways, healers and operators, who choose among the ledgers as they do
+//     among a group's members (see meta.Connect). It also carries the ledgers' messages to each other.
+//   - Its other port is a wire.Server, like any role's.
+//
+// Both take the cluster's certificates. A healer is held to the same rules as in etcd, before anything is logged.
+package server
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/ledger"
+	"github.com/regrow-archive/regrow/internal/ledger/consensus"
+	"github.com/regrow-archive/regrow/internal/ledger/kv"
+	"github.com/regrow-archive/regrow/internal/meta"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
+)
+
+// Config says which ledger to run.
+type Config struct {
+	Cluster   func() *topology.Cluster
+	Self      *topology.Process
+	Identity  *pki.Identity
+	Dir       string
+	FS        vfs.FS // nil is the real disk
+	Listen    func(addr string) (net.Listener, error)
+	SetHealth func(check func() error)
+	Log       *slog.Logger
+}
+
+type server struct {
+	Config
+	ledger *ledger.Ledger
+	etcd   *meta.Conn // the group that orders the log
+	peers  *peers
+}
+
+// IDOf names a ledger in the log.
+func IDOf(p *topology.Process) consensus.ID {
+	return consensus.NewID(uint8(p.Site), topology.LedgerNumber(p.Name))
+}
+
+// Run serves until ctx ends, or the ledger must not serve as it is.
+func Run(ctx context.Context, c Config) (err error) {
+	if c.FS == nil {
+		c.FS = vfs.Default
+	}
+	s := &server{Config: c, peers: newPeers(c)}
+	defer s.peers.close()
+	cluster := c.Cluster()
+	if s.etcd, err = meta.ConnectEtcd(cluster, cluster.LogGroup(), c.Self.Site, c.Identity, c.Log); err != nil {
+		return err
+	}
+	defer s.etcd.Close()
+	s.etcd.Follow(c.Cluster)
+	if s.ledger, err = ledger.Open(s.ledgerConfig(cluster)); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.ledger.Close()) }()
+	c.SetHealth(s.health)
+	return s.serve(ctx)
+}
+
+func (s *server) ledgerConfig(c *topology.Cluster) ledger.Config {
+	config := ledger.Config{
+		Self: IDOf(s.Self), FS: s.FS, Dir: s.Dir, Peers: s.peers, LogBytes: uint64(c.Ledgers.LogBytes()), Log: s.Log,
+		Etcd: s.etcd.Raw(), KeyPrefix: c.Name + "/", SharedEtcd: len(c.LogGroup().Endpoints) > 0,
+		Store: kv.Options{CacheBytes: c.Ledgers.CacheBytes(), HistoryBytes: c.Ledgers.HistoryBytes()},
+	}
+	for _, p := range c.Ledgers.Members {
+		config.Voters = append(config.Voters, IDOf(p))
+	}
+	for g := range stripe.Group(len(c.Groups) - 1) {
+		for _, prefix := range catalog.BusiestSpaces() {
+			config.Store.Resident = append(config.Store.Resident, meta.LedgerNamespace(g)+prefix)
+		}
+	}
+	return config
+}
+
+func (s *server) serve(ctx context.Context) error {
+	inside, err := s.Listen(s.Self.Addr)
+	if err != nil {
+		return err
+	}
+	defer inside.Close()
+	clients, err := s.Listen(s.Self.CatalogAddr)
+	if err != nil {
+		return err
+	}
+	calls := wire.NewServer(s.Cluster, s.Self.Site)
+	jobs, ctx := errgroup.WithContext(ctx)
+	jobs.Go(func() error { return s.ledger.Run(ctx) })
+	jobs.Go(func() error { return calls.Serve(ctx, inside, s.Identity, s.Log) })
+	jobs.Go(func() error { return s.serveCatalog(ctx, clients) })
+	return jobs.Wait()
+}

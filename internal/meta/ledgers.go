@@ -1,0 +1,62 @@
+package meta
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+
+	"google.golang.org/grpc"
+	grpccreds "google.golang.org/grpc/credentials"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
+	"github.com/regrow-archive/regrow/internal/rpc/route"
+)
+
+// LedgerNamespace comes before all of a catalog group's keys in the ledgers' store.
+func LedgerNamespace(g stripe.Group) string { return string([]byte{1 + byte(g)}) }
+
+// connectLedgers treats the ledgers as a group's members. One that cannot commit says that it has no leader.
+func connectLedgers(c *topology.Cluster, g *topology.Group, from topology.SiteID, id *pki.Identity, log *slog.Logger) (*Conn, error) {
+	var endpoints []*endpoint
+	for _, p := range c.Ledgers.Members {
+		conn, err := DialLedger(func() *topology.Cluster { return c }, from, id, p.Name)
+		if err != nil {
+			return nil, fmt.Errorf("connect to ledger %s: %w", p.Name, err)
+		}
+		endpoints = append(endpoints, &endpoint{name: p.Name, member: true, ledger: true, local: p.Site == from, conn: conn})
+	}
+	index := slices.IndexFunc(c.Groups, func(o *topology.Group) bool { return o.Name == g.Name })
+	return newConn(g.Name, LedgerNamespace(stripe.Group(index-1)), shuffled(endpoints), log), nil
+}
+
+// DialLedger makes an idle connection to one ledger's catalog port.
+func DialLedger(latest func() *topology.Cluster, from topology.SiteID, id *pki.Identity, name string) (*grpc.ClientConn, error) {
+	dial := func(ctx context.Context, _ string) (net.Conn, error) {
+		c := latest()
+		p := c.Process(name)
+		if p == nil {
+			return nil, errRemoved
+		}
+		return route.Dial(ctx, c, from, &topology.Process{Site: p.Site, Addr: p.CatalogAddr})
+	}
+	config := id.Client(name)
+	config.ClientSessionCache = nil // which is for its other port
+	return connect(name, grpccreds.NewTLS(config), grpc.WithContextDialer(dial), stating(latest().Edition.Formats()))
+}
+
+// Raw gives the connection under the client, for a ledger. It has no namespace, repeats no put that may have been
+// proposed, and lets a watch end when it moves to another member.
+func (c *Conn) Raw() grpc.ClientConnInterface { return c.router }
+
+// Leads says that the member in use had a leader at its last probe.
+func (c *Conn) Leads() bool {
+	c.router.mu.Lock()
+	defer c.router.mu.Unlock()
+	return c.router.leads()
+}
+
+func (r *router) leads() bool { return r.current != nil && r.current.health >= shunned }
