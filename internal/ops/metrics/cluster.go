@@ -136,6 +136,8 @@ func (out sink) repair(s *report.Status) {
 	}
 	out.counter("repair_rebuilt_bytes_total", "Bytes of fragments rebuilt.", r.RebuiltBytes)
 	out.counter("repair_cross_site_bytes_total", "Bytes that repair sent between sites.", r.CrossSiteBytes)
+	out.counter("repair_offloaded_bytes_total", "Of those, bytes that were added by decoding clients' reads outside a site under repair.", r.OffloadedBytes)
+	out.counter("repair_offloaded_reads_total", "Reads that were decoded outside a site under repair.", r.OffloadedReads)
 	out.counter("repair_same_site_bytes_total", "Bytes that repair sent inside sites.", r.SameSiteBytes)
 	out.counter("repair_disk_bytes_total", "Bytes that repair read and wrote.", r.DiskBytes)
 	for yardstick, bytes := range map[string]int64{
