@@ -90,7 +90,7 @@ func New(c Config) *Gateway {
 	g.S3.Catalog = c.S3.Catalog.WithClock(g.clock)
 	g.watcher = fence.NewWatcher(fence.Config{
 		Cluster: c.Cluster, Site: c.Self.Site, Ask: census.Ask(g.client, c.Map.Cluster), Map: c.Map, Catalog: g.S3.Catalog.Fences(),
-		Now: g.clock.AtLeast, Log: c.Log, Standby: true, Seed: c.Seed.For("fence"),
+		Now: g.clock.AtLeast, Log: c.Log, Peers: otherSites{g}, Standby: true, Seed: c.Seed.For("fence"),
 	})
 	g.S3.Catalog.RequireToken(g.watcher.Current)
 	g.receipts = receipts.New(c.Dir, len(c.Groups)-1, c.Log)
@@ -131,6 +131,7 @@ func New(c Config) *Gateway {
 	protocol.Announce.Handle(g.server, g.archive.ServeAnnouncement)
 	protocol.Pack.HandleApart(g.server, m.Packs, g.archive.ServePack) // the packer has made room for each
 	protocol.Status.Handle(g.server, g.status)
+	protocol.Attested.Handle(g.server, g.serveAttested)
 	protocol.Reach.Handle(g.server, g.serveReach)
 	protocol.SiteStatusOf.Handle(g.server, g.serveSiteStatus)
 	return g

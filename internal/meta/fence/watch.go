@@ -34,13 +34,16 @@ type watch struct {
 	id     lineage.Group
 	etcd   *Group
 	jitter *rand.Rand
+	led    func() bool // nil unless clients are answered from the group
 
 	mu            sync.Mutex
 	seen          *lineage.History // nil until the first look
 	seenAt        time.Time
-	agrees        bool          // with most of this site's nodes, at that look
-	since         lineage.Token // the Head when the present unbroken watch began
-	wanted        lineage.Token // someone waits for a later one
+	agrees        bool           // with most of this site's nodes, at that look
+	since         lineage.Token  // the Head when the present unbroken watch began
+	breaks        int            // counts the looks that began one
+	second        *lineage.Token // what another site has attested since
+	wanted        lineage.Token  // someone waits for a later one
 	changed       chan struct{}
 	actAt, mintAt time.Time
 	warnAt        map[slog.Level]time.Time
@@ -55,9 +58,11 @@ func (g *watch) latest() (*lineage.History, <-chan struct{}) {
 
 // run goes on looking while it waits for a write, so that a slow group or disk makes no gap in the watch.
 func (g *watch) run(ctx context.Context) {
-	var acting errgroup.Group
+	var acting, asking errgroup.Group
 	acting.SetLimit(1)
+	asking.SetLimit(1)
 	defer acting.Wait()
+	defer asking.Wait()
 	report := func(err error) {
 		if err != nil && ctx.Err() == nil {
 			g.warn(slog.LevelWarn, "cannot check the history of an etcd group", "error", err)
@@ -70,6 +75,9 @@ func (g *watch) run(ctx context.Context) {
 		report(err)
 		if err == nil {
 			acting.TryGo(func() error { report(g.act(ctx, h, said, enough)); return nil })
+		}
+		if err == nil && g.led != nil {
+			asking.TryGo(func() error { g.seekSecond(ctx); return nil })
 		}
 	})
 }
@@ -132,6 +140,7 @@ func (g *watch) act(ctx context.Context, h *lineage.History, said lineage.Testim
 func (g *watch) look(ctx context.Context, said lineage.Testimonies, enough bool) (h *lineage.History, err error) {
 	old, _ := g.latest()
 	asked := time.Now()
+	cutOff := g.led != nil && !g.led() // this site's member still answers, and shows nothing of what the others do
 	if unbroken := asked.Sub(g.seenAt) < gapLimit; unbroken {
 		if h, err = g.etcd.peek(ctx, old); err != nil {
 			return nil, err
@@ -159,13 +168,20 @@ func (g *watch) look(ctx context.Context, said lineage.Testimonies, enough bool)
 		}
 		g.mintAt = g.actAt.Add(leastPause + random.Duration(g.jitter, pauseSpread))
 	}
-	if old == nil || time.Since(g.seenAt) >= gapLimit || h.Fence != "" {
-		g.since, g.wanted = h.Head, h.Head
+	if old == nil || time.Since(g.seenAt) >= gapLimit || cutOff || h.Fence != "" {
+		g.since, g.wanted, g.second = h.Head, h.Head, nil
+		g.breaks++
 	}
 	g.agrees = enough && h.Doubt() == "" && said.Ahead(g.id, h) < lineage.Quorum
-	close(g.changed)
-	g.seen, g.seenAt, g.changed = h, asked, make(chan struct{})
+	g.seen, g.seenAt = h, asked
+	g.announce()
 	return h, nil
+}
+
+// announce wakes those who wait. It needs the lock.
+func (g *watch) announce() {
+	close(g.changed)
+	g.changed = make(chan struct{})
 }
 
 // ahead counts the nodes that know of something which the group lacks.

@@ -44,7 +44,8 @@ type Config struct {
 	Now     func() time.Time // for the tokens
 	Seed    random.Seed
 	Log     *slog.Logger
-	Standby bool // it makes, hands out and vouches for tokens only when nobody else has for a while
+	Peers   Peers // nil unless Current is used
+	Standby bool  // it makes, hands out and vouches for tokens only when nobody else has for a while
 }
 
 // Watcher makes every group's tokens, hands them to the site's nodes, compares what those hold with the group, and
@@ -71,6 +72,9 @@ func NewWatcher(c Config) *Watcher {
 			Watcher: w, id: lineage.Group(name), etcd: etcd, warnAt: make(map[slog.Level]time.Time), changed: make(chan struct{}),
 			jitter: c.Seed.For(name).Rand(),
 		})
+		if c.Peers != nil && i > 0 {
+			w.groups[i].led = func() bool { return c.Peers.Led(stripe.Group(i - 1)) }
+		}
 	}
 	c.Map.RequireToken(w.groups[0].trusted)
 	return w
@@ -88,11 +92,13 @@ func (w *Watcher) Run(ctx context.Context) {
 }
 
 // Current waits for a reading of a catalog group, made at notBefore or later, from which clients may be answered, and
-// gives its Head. This site's nodes are enough for that, so it needs no write, which a full group would refuse.
+// gives its Head. The nodes of this site and one more are enough for that, so it needs no write, which a full group would refuse.
 // A fenced group does its own refusing.
 func (w *Watcher) Current(ctx context.Context, id stripe.Group, notBefore time.Time) (lineage.Token, error) {
 	g := w.groups[1+id]
-	return g.await(ctx, func() bool { return !g.seenAt.Before(notBefore) && (g.agrees || g.seen.Fence != "" || g.confirmed()) })
+	return g.await(ctx, func() bool {
+		return !g.seenAt.Before(notBefore) && (g.agrees && g.seconded() || g.seen.Fence != "" || g.confirmed())
+	})
 }
 
 // Begin comes before the metadata is asked what may be erased, and confirm after. That returns nil once every

@@ -68,6 +68,7 @@ var doors = []door{
 	opensFor(Fold, gateway, node),
 	opensFor(Missed, gateway),
 	opensFor(Reach, gateway),
+	opensFor(Attested, gateway),
 	opensFor(SiteStatusOf, gateway),
 	opensFor(Blocks, gateway),
 	opensFor(Announce, gateway),

@@ -80,6 +80,9 @@ var (
 	ReadBackup  = endpoint[ReadBackupRequest, []byte]("read-backup", admin) // answers with the next few megabytes, and at the end with none
 	Status      = endpoint[StatusRequest, report.Status]("status", admin, console)
 
+	// Attested gives the last token of a reading of an etcd group that the nodes of the gateway's site bear out.
+	Attested = endpoint[lineage.Group, lineage.Token]("attested", gateway)
+
 	// For a gateway that puts the status together. Reach waits so long for the sites that have failed their last probes.
 	// SiteStatusOf passes SiteStatus and Reach on to a site that the caller does not reach.
 	Reach        = endpoint[time.Duration, Reached]("reach", gateway)

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -16,7 +15,6 @@ import (
 // Site d is cut off for all the time that the group loses. The other sites' gateways and healers, which would fence the
 // group within seconds, are down until d has answered. Every node runs, and keeps its tokens.
 func TestASiteThatWasCutOffDeniesNoWriteThatARollbackLost(t *testing.T) {
-	bug.Known(t, "cut_off_site_believes_rollback")
 	labtest.Simulate(t, fixture.TinySites+" --dead-after 1h", func(t *testing.T, c *labtest.Cluster) {
 		ctx, lost := t.Context(), load.Object{Key: "lost", Size: 3000}
 		c.Lab("cut", "d")
