@@ -305,7 +305,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [forged-token-revives-a-key](bug-forged-token-revives-a-key.md) | fixed | A thief with a healer's certificate who kept forging tokens could make a revoked S3 key work again after a restore. |
 | [slow-put-set-aside](bug-slow-put-set-aside.md) | fixed | A PUT that took over five hours, and was acknowledged in the time that a rollback lost, gave 404 after the restore. |
 | [restore-believes-one-node](bug-restore-believes-one-node.md) | fixed | A node that had been taken over could have a restore release acknowledged objects, or record other bytes as theirs. |
-| [cut-off-site-believes-rollback](bug-cut-off-site-believes-rollback.md) | **open** | If an etcd group goes back in time, a site that was cut off for all the lost time answers `NoSuchKey` for the lost writes until another site fences the group, usually in a second or two. A restore brings them back. |
+| [cut-off-site-believes-rollback](bug-cut-off-site-believes-rollback.md) | fixed | A site that was cut off for all the time that a rollback lost answered `NoSuchKey` for the lost writes. |
 | [merge-sets-aside-freed-object](bug-merge-sets-aside-freed-object.md) | **open** | After a rollback that nobody noticed, `regrow restore --group` can set aside a deleted object, which the status then reports as unreadable. Nothing is lost. |
 | [gap-outlasts-restore](bug-gap-outlasts-restore.md) | **open** | After a rollback and its restore, the status can report a deleted object's stripe as lost, until `dead_after` has passed or the healers restart. Nothing is lost. |
 
