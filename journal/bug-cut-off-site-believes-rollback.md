@@ -21,4 +21,7 @@ The two changes in the table are no fix as they stand. Every look would cross th
 - **Fix:** a group with no leader in reach counts as a break in the watch. After a break, the own nodes' agreement counts only together with that of a second site.
   The gateway asks the other sites' gateways for the last token of a reading that their nodes bear out, and its own reading must not lack that. This is one round trip and no write.
 - **Cost:** after a break, a gateway needs one other site's gateway or healer before it answers from the catalog. A first guess was that any fix must make gateways wait for a token.
-- **Test:** `TestASiteThatWasCutOffDeniesNoWriteThatARollbackLost` in test/sim/metadata.
+  In virtual time, the first GET after a gateway's restart came at 0.17 s instead of 0.14 s, and at 0.99 s instead of 0.24 s with no gateway in another site (one seed).
+- **Tried to break it:** a tester who wrote none of it still got `NoSuchKey` with a copy from after the cut. The site's member caught up with tokens that had been confirmed in the copy's time, and those passed for new.
+  So the first look after being cut off asks a quorum, and is a break too. Healers' watches now break in the same way, for the map.
+- **Tests:** `TestASiteThatWasCutOffDeniesNoWriteThatARollbackLost` and `TestASiteThatWasCutOffBeforeTheCopyDeniesNoWrite` in test/sim/metadata.

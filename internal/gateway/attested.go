@@ -5,18 +5,13 @@ import (
 	"errors"
 
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
-	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
 
-// otherSites is a gateway's fence.Peers.
-type otherSites struct{ *Gateway }
-
-func (g otherSites) Led(id stripe.Group) bool { return g.Groups[1+id].Led() }
-
-func (g otherSites) Attested(ctx context.Context, id lineage.Group) (lineage.Token, error) {
+// attestedElsewhere takes the first word that another site gives on an etcd group.
+func (g *Gateway) attestedElsewhere(ctx context.Context, id lineage.Group) (lineage.Token, error) {
 	var others []*topology.Process
 	for _, site := range g.Cluster().Sites {
 		if site.ID != g.Self.Site {

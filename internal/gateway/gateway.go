@@ -90,7 +90,8 @@ func New(c Config) *Gateway {
 	g.S3.Catalog = c.S3.Catalog.WithClock(g.clock)
 	g.watcher = fence.NewWatcher(fence.Config{
 		Cluster: c.Cluster, Site: c.Self.Site, Ask: census.Ask(g.client, c.Map.Cluster), Map: c.Map, Catalog: g.S3.Catalog.Fences(),
-		Now: g.clock.AtLeast, Log: c.Log, Peers: otherSites{g}, Standby: true, Seed: c.Seed.For("fence"),
+		Now: g.clock.AtLeast, Log: c.Log, Standby: true, Seed: c.Seed.For("fence"),
+		Led: c.Groups.Led, Second: g.attestedElsewhere,
 	})
 	g.S3.Catalog.RequireToken(g.watcher.Current)
 	g.receipts = receipts.New(c.Dir, len(c.Groups)-1, c.Log)

@@ -45,6 +45,9 @@ func (c *Conn) Led() bool {
 	return r.current != nil && r.current.health >= shunned || time.Since(r.led) < outageAfter
 }
 
+// Led is that of one group, by its place in the cluster file.
+func (all Conns) Led(group int) bool { return all[group].Led() }
+
 // Crowded says whether the member in use has passed its soft limit, or is full. It goes by the probes too.
 //
 // An old etcd does not stop the catalog when it is full: its quota overlooks the puts in nested transactions. And before

@@ -210,7 +210,7 @@ func (p *Process) healer(ctx context.Context) error {
 	})
 	return healer.Run(ctx, l, healer.Config{
 		Cluster: p.Cluster, Self: p.Self, Identity: p.Identity, Map: clusterMap, Catalog: objects, Wall: p.Wall, Log: p.Log,
-		Dir: p.Dir, Desk: edition.NewDesk(p.held), Seed: p.Seed,
+		Dir: p.Dir, Desk: edition.NewDesk(p.held), Led: groups.Led, Seed: p.Seed,
 	})
 }
 

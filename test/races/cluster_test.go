@@ -289,6 +289,7 @@ func (c *cluster) startNode(name string) {
 
 func (c *cluster) startHealer(name string) {
 	config := healer.Config{
+		Led:     func(int) bool { return true },
 		Cluster: c.file.Load, Self: c.full.Process(name), Identity: c.identity(name), Log: c.log(name),
 		Map: clustermap.New(c.etcdOf(name), c.log(name)), Catalog: c.catalogOf(name),
 	}

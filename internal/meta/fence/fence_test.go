@@ -69,7 +69,7 @@ func (w *world) restart() {
 	for _, site := range w.cluster.Sites {
 		w.watches = append(w.watches, NewWatcher(Config{
 			Cluster: func() *topology.Cluster { return w.cluster }, Site: site.ID, Ask: w.ask, Map: w, Now: time.Now,
-			Log: slog.New(slog.DiscardHandler),
+			Log: slog.New(slog.DiscardHandler), Led: func(int) bool { return true },
 		}).groups[0])
 	}
 }

@@ -6,20 +6,11 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
-	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 
 // A site that was off or cut off was given none of the tokens of that time, so its nodes agree with a group that has lost them.
 // After a break in its watch, a process therefore wants the word of a second site. A confirmed token would do, but that is
 // a write, which takes seconds and which a full group refuses.
-
-// Peers are the other sites, as a process that answers clients sees them.
-type Peers interface {
-	// Led says that a catalog group has a leader which this process can reach, or had one a moment ago.
-	Led(stripe.Group) bool
-	// Attested gives what the first process of another site to answer has from Watcher.Attested.
-	Attested(context.Context, lineage.Group) (lineage.Token, error)
-}
 
 // Attested gives the Head of a recent reading of a group, if this site's nodes bear that reading out.
 func (w *Watcher) Attested(id lineage.Group) (lineage.Token, error) {
@@ -49,7 +40,7 @@ func (g *watch) seekSecond(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, handLimit)
 	defer cancel()
-	head, err := g.Peers.Attested(ctx, g.id)
+	head, err := g.Second(ctx, g.id)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if err == nil && breaks == g.breaks {

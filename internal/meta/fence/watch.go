@@ -34,7 +34,7 @@ type watch struct {
 	id     lineage.Group
 	etcd   *Group
 	jitter *rand.Rand
-	led    func() bool // nil unless clients are answered from the group
+	index  int // in Watcher.groups
 
 	mu            sync.Mutex
 	seen          *lineage.History // nil until the first look
@@ -42,6 +42,7 @@ type watch struct {
 	agrees        bool           // with most of this site's nodes, at that look
 	since         lineage.Token  // the Head when the present unbroken watch began
 	breaks        int            // counts the looks that began one
+	cutOff        bool           // at the last look
 	second        *lineage.Token // what another site has attested since
 	wanted        lineage.Token  // someone waits for a later one
 	changed       chan struct{}
@@ -76,7 +77,7 @@ func (g *watch) run(ctx context.Context) {
 		if err == nil {
 			acting.TryGo(func() error { report(g.act(ctx, h, said, enough)); return nil })
 		}
-		if err == nil && g.led != nil {
+		if err == nil && g.Second != nil && g.index > 0 {
 			asking.TryGo(func() error { g.seekSecond(ctx); return nil })
 		}
 	})
@@ -140,8 +141,9 @@ func (g *watch) act(ctx context.Context, h *lineage.History, said lineage.Testim
 func (g *watch) look(ctx context.Context, said lineage.Testimonies, enough bool) (h *lineage.History, err error) {
 	old, _ := g.latest()
 	asked := time.Now()
-	cutOff := g.led != nil && !g.led() // this site's member still answers, and shows nothing of what the others do
-	if unbroken := asked.Sub(g.seenAt) < gapLimit; unbroken {
+	cutOff := !g.Led(g.index)       // this site's member still answers, and shows nothing of what the others do
+	rejoined := g.cutOff && !cutOff // and that member may have yet to catch up
+	if unbroken := asked.Sub(g.seenAt) < gapLimit && !rejoined; unbroken {
 		if h, err = g.etcd.peek(ctx, old); err != nil {
 			return nil, err
 		}
@@ -168,12 +170,12 @@ func (g *watch) look(ctx context.Context, said lineage.Testimonies, enough bool)
 		}
 		g.mintAt = g.actAt.Add(leastPause + random.Duration(g.jitter, pauseSpread))
 	}
-	if old == nil || time.Since(g.seenAt) >= gapLimit || cutOff || h.Fence != "" {
+	if old == nil || time.Since(g.seenAt) >= gapLimit || cutOff || rejoined || h.Fence != "" {
 		g.since, g.wanted, g.second = h.Head, h.Head, nil
 		g.breaks++
 	}
 	g.agrees = enough && h.Doubt() == "" && said.Ahead(g.id, h) < lineage.Quorum
-	g.seen, g.seenAt = h, asked
+	g.seen, g.seenAt, g.cutOff = h, asked, cutOff
 	g.announce()
 	return h, nil
 }

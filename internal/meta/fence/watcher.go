@@ -44,8 +44,12 @@ type Config struct {
 	Now     func() time.Time // for the tokens
 	Seed    random.Seed
 	Log     *slog.Logger
-	Peers   Peers // nil unless Current is used
-	Standby bool  // it makes, hands out and vouches for tokens only when nobody else has for a while
+	Standby bool // it makes, hands out and vouches for tokens only when nobody else has for a while
+
+	// Led says that a group has a leader which this process can reach, or had one a moment ago. The map's group is number 0.
+	Led func(group int) bool
+	// Second gives what some process of another site has from Watcher.Attested. It is nil unless Current is used.
+	Second func(context.Context, lineage.Group) (lineage.Token, error)
 }
 
 // Watcher makes every group's tokens, hands them to the site's nodes, compares what those hold with the group, and
@@ -70,11 +74,8 @@ func NewWatcher(c Config) *Watcher {
 		}
 		w.groups = append(w.groups, &watch{
 			Watcher: w, id: lineage.Group(name), etcd: etcd, warnAt: make(map[slog.Level]time.Time), changed: make(chan struct{}),
-			jitter: c.Seed.For(name).Rand(),
+			index: i, jitter: c.Seed.For(name).Rand(),
 		})
-		if c.Peers != nil && i > 0 {
-			w.groups[i].led = func() bool { return c.Peers.Led(stripe.Group(i - 1)) }
-		}
 	}
 	c.Map.RequireToken(w.groups[0].trusted)
 	return w
