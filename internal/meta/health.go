@@ -42,7 +42,7 @@ func (c *Conn) Led() bool {
 	r := c.router
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.current != nil && r.current.health >= shunned || time.Since(r.led) < outageAfter
+	return r.leads() || time.Since(r.led) < outageAfter
 }
 
 // Led is that of one group, by its place in the cluster file.
