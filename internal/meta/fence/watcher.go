@@ -45,6 +45,11 @@ type Config struct {
 	Seed    random.Seed
 	Log     *slog.Logger
 	Standby bool // it makes, hands out and vouches for tokens only when nobody else has for a while
+
+	// Led says that a group has a leader which this process can reach, or had one a moment ago. The map's group is number 0.
+	Led func(group int) bool
+	// Second gives what some process of another site has from Watcher.Attested. It is nil unless Current is used.
+	Second func(context.Context, lineage.Group) (lineage.Token, error)
 }
 
 // Watcher makes every group's tokens, hands them to the site's nodes, compares what those hold with the group, and
@@ -69,7 +74,7 @@ func NewWatcher(c Config) *Watcher {
 		}
 		w.groups = append(w.groups, &watch{
 			Watcher: w, id: lineage.Group(name), etcd: etcd, warnAt: make(map[slog.Level]time.Time), changed: make(chan struct{}),
-			jitter: c.Seed.For(name).Rand(),
+			index: i, jitter: c.Seed.For(name).Rand(),
 		})
 	}
 	c.Map.RequireToken(w.groups[0].trusted)
@@ -88,11 +93,13 @@ func (w *Watcher) Run(ctx context.Context) {
 }
 
 // Current waits for a reading of a catalog group, made at notBefore or later, from which clients may be answered, and
-// gives its Head. This site's nodes are enough for that, so it needs no write, which a full group would refuse.
+// gives its Head. The nodes of this site and one more are enough for that, so it needs no write, which a full group would refuse.
 // A fenced group does its own refusing.
 func (w *Watcher) Current(ctx context.Context, id stripe.Group, notBefore time.Time) (lineage.Token, error) {
 	g := w.groups[1+id]
-	return g.await(ctx, func() bool { return !g.seenAt.Before(notBefore) && (g.agrees || g.seen.Fence != "" || g.confirmed()) })
+	return g.await(ctx, func() bool {
+		return !g.seenAt.Before(notBefore) && (g.agrees && g.seconded() || g.seen.Fence != "" || g.confirmed())
+	})
 }
 
 // Begin comes before the metadata is asked what may be erased, and confirm after. That returns nil once every
