@@ -32,6 +32,8 @@ func (c *Code) newSystem(gone Set) *system {
 			lost = append(lost, symbol(i))
 		} else if basis.Add(vector) {
 			s.known = append(s.known, symbol(i))
+		} else { // one word may have symbols to spare while another is short
+			s.derived = append(s.derived, symbol(i))
 		}
 	}
 	parities := c.usefulParities(gone)

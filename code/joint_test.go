@@ -47,12 +47,12 @@ func beyondTheLayers(r *rand.Rand, c *Code) Set {
 
 func TestWhateverHasFullRankIsReadAndRebuilt(t *testing.T) {
 	t.Parallel()
-	for _, shape := range possibleShapes("local") {
+	for _, shape := range append(possibleShapes("local"), wordShapes()...) {
 		t.Run(shape.String(), func(t *testing.T) {
 			t.Parallel()
 			c, r, outcomes := mustNew(t, shape), seeded(), map[bool]int{}
 			s, hasRank, each := smallStripe(c), fullRank(c), 5
-			if shape == (Shape{"local", 4, 10, 0}) {
+			if shape.Sites == 4 && shape.PerSite == 10 && shape.Extra == 0 {
 				each = 60
 			}
 			for outcomes[true] < each || outcomes[false] < each {
@@ -68,7 +68,7 @@ func TestWhateverHasFullRankIsReadAndRebuilt(t *testing.T) {
 					}
 					continue
 				}
-				if plan, _ := s.read(t, 0, c.DataParts(), at); !plan.Joint {
+				if plan, _ := s.read(t, 0, c.DataParts(), at); !plan.Joint && shape.Word == 0 { // with shorter words, one may be enough to let a site repair itself
 					t.Fatalf("the plan without %v is not marked", lost)
 				}
 				s.read(t, r.IntN(c.DataParts()-2), 1+r.IntN(3), at)
@@ -82,7 +82,7 @@ func TestWhateverHasFullRankIsReadAndRebuilt(t *testing.T) {
 // Helpers fail one after another, so the last plan has sums and parts in hand from plans of every kind.
 func TestAJointSolveTakesOverFromEarlierPlans(t *testing.T) {
 	t.Parallel()
-	c, r := mustNew(t, Shape{"local", 4, 10, 0}), seeded()
+	c, r := mustNew(t, Shape{"local", 4, 10, 0, 0}), seeded()
 	s := smallStripe(c)
 	for joint := 0; joint < 30; {
 		lost := beyondTheLayers(r, c)
@@ -109,7 +109,7 @@ func TestAJointSolveTakesOverFromEarlierPlans(t *testing.T) {
 
 // BenchmarkJointSolve times a verdict and a plan for losses that were never seen before, and a whole stripe of 60 MB.
 func BenchmarkJointSolve(b *testing.B) {
-	c := mustNew(b, Shape{"local", 4, 10, 0})
+	c := mustNew(b, Shape{"local", 4, 10, 0, 0})
 	for _, n := range []int{12, 15, 18} {
 		r := seeded()
 		var losses []Set

@@ -13,7 +13,7 @@ import (
 // Numbers are unsigned varints, masks among them. Weights are bytes.
 //
 //	Helper: version, position, mask of parts, rows of Combine (0 for none), each row's weight for each part
-//	Source: version, profile, sites + 16 × extra parities, fragments per site, site, mask of erased nodes,
+//	Source: version, profile, sites + 16 × extra parities, fragments per site, word, site, mask of erased nodes,
 //	        number of runs of plain parts, for each: the gap before it, its length
 //	        number of mixes, for each: mask of planes, a weight for each symbol of the site
 const (
@@ -99,7 +99,7 @@ func (o order) marshal() []byte {
 		next = a + 1
 	}
 	b := appendNumbers(make([]byte, 0, 16), wireVersion, slices.Index(profiles, c.shape.Profile),
-		c.shape.Sites+16*c.shape.Extra, c.shape.PerSite, o.site, int(o.erased), len(runs)/2)
+		c.shape.Sites+16*c.shape.Extra, c.shape.PerSite, c.shape.Word, o.site, int(o.erased), len(runs)/2)
 	b = appendNumbers(appendNumbers(b, runs...), len(o.mixes))
 	for _, m := range o.mixes {
 		b = append(binary.AppendUvarint(b, uint64(m.planes)), m.weights...)
@@ -111,7 +111,7 @@ func (o order) marshal() []byte {
 func ParseSource(b []byte) (*Source, error) {
 	return parse("source", parsedSources, b, func(r *reader) (*Source, error) {
 		profile, sites := profiles[r.number(len(profiles)-1)], r.number(math.MaxUint8)
-		shape := Shape{profile, sites % 16, r.number(MaxFragments), sites / 16}
+		shape := Shape{Profile: profile, Sites: sites % 16, Extra: sites / 16, PerSite: r.number(MaxFragments), Word: r.number(MaxFragments)}
 		if r.bad {
 			return nil, errMalformed
 		}

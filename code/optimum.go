@@ -141,7 +141,7 @@ func (c *Code) ReedSolomonPrice(site, lostInSite int, p Prices) (whole, withSums
 	rs := c
 	if !c.shape.Whole() {
 		var err error
-		if rs, err = New(Shape{"rs", c.shape.Sites, c.shape.PerSite, 0}); err != nil {
+		if rs, err = New(Shape{Profile: "rs", Sites: c.shape.Sites, PerSite: c.shape.PerSite}); err != nil {
 			panic(err) // rs has every shape that another profile has
 		}
 	}

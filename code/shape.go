@@ -15,14 +15,20 @@ type Shape struct {
 	Sites   int
 	PerSite int // fragments in each site, not counting the parities of "local"
 	Extra   int // parities that "local" has in each site beyond UsualParities
+	// Word is how many of each site's fragments are coded together across sites, or zero for all: see words.go.
+	Word int `cbor:",omitzero" json:",omitzero"`
 }
 
-// String describes the shape, as in "mbr on 4 sites of 10" or "local on 4 sites of 10+3".
+// String describes the shape, as in "mbr on 4 sites of 10", "local on 4 sites of 10+3" or "local on 4 sites of 10 in words of 2".
 func (s Shape) String() string {
+	text := fmt.Sprintf("%s on %d sites of %d", s.Profile, s.Sites, s.PerSite)
 	if s.Extra != 0 {
-		return fmt.Sprintf("%s on %d sites of %d+%d", s.Profile, s.Sites, s.PerSite, UsualParities+s.Extra)
+		text += fmt.Sprint("+", UsualParities+s.Extra)
 	}
-	return fmt.Sprintf("%s on %d sites of %d", s.Profile, s.Sites, s.PerSite)
+	if s.Word != 0 {
+		text += fmt.Sprint(" in words of ", s.Word)
+	}
+	return text
 }
 
 // UsualParities is how many parities "local" has in each site, at the least.
@@ -81,7 +87,10 @@ func (s Shape) design() design {
 		return design{layers: []layer{plain(1)}, parts: 1, spare: m - 1, tolerance: s.Sites*m - 1}
 	case s.Profile == "local":
 		// Clay's planes double with each pair of nodes, and 10+3 would have 243. A mask holds 64.
-		return design{layers: top(bulk, bulk), parts: 1, parities: true, coupled: s.Extra == 0 && m <= 10, spare: s.Width() - m, tolerance: m}
+		return design{
+			layers: top(bulk, bulk), parts: 1, parities: true, coupled: s.Extra == 0 && m <= 10, spare: s.Width() - m,
+			tolerance: cmp.Or(wordTolerances[s], m),
+		}
 	case s.Profile == "hybrid" && regenerating:
 		return design{layers: top(minimumBandwidth, plain(0)), parts: 3, spare: 1, tolerance: m + 2}
 	case s.Profile == "hybrid":
@@ -133,7 +142,7 @@ func sitePolynomial(m int, x byte) byte {
 	return gf.Pow(x, m)
 }
 
-// possibleShapes lists every shape of a profile. The tests check each of them by rank.
+// possibleShapes lists every shape of a profile, but for those with a Word. The tests check each of them by rank.
 func possibleShapes(profile string) []Shape {
 	sizes, extras := []int{3, 4, 5, 8, 10, 15, 16}, 0
 	switch profile {
@@ -148,7 +157,7 @@ func possibleShapes(profile string) []Shape {
 	for _, m := range sizes {
 		for sites := 3; sites <= MaxSites; sites++ {
 			for extra := range extras + 1 {
-				switch s := (Shape{profile, sites, m, extra}); {
+				switch s := (Shape{Profile: profile, Sites: sites, PerSite: m, Extra: extra}); {
 				case sites*s.Width() > MaxFragments:
 				case profile != "local" && profile != "rs" && profile != copies && sites > 4: // the regenerating layers have three helpers
 				case profile == "msr" && sites == 4 && m == 16: // we found no site values that survive a site plus two
@@ -168,8 +177,10 @@ func (s Shape) Check() error {
 	}
 	shapes := possibleShapes(s.Profile)
 	switch {
-	case slices.Contains(shapes, s):
+	case slices.Contains(shapes, s) || wordTolerances[s] != 0:
 		return nil
+	case s.Word != 0:
+		return fmt.Errorf("there is no code for %v: only local on 3 or 4 sites of 10+2 has shorter words, of 5 or 2", s)
 	case s.Extra != 0 && s.Profile != "local":
 		return fmt.Errorf("only profile local has a choice of parities, and not %s", s.Profile)
 	case s.Extra < 0:

@@ -19,14 +19,14 @@ func mustNew(t testing.TB, s Shape) *Code {
 }
 
 // The wider shapes that docs/codes.md compares.
-var tenPlusThree, twentyPlusFour = Shape{"local", 4, 10, 1}, Shape{"local", 4, 20, 2}
+var tenPlusThree, twentyPlusFour = Shape{"local", 4, 10, 1, 0}, Shape{"local", 4, 20, 2, 0}
 
-// eachCode runs a test in parallel for every profile on four sites and on three, and for the wider shapes.
+// eachCode runs a test in parallel for every profile on four sites and on three, and for the wider shapes and the shorter words.
 func eachCode(t *testing.T, test func(*testing.T, *Code)) {
 	t.Parallel()
-	shapes := []Shape{tenPlusThree, twentyPlusFour}
+	shapes := append(wordShapes(), tenPlusThree, twentyPlusFour)
 	for _, profile := range Profiles() {
-		shapes = append(shapes, Shape{profile, 4, 10, 0}, Shape{profile, 3, 10, 0})
+		shapes = append(shapes, Shape{profile, 4, 10, 0, 0}, Shape{profile, 3, 10, 0, 0})
 	}
 	for _, shape := range shapes {
 		c := mustNew(t, shape)

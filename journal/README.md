@@ -14,6 +14,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [set-aside](set-aside.md) | Other codes and disk layouts were weighed and left out, each for a stated cost. |
 | [code-planner](code-planner.md) | Two small solvers find the plan for any read or repair, and each plan is tried on random bytes before use. |
 | [joint-solve](joint-solve.md) | As a last resort, the planner solves all sites' equations together. Whatever has full rank is decoded. |
+| [words](words.md) | The code across sites can be cut into shorter words, so that a range of a lost site reads fewer disks. The default stays whole, and survives any 10. |
 | [code-kernels](code-kernels.md) | The arithmetic runs on a Reed-Solomon library's kernels, with no SIMD of our own. |
 | [checksums](checksums.md) | Checksums are stored inside the data, so that a range is verified however it was decoded. |
 | [block-framing](block-framing.md) | Each block's MAC is stored after its checksum, so a range takes no access of its own for MACs. |

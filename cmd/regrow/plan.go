@@ -45,6 +45,7 @@ func (c *planCmd) Run() error {
 		printTraffic(w, f)
 		printBills(w, f)
 		printShapes(w, f)
+		printWords(w, f)
 		printList(w, "Assumptions", f.Assumptions)
 	})
 }
@@ -151,6 +152,17 @@ func printShapes(w io.Writer, f *forecast.Forecast) {
 	line("half of two racks", func(p forecast.Profile) string { return heal(p.TwoRacks) })
 	line(fmt.Sprint(f.RackNodes, " at random"), func(p forecast.Profile) string { return heal(p.Random) })
 	line("yearly bill", func(p forecast.Profile) string { return units.Dollars(p.YearlyCost) })
+}
+
+func printWords(w io.Writer, f *forecast.Forecast) {
+	if len(f.Words) == 0 {
+		return
+	}
+	fmt.Fprintln(w, "\nWords of local across sites: each survives a site and two more nodes, in the same storage")
+	row(w, "fragments_per_word", "may be lost", "disks for a range of a lost site", "of the peak fits with a site out")
+	for _, p := range f.Words {
+		row(w, fmt.Sprint(p.FragmentsPerWord), fmt.Sprint("any ", p.ToleratedFailures), fmt.Sprint(p.SiteOut.Helpers), units.Percent(p.SiteOut.PeakShare))
+	}
 }
 
 func printAdvice(w io.Writer, f *forecast.Forecast) {

@@ -86,6 +86,7 @@ func TestAMACHoldsOnlyForItsKeyItsBytesAndItsPlace(t *testing.T) {
 }
 
 func FuzzManifest(f *testing.F) {
+	f.Add((&Manifest{PartSize: 9, Shape: code.Shape{Profile: "local", Sites: 4, PerSite: 10, Word: 5}}).Marshal())
 	f.Add((&Manifest{PartSize: 9, Shape: code.Shape{Profile: "mbr", Sites: 4, PerSite: 10}, Digests: []Digest{1, 2}}).Marshal())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if m, err := ParseManifest(b); err == nil && !reflect.DeepEqual(m.Marshal(), b) {
@@ -108,7 +109,7 @@ func FuzzRun(f *testing.F) {
 
 func TestProofsFollowTheDigestsAndAreOptional(t *testing.T) {
 	local := code.Shape{Profile: "local", Sites: 4, PerSite: 4}
-	for _, shape := range []code.Shape{local, local.Copies()} {
+	for _, shape := range []code.Shape{local, local.Copies(), {Profile: "local", Sites: 4, PerSite: 10, Word: 2}} {
 		m, fragment := &Manifest{PartSize: 1, Shape: shape}, []byte{1}
 		m.Describe(slices.Repeat([][]byte{fragment}, shape.Sites*shape.Width()))
 		with := m.Marshal()

@@ -123,7 +123,8 @@ type parser struct {
 }
 
 func (p *parser) file(v value) {
-	v = v.only("version", "name", "region", "domains", "profile", "fragments_per_site", "local_parities", "repair_share", "cache", "scrub_rate",
+	v = v.only("version", "name", "region", "domains", "profile", "fragments_per_site", "local_parities", "fragments_per_word",
+		"repair_share", "cache", "scrub_rate",
 		"copies_up_to", "gateway_memory", "node_memory", "hour_worth", "timing", "steps", "links", "sites", "etcd", "workload", "backups",
 		"access_log")
 	if !v.need("version", "1").isFormat() {
@@ -138,6 +139,7 @@ func (p *parser) file(v value) {
 	c.Profile = v.get("profile").text("local")
 	c.PerSite = v.get("fragments_per_site").integer(10, 1, 64)
 	c.Extra = v.get("local_parities").integer(code.UsualParities, 0, 64) - code.UsualParities
+	c.SetFragmentsPerWord(v.get("fragments_per_word").integer(c.PerSite, 1, 64))
 	small := v.get("copies_up_to")
 	c.CopiesUpTo = small.size(DefaultCopiesUpTo)
 	if c.CopiesUpTo > mostCopiesUpTo {

@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"strconv"
 	"strings"
 
 	"github.com/regrow-archive/regrow/code"
@@ -8,7 +9,22 @@ import (
 
 // Shape is the code of new writes that go to so many sites.
 func (c *Cluster) Shape(sites int) code.Shape {
-	return code.Shape{Profile: c.Profile, Sites: sites, PerSite: c.PerSite, Extra: c.Extra}
+	return code.Shape{Profile: c.Profile, Sites: sites, PerSite: c.PerSite, Extra: c.Extra, Word: c.Word}
+}
+
+func (c *Cluster) fragmentsPerWord() string {
+	if c.Word == 0 {
+		return "all"
+	}
+	return strconv.Itoa(c.Word)
+}
+
+// SetFragmentsPerWord takes zero for all of them. PerSite must be set first.
+func (c *Cluster) SetFragmentsPerWord(n int) {
+	c.Word = n
+	if n == c.PerSite {
+		c.Word = 0
+	}
 }
 
 // checkProfile makes sure that every site can hold, serve and heal its share of a stripe.
@@ -20,7 +36,7 @@ func (p *parser) checkProfile(profile value, sites []value) {
 		return
 	}
 	if err := shape.Check(); err != nil {
-		profile.errorf("change profile, fragments_per_site, local_parities or the number of sites: %v", err)
+		profile.errorf("change profile, fragments_per_site, local_parities, fragments_per_word or the number of sites: %v", err)
 		return
 	}
 	width := shape.Width()

@@ -39,6 +39,7 @@ var (
 		{"region", restart(Gateway), func(c *Cluster) any { return c.Region }},
 		{"domains", live, func(c *Cluster) any { return strings.Join(c.Domains, ", ") }},
 		{"profile", live, func(c *Cluster) any { return c.Profile }},
+		{"fragments_per_word", live, func(c *Cluster) any { return c.fragmentsPerWord() }},
 		{"fragments_per_site", live, func(c *Cluster) any { return c.PerSite }},
 		{"local_parities", live, func(c *Cluster) any { return code.UsualParities + c.Extra }},
 		{"copies_up_to", live, func(c *Cluster) any { return size(c.CopiesUpTo) }},

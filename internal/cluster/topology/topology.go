@@ -49,6 +49,10 @@ type Cluster struct {
 	Domains []string // the names by which S3 clients reach the gateways; BUCKET.DOMAIN is a virtual host
 	Profile string   // the code for new writes
 	PerSite int      // the code's m: fragments in each site, before local parities
+	// Word (`fragments_per_word` of 5 or 2) lets a range of a lost site read 15 or 6 disks and not 30, so that the whole peak fits with a
+	// site out. It is off because stripes then survive any 8 or 6 lost nodes, and not any 10. Set it if reads must not suffer while a
+	// site is away: `regrow plan` shows what fits. See journal/words.md.
+	Word int // of those, coded together across sites; zero is all
 	// Extra (`local_parities` above 2) makes bursts of failures cheaper. With 10+3, 40 nodes at random sent 0.212 bytes between sites
 	// for each byte rebuilt, against 0.515 (one run each). It is off because that takes 8% more storage, which Tidewater would earn
 	// back only at 18 bursts a year. Raise it if `regrow plan` recommends that for your losses. See journal/wider-shapes.md.

@@ -42,6 +42,8 @@ type Forecast struct {
 	Shapes           []Profile `json:"shapes"`
 	RecommendedShape string    `json:"recommended_shape,omitempty"`
 	ShapeReason      string    `json:"shape_reason,omitempty"`
+	// Words are local 10+2 with each fragments_per_word. Shorter ones trade tolerance for reads with a site out, so none is recommended.
+	Words []Words `json:"words,omitempty"`
 
 	Peak disktime.Load `json:"-"` // under which the heals are timed
 
@@ -155,7 +157,7 @@ func Make(c *topology.Cluster) (*Forecast, error) {
 	m := newModel(c)
 	f := &Forecast{
 		Cluster: m.describe(), RackNodes: m.rackNodes, StoredBytes: float64(m.load.StoredBytes),
-		Assumptions: m.assumptions, Shapes: m.shapes(), Peak: m.peak(), model: m, Catalog: sizeCatalog(c, m.load),
+		Assumptions: m.assumptions, Shapes: m.shapes(), Words: m.words(), Peak: m.peak(), model: m, Catalog: sizeCatalog(c, m.load),
 	}
 	var unfit []string
 	for _, name := range code.Profiles() {

@@ -31,6 +31,31 @@ func (m *model) shapes() (all []Profile) {
 	return all
 }
 
+// Words is one choice of fragments_per_word. It changes neither storage nor what repair sends between sites.
+type Words struct {
+	FragmentsPerWord  int     `json:"fragments_per_word"`
+	ToleratedFailures int     `json:"tolerated_failures"`
+	SiteOut           SiteOut `json:"site_out"`
+}
+
+// words forecasts each that the file's fragments_per_site and local_parities allow, if there is a choice.
+func (m *model) words() (all []Words) {
+	for word := range m.perSite {
+		c, err := code.New(code.Shape{Profile: shaped, Sites: len(m.sites), PerSite: m.perSite, Extra: m.extra, Word: word})
+		if err != nil {
+			continue
+		}
+		if fits, helpers, err := m.fitsWithASiteOut(c); err == nil {
+			all = append(all, Words{cmp.Or(word, m.perSite), c.Tolerance(), SiteOut{helpers, fits}})
+		}
+	}
+	if len(all) < 2 {
+		return nil
+	}
+	slices.SortFunc(all, func(a, b Words) int { return b.FragmentsPerWord - a.FragmentsPerWord })
+	return all
+}
+
 // expected is a kind of loss: how often it comes, how soon it should be healed, and how a profile fares.
 type expected struct {
 	what    string

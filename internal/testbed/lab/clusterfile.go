@@ -19,6 +19,9 @@ func format(c *topology.Cluster) []byte {
 	fmt.Fprintf(w, "# A lab's cluster file. `regrow lab add-node` and `remove-node` write it anew.\n")
 	fmt.Fprintf(w, "version: %d\nname: %s\nregion: %s\n", topology.Format, c.Name, c.Region)
 	fmt.Fprintf(w, "domains: [%s]\n", strings.Join(c.Domains, ", "))
+	if c.Word != 0 {
+		fmt.Fprintf(w, "fragments_per_word: %d\n", c.Word)
+	}
 	fmt.Fprintf(w, "profile: %q\nfragments_per_site: %d\nlocal_parities: %d\ncopies_up_to: %s\n",
 		c.Profile, c.PerSite, code.UsualParities+c.Extra, units.Exact(c.CopiesUpTo))
 	fmt.Fprintf(w, "repair_share: %v\nscrub_rate: %s\ncache: %s\n", c.RepairShare, units.Exact(c.ScrubRate), units.Exact(c.CacheBytes))

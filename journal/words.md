@@ -1,0 +1,35 @@
+# Shorter words across sites
+
+**Problem.** While a site is out, a quarter of all ranges lie in it, and each is decoded from 30 disks. `regrow plan` showed that only 43% of the peak in
+`deploy/cluster.yaml` then fits the other sites' disks. A site can stay out for weeks.
+
+| option | disks for a range | survives any | loss if 40 of 300 die in each of two sites | |
+|---|---|---|---|---|
+| One word of 30+10 | 30 | 10 | 0.006% | The default. Its bytes are unchanged. |
+| Two words of 15+5 | 15 | 8 | 0.8% | Built, as `fragments_per_word: 5`. |
+| Five words of 6+2 | 6 | 6 | 15% | Built, as `fragments_per_word: 2`. |
+| Each fragment the sum of three others | 3 | 5 | nearly certain | Not built. It spares three more disks, and one loss of 3+3 in 200 is fatal. |
+
+The chances are computed for 5,115 volumes, from the rank of 1,500 to 20,000 sampled patterns for each pair of counts. Those of the last row are from an earlier model.
+Tolerance is a promise, and speed with a site out is not, so the default stays and `plan` recommends none of them.
+
+**The proof.** A loss can be fatal only if two sites cannot repair themselves, and only the words that have lost more than they can spare matter. That leaves 36,036 losses of
+eight for words of 5 on four sites, and 55,440 of six for words of 2. All have full rank with Clay's planes, on three sites too, with the first points that were tried. One more loss is fatal to each.
+
+**Where the width is kept.**
+
+| option | |
+|---|---|
+| New profile names | No format would change. But the width would be hidden in a name, and `plan` would rank these among the profiles, by repair traffic, which is the same. |
+| Spare bits of the manifest's byte for the sites | An older program would misread it as more parities. |
+| **A field of the shape** | A manifest with a word has version 3, and all others keep their bytes. |
+
+**Wrong guesses.**
+
+- That the joint solve would work unchanged. It took every surviving symbol for a member of its basis, which holds for one long word. With short ones, a word can have symbols to spare while another is short,
+  and the planner then panicked. Its verdicts were right, so only the tests with real bytes showed it.
+- That the planner would need to know of words. It finds the 6 or 15 helpers by itself, since the others' weights come out as zero.
+- That `tolerated_failures` could stay the cluster file's. After a change back to the default it would have said 10 over stripes that survive 6.
+
+**Left.** With words of 2 and three losses in each of two sites, 12% of repairs fall to the joint solve, so the mean is 5.3 fragments between sites and not 3. Decoding one word and then the site's own code, by turns,
+would avoid most of those. With words of 5, none of 600 did.
