@@ -14,7 +14,7 @@ func TestCopiesTolerateWhatTheirProfileDoes(t *testing.T) {
 			}
 		}
 	}
-	for shape, want := range map[Shape]int{{"local", 4, 10, 0, 0}: 3, {"local", 3, 10, 0, 0}: 4, {"mbr", 4, 10, 0, 0}: 4, {"mbr", 3, 10, 0, 0}: 5} {
+	for shape, want := range map[Shape]int{{"local", 4, 10, 0, 0}: 3, {"local", 3, 10, 0, 0}: 4, {"local", 3, 10, 0, 2}: 4, {"mbr", 4, 10, 0, 0}: 4, {"mbr", 3, 10, 0, 0}: 5} {
 		if got := shape.Copies().PerSite; got != want {
 			t.Errorf("%v has %d copies in a site, want %d", shape, got, want)
 		}

@@ -62,6 +62,7 @@ func (s Shape) Whole() bool { return s.Profile == copies }
 // Copies returns the shape of the fewest whole copies, on the same sites, that tolerate as many losses as s.
 // It has at least three in each site, so that a site repairs two losses by itself.
 func (s Shape) Copies() Shape {
+	s.Word = 0 // shorter words are for reads, which copies make cheap anyway
 	shapes, tolerance := possibleShapes(copies), s.design().tolerance
 	return shapes[slices.IndexFunc(shapes, func(c Shape) bool { return c.Sites == s.Sites && c.design().tolerance >= tolerance })]
 }

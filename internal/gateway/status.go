@@ -212,9 +212,7 @@ func countStripes(s *report.Status, m *clustermap.Snapshot, reports []*protocol.
 			}
 		}
 		c := v.Code()
-		if v.Shape.Profile == s.Profile { // what is stored keeps its shape
-			s.ToleratedFailures = min(s.ToleratedFailures, c.Tolerance())
-		}
+		s.ToleratedFailures = min(s.ToleratedFailures, c.Tolerance()) // what is stored keeps its shape
 		count := func(missing code.Set, margin int, stripes int64) {
 			if stripes > 0 {
 				s.StripesByMissing[missing.Len()] += stripes

@@ -153,6 +153,20 @@ func TestRoomAndTheLoadWithASiteOutAgreeWithSumsDoneByHand(t *testing.T) {
 	near(t, "the share that fits", local.SiteOut.PeakShare, bearable/busy, 0.005)
 }
 
+func TestEachWordShowsItsToleranceAndWhatFitsWithASiteOut(t *testing.T) {
+	f, fits := asItIs(), 0.0
+	if len(f.Words) != 3 || f.Words[0].SiteOut != f.Profile("local").SiteOut {
+		t.Fatalf("%+v", f.Words)
+	}
+	for i, want := range [][3]int{{10, 10, 30}, {5, 8, 15}, {2, 6, 6}} {
+		w := f.Words[i]
+		if [3]int{w.FragmentsPerWord, w.ToleratedFailures, w.SiteOut.Helpers} != want || w.SiteOut.PeakShare <= fits {
+			t.Errorf("%+v, want %v and that more than %v fits", w, want, fits)
+		}
+		fits = w.SiteOut.PeakShare
+	}
+}
+
 func TestTheShapeFollowsTheExpectedLosses(t *testing.T) {
 	f := asItIs()
 	for i, want := range []struct {

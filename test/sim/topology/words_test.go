@@ -8,6 +8,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
@@ -46,4 +47,31 @@ func TestShorterWordsAreKeptAndSurviveWhatTheStatusSays(t *testing.T) {
 			})
 		})
 	}
+}
+
+const shortWords = "--nodes-per-site 12 --racks-per-site 6 --gateways-per-site 1 --fragments-per-word 2"
+
+func TestTheStatusKeepsToTheToleranceOfStoredWordsUnderAnotherProfile(t *testing.T) {
+	labtest.Simulate(t, shortWords, func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(8e6, load.Sizes{Large: 1e6})
+		c.Must(applyToSimulated(t, c, strings.NewReplacer("fragments_per_word: 2\n", "", `profile: "local"`, `profile: "mbr"`).Replace))
+		if s := c.Await("the new profile", func(s *report.Status) bool { return s.Healthy && s.Profile == "mbr" }); s.ToleratedFailures > 6 {
+			t.Errorf("it tolerates %d failures, with the margins %v", s.ToleratedFailures, s.StripesByMargin)
+		}
+	})
+}
+
+func TestShorterWordsAreRestoredFromTheirFragments(t *testing.T) {
+	labtest.Simulate(t, shortWords+" --dead-after 1h", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(12e6, load.Sizes{Large: 1e6, SmallShare: 0.5})
+		c.Lab("kill", fixture.GatewaysAndHealers(c)...)
+		fixture.EraseMembers(c, "")
+		erased := append(c.Nodes("a")[:3], c.Nodes("b")[:3]...)
+		c.Lab("destroy", erased...)
+		c.Lab("start", erased...)
+		fixture.RestoreMetadata(c, "--no-backup", "--trust-backup")
+		c.Lab("start", fixture.GatewaysAndHealers(c)...)
+		c.Healed()
+		c.VerifyAtTolerance("a")
+	})
 }
