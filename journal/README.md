@@ -31,6 +31,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [small-objects](small-objects.md) | Small objects are kept as whole copies, because coding them used most of the disks' time. |
 | [small-put](small-put.md) | A small PUT takes about 3.5 round trips between sites. Three are the protocol's, and most of the rest is syncs that cannot be skipped. |
 | [parts](parts.md) | The parts of an upload that arrive together share one stripe. |
+| [offloaded-reads](offloaded-reads.md) | Other sites decode reads of a healing site's lost fragments, out of an allowance that repair has already earned. |
 | [ranges](ranges.md) | A range read is rounded out, so that each node gets one call. |
 | [open-ranges](open-ranges.md) | A range up to an object's end is fetched in steps, since its client may hang up early. |
 | [long-answers](long-answers.md) | A long copy's answer is kept alive with spaces, but only for clients that then look for a failure in its body. |

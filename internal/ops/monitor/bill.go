@@ -33,10 +33,13 @@ func Bill(s *report.Status) []Charge {
 	}
 }
 
-// BillNotes says in whole sentences where the bill is not exact.
+// BillNotes says in whole sentences where the bill is not exact, or not repair's alone.
 func BillNotes(s *report.Status) (notes []string) {
 	if s.Repair.RemainingBytes > 0 {
 		notes = append(notes, "Measured includes pieces of stripes that are still being rebuilt.")
+	}
+	if r := s.Repair; r.OffloadedBytes > 0 {
+		notes = append(notes, fmt.Sprintf("Measured includes %s for clients' reads that other sites decoded, to spare a healing site's disks.", units.Bytes(r.OffloadedBytes)))
 	}
 	if unpriced := s.Repair.RebuiltBytes - s.Repair.PricedBytes; unpriced > 0 {
 		notes = append(notes, fmt.Sprintf("The costs leave out %s rebuilt before release 0.2.0, when no prices were kept.", units.Bytes(unpriced)))

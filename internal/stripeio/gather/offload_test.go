@@ -95,22 +95,34 @@ func TestWhenAReadIsNotOffloaded(t *testing.T) {
 		allowance *gather.Allowance
 		adjust    adjust
 	}{
-		"no site is strained":                   {new(gather.Allowance), nil},
-		"nothing was rebuilt in this strain":    {idle, nil},
-		"the allowance was earned in another":   {lapsed, nil},
-		"the total only came back":              {rolledBack, nil},
-		"another site is strained too":          {bothStrained, nil},
-		"the gateway is overloaded":             {earned(plenty), func(_ *gather.Gatherer, t *gather.Task) { t.Patient = true }},
-		"it is not a client's":                  {earned(plenty), func(_ *gather.Gatherer, t *gather.Task) { t.Batch.Class = pace.Recode }},
-		"it names no holders":                   {earned(plenty), func(_ *gather.Gatherer, t *gather.Task) { t.Holders = code.Set{} }},
-		"another site is out":                   {earned(plenty), func(_ *gather.Gatherer, t *gather.Task) { t.Down = t.Down.Union(v.Positions(3)) }},
-		"another site cannot avoid slow nodes":  {earned(plenty), func(_ *gather.Gatherer, t *gather.Task) { t.Slow = code.SetOf(12, 13, 14) }},
-		"it would take much of what is left":    {earned(4 * 3 * 63 * partSize), nil},
-		"a failure would take all that is left": {earned(4500), nil},
+		"no site is strained":                  {new(gather.Allowance), nil},
+		"nothing was rebuilt in this strain":   {idle, nil},
+		"the allowance was earned in another":  {lapsed, nil},
+		"the total only came back":             {rolledBack, nil},
+		"another site is strained too":         {bothStrained, nil},
+		"the gateway is overloaded":            {earned(plenty), func(_ *gather.Gatherer, t *gather.Task) { t.Patient = true }},
+		"it is not a client's":                 {earned(plenty), func(_ *gather.Gatherer, t *gather.Task) { t.Batch.Class = pace.Recode }},
+		"it names no holders":                  {earned(plenty), func(_ *gather.Gatherer, t *gather.Task) { t.Holders = code.Set{} }},
+		"another site is out":                  {earned(plenty), func(_ *gather.Gatherer, t *gather.Task) { t.Down = t.Down.Union(v.Positions(3)) }},
+		"another site cannot avoid slow nodes": {earned(plenty), func(_ *gather.Gatherer, t *gather.Task) { t.Slow = code.SetOf(12, 13, 14) }},
+		"it would take much of what is left":   {earned(4 * 3 * 63 * partSize), nil},
 	} {
 		if got := readLost(t, v, 0, 64, c.allowance, c.adjust); got.crossed > 0 || got.counted != (report.Totals{}) {
 			t.Errorf("%s, yet: %+v", why, got)
 		}
+	}
+}
+
+func TestAReadIsChargedForItsFailureUntilItHasSucceeded(t *testing.T) {
+	a := earned(2.1e6)
+	succeeded, first := a.Grant(0, 2e6, 1.9e6)
+	_, second := a.Grant(0, 1e6, 1e6)
+	if !first || second {
+		t.Fatalf("granted: %v and %v", first, second)
+	}
+	succeeded()
+	if _, ok := a.Grant(0, 1e6, 1e6); !ok {
+		t.Error("what the usual way would have sent was not given back")
 	}
 }
 
