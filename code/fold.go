@@ -35,13 +35,7 @@ func Fold(part []byte, seed uint32) (folded [FoldSize]byte) {
 }
 
 // Copy returns the source that is one fragment, as it is.
-func (c *Code) Copy(p Position) *Source {
-	o := order{code: c, site: c.Site(p)}
-	for part := range c.Parts() {
-		o.plain = append(o.plain, c.address(p, part))
-	}
-	return o.source()
-}
+func (c *Code) Copy(p Position) *Source { return c.Copies(SetOf(p)) }
 
 // Contradicts says whether some fragments of a stripe show that the claimed ones are wrong. They are given by position, have one
 // length, and are nil if unknown. One of the others may be wrong itself. If they cannot be decoded, nothing is shown.

@@ -118,7 +118,7 @@ func (h *leader) lock() {
 	budget, narrow := linkBudgets(c, m, h.site)
 	h.step(core.MapChanged{
 		Cluster: c, Volumes: m.Volumes, Standings: m.Nodes, Draining: m.Draining, Maintenance: open.Nodes(c),
-		LinkBudget: budget, Narrow: narrow, Limit: m.Limits[h.site], Paused: m.Paused[h.site],
+		LinkBudget: budget, Narrow: narrow, Budgets: allBudgets(c, m), Limit: m.Limits[h.site], Paused: m.Paused[h.site],
 	})
 }
 
@@ -149,6 +149,16 @@ func linkBudgets(c *topology.Cluster, m *clustermap.Snapshot, to topology.SiteID
 	}
 	maps.DeleteFunc(narrow, func(_ topology.SiteID, budget int64) bool { return budget >= sum/int64(links) })
 	return sum, narrow
+}
+
+func allBudgets(c *topology.Cluster, m *clustermap.Snapshot) map[[2]topology.SiteID]int64 {
+	budgets := make(map[[2]topology.SiteID]int64)
+	for _, from := range c.Sites {
+		for _, to := range c.Sites {
+			budgets[[2]topology.SiteID{from.ID, to.ID}] = m.Budget(c, clustermap.Link{From: from.ID, To: to.ID})
+		}
+	}
+	return budgets
 }
 
 func (h *leader) repeat(ctx context.Context, pause time.Duration, what string, f func(context.Context) error) {

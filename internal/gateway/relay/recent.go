@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
@@ -30,7 +31,8 @@ type recentPiece struct {
 	hash           uint64
 	size           int
 	arrived        chan struct{}
-	rows, manifest []byte // nil if it did not come
+	rows, manifest []byte            // nil if it did not come
+	giver          []topology.SiteID // of the manifest, if a relay has said. Any relay's piece serves for another's
 }
 
 func newRecentPieces(limit int) *recentPieces {
@@ -72,7 +74,7 @@ func (k *recentPieces) through(ctx context.Context, q *protocol.SumRequest, fetc
 		}
 		answer.Chunks = append(answer.Chunks, e.rows)
 		if q.Batch.Manifests {
-			answer.Manifests = append(answer.Manifests, e.manifest)
+			answer.Manifests, answer.Givers = append(answer.Manifests, e.manifest), append(answer.Givers, e.giver...)
 		}
 	}
 	return answer, nil
@@ -169,6 +171,9 @@ func (k *recentPieces) fill(
 		entries[i].rows = bytes.Clone(byCut[at])
 		if q.Batch.Manifests {
 			entries[i].manifest = pieces.Manifests[at]
+		}
+		if at < len(pieces.Givers) {
+			entries[i].giver = pieces.Givers[at : at+1]
 		}
 	}
 	return nil

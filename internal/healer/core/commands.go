@@ -90,6 +90,8 @@ type Rebuild struct {
 	Gateways []string // of this site, that answer
 	Margin   int      // disks serve the least first
 	Urgent   bool     // a helper that fails may be replaced even by bytes from other sites
+
+	Via *code.Via // the relay to ask first, if any
 }
 
 // Swap applies volume.Volume.Swap to the map's record, if this healer still leads. Done answers it.

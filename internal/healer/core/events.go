@@ -27,6 +27,8 @@ type MapChanged struct {
 	LinkBudget int64
 	// Narrow has the budgets of the links into this site, by sender, that are below the mean of all or the only ones with a cap.
 	Narrow map[topology.SiteID]int64
+	// Budgets has repair's bytes a second on each link of the cluster, by sender and receiver. Zero is no cap.
+	Budgets map[[2]topology.SiteID]int64
 	// Limit is the bytes a second that repair may install in this site, or zero for any number. While Paused it may install
 	// none. Neither holds for a job in danger, or for a salvage.
 	Limit  int64

@@ -70,7 +70,7 @@ func (c *Core) checkBookings() error {
 	}
 	bookAll(-1)
 	defer bookAll(1)
-	if c.crossing != 0 || c.inbound != [len(c.inbound)]int64{} {
+	if c.crossing != 0 || c.inbound != [len(c.inbound)]int64{} || c.relayed != c.inbound {
 		return fmt.Errorf("the links have %d bytes booked for no batch", c.crossing)
 	}
 	for _, n := range c.nodes {

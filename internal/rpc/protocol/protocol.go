@@ -319,6 +319,8 @@ type RebuildRequest struct {
 	Gateways     []string // of the node's site, that answer
 	Margin       int      // disks serve the least first
 	Urgent       bool     // a helper that fails or stalls may be replaced even by bytes from other sites
+
+	Via *code.Via `cbor:",omitzero"` // the relay to ask first, if any
 }
 
 // Rebuilt lists the stripes that could not be rebuilt. All others are durable on their holders.

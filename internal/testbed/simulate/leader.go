@@ -124,7 +124,7 @@ func (h *leader) follow(m *clusterMap) {
 	h.known = m
 	h.step(core.MapChanged{
 		Cluster: h.w.cluster, Volumes: m.volumes, Standings: m.standings, Draining: m.draining, LinkBudget: h.w.linkBudget(h.site),
-		Paused: m.paused, Limit: m.limit, Maintenance: m.maintenance,
+		Paused: m.paused, Limit: m.limit, Maintenance: m.maintenance, Budgets: h.w.budgets(),
 	})
 }
 
