@@ -68,6 +68,16 @@ func (r *Relay) relay(ctx context.Context, q *protocol.SumRequest) (*protocol.Pi
 	return pieces, nil
 }
 
+// turns is how many of the transfers under way on a link an answer counts for. Those that share a link end together, and the
+// next link of a relay idles until then. So one that takes the link long goes alone, and only short ones share it, for TCP's sake.
+func (r *Relay) turns(q *protocol.SumRequest, size int) int {
+	const long = 0.1 // seconds
+	if (q.Relay != nil || q.ForRelay) && r.budget(q.To) > 0 && float64(size) > long*float64(r.budget(q.To)) {
+		return relaysAtOnce
+	}
+	return 1
+}
+
 // reaches says whether a site is this one, or has a gateway that answers.
 func (r *Relay) reaches(site topology.SiteID) bool {
 	r.mu.Lock()

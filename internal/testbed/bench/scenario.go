@@ -18,6 +18,7 @@ const (
 	Rack     Scenario = "rack"      // one power domain
 	TwoRacks Scenario = "two-racks" // half of each
 	Random   Scenario = "random"    // 40 in 300, and at least two
+	Site     Scenario = "site"      // all of them, which are back at once with empty disks
 )
 
 // pick draws the victims. It spares the slow nodes unless their rack goes, so that they stay slow throughout.
@@ -66,15 +67,18 @@ func pickSlow(c *topology.Cluster, share float64, seed uint64) []string {
 	return names
 }
 
-// leastSeconds is the time that a site's repair would take if it kept every capped link and disk busy:
-// the planned bytes over the budgets of the links into the site, or any site's repair I/O over its live
+// leastSeconds is the time that a site's repair would take if it kept every capped link and disk busy: the planned bytes
+// over the budgets of the links into the site, and between the others if it used those; or any site's repair I/O over its live
 // disks' rates. It is nil without caps. The statuses need their detail.
 func leastSeconds(c *topology.Cluster, site int, before, after *report.Status) *float64 {
 	var limits []float64
 	var budget int64
 	capped := true
 	for _, l := range after.Links {
-		if l.To == c.Sites[site].Name {
+		relays := l.From != c.Sites[site].Name && slices.ContainsFunc(before.Links, func(was report.Link) bool {
+			return was.From == l.From && was.To == l.To && was.RepairBytes < l.RepairBytes
+		})
+		if l.To == c.Sites[site].Name || relays {
 			budget += l.RepairBudget
 			capped = capped && l.RepairBudget > 0
 		}

@@ -18,6 +18,7 @@ type watch struct {
 	what     string
 	before   *report.Status
 	progress Progress
+	emptied  bool // the nodes are back with empty disks, which the first statuses may not show
 
 	lost, death, healed time.Time
 	unhealthy           time.Time // when the latest poll that found damage began, at the earliest
@@ -49,7 +50,7 @@ func (w *watch) observe(s *report.Status) (over bool, err error) {
 	} else {
 		w.progress(Stage{Name: "healing", Bytes: true}, w.rebuilt, w.rebuilt+s.Repair.RemainingBytes)
 	}
-	if !s.Healthy || w.death.IsZero() {
+	if !s.Healthy || w.death.IsZero() || w.rebuilt == 0 && w.emptied {
 		w.unhealthy = w.polled
 		if !w.death.IsZero() && s.Repair.LimitedBy != "" {
 			w.limits[s.Repair.LimitedBy]++

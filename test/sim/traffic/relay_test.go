@@ -130,14 +130,13 @@ func TestARelayThatDiesRestartsNothing(t *testing.T) {
 func TestASiteIsRebuiltWhileTwoSurvivorsDoNotReachEachOther(t *testing.T) {
 	labtest.Simulate(t, smallSites, func(t *testing.T, c *labtest.Cluster) {
 		eraseSiteA(c, 120e6)
-		held := labtest.Site(c.Status(), "b").Used
 		time.Sleep(3 * time.Second)
 		cut := func(on bool) {
 			c.Sim.Network.SetCut(1, 2, on)
 			c.Sim.Network.SetCut(2, 1, on)
 		}
 		cut(true)
-		c.Await("site a rebuilt", func(s *report.Status) bool { return s.Repair.RebuiltBytes >= held*99/100 })
+		c.Await("site a rebuilt", func(s *report.Status) bool { return s.Repair.RebuiltFragments >= int64(6*len(c.Stored)) })
 		cut(false)
 		healedSoon(t, c, 1.1*perByte)
 	})
@@ -147,17 +146,18 @@ func TestASiteIsRebuiltWhileTwoSurvivorsDoNotReachEachOther(t *testing.T) {
 func TestClientsGoBeforeARelaysSums(t *testing.T) {
 	labtest.Simulate(t, smallSites+" --link 40Mbit", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(400e6, load.Sizes{Large: 4e6})
+		fixture.SetBudget(c, fixture.Standstill)
 		c.Lab("destroy", c.Nodes("a")...)
-		c.AwaitState("dead", c.Nodes("a")...)
+		c.Lab("start", c.Nodes("a")...)
 		reads := func() load.Summary {
 			traffic := c.At(c.Sites[1:]...).Start(t.Context(), load.Mix{Seed: 1, ReadRate: 30, Objects: c.Stored, Range: load.Span{Min: 64 << 10, Max: 128 << 10}})
-			time.Sleep(10 * time.Second)
+			time.Sleep(8 * time.Second)
 			record := traffic.Stop()
 			c.Must(record.Err())
 			return record.Summary()
 		}
 		quiet := reads()
-		c.Lab("start", c.Nodes("a")...)
+		fixture.SetBudget(c, 5e6)
 		c.Await("repair under way", func(s *report.Status) bool { return s.Repair.RebuiltBytes > 0 })
 		healing := reads()
 		if s := c.Status(); s.Healthy || repairOn(c)["bc"] == 0 {
