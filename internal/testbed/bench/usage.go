@@ -2,9 +2,13 @@ package bench
 
 import (
 	"runtime"
+	"slices"
 	"strings"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/testbed/lab"
 )
 
 // Usage is what one role's processes took of the machine.
@@ -66,6 +70,35 @@ func (c census) byRole() map[string]Usage {
 		roles[u.role] = sum
 	}
 	return roles
+}
+
+// Processor is the nodes' processor seconds for each GB rebuilt.
+type Processor struct {
+	// Nodes is all that they took from the loss on, in every site: for clients, the scrub and their modelled disks too.
+	Nodes float64 `json:"all_nodes"`
+	// Repair is what the damaged site's nodes took beyond as many of the others, which have the same clients and scrub. It includes
+	// the reads of lost fragments, and the model of the disks. It is absent if other sites helped, since they are then no yardstick.
+	Repair *float64 `json:"repair,omitempty"`
+}
+
+// perGB takes the processes of the damaged site.
+func (c census) perGB(site []lab.Process, h *Heal) Processor {
+	var all, here Usage
+	for pid, u := range c {
+		if u.role != string(topology.Node) {
+			continue
+		}
+		all.Processes, all.CPUSeconds = all.Processes+1, all.CPUSeconds+u.CPUSeconds
+		if slices.ContainsFunc(site, func(p lab.Process) bool { return p.PID == pid }) {
+			here.Processes, here.CPUSeconds = here.Processes+1, here.CPUSeconds+u.CPUSeconds
+		}
+	}
+	gb := float64(max(h.RebuiltBytes, 1)) / 1e9
+	p := Processor{Nodes: all.CPUSeconds / gb}
+	if others := all.Processes - here.Processes; others > 0 && h.Planned == 0 {
+		p.Repair = new((here.CPUSeconds - (all.CPUSeconds-here.CPUSeconds)*float64(here.Processes)/float64(others)) / gb)
+	}
+	return p
 }
 
 // machineLoad is the last minute's load average for each core, or 0 if the system does not say.

@@ -142,7 +142,7 @@ func TestASiteIsRebuiltWhileTwoSurvivorsDoNotReachEachOther(t *testing.T) {
 	})
 }
 
-// Reads between the survivors now share their links with repair, whose budget is here the whole link.
+// Reads between the survivors now share their links with repair, whose budget is more than they leave.
 func TestClientsGoBeforeARelaysSums(t *testing.T) {
 	labtest.Simulate(t, smallSites+" --link 40Mbit", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(400e6, load.Sizes{Large: 4e6})
@@ -150,14 +150,14 @@ func TestClientsGoBeforeARelaysSums(t *testing.T) {
 		c.Lab("destroy", c.Nodes("a")...)
 		c.Lab("start", c.Nodes("a")...)
 		reads := func() load.Summary {
-			traffic := c.At(c.Sites[1:]...).Start(t.Context(), load.Mix{Seed: 1, ReadRate: 30, Objects: c.Stored, Range: load.Span{Min: 64 << 10, Max: 128 << 10}})
+			traffic := c.At(c.Sites[1:]...).Start(t.Context(), load.Mix{Seed: 1, ReadRate: 60, Objects: c.Stored, Range: load.Span{Min: 128 << 10, Max: 256 << 10}})
 			time.Sleep(8 * time.Second)
 			record := traffic.Stop()
 			c.Must(record.Err())
 			return record.Summary()
 		}
 		quiet := reads()
-		fixture.SetBudget(c, 5e6)
+		fixture.SetBudget(c, 2.5e6)
 		c.Await("repair under way", func(s *report.Status) bool { return s.Repair.RebuiltBytes > 0 })
 		healing := reads()
 		if s := c.Status(); s.Healthy || repairOn(c)["bc"] == 0 {
