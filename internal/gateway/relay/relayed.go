@@ -94,7 +94,8 @@ func (r *Relay) carried(q *protocol.SumRequest) (_ *volume.Volume, carried code.
 		return nil, carried, errors.New("the map has no such volume in this site and the asker's")
 	}
 	carried = gather.Helpers(source).Intersect(v.Positions(q.To))
-	if !carried.Empty() && q.Batch.Class == pace.Repair && q.Batch.Fold == nil && q.Batch.Parts == v.Code().Parts() {
+	whole := q.Batch.Fold == nil && q.Slack == code.Slack{} && q.Batch.Parts == v.Code().Parts()
+	if whole && !carried.Empty() && q.Batch.Class == pace.Repair {
 		if recipe, _ := v.Code().Copies(carried).MarshalBinary(); bytes.Equal(recipe, q.Source) {
 			return v, carried, nil
 		}

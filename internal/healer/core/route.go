@@ -12,15 +12,20 @@ type route struct {
 	via      *code.Via         // if the one sender is a relay
 }
 
-// routeOf chooses between a batch's own plan and its relays. A relay adds a hop, so it is used only once the links into this site
-// have a backlog. Then the route whose slowest link is through first wins. With equal budgets, the relays so take turns,
-// and one behind a narrow link gets as much as that can carry.
+// mayRelay says whether most of a volume's fragments in this site are lost. With fewer, disks set the pace, and the relay's
+// hop only holds the batch up. And a relay keeps nothing, so a job that waits for a helper would pay again at each try.
+func (c *Core) mayRelay(j *job, b *batch) bool {
+	return 2*b.unusable.Intersect(b.volume.Positions(c.site)).Len() > b.volume.Width() && j.postponed == 0
+}
+
+// routeOf chooses between a batch's own plan and its relays: the route whose slowest link is through first. With equal budgets
+// the relays so take turns, and one behind a narrow link gets as much as that can carry. Links without a cap need no relief.
 func (c *Core) routeOf(b *batch) route {
 	best, soonest := b.route, 0.0
 	for _, from := range b.senders {
 		soonest = max(soonest, c.seconds(from, c.site, c.inbound[from]+b.crossing/int64(len(b.senders))))
 	}
-	if b.relays == nil || soonest <= c.tuning.RelayAfter.Seconds() {
+	if b.relays == nil || soonest == 0 {
 		return best
 	}
 	for _, relay := range b.relays() {
