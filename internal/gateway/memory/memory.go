@@ -55,7 +55,7 @@ func Of(c *topology.Cluster) Shares {
 		&s.Downloads: 11, &s.JointReads: 1, &s.SmallDownloads: 2, &s.LargeDownloads: 20, &s.PeerSmall: 2, &s.PeerLarge: 4,
 		&s.XMLText: 1, &s.XMLParsed: 2, &s.Sums: 4, &s.Answers: 7, &s.MACs: 1,
 		&s.RepairSums: 4, &s.RepairAnswers: 2, &s.RecentPieces: 2, &s.Recoding: 8, &s.RecodeSums: 2,
-		&s.RelayIntake: 6, &s.FromRelays: 4, &s.ToRelays: 2,
+		&s.RelayIntake: 8, &s.FromRelays: 4, &s.ToRelays: 4,
 	}
 	all := 0
 	for _, w := range weights {

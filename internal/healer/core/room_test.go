@@ -41,8 +41,8 @@ func TestQueuesStayShortForTheMostUrgent(t *testing.T) {
 			core.book(b, 1)
 		}
 		first := &job{state: Rebuilding, order: schedule.Job{Margin: c.first}, admission: admission{precedence: c.first}, pass: &pass{begun: true}}
-		send(first, &batch{size: 50, crossing: 10})
-		next := &batch{margin: c.then, holders: []*node{holder}, size: c.size, crossing: c.crossing}
+		send(first, &batch{size: 50, route: route{crossing: 10}})
+		next := &batch{margin: c.then, holders: []*node{holder}, size: c.size, route: route{crossing: c.crossing}}
 		then := &job{state: Rebuilding, order: schedule.Job{Margin: c.then}, admission: admission{precedence: c.then}, pass: &pass{begun: true, next: next}}
 		core.active = []*job{first, then}
 		if c.then < c.first {
