@@ -43,7 +43,9 @@ var layers = []struct {
 
 	{edge, "meta/access"},
 	{edge, "meta/fence node/queue node/witness ledger/lsm"},
-	{edge, "base/atomicfile rpc/route rpc/failover ops/web node/store meta/catalog ops/metrics ledger/kv ledger/wal"},
+	{edge, "ledger/kv"},
+	{edge, "ledger/client"},
+	{edge, "base/atomicfile rpc/route rpc/failover ops/web node/store meta/catalog ops/metrics ledger/wal"},
 	{edge, "rpc/pki meta/disk ops/explain logbook gateway/receipts gateway/checksum ledger ledger/etcdapi ledger/archive"},
 	{edge, "rpc/wire meta gateway/s3 ops/console"},
 	{edge, "rpc/protocol"},

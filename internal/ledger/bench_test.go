@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/procfs"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
@@ -98,13 +99,13 @@ func BenchmarkStore(b *testing.B) {
 				b.Fatalf("it holds %v, %v", totals, err)
 			}
 			measure(b, "lookup", 200_000, func() { lookUp(b, store, names[kind], 200_000) })
-			measure(b, "page", 50, func() { list(b, store, names[kind], kv.Listing{Prefix: objectPrefix}) })
+			measure(b, "page", 50, func() { list(b, store, names[kind], objectPrefix, "") })
 			if kind == "scenes" {
 				measure(b, "folderpage", 50, func() {
-					list(b, store, names[kind], kv.Listing{Prefix: objectPrefix + "sentinel-2/l2a/", Delimiter: "/"})
+					list(b, store, names[kind], objectPrefix+"sentinel-2/l2a/", "/")
 				})
 				measure(b, "tilepage", 50, func() {
-					list(b, store, names[kind], kv.Listing{Prefix: objectPrefix, Delimiter: "_"}) // 28,800 large folders
+					list(b, store, names[kind], objectPrefix, "_") // 28,800 large folders
 				})
 			}
 			size, err := store.DiskBytes()
@@ -153,12 +154,13 @@ func lookUp(b *testing.B, store *kv.Store, name func(int) string, n int) {
 	readers.Wait()
 }
 
-func list(b *testing.B, store *kv.Store, name func(int) string, q kv.Listing) {
+func list(b *testing.B, store *kv.Store, name func(int) string, prefix, delimiter string) {
 	for full := 0; full < 50; {
-		q.Limit, q.After = 1000, objectPrefix+name(rand.IntN(*objects))
-		page, err := store.List(q)
+		q := &pb.RangeRequest{Key: []byte(objectPrefix + name(rand.IntN(*objects))), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(prefix)), Limit: 1000}
+		kv.Fold(q, len(prefix), delimiter)
+		page, err := store.Read(ledgertest.Txn(q))
 		must(b, err)
-		if len(page.Keys)+len(page.Folders) == q.Limit {
+		if page.Responses[0].GetResponseRange().Count == q.Limit {
 			full++
 		}
 	}

@@ -18,6 +18,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/ledger/client"
 	"github.com/regrow-archive/regrow/internal/ledger/etcdapi"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
 	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
@@ -72,7 +73,7 @@ func record(t testing.TB, name func(int) string, n, together int, visit func(fir
 	var workers sync.WaitGroup
 	for worker := range runtime.GOMAXPROCS(0) {
 		r, now := &recorder{ledger: ledgertest.Alone(t)}, time.Unix(1.8e9, 0)
-		c := catalog.New([]*clientv3.Client{{KV: clientv3.NewKVFromKVClient(r, nil)}}).WithClock(clock{&now})
+		c := catalog.New([]*clientv3.Client{{KV: client.NewKV(r, nil, "")}}).WithClock(clock{&now})
 
 		must(t, c.Format(t.Context(), 0))
 		must(t, c.CreateBucket(t.Context(), bucket, false))
@@ -84,8 +85,6 @@ func record(t testing.TB, name func(int) string, n, together int, visit func(fir
 					now = time.Unix(1.8e9, 0).Add(time.Duration(i) * time.Second / 2000)
 					o := object(name(i), now)
 					_ = c.Commit(t.Context(), bucket, o, catalog.Condition{})
-					put := r.sent[i-first].Txn.Success[0].GetRequestTxn().Success[0].GetRequestPut()
-					kv.Weigh(put, kv.Weight{Account: len(objectPrefix), Amount: uint64(o.Size)})
 				}
 				visit(first, r.sent)
 			}

@@ -7,11 +7,13 @@ import (
 	"net"
 	"slices"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	grpccreds "google.golang.org/grpc/credentials"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/ledger/client"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/route"
 )
@@ -30,7 +32,10 @@ func connectLedgers(c *topology.Cluster, g *topology.Group, from topology.SiteID
 		endpoints = append(endpoints, &endpoint{name: p.Name, member: true, ledger: true, local: p.Site == from, conn: conn})
 	}
 	index := slices.IndexFunc(c.Groups, func(o *topology.Group) bool { return o.Name == g.Name })
-	return newConn(g.Name, LedgerNamespace(stripe.Group(index-1)), shuffled(endpoints), log), nil
+	prefix := LedgerNamespace(stripe.Group(index - 1))
+	conn := newConn(g.Name, prefix, shuffled(endpoints), log)
+	conn.KV = client.NewKV(pb.NewKVClient(conn.router), conn.Client, prefix)
+	return conn, nil
 }
 
 // DialLedger makes an idle connection to one ledger's catalog port.

@@ -6,16 +6,11 @@ import (
 	"net/http"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/regrow-archive/regrow/internal/logbook"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
-const (
-	maxBatch      = 1000
-	deletesAtOnce = 100
-)
+const maxBatch = 1000
 
 func (s *server) deleteObject(r *request) error {
 	condition, err := r.condition()
@@ -128,24 +123,20 @@ func (s *server) deleteObjects(r *request) error {
 func (s *server) deleteAll(r *request, keys []deletion) []error {
 	errs := make([]error, len(keys))
 	var down atomic.Bool
-	var g errgroup.Group
-	g.SetLimit(deletesAtOnce)
 	for i, d := range keys {
 		errs[i] = d.check(r)
-		if errs[i] != nil {
-			continue
-		}
-		g.Go(func() error {
-			errs[i] = catalog.ErrUnavailable
-			if !down.Load() {
-				errs[i] = s.deleteKey(r, d.Key, catalog.Condition{IfMatch: d.ifMatch()})
-			}
-			if errors.Is(errs[i], catalog.ErrUnavailable) || errors.Is(errs[i], catalog.ErrUnknown) {
-				down.Store(true)
-			}
-			return nil
-		})
 	}
-	g.Wait()
+	s.Catalog.InBulk(len(keys), func(i int) {
+		if errs[i] != nil {
+			return
+		}
+		errs[i] = catalog.ErrUnavailable
+		if !down.Load() {
+			errs[i] = s.deleteKey(r, keys[i].Key, catalog.Condition{IfMatch: keys[i].ifMatch()})
+		}
+		if errors.Is(errs[i], catalog.ErrUnavailable) || errors.Is(errs[i], catalog.ErrUnknown) {
+			down.Store(true)
+		}
+	})
 	return errs
 }

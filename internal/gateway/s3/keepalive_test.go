@@ -76,6 +76,8 @@ func startSlow(t *testing.T, headers ...string) (*fixture, *slowNodes, map[strin
 	}
 }
 
+const deletesAtOnce = 100 // in etcd; see catalog.InBulk
+
 // longBatch has more keys than are deleted at once, and an answer of more than keptBytes.
 func longBatch() []byte {
 	batch := []byte("<Delete>")

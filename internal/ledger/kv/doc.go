@@ -22,7 +22,7 @@
 //   - Ranges come in ascending order of keys, and cannot be filtered by revision.
 //   - Leases run out only by a command, and there are few of them.
 //
-// It adds weights and their totals (see Weigh), a listing that seeks past folders, and a digest of its contents.
+// It adds weights and their totals (see Weigh and AskTotals), ranges that seek past folders (see Fold), and a digest of its contents.
 //
 // # Layout
 //

@@ -2,88 +2,107 @@ package kv
 
 import (
 	"bytes"
-	"errors"
+	"encoding/binary"
+	"math"
 
-	"github.com/cockroachdb/pebble/v2"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 )
 
-// A page ends early once it is this large.
+// A read may ask for a range in another form, by a field that etcd's RangeRequest lacks. Such a range is counted only as
+// far as it is answered. None may be logged.
 const (
+	foldField   = 1000 // a number and the delimiter
+	totalsField = 1001 // empty
+
 	mostPageEntries = 10_000
-	mostPageBytes   = 16 << 20
 )
 
-func pageSize(limit int) int {
+func pageSize(limit int64) int {
 	if limit <= 0 {
 		return mostPageEntries
 	}
-	return min(limit, mostPageEntries)
+	return int(min(limit, mostPageEntries))
 }
 
-// Listing asks for the keys under a prefix. Those in which the delimiter follows the prefix are rolled up into folders,
-// whose names end with its first occurrence there.
-type Listing struct {
-	Prefix, Delimiter string
-	After             string // only the keys and folders whose names sort after this
-	Limit             int    // of both together; zero for as many as a page holds
+// Fold has a range give only the first key of each folder, and seek past the others, however many they are. A folder's
+// name is a key's up to the end of the first delimiter that follows so many bytes. An empty delimiter makes none.
+func Fold(q *pb.RangeRequest, after int, delimiter string) {
+	setExtra(q, foldField, append(binary.AppendUvarint(nil, uint64(after)), delimiter...))
 }
 
-// Page is the start of a listing, at one revision.
-type Page struct {
-	Revision int64
-	Keys     []*mvccpb.KeyValue
-	Folders  []string
-	Next     string // the After of the next page; empty if there is none
+// AskTotals has a range give the accounts in it that have any keys. TotalIn reads each.
+func AskTotals(q *pb.RangeRequest) { setExtra(q, totalsField, nil) }
+
+// TotalIn reads one answer to AskTotals.
+func TotalIn(found *mvccpb.KeyValue) (Total, error) {
+	return decodeTotal(string(found.Key), found.Value)
 }
 
-// List takes one seek for a folder, however many keys are in it.
-func (s *Store) List(q Listing) (Page, error) {
-	v, err := s.acquire()
-	if err != nil {
-		return Page{}, err
-	}
-	defer s.release(v)
-	keys := under(q.Prefix)
-	keys.from = max(keys.from, q.After+"\x00")
-	rows, err := v.disk.NewIter(keys.bounds(keySpace))
-	if err != nil {
-		return Page{}, err
-	}
-	page, err := q.fill(rows)
-	page.Revision = v.Revision
-	return page, errors.Join(rows.Close(), err)
-}
+func hasForm(q *pb.RangeRequest) bool { return len(q.ProtoReflect().GetUnknown()) > 0 }
 
-func (q Listing) fill(rows *pebble.Iterator) (page Page, _ error) {
-	var last []byte
-	for more, size := rows.First(), 0; more; {
-		if len(page.Keys)+len(page.Folders) == pageSize(q.Limit) || size >= mostPageBytes {
-			page.Next = string(last)
-			break
+// readInForm is read for a range that hasForm.
+func (t *txn) readInForm(q *pb.RangeRequest) *pb.RangeResponse {
+	answer := &pb.RangeResponse{Header: t.header}
+	add := func(found *mvccpb.KeyValue) bool {
+		if answer.More = len(answer.Kvs) == pageSize(q.Limit); !answer.More {
+			answer.Kvs, answer.Count = append(answer.Kvs, found), answer.Count+1
 		}
-		key := rows.Key()[len(keySpace):]
-		if folder, rolled := q.folderOf(key); rolled {
-			if folder > q.After {
-				page.Folders, last, size = append(page.Folders, folder), []byte(folder), size+len(folder)
+		return !answer.More
+	}
+	field, content := extraOf(q)
+	in := numbers{rest: content}
+	switch after := in.next(); {
+	case t.past == nil || q.KeysOnly || q.CountOnly:
+		t.fail(ErrUnsupported)
+	case field == totalsField && q.Revision <= 0:
+		t.fail(t.base.walk(totalSpace, spanOf(q.Key, q.RangeEnd), func(account, stored []byte) (bool, error) {
+			total := &row{}
+			total.Key, total.Value = bytes.Clone(account), bytes.Clone(stored)
+			return t.charge(total) && add(total.keyValue()), nil
+		}))
+	case field == foldField && !in.malformed:
+		t.fold(q, int(min(after, math.MaxInt32)), in.rest, add)
+	default:
+		t.fail(ErrUnsupported)
+	}
+	return answer
+}
+
+func (t *txn) fold(q *pb.RangeRequest, after int, delimiter []byte, add func(*mvccpb.KeyValue) bool) {
+	keys := spanOf(q.Key, q.RangeEnd)
+	overlay := t.overlayAt(q.Revision, keys)
+	for more := true; more; {
+		rest := keys
+		more = false
+		t.scan(rest, overlay, func(r *row) bool {
+			if !add(r.keyValue()) {
+				return false
 			}
-			more = rows.SeekGE([]byte(under(keySpace + folder).end))
-			continue
-		}
-		r, err := decodeRow(key, rows.Value())
-		if err != nil {
-			return Page{}, err
-		}
-		page.Keys, last, size = append(page.Keys, r.keyValue()), r.Key, size+r.size()
-		more = rows.Next()
+			i := bytes.Index(r.Key[min(after, len(r.Key)):], delimiter)
+			if i < 0 || len(delimiter) == 0 {
+				return true
+			}
+			keys.from = under(string(r.Key[:after+i+len(delimiter)])).end
+			more = keys.from != endless && rest.contains(keys.from)
+			return false
+		})
 	}
-	return page, nil
 }
 
-func (q Listing) folderOf(key []byte) (_ string, rolled bool) {
-	i := bytes.Index(key[len(q.Prefix):], []byte(q.Delimiter))
-	if q.Delimiter == "" || i < 0 {
-		return "", false
+func setExtra(in proto.Message, field protowire.Number, content []byte) {
+	in.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, field, protowire.BytesType), content))
+}
+
+// extraOf gives zero if there is no such field, or it is malformed.
+func extraOf(in proto.Message) (field protowire.Number, content []byte) {
+	unknown := in.ProtoReflect().GetUnknown()
+	field, kind, tagSize := protowire.ConsumeTag(unknown)
+	if tagSize < 0 || kind != protowire.BytesType {
+		return 0, nil
 	}
-	return string(key[:len(q.Prefix)+i+len(q.Delimiter)]), true
+	content, _ = protowire.ConsumeBytes(unknown[tagSize:])
+	return field, content
 }

@@ -8,24 +8,24 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
 )
 
-func naiveListing(keys []string, q kv.Listing) (names []string) {
-	for _, name := range keys {
-		rest, under := strings.CutPrefix(name, q.Prefix)
-		if folder, _, rolled := strings.Cut(rest, q.Delimiter); rolled && q.Delimiter != "" {
-			name = q.Prefix + folder + q.Delimiter
+// naiveFold gives the first key of each folder, of those from a key on.
+func naiveFold(keys []string, prefix, delimiter, from string) []string {
+	folder := func(key string) string {
+		if name, _, rolled := strings.Cut(key[len(prefix):], delimiter); rolled && delimiter != "" {
+			return name + delimiter
 		}
-		if under && name > q.After {
-			names = append(names, name)
-		}
+		return key[len(prefix):]
 	}
-	return slices.Compact(slices.Sorted(slices.Values(names)))
+	keys = slices.DeleteFunc(slices.Sorted(slices.Values(keys)), func(key string) bool { return key < from || !strings.HasPrefix(key, prefix) })
+	return slices.CompactFunc(keys, func(a, b string) bool { return folder(a) == folder(b) })
 }
 
-func TestPagesAddUpToTheNaiveListing(t *testing.T) {
+func TestAFoldedRangeAgreesWithANaiveOne(t *testing.T) {
 	t.Parallel()
 	r, s := rand.New(rand.NewPCG(5, 5)), empty(t)
 	word := func(most int) (w string) {
@@ -42,24 +42,32 @@ func TestPagesAddUpToTheNaiveListing(t *testing.T) {
 		}
 	}
 	for range 1000 {
-		q := kv.Listing{Prefix: word(2), Delimiter: word(2), After: word(3), Limit: r.IntN(6)}
-		asked, want := q, naiveListing(keys, q)
+		prefix, delimiter, from := word(2), word(2), word(3)
+		q := &pb.RangeRequest{Key: []byte(max(prefix, from, "\x00")), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(prefix)), Limit: r.Int64N(20)}
+		kv.Fold(q, len(prefix), delimiter)
+		answer, err := s.Read(txn(q))
+		must(t, err)
+		page, want := answer.Responses[0].GetResponseRange(), naiveFold(keys, prefix, delimiter, from)
+		more := q.Limit > 0 && len(want) > int(q.Limit)
+		if more {
+			want = want[:q.Limit]
+		}
 		var got []string
-		for more := true; more; more = q.After != "" {
-			page, err := s.List(q)
-			must(t, err)
-			names := page.Folders
-			for _, found := range page.Keys {
-				names = append(names, string(found.Value))
-			}
-			if page.Next != "" && len(names) != q.Limit || len(names) == 0 && len(want) > 0 {
-				t.Fatalf("%#v gives a page of %d", q, len(names))
-			}
-			got, q.After = append(got, slices.Sorted(slices.Values(names))...), page.Next
+		for _, found := range page.Kvs {
+			got = append(got, string(found.Value))
 		}
-		if !slices.Equal(got, want) {
-			t.Fatalf("%#v gives %q, want %q", asked, got, want)
+		if !slices.Equal(got, want) || page.More != more {
+			t.Fatalf("%q by %q from %q gives %q and %v, want %q", prefix, delimiter, from, got, page.More, want)
 		}
+	}
+}
+
+func TestARangeInAnotherFormIsNeverLogged(t *testing.T) {
+	t.Parallel()
+	q := &pb.RangeRequest{Key: []byte("a")}
+	kv.AskTotals(q)
+	if refused, applied := kv.Validate(txn(q, put("b", ""))), empty(t).try(q, put("b", "")).Err; refused != kv.ErrUnsupported || applied != refused {
+		t.Errorf("it is refused with %v, and applied with %v", refused, applied)
 	}
 }
 

@@ -136,6 +136,9 @@ func (t *txn) overlayAt(revision int64, s span) tree {
 
 func (t *txn) read(q *pb.RangeRequest) *pb.RangeResponse {
 	t.fail(checkRange(q))
+	if hasForm(q) {
+		return t.readInForm(q)
+	}
 	answer, keys := &pb.RangeResponse{Header: t.header}, spanOf(q.Key, q.RangeEnd)
 	t.scan(keys, t.overlayAt(q.Revision, keys), func(r *row) bool {
 		answer.Count++

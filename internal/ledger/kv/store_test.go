@@ -292,7 +292,9 @@ func TestAFailedReadOfTheDiskIsNeverAResult(t *testing.T) {
 	if r, err := s.Read(txn(everything())); err == nil {
 		t.Errorf("a read gives %v", r)
 	}
-	if page, err := s.List(kv.Listing{}); err == nil {
+	folded := everything()
+	kv.Fold(folded, 0, "/")
+	if page, err := s.Read(txn(folded)); err == nil {
 		t.Errorf("a listing gives %v", page)
 	}
 	broken.Off()

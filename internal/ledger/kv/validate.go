@@ -102,6 +102,8 @@ func (v validator) op(op *pb.RequestOp, opsLeft int) (footprint, error) {
 	if q := op.GetRequestRange(); q != nil {
 		if v.writes && q.Revision > 0 {
 			return footprint{}, ErrPastInWrite
+		} else if v.writes && hasForm(q) {
+			return footprint{}, ErrUnsupported
 		}
 		return footprint{}, checkRange(q)
 	}

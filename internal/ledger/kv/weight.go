@@ -6,7 +6,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/regrow-archive/regrow/internal/ledger/lsm"
 )
@@ -22,21 +21,16 @@ type Weight struct {
 }
 
 // Weigh gives a put a weight. The key keeps it until it is deleted or given another value.
-func Weigh(put *pb.PutRequest, w Weight) {
-	field := protowire.AppendTag(nil, weightField, protowire.BytesType)
-	put.ProtoReflect().SetUnknown(protowire.AppendBytes(field, w.append(nil)))
-}
+func Weigh(put *pb.PutRequest, w Weight) { setExtra(put, weightField, w.append(nil)) }
 
 func weightOf(put *pb.PutRequest) (Weight, error) {
-	field := put.ProtoReflect().GetUnknown()
-	if len(field) == 0 {
+	if len(put.ProtoReflect().GetUnknown()) == 0 {
 		return Weight{}, nil
 	}
-	number, kind, tagSize := protowire.ConsumeTag(field)
-	if number != weightField || kind != protowire.BytesType {
+	field, content := extraOf(put)
+	if field != weightField {
 		return Weight{}, ErrUnsupported
 	}
-	content, _ := protowire.ConsumeBytes(field[tagSize:])
 	in := numbers{rest: content}
 	w := in.weight()
 	if in.malformed || !w.fits(put.Key) {
@@ -118,7 +112,7 @@ func (s *Store) Totals(from, end []byte, limit int) (totals []Total, revision in
 	err = v.walk(totalSpace, spanOf(from, end), func(account, stored []byte) (bool, error) {
 		t, err := decodeTotal(string(account), stored)
 		totals = append(totals, t)
-		return len(totals) < pageSize(limit), err
+		return len(totals) < pageSize(int64(limit)), err
 	})
 	return totals, v.Revision, err
 }

@@ -14,6 +14,7 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 
+	"github.com/regrow-archive/regrow/internal/ledger/client"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 	"github.com/regrow-archive/regrow/internal/ledger/etcdapi"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
@@ -51,12 +52,13 @@ func Serve(t testing.TB, l etcdapi.Ledger) *clientv3.Client {
 	etcdapi.Register(server, l)
 	go server.Serve(listener)
 	t.Cleanup(server.Stop)
-	client, err := clientv3.New(clientv3.Config{Endpoints: []string{listener.Addr().String()}, Logger: zap.NewNop()})
+	c, err := clientv3.New(clientv3.Config{Endpoints: []string{listener.Addr().String()}, Logger: zap.NewNop()})
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { client.Close() })
-	return client
+	t.Cleanup(func() { c.Close() })
+	c.KV = client.NewKV(clientv3.RetryKVClient(c), c, "")
+	return c
 }
 
 // Log makes a chain of entries.

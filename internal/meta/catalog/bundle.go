@@ -15,6 +15,8 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 
+// This file is for a catalog in etcd alone. A ledger keeps a reference for a few bytes of disk.
+//
 // A key costs every member hundreds of bytes of memory, and an upload leaves a reference for each part. A reference
 // needs a key of its own only as a receipt. So once it is behind the floor, it is moved as it is into a bundle.
 //
@@ -77,6 +79,9 @@ func decodeBundle(kv *keyValue) ([]bundled, error) {
 // bundle moves the references that are behind the floor, as it was at since or later, into bundles. It gives the
 // revision by which all were moved, or zero if it left off: there were too many, or another process is at it.
 func (g *group) bundle(ctx context.Context, since int64) (int64, error) {
+	if g.ledger != nil {
+		return since, nil
+	}
 	seen, err := g.readSince(ctx, since, under(floorSpace))
 	if err != nil || seen.first(0) == nil {
 		return seen.revision, err
@@ -175,28 +180,26 @@ func putBundles(name stripe.Blob, refs []bundled) (ops []clientv3.Op) {
 	return append(ops, clientv3.OpPut(blobKey(bundleSpace, name), encodeBundle(refs[from:])))
 }
 
-// forget takes those of the blobs' references that keep nothing alive out of their bundles. It gives the revision
-// of that, or zero if a bundle has changed meanwhile.
-func (g *group) forget(ctx context.Context, since int64, blobs []stripe.Blob, now time.Time) (int64, error) {
-	histories, _, err := g.histories(ctx, since, blobs)
+// unbundle is forget for references in bundles. It gives the revision of that, or zero if a bundle has changed meanwhile.
+func (g *group) unbundle(ctx context.Context, since int64, blobs []stripe.Blob, now time.Time) (_ int64, err error) {
+	for some := range slices.Chunk(blobs, blobsPerCall) {
+		if err == nil && since > 0 {
+			since, err = g.unbundleSome(ctx, since, some, now)
+		}
+	}
+	return since, err
+}
+
+func (g *group) unbundleSome(ctx context.Context, since int64, blobs []stripe.Blob, now time.Time) (int64, error) {
+	claims, err := g.spent(ctx, since, blobs, now)
 	if err != nil {
 		return 0, err
 	}
 	bundles, spent := make(map[string]*keyValue), make(map[string]bool)
-	var orphans []string
-	for _, h := range histories {
-		for _, c := range h.claims {
-			if c.orphan && validUploadID(c.owner.Upload) && !slices.Contains(orphans, c.owner.Upload) {
-				orphans = append(orphans, c.owner.Upload)
-			}
-			if c.bundle != nil && len(c.live) == 0 && !c.garbled {
-				bundles[string(c.bundle.Key)], spent[c.key] = c.bundle, true
-			}
+	for _, c := range claims {
+		if c.bundle != nil {
+			bundles[string(c.bundle.Key)], spent[c.key] = c.bundle, true
 		}
-	}
-	// Only the log leads to an upload's part keys, and its entry may never have been made.
-	if err := g.writeAll(ctx, logUploads(orphans, now)); err != nil {
-		return 0, err
 	}
 	if len(bundles) == 0 {
 		return since, nil

@@ -84,14 +84,14 @@ func TestBundlesAgreeWithAListOfWhatLives(t *testing.T) {
 			x := stripe.Extent{Stripe: stripe.NewBlob(0, began.Add(time.Duration(random.Int64N(int64(within))))).Stripe(0), Length: 1}
 			if all = append(all, x); i%10 > 0 { // the others are never committed
 				o := &Object{Key: fmt.Sprintf("%d/%0100d", round, i), Size: 1, Extents: []stripe.Extent{x}}
-				live[o.Key], ops = o, append(ops, Entry{Bucket: bucket, Object: o}.puts(0)...)
+				live[o.Key], ops = o, append(ops, Entry{Bucket: bucket, Object: o}.puts(w.home(), 0)...)
 			}
 		}
 		w.must(w.home().writeAll(ctx, ops))
 		ops = nil
 		for _, key := range slices.Sorted(maps.Keys(live)) {
 			if at := live[key].Extents[0].Stripe.Blob().Time().Sub(began); random.IntN(5) == 0 || round == 2 && at > 30*time.Minute {
-				ops = append(ops, deleteListed(objectKey(bucket, key))...)
+				ops = append(ops, w.home().deleteListed(objectKey(bucket, key))...)
 				delete(live, key)
 			}
 		}
@@ -107,8 +107,12 @@ func TestBundlesAgreeWithAListOfWhatLives(t *testing.T) {
 		})
 		w.wantDead(w.Catalog, ids(all), dead)
 		w.must(age(w.Catalog))
-		if n := w.count(refSpace, "1"+refSpace, markSpace); n > 0 {
-			t.Fatalf("round %d left %d keys loose", round, n)
+		loose := 0
+		if metatest.OnLedger() { // which makes no bundles
+			loose = len(live)
+		}
+		if n := w.count(refSpace, "1"+refSpace, markSpace); n != loose {
+			t.Fatalf("round %d left %d keys loose, want %d", round, n, loose)
 		}
 		unclaimed, err := w.Unclaimed(ctx, ids(all))
 		w.must(err)

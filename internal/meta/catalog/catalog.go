@@ -1,6 +1,6 @@
-// Package catalog maps buckets and keys to stripes, in etcd.
+// Package catalog maps buckets and keys to stripes, in etcd or in the ledgers.
 //
-// Keys are hashed over groups, each a separate etcd cluster. An object, its multipart uploads and
+// Keys are hashed over groups, each a separate etcd cluster or a range of the ledgers' keys. An object, its multipart uploads and
 // the fate of its stripes all live in one group, so that one transaction decides each of them.
 // Group 0 is also the home of buckets and access keys.
 //
@@ -31,6 +31,8 @@
 //	N deleted hash       a cell: its revision is that of the last delete of any key with this hash of two bytes
 //	g                    the stamp: which group of how many this is
 //	~                    package fence's
+//
+// Ledgers have no R, 1, 2, n or N. They need no bundles and no samples, and add up the sizes of o and p themselves (see Weight).
 //
 // # Invariants
 //
@@ -65,6 +67,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/ledger/client"
 )
 
 // Catalog is safe for concurrent use. No call waits more than about five seconds for a group that
@@ -75,6 +78,7 @@ type Catalog struct {
 	settings     *lru.Cache[string, cached[bucketRecord]]
 	gauges       *lru.Cache[string, *gauge]
 	writeOnce    *lru.Cache[string, struct{}] // buckets; only a hint
+	bulk         chan struct{}                // see InBulk
 	now          func() time.Time
 	draw         func() uint64               // see WithSeed
 	reclaimAfter time.Duration               // see WithReclaimAfter
@@ -84,15 +88,19 @@ type Catalog struct {
 
 // New returns the catalog kept in these etcd groups. Their number and order must never change.
 func New(groups []*clientv3.Client) *Catalog {
-	c := &Catalog{now: time.Now, draw: rand.Uint64}
-	for i, client := range groups {
+	c := &Catalog{now: time.Now, draw: rand.Uint64, bulk: make(chan struct{}, bulkAtOnce)}
+	for i, store := range groups {
 		stamp := encode(stampRecord{Group: i, Of: len(groups)})
-		f := FenceOf(client.KV)
-		c.groups = append(c.groups, &group{
-			id: stripe.Group(i), kv: client.KV, leases: client.Lease, watcher: client.Watcher, stamp: stamp, patience: patience,
+		f := FenceOf(store.KV)
+		g := &group{
+			id: stripe.Group(i), kv: store.KV, leases: store.Lease, watcher: store.Watcher, stamp: stamp, patience: patience,
 			fence: f, memory: new(memory), floor: new(atomic.Int64),
 			usable: []clientv3.Cmp{clientv3.Compare(clientv3.Value(stampKey), "=", stamp), f.Open()},
-		})
+		}
+		if ledger, is := store.KV.(client.KV); is {
+			g.ledger, g.kv = &ledger, ledger.Weighing(Weight)
+		}
+		c.groups = append(c.groups, g)
 	}
 	c.accessKeys, _ = lru.New[string, cached[*AccessKey]](mostCached) // fails only for a size below 1
 	c.settings, _ = lru.New[string, cached[bucketRecord]](mostCached)

@@ -316,7 +316,7 @@ func (c *Catalog) prepare(ctx context.Context, ch *change, seen snapshot) (txn, 
 // putReceipt lists a reference, so that any number of them can be gone through when they are to be bundled.
 func (ch *change) putReceipt(value string) []clientv3.Op {
 	if len(ch.extents) > 0 {
-		return putListed(ch.receipt, value)
+		return ch.group.putListed(ch.receipt, value)
 	}
 	return []clientv3.Op{clientv3.OpPut(ch.receipt, value)}
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/ledger/client"
 	"github.com/regrow-archive/regrow/internal/meta/fence"
 )
 
@@ -30,10 +32,12 @@ const (
 
 type keyValue = mvccpb.KeyValue
 
-// group is one etcd cluster. All of the package's I/O goes through it.
+// group is one etcd cluster, or one range of the ledgers' keys. All of the package's I/O goes through it.
 type group struct {
 	id       stripe.Group
 	kv       clientv3.KV
+	ledger   *client.KV  // nil in etcd
+	via      clientv3.KV // optional; see through
 	leases   clientv3.Lease
 	watcher  clientv3.Watcher
 	stamp    string // what the group must say that it is
@@ -43,6 +47,13 @@ type group struct {
 	memory   *memory
 	current  Current       // optional
 	floor    *atomic.Int64 // the time, in Unix milliseconds, of the last floor that refused a change
+}
+
+// through gives the same group, whose reads take the form that via gives them. Its own checks do not.
+func (g *group) through(via clientv3.KV) *group {
+	shaped := *g
+	shaped.via = via
+	return &shaped
 }
 
 // span is a key, or a range of keys, to read.
@@ -109,6 +120,7 @@ func (s snapshot) from(i int) snapshot {
 type txn struct {
 	when            []clientv3.Cmp
 	then, otherwise []clientv3.Op
+	via             clientv3.KV  // optional; in place of the group's
 	wanted          func() error // optional; no copy is sent after it has given an error
 }
 
@@ -129,7 +141,7 @@ func (g *group) errUnstamped() error {
 
 // send repeats t until it is answered. lost says that an unanswered copy may have applied, or may yet.
 func (g *group) send(ctx context.Context, t txn) (r *clientv3.TxnResponse, lost bool, err error) {
-	r, lost, err = g.guarded(ctx, t.wanted, clientv3.OpTxn(t.when, t.then, t.otherwise))
+	r, lost, err = g.guarded(ctx, txn{then: []clientv3.Op{clientv3.OpTxn(t.when, t.then, t.otherwise)}, wanted: t.wanted})
 	if err != nil {
 		return nil, lost, err
 	}
@@ -154,7 +166,7 @@ func (g *group) repeat(ctx context.Context, t txn) (_ *clientv3.TxnResponse, los
 	if slices.ContainsFunc(slices.Concat(t.then, t.otherwise), func(op clientv3.Op) bool { return !op.IsGet() }) {
 		late = g.patience / mostCopies
 	}
-	answers, awaited := make(chan answer, mostCopies), 0
+	answers, awaited, backOff := make(chan answer, mostCopies), 0, retryAfter
 	for ctx.Err() == nil || awaited > 0 {
 		if ctx.Err() == nil && awaited < mostCopies {
 			if t.wanted != nil {
@@ -164,7 +176,7 @@ func (g *group) repeat(ctx context.Context, t txn) (_ *clientv3.TxnResponse, los
 			}
 			awaited++
 			copies.Go(func() {
-				r, err := g.kv.Txn(ctx).If(t.when...).Then(t.then...).Else(t.otherwise...).Commit()
+				r, err := cmp.Or(t.via, g.kv).Txn(ctx).If(t.when...).Then(t.then...).Else(t.otherwise...).Commit()
 				answers <- answer{r, err}
 			})
 		}
@@ -177,6 +189,9 @@ func (g *group) repeat(ctx context.Context, t txn) (_ *clientv3.TxnResponse, los
 				return a.TxnResponse, lost || awaited > 0, nil
 			case errors.Is(err, rpctypes.ErrRequestTooLarge), errors.Is(err, rpctypes.ErrTooManyOps):
 				return nil, lost || awaited > 0, fmt.Errorf("%w: %v", ErrInvalid, err)
+			case errors.Is(err, rpctypes.ErrTooManyRequests): // which is refused before it is logged. To ask often would prolong it
+				backOff = min(2*backOff, late)
+				pace.Sleep(ctx, backOff-retryAfter)
 			case !errors.Is(err, rpctypes.ErrNoLeader): // which is refused before it is proposed
 				lost = true
 			}
@@ -222,14 +237,14 @@ func (g *group) read(ctx context.Context, how consistency, spans ...span) (snaps
 		if err != nil {
 			return snapshot{}, err
 		}
-		r, _, err := g.repeat(ctx, txn{when: when, then: gets(local, spans)})
+		r, _, err := g.repeat(ctx, txn{when: when, then: gets(local, spans), via: g.via})
 		if err != nil {
 			return snapshot{}, err
 		} else if r.Succeeded {
 			return snapshotOf(r, local), nil
 		}
 	}
-	r, _, err := g.guarded(ctx, nil, gets(linearizable, spans)...)
+	r, _, err := g.guarded(ctx, txn{then: gets(linearizable, spans), via: g.via})
 	if err != nil {
 		return snapshot{}, err
 	}

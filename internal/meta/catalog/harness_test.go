@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/ledger/client"
 	"github.com/regrow-archive/regrow/internal/meta/metatest"
 )
 
@@ -108,9 +109,12 @@ func operations(r *pb.TxnRequest) (nested int) {
 func (w *world) open(groups int, deliver func(*call) (*pb.TxnResponse, error)) *Catalog {
 	var clients []*clientv3.Client
 	for i := range groups {
-		kv := clientv3.NewKVFromKVClient(network{pb.NewKVClient(w.etcd.ActiveConnection()), deliver}, w.etcd)
-		prefix := fmt.Sprintf("%s%d/", w.prefix, i)
-		clients = append(clients, &clientv3.Client{KV: namespace.NewKV(kv, prefix), Lease: w.etcd, Watcher: namespace.NewWatcher(w.etcd, prefix)})
+		raw, prefix := network{pb.NewKVClient(w.etcd.ActiveConnection()), deliver}, fmt.Sprintf("%s%d/", w.prefix, i)
+		kv := namespace.NewKV(clientv3.NewKVFromKVClient(raw, w.etcd), prefix)
+		if _, onLedger := w.etcd.KV.(client.KV); onLedger {
+			kv = client.NewKV(raw, w.etcd, prefix)
+		}
+		clients = append(clients, &clientv3.Client{KV: kv, Lease: w.etcd, Watcher: namespace.NewWatcher(w.etcd, prefix)})
 	}
 	return New(clients).waiting(time.Minute)
 }

@@ -13,7 +13,7 @@ const maxPage = 1000
 // began. It is no snapshot: of two changes made while it runs, it may show either alone.
 func (c *Catalog) List(ctx context.Context, bucket string, q Query) (*Page[*Object], error) {
 	base := objectKey(bucket, "")
-	return list(ctx, c, bucket, q, base, after(base+q.After), func(_ bucketRecord, kv *keyValue) row {
+	return list(ctx, c, bucket, q, base, after(base+q.After), q.Delimiter, func(_ bucketRecord, kv *keyValue) row {
 		return row{key: string(kv.Key[len(base):])}
 	}, decodeObject)
 }
@@ -25,7 +25,8 @@ func (c *Catalog) ListUploads(ctx context.Context, bucket string, q Query) (*Pag
 		start = after(uploadKey(bucket, q.After, q.AfterUpload))
 	}
 	base := uploadSpace + name(bucket, "")
-	return list(ctx, c, bucket, q, base, start, func(b bucketRecord, kv *keyValue) row {
+	const seekPast = "" // an upload's key goes on with its id, and the first in a folder may be hidden
+	return list(ctx, c, bucket, q, base, start, seekPast, func(b bucketRecord, kv *keyValue) row {
 		u, born, err := decodeUpload(kv)
 		if u == nil {
 			return row{key: q.Prefix} // so that it is decoded, and fails the listing
@@ -46,12 +47,12 @@ type row struct {
 // list merges the groups' keys under base, from start on, and rolls them up at the delimiter. It crosses the links
 // once, to learn how far each group has come.
 func list[T any](
-	ctx context.Context, c *Catalog, bucket string, q Query, base, start string,
+	ctx context.Context, c *Catalog, bucket string, q Query, base, start, seekPast string,
 	place func(bucketRecord, *keyValue) row, decode func(key string, kv *keyValue) (T, error),
 ) (*Page[T], error) {
 	q.Limit = min(q.Limit, maxPage)
 	scan := &scanner{groups: c.groups, since: make([]int64, len(c.groups)), unread: under(base + q.Prefix)}
-	scan.unread.from = max(scan.unread.from, start)
+	scan.unread.from, scan.folders = max(scan.unread.from, start), folders{len(base + q.Prefix), seekPast}
 
 	var b bucketRecord
 	var first errgroup.Group

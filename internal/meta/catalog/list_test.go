@@ -17,7 +17,7 @@ func (w *world) stock(keys []string) {
 	ops := make([][]clientv3.Op, len(w.groups))
 	for _, key := range keys {
 		g := w.Group(bucket, key)
-		ops[g] = append(ops[g], putListed(objectKey(bucket, key), encodeObject(&Object{}))...)
+		ops[g] = append(ops[g], w.groups[g].putListed(objectKey(bucket, key), encodeObject(&Object{}))...)
 	}
 	w.must(w.eachGroup(func(g *group) error { return g.writeAll(ctx, ops[g.id]) }))
 }
@@ -173,7 +173,7 @@ func TestManyFoldersTakeFewCalls(t *testing.T) {
 
 	ops := make([][]clientv3.Op, len(w.groups))
 	keys = slices.DeleteFunc(keys, func(key string) bool {
-		gone := key < "020" || len(samplesOf(objectKey(bucket, key))) > 0 && r.IntN(2) == 0
+		gone := key < "020" || len(w.home().samplesOf(objectKey(bucket, key))) > 0 && r.IntN(2) == 0
 		if g := w.Group(bucket, key); gone {
 			ops[g] = append(ops[g], clientv3.OpDelete(objectKey(bucket, key)))
 		}

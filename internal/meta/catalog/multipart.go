@@ -81,7 +81,7 @@ func (c *Catalog) CreateUpload(ctx context.Context, u *Upload) error {
 			if verdict != nil {
 				verdict.Life = u.Life
 			}
-			return txn{then: putListed(u.key(), encodeUpload(u, b.Born))}, nil
+			return txn{then: g.putListed(u.key(), encodeUpload(u, b.Born))}, nil
 		},
 	})
 }
@@ -204,7 +204,7 @@ func (a *Admission) Complete(ctx context.Context, u *Upload, chosen []Part, o *O
 		unused, unlogged = unused[:fit], unused[fit:]
 		t, err := s.to(o, b, seen)
 		t.when = append(t.when, unchanged(u.key(), seen.first(seenMore)), unwrittenSince(u.parts(), seen.revision))
-		t.then = slices.Concat(t.then, deleteListed(u.key()), c.log(g, logRecord{Refs: unused}))
+		t.then = slices.Concat(t.then, g.deleteListed(u.key()), c.log(g, logRecord{Refs: unused}))
 		if !o.paged() {
 			t.then = append(t.then, clientv3.OpDelete(u.parts().from, clientv3.WithPrefix()))
 		}
@@ -271,7 +271,7 @@ func (c *Catalog) Abort(ctx context.Context, u *Upload) error {
 			}
 			return txn{
 				when: []clientv3.Cmp{unchanged(u.key(), seen.first(0))},
-				then: append(deleteListed(u.key()), c.log(g, logRecord{Upload: u.ID})...),
+				then: append(g.deleteListed(u.key()), c.log(g, logRecord{Upload: u.ID})...),
 			}, nil
 		},
 	})

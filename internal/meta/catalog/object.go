@@ -224,7 +224,7 @@ func (s *replacement) change(decide func(context.Context, bucketRecord, snapshot
 
 // to is the transaction that leaves next, which is nil for a delete.
 func (s *replacement) to(next *Object, b bucketRecord, seen snapshot) (t txn, err error) {
-	key := objectKey(s.bucket, s.key)
+	g, key := s.c.groupOf(s.bucket, s.key), objectKey(s.bucket, s.key)
 	old, err := decodeObject(s.key, seen.first(seenRecord))
 	if err != nil {
 		return t, err
@@ -236,9 +236,9 @@ func (s *replacement) to(next *Object, b bucketRecord, seen snapshot) (t txn, er
 	date, t.when = cmp.Or(s.date, date), when
 	if next != nil {
 		next.Modified = fromMillis(date.UnixMilli())
-		t.then = putListed(key, encodeObject(next))
+		t.then = g.putListed(key, encodeObject(next))
 	} else {
-		t.then = append(deleteListed(key), clientv3.OpPut(cellOf(s.bucket, s.key), ""))
+		t.then = append(g.deleteListed(key), clientv3.OpPut(cellOf(s.bucket, s.key), ""))
 	}
 	t.then = append(t.then, clientv3.OpDelete(secondSpace, clientv3.WithRange(secondKey(date))), clientv3.OpPut(secondKey(date), ""))
 	t.then = append(t.then, s.release(old)...)

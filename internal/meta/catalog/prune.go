@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
@@ -173,13 +175,7 @@ func (g *group) raiseFloor(ctx context.Context, now time.Time) (more bool, err e
 		}
 		raised = r.Header.Revision
 	}
-	since, err := g.bundle(ctx, raised)
-	for some := range slices.Chunk(page.buried, blobsPerCall) {
-		if err == nil && since > 0 {
-			since, err = g.forget(ctx, since, some, now)
-		}
-	}
-	if err != nil || since == 0 {
+	if done, err := g.forget(ctx, raised, page.buried, now); !done {
 		return false, err
 	}
 	for spans := range slices.Chunk(marksAround(page.spared, last), maxOps/2) {
@@ -194,6 +190,64 @@ func (g *group) raiseFloor(ctx context.Context, now time.Time) (more bool, err e
 		}
 	}
 	return page.more, nil
+}
+
+// forget deletes those references of some blobs that keep nothing alive. The floor had passed the blobs by the revision since.
+// It is not done if another process has changed some of them meanwhile.
+func (g *group) forget(ctx context.Context, since int64, blobs []stripe.Blob, now time.Time) (done bool, err error) {
+	if g.ledger == nil {
+		if since, err = g.bundle(ctx, since); err == nil {
+			since, err = g.unbundle(ctx, since, blobs, now)
+		}
+		return err == nil && since > 0, err
+	}
+	var contested atomic.Bool
+	var all errgroup.Group
+	all.SetLimit(settlingAtOnce)
+	for some := range slices.Chunk(blobs, blobsPerCall) {
+		all.Go(func() error {
+			spent, err := g.spent(ctx, since, some, now)
+			for claims := range slices.Chunk(spent, maxOps-maxGuards) {
+				var t txn
+				for _, c := range claims { // a restore may have written it again, for an owner that it brought back
+					t.when, t.then = append(t.when, unwrittenSince(one(c.key), c.written)), append(t.then, clientv3.OpDelete(c.key))
+				}
+				r, err := g.write(ctx, t)
+				if err != nil {
+					return err
+				} else if !r.Succeeded {
+					contested.Store(true)
+				}
+			}
+			return err
+		})
+	}
+	err = all.Wait()
+	return err == nil && !contested.Load(), err
+}
+
+// spent gives those of the blobs' references that keep nothing alive.
+func (g *group) spent(ctx context.Context, since int64, blobs []stripe.Blob, now time.Time) (spent []claim, _ error) {
+	histories, _, err := g.histories(ctx, since, blobs)
+	if err != nil {
+		return nil, err
+	}
+	var orphans []string
+	for _, h := range histories {
+		for _, c := range h.claims {
+			if c.orphan && validUploadID(c.owner.Upload) && !slices.Contains(orphans, c.owner.Upload) {
+				orphans = append(orphans, c.owner.Upload)
+			}
+			if len(c.live) == 0 && !c.garbled {
+				spent = append(spent, c)
+			}
+		}
+	}
+	// Only the log leads to an upload's part keys, and its entry may never have been made.
+	if err := g.writeAll(ctx, logUploads(orphans, now)); err != nil {
+		return nil, err
+	}
+	return spent, nil
 }
 
 // marksPage is the blobs of a page of marks, in order.

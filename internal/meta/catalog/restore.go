@@ -436,7 +436,7 @@ func (r *Restore) operations(ctx context.Context, edit Edit) (g stripe.Group, op
 		g = own
 	}
 	for _, e := range edit.Gone {
-		ops = slices.Concat(ops, deleteListed(objectKey(e.Bucket, e.Key())), e.deleteParts())
+		ops = slices.Concat(ops, r.own.groups[g].deleteListed(objectKey(e.Bucket, e.Key())), e.deleteParts())
 	}
 	for _, e := range edit.Add {
 		if _, known := r.born[e.Bucket]; !known {
@@ -445,16 +445,16 @@ func (r *Restore) operations(ctx context.Context, edit Edit) (g stripe.Group, op
 			}
 		}
 		if r.empty[g] {
-			ops = append(ops, e.putsWith(r.born[e.Bucket], func(ref bundled) []clientv3.Op { return r.refer(g, ref) })...)
+			ops = append(ops, e.putsWith(r.own.groups[g], r.born[e.Bucket], func(ref bundled) []clientv3.Op { return r.refer(g, ref) })...)
 			continue
 		}
 		for _, b := range blobsOf(e.Extents()) { // it may have buried the stripes while it was behind
 			ops = append(ops, clientv3.OpDelete(blobKey(markSpace, b)))
 		}
-		ops = append(ops, e.puts(r.born[e.Bucket])...)
+		ops = append(ops, e.puts(r.own.groups[g], r.born[e.Bucket])...)
 	}
 	for _, e := range edit.Closed {
-		ops = append(ops, deleteListed(e.Upload.key())...)
+		ops = append(ops, r.own.groups[g].deleteListed(e.Upload.key())...)
 	}
 	for _, e := range edit.Parts {
 		ops = append(ops, e.deleteParts()...)
@@ -474,8 +474,8 @@ func (r *Restore) operations(ctx context.Context, edit Edit) (g stripe.Group, op
 
 // refer writes a reference of an empty group as pruning would have left it. Nobody sees it before Finish.
 func (r *Restore) refer(g stripe.Group, ref bundled) []clientv3.Op {
-	if r.own.now().Sub(ref.blob().Time()) < keepMarks {
-		return putLoose(ref)
+	if to := r.own.groups[g]; to.ledger != nil || r.own.now().Sub(ref.blob().Time()) < keepMarks {
+		return to.putLoose(ref)
 	}
 	if r.packed[g] == nil {
 		r.packed[g] = new(packing)
@@ -510,11 +510,13 @@ func blobsOf(extents []stripe.Extent) (blobs []stripe.Blob) {
 }
 
 // puts writes the entry, with a reference for each of its blobs.
-func (e Entry) puts(born uint64) []clientv3.Op { return e.putsWith(born, putLoose) }
+func (e Entry) puts(g *group, born uint64) []clientv3.Op { return e.putsWith(g, born, g.putLoose) }
 
-func putLoose(ref bundled) []clientv3.Op { return putListed(string(ref.Key), string(ref.Value)) }
+func (g *group) putLoose(ref bundled) []clientv3.Op {
+	return g.putListed(string(ref.Key), string(ref.Value))
+}
 
-func (e Entry) putsWith(born uint64, put func(bundled) []clientv3.Op) (ops []clientv3.Op) {
+func (e Entry) putsWith(g *group, born uint64, put func(bundled) []clientv3.Op) (ops []clientv3.Op) {
 	refer := func(extents []stripe.Extent, owner reference) {
 		referred := make(map[stripe.Blob]bool)
 		for _, x := range extents {
@@ -530,9 +532,9 @@ func (e Entry) putsWith(born uint64, put func(bundled) []clientv3.Op) (ops []cli
 	}
 	if o := e.Object; o != nil {
 		refer(slices.Concat(o.Extents, o.Trace), reference{Bucket: e.Bucket, Key: o.Key})
-		return append(ops, putListed(objectKey(e.Bucket, o.Key), encodeObject(o))...)
+		return append(ops, g.putListed(objectKey(e.Bucket, o.Key), encodeObject(o))...)
 	}
-	return append(ops, putListed(e.Upload.key(), encodeUpload(e.Upload, born))...)
+	return append(ops, g.putListed(e.Upload.key(), encodeUpload(e.Upload, born))...)
 }
 
 // Finish opens the groups. From then on, any of their stripes that they do not list is dead. They have lost

@@ -167,15 +167,15 @@ func (m *memory) remember(era *lineage.Era, ch *change, revision int64) {
 	}
 }
 
-// guarded has a quorum apply operations, if the group is usable and has not gone back.
-func (g *group) guarded(ctx context.Context, wanted func() error, ops ...clientv3.Op) (_ *clientv3.TxnResponse, lost bool, _ error) {
+// guarded has a quorum apply a transaction that has no conditions, if the group is usable and has not gone back.
+func (g *group) guarded(ctx context.Context, t txn) (_ *clientv3.TxnResponse, lost bool, _ error) {
 	for refusedAt := (time.Time{}); ; refusedAt = time.Now() {
 		last := g.memory.last.Load()
 		when, err := g.guards(ctx, last, refusedAt)
 		if err != nil {
 			return nil, lost, err
 		}
-		r, unanswered, err := g.repeat(ctx, txn{when: when, then: ops, wanted: wanted})
+		r, unanswered, err := g.repeat(ctx, txn{when: when, then: t.then, via: t.via, wanted: t.wanted})
 		lost = lost || unanswered
 		if err != nil || r.Succeeded {
 			return r, lost, err

@@ -4,52 +4,12 @@ import (
 	"bytes"
 	"context"
 	"slices"
-	"strconv"
 
-	"github.com/zeebo/xxh3"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 )
 
-// etcd walks the whole of a range to count it, whatever the limit: a second for two million keys.
-// So listed keys form a skip list. A hash picks those that also appear at level 1, and fewer of
-// them at level 2, and each level tells where to end a read of the one below. They also tell which large folders lie ahead, so
-// that one call passes over many. The samples only choose ranges; no answer depends on them.
-const (
-	sampleLevels = 2
-	sampleBits   = 7 // a level has 1/128 of the keys of the one below
-	sampleSeed   = 1 // so that sampling is independent of the choice of group
-
-	hintsAtOnce        = maxOps/2 - 1 // each may take two spans
-	mostRounds         = 6
-	minBatch, maxBatch = 16, 1024
-)
-
-func samplesOf(key string) (samples []string) {
-	hash := xxh3.HashStringSeed(key, sampleSeed)
-	for level := 1; level <= sampleLevels && hash%(1<<(sampleBits*level)) == 0; level++ {
-		samples = append(samples, strconv.Itoa(level)+key)
-	}
-	return samples
-}
-
-// putListed writes a key that can be listed. The first operation returns what it replaced.
-func putListed(key, value string) []clientv3.Op {
-	ops := []clientv3.Op{clientv3.OpPut(key, value, clientv3.WithPrevKV())}
-	for _, sample := range samplesOf(key) {
-		ops = append(ops, clientv3.OpPut(sample, ""))
-	}
-	return ops
-}
-
-// deleteListed undoes putListed. The first operation returns what it deleted.
-func deleteListed(key string) []clientv3.Op {
-	ops := []clientv3.Op{clientv3.OpDelete(key, clientv3.WithPrevKV())}
-	for _, sample := range samplesOf(key) {
-		ops = append(ops, clientv3.OpDelete(sample))
-	}
-	return ops
-}
+const minBatch, maxBatch = 16, 1024
 
 // scanner reads the listed keys of some groups in order, and gives the first key of each entry. Only its first read
 // of a group's keys is linearizable: the later ones need only be as recent.
@@ -57,15 +17,20 @@ type scanner struct {
 	groups []*group
 	since  []int64 // by group; zero until it is known
 	// entry gives the keys that count as one with this one. It may be shown a sample, which has no value.
-	entry  func(*keyValue) span
-	unread span
-	at     int64 // if set, the revision at which every key is read
-	want   int   // about how many more entries will be taken
-
-	level   int
-	sparser *scanner // of the next level
+	entry func(*keyValue) span
+	// folders is optional. Each must be one entry, whatever its keys hold, for a ledger gives only the first.
+	folders folders
+	unread  span
+	want    int // about how many more entries will be taken
 	ready   []found
-	yield   int // the entries that each of the last hints led to
+
+	sampler
+}
+
+// folders are the keys that agree up to the first delimiter after so many bytes.
+type folders struct {
+	after     int
+	delimiter string
 }
 
 // found is the first key of an entry. A sample's is the key that it stands for.
@@ -92,11 +57,15 @@ func (s *scanner) next(ctx context.Context) (*keyValue, error) {
 }
 
 func (s *scanner) take(ctx context.Context) (f found, _ error) {
+	fill := s.fill
+	if s.groups[0].ledger == nil {
+		fill = s.fillBySamples
+	}
 	for len(s.ready) == 0 {
 		if s.unread.from >= s.unread.to {
 			return f, nil
 		}
-		if err := s.fill(ctx); err != nil {
+		if err := fill(ctx); err != nil {
 			return f, err
 		}
 	}
@@ -104,46 +73,39 @@ func (s *scanner) take(ctx context.Context) (f found, _ error) {
 	return f, nil
 }
 
-// hints takes as many entries of the next level as should lead to the entries wanted, and gives the place after them.
-func (s *scanner) hints(ctx context.Context) (hints []found, end string, _ error) {
-	if s.level == sampleLevels {
-		return nil, s.unread.to, nil
-	}
-	if s.sparser == nil {
-		local := slices.Repeat([]int64{1}, len(s.groups))
-		s.sparser = &scanner{groups: s.groups, since: local, entry: s.entry, unread: s.unread, level: s.level + 1}
-		s.yield = 1 << sampleBits
-	}
-	for n := s.want/s.yield + 2; len(hints) < min(n, hintsAtOnce); {
-		s.sparser.want = n - len(hints)
-		h, err := s.sparser.take(ctx)
-		if h.kv == nil {
-			return hints, s.unread.to, err
+// fill reads on, with one call to each group.
+func (s *scanner) fill(ctx context.Context) error {
+	_, err := s.merge(func(group int) (all []found, stop string, _ error) {
+		keys := span{from: s.unread.from, to: s.unread.to, limit: s.batch()}
+		seen, err := s.ask(ctx, group, s.groups[group].ledger.Folding(s.folders.after, s.folders.delimiter), keys)
+		if err != nil {
+			return nil, "", err
 		}
-		if string(h.kv.Key) >= s.unread.from {
-			hints = append(hints, h)
+		for _, kv := range seen.all(0) {
+			all = append(all, found{kv, s.entry(kv), group})
 		}
-	}
-	return hints, hints[len(hints)-1].entry.to, nil
+		if seen.more(0) {
+			return all, min(all[len(all)-1].entry.to, keys.to), nil
+		}
+		return all, keys.to, nil
+	})
+	return err
 }
 
-// fill reads on, in all groups at once. Of a folder that a hint is in it reads only the hint's own key.
-func (s *scanner) fill(ctx context.Context) error {
-	hints, end, err := s.hints(ctx)
-	if err != nil {
-		return err
-	}
-	folders := slices.DeleteFunc(slices.Clone(hints), func(h found) bool { return h.entry == alone(h.kv) })
+func (s *scanner) batch() int { return min(max(s.want, minBatch), maxBatch) }
+
+// merge reads all groups at once. Each gives its entries, and says up to where it has missed none. So does merge.
+func (s *scanner) merge(read func(group int) (_ []found, stop string, _ error)) (stop string, _ error) {
 	all, stops := make([][]found, len(s.groups)), make([]string, len(s.groups))
 	var reads errgroup.Group
 	for i := range s.groups {
 		reads.Go(func() (err error) {
-			all[i], stops[i], err = s.read(ctx, i, folders, end)
+			all[i], stops[i], err = read(i)
 			return err
 		})
 	}
 	if err := reads.Wait(); err != nil {
-		return err
+		return "", err
 	}
 	stop, merged := slices.Min(stops), slices.Concat(all...)
 	slices.SortFunc(merged, func(a, b found) int { return bytes.Compare(a.kv.Key, b.kv.Key) })
@@ -153,90 +115,16 @@ func (s *scanner) fill(ctx context.Context) error {
 		}
 	}
 	s.unread.from = max(s.unread.from, stop)
-	if used := slices.IndexFunc(hints, func(h found) bool { return h.entry.from > stop }); used >= 0 {
-		hints, s.sparser.ready = hints[:used], slices.Concat(hints[used:], s.sparser.ready)
-	}
-	s.yield = max(len(s.ready)/max(len(hints), 1), 1)
-	return nil
+	return stop, nil
 }
 
-// read finds one group's entries before end, and says up to where it has missed none.
-func (s *scanner) read(ctx context.Context, group int, folders []found, end string) (all []found, stop string, _ error) {
-	var spans []span
-	var proofs []found // the folders that this group must show to exist, in the order of their spans
-	from, limit := s.unread.from, min(max(s.want, minBatch), maxBatch)
-	gap := func(to string) {
-		if from < to {
-			spans = append(spans, span{from: from, to: to})
-		}
-	}
-	for _, f := range folders {
-		gap(f.entry.from)
-		if f.group == group {
-			spans, proofs = append(spans, one(string(f.kv.Key))), append(proofs, f)
-		}
-		from, limit = f.entry.to, minBatch // most of a large batch would be in a folder
-	}
-	if s.level > 0 {
-		limit = 2 << sampleBits // samples are small, and so many seldom lie between two hints
-	}
-	gap(end)
-
-	stop = end
-	for round := 0; len(spans) > 0 && round < mostRounds && (round == 0 || len(spans) > 1 || len(all) < s.want); round++ {
-		seen, err := s.ask(ctx, group, spans, limit)
-		if err != nil {
-			return nil, "", err
-		}
-		var rest []span
-		for i, asked := range spans {
-			var last found
-			for _, kv := range seen.all(i) {
-				if s.level > 0 {
-					kv.Key = kv.Key[1:]
-				}
-				if string(kv.Key) >= last.entry.to {
-					last = found{kv, s.entry(kv), group}
-					all = append(all, last)
-				}
-			}
-			if asked.to == "" {
-				if last.entry != proofs[0].entry { // the hint was out of date
-					stop = min(stop, proofs[0].entry.from)
-				}
-				proofs = proofs[1:]
-			} else if seen.more(i) && last.entry.to < asked.to {
-				rest = append(rest, span{from: last.entry.to, to: asked.to})
-			}
-		}
-		spans, limit = rest, min(2*limit, maxBatch)
-	}
-	if len(spans) > 0 {
-		stop = min(stop, spans[0].from)
-	}
-	return all, stop, nil
-}
-
-// ask reads spans at the scanner's level.
-func (s *scanner) ask(ctx context.Context, group int, spans []span, limit int) (seen snapshot, err error) {
-	var space string
-	if s.level > 0 {
-		space = strconv.Itoa(s.level)
-	}
-	asked := make([]span, len(spans))
-	for i, keys := range spans {
-		asked[i] = one(space + keys.from)
-		asked[i].at = s.at
-		if keys.to != "" {
-			asked[i].to, asked[i].limit = space+keys.to, limit
-		}
-	}
-	if g := s.groups[group]; s.since[group] == 0 {
-		seen, err = g.read(ctx, linearizable, asked...)
+func (s *scanner) ask(ctx context.Context, group int, via clientv3.KV, spans ...span) (seen snapshot, err error) {
+	if g := s.groups[group].through(via); s.since[group] == 0 {
+		seen, err = g.read(ctx, linearizable, spans...)
 	} else {
-		seen, err = g.readSince(ctx, s.since[group], asked...)
+		seen, err = g.readSince(ctx, s.since[group], spans...)
 	}
-	if err == nil && s.level == 0 {
+	if err == nil {
 		s.since[group] = seen.revision
 	}
 	return seen, err

@@ -147,11 +147,12 @@ type history struct {
 
 // claim is a reference, and the stripes of its blob that the owner still lists.
 type claim struct {
-	key    string
-	blob   stripe.Blob
-	owner  reference
-	live   []uint16
-	bundle *keyValue // nil if it has a key of its own
+	key     string
+	blob    stripe.Blob
+	owner   reference
+	live    []uint16
+	written int64     // the revision of its own key
+	bundle  *keyValue // nil if it has a key of its own
 
 	orphan  bool // it is of a part whose key has outlived both its upload and its object
 	garbled bool // it, or its owner's record, cannot be read
@@ -279,18 +280,18 @@ func decodeHistory(b stripe.Blob, marks, refs []*keyValue, bundle *keyValue) *hi
 			h.renewed = fromMillis(at)
 		}
 	}
-	add := func(key, value []byte, in *keyValue) {
+	add := func(key, value []byte, written int64, in *keyValue) {
 		owner, err := decode[reference](value)
-		h.claims = append(h.claims, claim{key: string(key), blob: b, owner: owner, bundle: in, garbled: err != nil})
+		h.claims = append(h.claims, claim{key: string(key), blob: b, owner: owner, written: written, bundle: in, garbled: err != nil})
 	}
 	for _, kv := range refs {
-		add(kv.Key, kv.Value, nil)
+		add(kv.Key, kv.Value, kv.ModRevision, nil)
 	}
 	others, err := decodeBundle(bundle)
 	h.garbled = h.garbled || err != nil
 	for _, r := range others {
 		if r.blob() == b {
-			add(r.Key, r.Value, bundle)
+			add(r.Key, r.Value, 0, bundle)
 		}
 	}
 	return h

@@ -20,13 +20,17 @@ func (c *Catalog) Stock(ctx context.Context, bucket string, objects []*Object) e
 	}
 	for _, o := range objects {
 		g := c.Group(bucket, o.Key)
-		ops[g] = append(ops[g], putListed(objectKey(bucket, o.Key), encodeObject(o))...)
+		ops[g] = append(ops[g], c.groups[g].putListed(objectKey(bucket, o.Key), encodeObject(o))...)
 		for _, w := range (Entry{Object: o}).Writes() {
 			owner := reference{Bucket: bucket, Key: o.Key}
 			if w.Part > 0 {
 				owner.Upload, owner.Part = o.Upload, uint16(w.Part)
 			}
 			r := bundled{Key: []byte(refKey(w.Extents[0])), Value: []byte(encode(owner))}
+			if c.groups[g].ledger != nil {
+				ops[g] = append(ops[g], clientv3.OpPut(string(r.Key), string(r.Value)))
+				continue
+			}
 			if len(refs[g]) > 0 && period(refs[g][0].blob()) != period(r.blob()) {
 				flush(g)
 			}

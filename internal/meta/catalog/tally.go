@@ -14,6 +14,8 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 
+// This file is for a catalog in etcd alone. A ledger keeps totals itself.
+//
 // A counter that commits wrote would be the one key that they all contend for. So each group's usage is worked out
 // afterwards, from etcd's own history of the objects' records, and commits know nothing of it.
 //
@@ -63,6 +65,9 @@ var errTallyTaken = errors.New("the tally was changed by another gateway, or by 
 
 // Tally keeps a group's usage up to date for as long as wanted says, or until it fails.
 func (c *Catalog) Tally(ctx context.Context, group stripe.Group, wanted func() bool) error {
+	if c.home().ledger != nil {
+		return nil
+	}
 	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
 	defer cancel()
 	t := &tally{c: c, g: c.groups[group], totals: make(map[string]Usage), parts: make(map[string]int64), unsaved: make(map[string]bool)}
@@ -101,6 +106,50 @@ func (c *Catalog) Tally(ctx context.Context, group stripe.Group, wanted func() b
 		}
 	}
 	return err
+}
+
+// eachTallied is eachUsage, as the tally last saved it.
+func (g *group) eachTallied(ctx context.Context, revision int64, visit func(bucket string, _ Usage)) error {
+	return g.walk(ctx, revision, under(usageSpace), func(kv *keyValue) error {
+		u, err := decode[Usage](kv.Value)
+		if u != (Usage{}) {
+			visit(string(kv.Key[len(usageSpace):]), u)
+		}
+		return err
+	})
+}
+
+// readTallied is measure, likewise.
+func (g *group) readTallied(ctx context.Context, how consistency, bucket string, into *usageRecord) error {
+	seen, err := g.read(ctx, how, one(usageSpace+bucket))
+	if err == nil {
+		*into, _ = decode[usageRecord](seen.first(0).GetValue()) // an empty bucket has no record
+	}
+	return err
+}
+
+// StaleUsage says why the usage is not to be trusted, or is empty. It asks this site's members.
+func (c *Catalog) StaleUsage(ctx context.Context) string {
+	if c.home().ledger != nil {
+		return ""
+	}
+	err := c.eachGroup(func(g *group) error {
+		seen, err := g.read(ctx, local, one(tallyKey))
+		if err != nil {
+			return err
+		}
+		switch t, err := decode[tallyRecord](seen.first(0).GetValue()); {
+		case err != nil || t.counting():
+			return fmt.Errorf("the objects of catalog group %d are being counted", g.id)
+		case c.now().Sub(fromMillis(t.Saved)) > tallyStaleAfter:
+			return fmt.Errorf("catalog group %d was last counted at %s", g.id, fromMillis(t.Saved).Format(time.RFC3339))
+		}
+		return nil
+	})
+	if err != nil {
+		return err.Error()
+	}
+	return ""
 }
 
 // load reads the tally, or begins one.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"sync"
-	"time"
 
 	"github.com/regrow-archive/regrow/internal/base/units"
 )
@@ -25,43 +24,21 @@ type usageRecord struct {
 
 func (u Usage) plus(v Usage) Usage { return Usage{u.Objects + v.Objects, u.Bytes + v.Bytes} }
 
-// Usage gives each bucket's, as the groups' tallies last saved it.
+// Usage gives each bucket's.
 func (c *Catalog) Usage(ctx context.Context) (map[string]Usage, error) {
 	all := make(map[string]Usage)
 	var mu sync.Mutex
 	return all, c.eachGroup(func(g *group) error {
-		return g.walkLatest(ctx, under(usageSpace), func(kv *keyValue) error {
-			mu.Lock()
-			defer mu.Unlock()
-			bucket := string(kv.Key[len(usageSpace):])
-			u, err := decode[Usage](kv.Value)
-			if u != (Usage{}) {
-				all[bucket] = all[bucket].plus(u)
-			}
-			return err
-		})
-	})
-}
-
-// StaleUsage says why the usage is not to be trusted, or is empty. It asks this site's members.
-func (c *Catalog) StaleUsage(ctx context.Context) string {
-	err := c.eachGroup(func(g *group) error {
-		seen, err := g.read(ctx, local, one(tallyKey))
+		latest, err := g.read(ctx, linearizable, one(stampKey))
 		if err != nil {
 			return err
 		}
-		switch t, err := decode[tallyRecord](seen.first(0).GetValue()); {
-		case err != nil || t.counting():
-			return fmt.Errorf("the objects of catalog group %d are being counted", g.id)
-		case c.now().Sub(fromMillis(t.Saved)) > tallyStaleAfter:
-			return fmt.Errorf("catalog group %d was last counted at %s", g.id, fromMillis(t.Saved).Format(time.RFC3339))
-		}
-		return nil
+		return g.eachUsage(ctx, latest.revision, func(bucket string, u Usage) {
+			mu.Lock()
+			defer mu.Unlock()
+			all[bucket] = all[bucket].plus(u)
+		})
 	})
-	if err != nil {
-		return err.Error()
-	}
-	return ""
 }
 
 // gauge has the last surveys of one bucket.
@@ -142,12 +119,6 @@ func (c *Catalog) survey(ctx context.Context, how consistency, bucket string) *s
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), limit) // others will go by the result
 	defer cancel()
-	s.err = c.eachGroup(func(g *group) error {
-		seen, err := g.read(ctx, how, one(usageSpace+bucket))
-		if err == nil {
-			s.groups[g.id], _ = decode[usageRecord](seen.first(0).GetValue()) // an empty bucket has no record
-		}
-		return err
-	})
+	s.err = c.eachGroup(func(g *group) error { return g.measure(ctx, how, bucket, &s.groups[g.id]) })
 	return s
 }

@@ -1,0 +1,113 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/ledger/kv"
+)
+
+// A ledger adds up its rows' weights in the step that writes them. So usage is always exact, and nothing is ever recounted.
+
+// Weight is what a row adds to a total: an object's size to its bucket's, and a part's to its upload's. Other rows have none.
+// A record that cannot be read has no size.
+func Weight(key, value []byte) kv.Weight {
+	type sized struct {
+		Size uint64 `cbor:"1,keyasint"` // as in objectRecord and partRecord
+	}
+	var account int
+	switch space := string(key[:min(len(key), 1)]); {
+	case space == objectSpace && nameOf(key).Bucket != "":
+		account = len(objectKey(nameOf(key).Bucket, ""))
+	case space == partSpace && len(key) > len(partSpace)+uploadIDLen:
+		account = len(partSpace) + uploadIDLen
+	default:
+		return kv.Weight{}
+	}
+	r, _ := decode[sized](value)
+	return kv.Weight{Account: account, Amount: r.Size}
+}
+
+func usageIn(total *keyValue) (Usage, error) {
+	if total == nil {
+		return Usage{}, nil
+	}
+	t, err := kv.TotalIn(total)
+	return Usage{int64(t.Keys), int64(t.Amount)}, err
+}
+
+func (g *group) totals() *group { return g.through(g.ledger.Totalling()) }
+
+// eachUsage visits each bucket that has objects in the group, as of revision or later.
+func (g *group) eachUsage(ctx context.Context, revision int64, visit func(bucket string, _ Usage)) error {
+	if g.ledger == nil {
+		return g.eachTallied(ctx, revision, visit)
+	}
+	return g.totals().walk(ctx, revision, under(objectSpace), func(total *keyValue) error {
+		u, err := usageIn(total)
+		visit(nameOf(total.Key).Bucket, u)
+		return err
+	})
+}
+
+// Objects counts a group's objects, as this site has them.
+func (c *Catalog) Objects(ctx context.Context, group stripe.Group) (n int64, _ error) {
+	g := c.groups[group]
+	if g.ledger == nil {
+		return g.estimateObjects(ctx)
+	}
+	err := g.eachUsage(ctx, 0, func(_ string, u Usage) { n += u.Objects })
+	return n, err
+}
+
+// measure fills in a bucket's usage in the group, as far as it gets. The objects come before the open uploads, so one that is
+// completed meanwhile may be missed, but does not count twice.
+func (g *group) measure(ctx context.Context, how consistency, bucket string, into *usageRecord) error {
+	if g.ledger == nil {
+		return g.readTallied(ctx, how, bucket, into)
+	}
+	seen, err := g.totals().read(ctx, how, one(objectKey(bucket, "")))
+	if err != nil {
+		return err
+	}
+	u, err := usageIn(seen.first(0))
+	if err != nil {
+		return err
+	}
+	into.Objects, into.Bytes = u.Objects, u.Bytes
+	parts, err := g.openParts(ctx, seen.revision, bucket)
+	if err == nil || parts > into.Parts {
+		into.Parts = parts
+	}
+	return err
+}
+
+// openParts adds up the bytes in a bucket's open uploads. After an error it gives those that it had counted.
+func (g *group) openParts(ctx context.Context, since int64, bucket string) (bytes int64, _ error) {
+	seen, err := g.readSince(ctx, since, one(copySpace+bucket))
+	if err != nil {
+		return 0, err
+	}
+	b, _ := decodeBucket(seen.first(0))
+	var accounts []span
+	err = g.walk(ctx, since, under(uploadSpace+name(bucket, "")), func(kv *keyValue) error {
+		if u, born, err := decodeUpload(kv); err == nil && b.State != absent && b.began(u, born) {
+			accounts = append(accounts, one(u.parts().from))
+		}
+		return nil
+	})
+	if err != nil {
+		return 0, err
+	}
+	for some := range slices.Chunk(accounts, maxOps-maxGuards) {
+		if seen, err = g.totals().readSince(ctx, since, some...); err != nil {
+			return bytes, err
+		}
+		for i := range some {
+			u, _ := usageIn(seen.first(i))
+			bytes += u.Bytes
+		}
+	}
+	return bytes, nil
+}
