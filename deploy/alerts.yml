@@ -168,6 +168,14 @@ groups:
           summary: "The etcd member at {{ $labels.instance }} has used {{ $value | humanizePercentage }} of its quota."
           runbook: docs/runbook.md#regrowmetadatafilling
 
+      - alert: RegrowLedgerFilling
+        expr: regrow_ledger_used_bytes / regrow_ledger_quota_bytes > 0.8
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Ledger {{ $labels.process }} has used {{ $value | humanizePercentage }} of its room."
+          runbook: docs/runbook.md#regrowledgerfilling
+
       - alert: RegrowNoRecentBackup
         expr: regrow_cluster_up == 1 unless on (cluster) regrow_backup_age_seconds < 2 * 86400
         for: 3h

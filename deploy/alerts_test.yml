@@ -144,6 +144,10 @@ tests:
       - {series: 'regrow_s3_first_byte_seconds_bucket{cluster="t", site="b", op="PutObject", le="+Inf"}', values: 0+100x90}
       - {series: 'etcd_mvcc_db_total_size_in_bytes{job="regrow", instance="big"}', values: 90x90}
       - {series: 'etcd_server_quota_backend_bytes{job="regrow", instance="big"}', values: 100x90}
+      - {series: 'regrow_ledger_used_bytes{process="full"}', values: 85x90}
+      - {series: 'regrow_ledger_quota_bytes{process="full"}', values: 100x90}
+      - {series: 'regrow_ledger_used_bytes{process="roomy"}', values: 75x90}
+      - {series: 'regrow_ledger_quota_bytes{process="roomy"}', values: 100x90}
       - {series: 'etcd_mvcc_db_total_size_in_bytes{job="regrow", instance="small"}', values: 70x90}
       - {series: 'etcd_server_quota_backend_bytes{job="regrow", instance="small"}', values: 100x90}
       - {series: 'regrow_certificate_expiry_timestamp_seconds{cluster="t"}', values: 2000000x90}
@@ -195,6 +199,13 @@ tests:
             exp_annotations:
               summary: The etcd member at big has used 90% of its quota.
               runbook: docs/runbook.md#regrowmetadatafilling
+      - alertname: RegrowLedgerFilling
+        eval_time: 90m
+        exp_alerts:
+          - exp_labels: {severity: ticket, process: full}
+            exp_annotations:
+              summary: Ledger full has used 85% of its room.
+              runbook: docs/runbook.md#regrowledgerfilling
       - alertname: RegrowCertificateExpiring
         eval_time: 90m
         exp_alerts:

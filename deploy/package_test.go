@@ -38,7 +38,7 @@ func TestThePackageHasThisReleaseAndUnitsThatSystemdAccepts(t *testing.T) {
 	}
 
 	units, _ := filepath.Glob(root + "/usr/lib/systemd/system/*.service")
-	if len(units) != 5 {
+	if len(units) != 6 {
 		t.Fatalf("it has the units %v", units)
 	}
 	output(t, "sh", "-c", "cp -r /usr/lib/systemd/system/*.target "+root+"/usr/lib/systemd/system")

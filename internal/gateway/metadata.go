@@ -23,13 +23,32 @@ func (g *Gateway) metadata() backup.Source {
 	}
 }
 
-// examineGroups tries every etcd group. One that takes writes but is not in use, as when it was erased,
-// counts as refusing them.
+// examineGroups tries the map's group and each of the catalog's. Ledgers make one entry for all of those, and their log's group another.
 func (g *Gateway) examineGroups(ctx context.Context) []report.Group {
-	groups := make([]report.Group, len(g.Groups))
+	if !g.Cluster().OnLedgers() {
+		return g.examineEach(ctx, len(g.Groups))
+	}
+	var log report.Group
+	var wg sync.WaitGroup
+	wg.Go(func() { log = g.Groups[1].ExamineLog(ctx) })
+	groups := g.examineEach(ctx, 2)
+	for id, ledgers := stripe.Group(1), &groups[1]; int(id) < len(g.Groups)-1 && ledgers.Writable(); id++ {
+		objects, err := g.S3.Catalog.Objects(ctx, id)
+		ledgers.Objects += objects
+		if err != nil {
+			ledgers.Refusal = err.Error()
+		}
+	}
+	wg.Wait()
+	return append(groups, log)
+}
+
+// examineEach tries the first n groups. One that takes writes but is not in use, as when it was erased, counts as refusing them.
+func (g *Gateway) examineEach(ctx context.Context, n int) []report.Group {
+	groups := make([]report.Group, n)
 	fences := append([]*fence.Group{g.Map.Fence()}, g.S3.Catalog.Fences()...)
 	var wg sync.WaitGroup
-	for i, conn := range g.Groups {
+	for i, conn := range g.Groups[:n] {
 		wg.Go(func() {
 			group := conn.Examine(ctx)
 			var err error

@@ -31,6 +31,7 @@ type Conn struct {
 	*clientv3.Client
 	router   *router
 	external bool
+	log      *router // of the ledgers' log group, if the client is theirs. It only examines, and so probes nothing
 }
 
 // Dial is Connect for a caller that only uses the keys.
@@ -90,6 +91,9 @@ func newConn(group, prefix string, endpoints []*endpoint, log *slog.Logger) *Con
 func (c *Conn) Follow(latest func() *topology.Cluster) {
 	if !c.external {
 		c.router.latest.Store(&latest)
+	}
+	if c.log != nil && c.log.endpoints[0].member {
+		c.log.latest.Store(&latest)
 	}
 }
 

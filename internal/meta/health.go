@@ -102,31 +102,8 @@ func (c *Conn) Examine(ctx context.Context) report.Group {
 	written := make(chan error, 1)
 	go func() { written <- c.tryWrite(ctx) }()
 
-	endpoints := c.router.endpoints
-	g := report.Group{Name: c.router.group, External: c.external, Members: len(endpoints)}
-	led, term := false, uint64(0)
-	states, hung := c.router.askAll(ctx)
-	for i, state := range states {
-		if hung[i] && state == nil {
-			g.Hung = append(g.Hung, endpoints[i].name)
-		}
-		if state == nil || state.IsLearner {
-			g.Down = append(g.Down, endpoints[i].name)
-			continue
-		}
-		g.MembersUp, g.Used, led = g.MembersUp+1, max(g.Used, state.DbSize), led || state.Leader != 0
-		g.Up = append(g.Up, endpoints[i].name)
-		g.Crowded = g.Crowded || crowded(state)
-		if state.Leader != 0 && state.Leader == state.Header.GetMemberId() && state.RaftTerm >= term {
-			g.Leader, term = endpoints[i].name, state.RaftTerm
-		}
-		if quota := state.DbSizeQuota; quota > 0 && (g.Quota == 0 || quota < g.Quota) {
-			g.Quota = quota
-		}
-	}
-	slices.Sort(g.Up)
-	slices.Sort(g.Down)
-	slices.Sort(g.Hung)
+	g, led := c.router.survey(ctx)
+	g.External = c.external
 	if !led && c.Ready() != nil {
 		cancel() // an outage that is known already is not waited out again
 	}
@@ -138,6 +115,42 @@ func (c *Conn) Examine(ctx context.Context) report.Group {
 		g.Refusal = err.Error()
 	}
 	return g
+}
+
+// survey reports what the members say of themselves, and whether any has a leader.
+func (r *router) survey(ctx context.Context) (g report.Group, led bool) {
+	g = report.Group{Name: r.group, Members: len(r.endpoints), Ledgers: r.endpoints[0].ledger}
+	var term uint64
+	states, hung := r.askAll(ctx)
+	for i, state := range states {
+		name := r.endpoints[i].name
+		if hung[i] && state == nil {
+			g.Hung = append(g.Hung, name)
+		}
+		if g.Ledgers && state != nil {
+			noteLedger(&g, name, state)
+		}
+		if state == nil || state.IsLearner {
+			g.Down = append(g.Down, name)
+			continue
+		}
+		g.MembersUp, g.Up, led = g.MembersUp+1, append(g.Up, name), led || state.Leader != 0
+		g.Crowded = g.Crowded || crowded(state)
+		if g.Ledgers {
+			continue
+		}
+		g.Used = max(g.Used, state.DbSize)
+		if state.Leader != 0 && state.Leader == state.Header.GetMemberId() && state.RaftTerm >= term {
+			g.Leader, term = name, state.RaftTerm
+		}
+		if quota := state.DbSizeQuota; quota > 0 && (g.Quota == 0 || quota < g.Quota) {
+			g.Quota = quota
+		}
+	}
+	for _, names := range [][]string{g.Up, g.Down, g.Hung, g.Troubles} {
+		slices.Sort(names)
+	}
+	return g, led
 }
 
 // askAll gives each member's state, or nil, and whether it said that its disk hangs.

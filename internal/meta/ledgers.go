@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 	grpccreds "google.golang.org/grpc/credentials"
 
+	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/ledger/client"
@@ -31,11 +32,36 @@ func connectLedgers(c *topology.Cluster, g *topology.Group, from topology.SiteID
 		}
 		endpoints = append(endpoints, &endpoint{name: p.Name, member: true, ledger: true, local: p.Site == from, conn: conn})
 	}
+	members, err := endpointsOf(c, c.LogGroup(), from, id)
+	if err != nil {
+		return nil, fmt.Errorf("connect to etcd group %s: %w", c.LogGroup().Name, err)
+	}
 	index := slices.IndexFunc(c.Groups, func(o *topology.Group) bool { return o.Name == g.Name })
 	prefix := LedgerNamespace(stripe.Group(index - 1))
-	conn := newConn(g.Name, prefix, shuffled(endpoints), log)
+	conn := newConn(topology.LedgersGroup, prefix, shuffled(endpoints), log)
 	conn.KV = client.NewKV(pb.NewKVClient(conn.router), conn.Client, prefix)
+	conn.log = &router{group: c.LogGroup().Name, endpoints: members}
+	for _, e := range members {
+		context.AfterFunc(conn.Ctx(), func() { e.conn.Close() })
+	}
 	return conn, nil
+}
+
+// ExamineLog is Examine for the group that orders the ledgers' log, in which only they may try a write.
+func (c *Conn) ExamineLog(ctx context.Context) report.Group {
+	g, led := c.log.survey(ctx)
+	g.Log, g.External, g.Quorum = true, !c.log.endpoints[0].member, led && 2*g.MembersUp > g.Members
+	return g
+}
+
+// noteLedger adds what only a ledger says. Each may have another quota, so the figures are those of the fullest.
+func noteLedger(g *report.Group, name string, state *pb.StatusResponse) {
+	for _, why := range state.Errors {
+		g.Troubles = append(g.Troubles, name+": "+why)
+	}
+	if quota := state.DbSizeQuota; quota > 0 && float64(state.DbSize)/float64(quota) >= float64(g.Used)/float64(max(g.Quota, 1)) {
+		g.Used, g.Quota, g.Fullest = state.DbSize, quota, name
+	}
 }
 
 // DialLedger makes an idle connection to one ledger's catalog port.

@@ -169,6 +169,11 @@ func (r *router) ask(ctx context.Context, e *endpoint, tardy bool) (health, erro
 	switch {
 	case err != nil:
 		return silent, err
+	case e.ledger && state.Leader == 0 && len(state.Errors) > 0:
+		if state.IsLearner {
+			return silent, errors.New(state.Errors[0])
+		}
+		return leaderless, errors.New(state.Errors[0])
 	case state.IsLearner:
 		return silent, rpctypes.ErrGRPCNotSupportedForLearner
 	case state.Leader == 0:

@@ -118,7 +118,7 @@ func (p *Process) serve(ctx context.Context) error {
 	case topology.Ledger:
 		return server.Run(ctx, server.Config{
 			Cluster: p.Cluster, Self: p.Self, Identity: p.Identity, Dir: p.Dir, FS: p.FS, Listen: p.Listen, Log: p.Log,
-			SetHealth: p.Metrics.SetHealth,
+			SetHealth: p.Metrics.SetHealth, Export: p.Metrics.Ledger,
 		})
 	}
 	return meta.Run(ctx, meta.Config{

@@ -60,7 +60,7 @@ func Check(c *topology.Cluster, volumes map[volume.ID]*volume.Volume, s *report.
 	if err := writes.Refusal(); err != nil && !(fullAlready && errors.Is(err, stripe.ErrNoSpace)) {
 		k.refuse("Writes would be refused: %v.", err)
 	}
-	for _, g := range c.Groups {
+	for _, g := range c.Quorums() {
 		k.quorum(g)
 	}
 	for _, l := range s.CutLinks() {

@@ -51,7 +51,7 @@ func New(f Facts) *Outlook {
 			pending := strings.Split(group.Restart, ", ")
 			waits := slices.Contains(pending, "addr") || slices.Contains(pending, "proxy")
 			for _, name := range group.Names {
-				o.readdressed[name], o.oldMembers[name] = waits, slices.Contains(pending, "members")
+				o.readdressed[name], o.oldMembers[name] = waits, slices.Contains(pending, "members") || slices.Contains(pending, "ledgers")
 			}
 		}
 	}
@@ -146,11 +146,11 @@ func (o *Outlook) Votes(g *topology.Group, member *topology.Process) bool {
 	return reports && now.Has(member.Name) && o.Stays(member.Name)
 }
 
-// KnowsOldMembers names the gateways and healers that have started before some members of etcd were replaced, and cannot use the new ones.
+// KnowsOldMembers names the processes that have started before some members of etcd, or some ledgers, were replaced, and cannot use the new ones.
 func (o *Outlook) KnowsOldMembers() (names []string) {
 	for _, site := range o.Cluster.Sites {
-		for _, p := range slices.Concat(site.Gateways, site.Healers) {
-			if o.oldMembers[p.Name] {
+		for _, p := range o.Cluster.Processes() {
+			if p.Site == site.ID && o.oldMembers[p.Name] {
 				names = append(names, p.Name)
 			}
 		}

@@ -6,7 +6,7 @@ import (
 	"strings"
 )
 
-// Group is one etcd group: the cluster map's, or one of the catalog's.
+// Group is one etcd group: the cluster map's, or one of the catalog's. The ledgers are reported as one too.
 type Group struct {
 	Name      string   `json:"group"`
 	External  bool     `json:"external,omitempty"`
@@ -26,6 +26,11 @@ type Group struct {
 	Behind    string   `json:"behind,omitempty"`          // the evidence, if it has gone back in time or was erased
 	Fenced    bool     `json:"fenced,omitempty"`          // for that reason
 	Paused    bool     `json:"paused,omitempty"`          // it is fenced only while a restore runs
+
+	Ledgers  bool     `json:"ledgers,omitempty"`    // its members are, and its Objects are exact
+	Log      bool     `json:"orders_log,omitempty"` // it holds no objects, and only orders the ledgers' log
+	Troubles []string `json:"troubles,omitempty"`   // why each ledger that runs cannot commit
+	Fullest  string   `json:"fullest,omitempty"`    // the ledger that Used and Quota are of
 }
 
 // The kinds of problem that a group can have.
@@ -51,6 +56,9 @@ func (g Group) Has(member string) bool { return slices.Contains(g.Up, member) }
 
 // Problems gives what stops the group now, or else what will if nothing is done.
 func (g Group) Problems() (problems []Problem) {
+	if g.Ledgers {
+		return g.ledgerProblems()
+	}
 	add := func(kind Kind, severity Severity, action, format string, args ...any) {
 		text := "Metadata group " + g.Name + " " + fmt.Sprintf(format, args...)
 		problems = append(problems, Problem{Kind: kind, Severity: severity, Subject: g.Name, Text: text, Action: action})

@@ -1,6 +1,9 @@
 package topology
 
-import "hash/crc32"
+import (
+	"hash/crc32"
+	"slices"
+)
 
 // Ledgers are the processes that each keep the whole catalog. With them, a catalog group is only a range of their keys,
 // and the first group's etcd members only put their log in order.
@@ -22,6 +25,17 @@ func (c *Cluster) OnLedgers() bool { return len(c.Ledgers.Members) > 0 }
 
 // LogGroup is the etcd group that orders the ledgers' log.
 func (c *Cluster) LogGroup() *Group { return c.Groups[1] }
+
+// LedgersGroup is the name under which the ledgers are reported beside the etcd groups.
+const LedgersGroup = "ledgers"
+
+// Quorums are the sets of processes that each work only while most of them do: the etcd groups, and the ledgers.
+func (c *Cluster) Quorums() []*Group {
+	if !c.OnLedgers() {
+		return c.Groups
+	}
+	return append(slices.Clip(c.Groups), &Group{Name: LedgersGroup, Members: c.Ledgers.Members})
+}
 
 // LedgerNumber tells a ledger from the others of its site, in their log. It follows from the name, so that adding or
 // removing one renumbers nothing.

@@ -17,7 +17,9 @@ const (
 	foldField   = 1000 // a number and the delimiter
 	totalsField = 1001 // empty
 
+	// It ends early, with More, once it is this large.
 	mostPageEntries = 10_000
+	mostPageBytes   = 16 << 20
 )
 
 func pageSize(limit int64) int {
@@ -45,10 +47,11 @@ func hasForm(q *pb.RangeRequest) bool { return len(q.ProtoReflect().GetUnknown()
 
 // readInForm is read for a range that hasForm.
 func (t *txn) readInForm(q *pb.RangeRequest) *pb.RangeResponse {
-	answer := &pb.RangeResponse{Header: t.header}
+	answer, size := &pb.RangeResponse{Header: t.header}, 0
 	add := func(found *mvccpb.KeyValue) bool {
-		if answer.More = len(answer.Kvs) == pageSize(q.Limit); !answer.More {
-			answer.Kvs, answer.Count = append(answer.Kvs, found), answer.Count+1
+		answer.More = len(answer.Kvs) == pageSize(q.Limit) || size >= mostPageBytes
+		if !answer.More {
+			answer.Kvs, answer.Count, size = append(answer.Kvs, found), answer.Count+1, size+len(found.Key)+len(found.Value)
 		}
 		return !answer.More
 	}

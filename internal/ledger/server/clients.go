@@ -61,6 +61,9 @@ func (s *server) admit(ctx context.Context, caller *topology.Process, request an
 
 // admitHealer allows what the rules of any one catalog group do.
 func (s *server) admitHealer(ctx context.Context, healer *topology.Process, request any) (err error) {
+	if _, grant := request.(*pb.LeaseGrantRequest); grant { // it needs none here, and could take all that there are
+		return access.ErrDenied
+	}
 	gate := access.Gate{
 		Caller: healer.Name, Rules: catalog.HealerRules(healer.Site),
 		Unwrap: func(_, stored []byte) ([]byte, bool) { return stored, true },

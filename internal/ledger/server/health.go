@@ -3,10 +3,23 @@ package server
 import (
 	"context"
 	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
+
+	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/ops/metrics"
+)
+
+// Whatever holds a ledger up, be it its disk, a link or a long way to catch up, shows in how long an entry of its own takes.
+// While one is late, so are the answers to probes, and clients go to another ledger if there is a prompt one.
+const (
+	pulseEvery = time.Second
+	lateAfter  = 500 * time.Millisecond
+	stuckAfter = 3 * time.Second
+	recheck    = 20 * time.Millisecond
 )
 
 var (
@@ -14,32 +27,80 @@ var (
 	errStranded   = errors.New("it was away for longer than the others keep their log")
 	errCutOff     = errors.New("it hears too few of the other ledgers")
 	errNoLog      = errors.New("the etcd group that orders its log has no leader that it can reach")
+	errStuck      = errors.New("its entries are not applied; check its disk and its processors")
 )
 
-// serving is nil once the ledger answers reads from what it has.
-func (s *server) serving() error {
-	if _, err := s.ledger.Local(); err == nil {
-		return nil
-	} else if s.ledger.Status().Stranded {
-		return errStranded
-	}
-	return errCatchingUp
+// vitals outlast any one run of the ledger.
+type vitals struct {
+	room
+	asked atomic.Pointer[time.Time] // when it began to wait for its own entry; nil while it does not
+	state atomic.Pointer[func() metrics.Ledger]
 }
 
-// health is nil while it can commit too.
+func newVitals(c Config) *vitals {
+	v := &vitals{room: room{others: map[string]byte{}}}
+	c.Export(func() (state metrics.Ledger) {
+		if running := v.state.Load(); running != nil {
+			state = (*running)()
+		}
+		state.Used, state.Quota = v.own()
+		return state
+	})
+	return v
+}
+
+// watchVitals works until ctx ends.
+func (s *server) watchVitals(ctx context.Context) error {
+	l := s.ledger
+	s.state.Store(new(func() metrics.Ledger {
+		now := l.Status()
+		return metrics.Ledger{Applied: now.Applied.Index, Unapplied: now.End.Index - min(now.Applied.Index, now.End.Index), Waiting: now.Waiting}
+	}))
+	defer s.asked.Store(nil)
+	select {
+	case <-l.Ready():
+	case <-ctx.Done():
+	}
+	var jobs sync.WaitGroup
+	jobs.Go(func() { pace.Every(ctx, measureEvery, s.measureRoom) })
+	jobs.Go(func() { s.makeRoom(ctx) })
+	pace.Every(ctx, pulseEvery, func() {
+		s.asked.CompareAndSwap(nil, new(time.Now()))
+		if _, err := l.Latest(ctx); err == nil {
+			s.asked.Store(nil)
+		}
+	})
+	jobs.Wait()
+	return nil
+}
+
+func (v *vitals) waited() time.Duration {
+	if since := v.asked.Load(); since != nil {
+		return time.Since(*since)
+	}
+	return 0
+}
+
+// health is nil while the ledger can commit.
 func (s *server) health() error {
-	switch {
+	_, unready := s.ledger.Local()
+	switch now := s.ledger.Status(); {
 	case !s.etcd.Leads():
 		return errNoLog
-	case s.ledger.Status().Stranded:
+	case now.Stranded:
 		return errStranded
-	case !s.ledger.Connected():
+	case !now.Connected:
 		return errCutOff
+	case unready != nil:
+		return errCatchingUp
+	case s.waited() > stuckAfter:
+		return errStuck
 	}
-	return s.serving()
+	return nil
 }
 
-// probed answers the clients' probes in etcd's terms: a ledger that cannot commit has no leader.
+// probed answers the clients' probes in etcd's terms. A ledger that cannot commit has no leader, and one that answers
+// nothing yet is a learner.
 type probed struct {
 	pb.UnimplementedMaintenanceServer
 	*server
@@ -47,12 +108,17 @@ type probed struct {
 
 func (p probed) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResponse, error) {
 	p.door().StateFormats(ctx)
-	if err := p.serving(); err != nil {
-		return nil, status.Error(codes.Unavailable, err.Error())
+	for p.waited() > lateAfter && p.health() == nil {
+		if err := pace.Sleep(ctx, recheck); err != nil {
+			return nil, err
+		}
 	}
-	state := new(pb.StatusResponse)
-	if p.health() == nil {
-		state.Leader = 1
+	_, unready := p.ledger.Local()
+	state := &pb.StatusResponse{Leader: 1, IsLearner: unready != nil}
+	if err := p.health(); err != nil {
+		state.Leader, state.Errors = 0, []string{err.Error()}
 	}
+	state.DbSize, state.DbSizeQuota = p.own()
+	state.DbSizeInUse = state.DbSizeQuota * int64(p.ofMajority(p.Cluster().Ledgers.Members)) / 100 // which clients hold against the soft limit
 	return state, nil
 }

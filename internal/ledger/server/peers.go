@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -16,7 +17,8 @@ import (
 )
 
 // A ledger reports to each peer up to a thousand times a second, over a billed link. So reports go on a stream that
-// has no answers, and one that has not left yet gives way to the next.
+// has no answers, and one that has not left yet gives way to the next. Each begins with how full its sender is, in
+// percent. An empty one repeats the last.
 
 // peerMessage is all that ledgers send each other, and no client sends one.
 type peerMessage = wrapperspb.BytesValue
@@ -37,11 +39,15 @@ var peerService = grpc.ServiceDesc{
 func (s *server) receive(stream grpc.ServerStream) error {
 	ctx := stream.Context()
 	from, err := s.door().Caller(ctx)
-	for err == nil {
+	for last := []byte{0}; err == nil; {
 		var m peerMessage
-		if err = stream.RecvMsg(&m); err == nil {
-			err = s.ledger.Receive(ctx, IDOf(from), m.Value)
+		if err = stream.RecvMsg(&m); err != nil {
+			break
+		} else if len(m.Value) > 0 {
+			last = m.Value
 		}
+		s.room.hear(from.Name, last[0])
+		err = s.ledger.Receive(ctx, IDOf(from), last[1:])
 	}
 	return err
 }
@@ -61,6 +67,7 @@ func (s *server) supply(stream grpc.ServerStream) error {
 // peers is a ledger.Peers.
 type peers struct {
 	config  Config
+	room    *room
 	ctx     context.Context
 	end     context.CancelFunc
 	senders sync.WaitGroup
@@ -75,9 +82,9 @@ type link struct {
 	next chan []byte // the report that has not left yet
 }
 
-func newPeers(c Config) *peers {
+func newPeers(c Config, r *room) *peers {
 	ctx, end := context.WithCancel(context.Background())
-	return &peers{config: c, ctx: ctx, end: end, links: map[string]*link{}}
+	return &peers{config: c, room: r, ctx: ctx, end: end, links: map[string]*link{}}
 }
 
 // close comes after the last Send and Fetch.
@@ -121,7 +128,7 @@ func (p *peers) Send(to consensus.ID, message []byte) {
 	case <-l.next:
 	default:
 	}
-	l.next <- message
+	l.next <- append([]byte{p.room.percent()}, message...)
 }
 
 // stream sends reports until that fails.
@@ -129,6 +136,7 @@ func (l *link) stream(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var out grpc.ClientStream
+	var last []byte
 	for err := error(nil); err == nil; {
 		select {
 		case <-ctx.Done():
@@ -139,7 +147,11 @@ func (l *link) stream(ctx context.Context) {
 					return
 				}
 			}
-			err = out.SendMsg(wrapperspb.Bytes(message))
+			var m peerMessage
+			if !bytes.Equal(message, last) {
+				m.Value, last = message, message
+			}
+			err = out.SendMsg(&m)
 		}
 	}
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
 	"github.com/regrow-archive/regrow/internal/meta"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/ops/metrics"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
@@ -37,6 +38,8 @@ type Config struct {
 	Listen    func(addr string) (net.Listener, error)
 	SetHealth func(check func() error)
 	Log       *slog.Logger
+
+	Export func(func() metrics.Ledger)
 }
 
 type server struct {
@@ -44,6 +47,7 @@ type server struct {
 	ledger *ledger.Ledger
 	etcd   *meta.Conn // the group that orders the log
 	peers  *peers
+	*vitals
 }
 
 // IDOf names a ledger in the log.
@@ -56,7 +60,8 @@ func Run(ctx context.Context, c Config) (err error) {
 	if c.FS == nil {
 		c.FS = vfs.Default
 	}
-	s := &server{Config: c, peers: newPeers(c)}
+	s := &server{Config: c, vitals: newVitals(c)}
+	s.peers = newPeers(c, &s.room)
 	defer s.peers.close()
 	cluster := c.Cluster()
 	if s.etcd, err = meta.ConnectEtcd(cluster, cluster.LogGroup(), c.Self.Site, c.Identity, c.Log); err != nil {
@@ -104,5 +109,6 @@ func (s *server) serve(ctx context.Context) error {
 	jobs.Go(func() error { return s.ledger.Run(ctx) })
 	jobs.Go(func() error { return calls.Serve(ctx, inside, s.Identity, s.Log) })
 	jobs.Go(func() error { return s.serveCatalog(ctx, clients) })
+	jobs.Go(func() error { return s.watchVitals(ctx) })
 	return jobs.Wait()
 }

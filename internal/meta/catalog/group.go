@@ -18,6 +18,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/ledger/client"
+	"github.com/regrow-archive/regrow/internal/ledger/kv"
 	"github.com/regrow-archive/regrow/internal/meta/fence"
 )
 
@@ -187,7 +188,7 @@ func (g *group) repeat(ctx context.Context, t txn) (_ *clientv3.TxnResponse, los
 			switch {
 			case err == nil:
 				return a.TxnResponse, lost || awaited > 0, nil
-			case errors.Is(err, rpctypes.ErrRequestTooLarge), errors.Is(err, rpctypes.ErrTooManyOps):
+			case errors.Is(err, rpctypes.ErrRequestTooLarge), errors.Is(err, rpctypes.ErrTooManyOps), errors.Is(err, kv.ErrTooBroad):
 				return nil, lost || awaited > 0, fmt.Errorf("%w: %v", ErrInvalid, err)
 			case errors.Is(err, rpctypes.ErrTooManyRequests): // which is refused before it is logged. To ask often would prolong it
 				backOff = min(2*backOff, late)

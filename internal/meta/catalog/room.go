@@ -20,8 +20,10 @@ func (c *Catalog) RequireRoom(full func(stripe.Group) bool) { c.full = full }
 func (c *Catalog) Room(bucket, key string) error { return c.room(c.Group(bucket, key)) }
 
 func (c *Catalog) room(g stripe.Group) error {
-	if c.full != nil && c.full(g) {
-		return fmt.Errorf("%w (group %d): delete objects, or have the operator raise its quota", ErrFull, g)
+	if c.full == nil || !c.full(g) {
+		return nil
+	} else if c.home().ledger != nil {
+		return fmt.Errorf("%w: delete objects, or have the operator give its ledgers more room", ErrFull)
 	}
-	return nil
+	return fmt.Errorf("%w (group %d): delete objects, or have the operator raise its quota", ErrFull, g)
 }

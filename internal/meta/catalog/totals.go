@@ -61,7 +61,7 @@ func (c *Catalog) Objects(ctx context.Context, group stripe.Group) (n int64, _ e
 	return n, err
 }
 
-// measure fills in a bucket's usage in the group, as far as it gets. The objects come before the open uploads, so one that is
+// measure fills in a bucket's usage in the group. The objects come before the open uploads, so one that is
 // completed meanwhile may be missed, but does not count twice.
 func (g *group) measure(ctx context.Context, how consistency, bucket string, into *usageRecord) error {
 	if g.ledger == nil {
@@ -75,15 +75,14 @@ func (g *group) measure(ctx context.Context, how consistency, bucket string, int
 	if err != nil {
 		return err
 	}
-	into.Objects, into.Bytes = u.Objects, u.Bytes
 	parts, err := g.openParts(ctx, seen.revision, bucket)
-	if err == nil || parts > into.Parts {
-		into.Parts = parts
+	if err == nil {
+		*into = usageRecord{u.Objects, u.Bytes, parts}
 	}
 	return err
 }
 
-// openParts adds up the bytes in a bucket's open uploads. After an error it gives those that it had counted.
+// openParts adds up the bytes in a bucket's open uploads.
 func (g *group) openParts(ctx context.Context, since int64, bucket string) (bytes int64, _ error) {
 	seen, err := g.readSince(ctx, since, one(copySpace+bucket))
 	if err != nil {
@@ -102,7 +101,7 @@ func (g *group) openParts(ctx context.Context, since int64, bucket string) (byte
 	}
 	for some := range slices.Chunk(accounts, maxOps-maxGuards) {
 		if seen, err = g.totals().readSince(ctx, since, some...); err != nil {
-			return bytes, err
+			return 0, err
 		}
 		for i := range some {
 			u, _ := usageIn(seen.first(i))

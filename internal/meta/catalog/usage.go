@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/regrow-archive/regrow/internal/base/units"
 )
@@ -45,6 +46,7 @@ func (c *Catalog) Usage(ctx context.Context) (map[string]Usage, error) {
 type gauge struct {
 	mu            sync.Mutex
 	guess, quorum cached[*survey]
+	guessed       cached[*survey] // the last guess that has ended
 }
 
 // survey is one reading of every group's figure, which all callers within a second share.
@@ -66,7 +68,11 @@ func (c *Catalog) FitsCompleted(ctx context.Context, bucket string, quota, bytes
 }
 
 func (c *Catalog) fits(ctx context.Context, bucket string, quota, bytes int64, withParts bool) error {
-	if quota == 0 || c.survey(ctx, local, bucket).fits(quota, bytes, withParts) == nil {
+	if quota == 0 {
+		return nil
+	}
+	// One slow etcd group must not stop the writes to the others.
+	if guess := c.survey(ctx, local, bucket); guess.fits(quota, bytes, withParts) == nil && (guess.err == nil || c.home().ledger == nil) {
 		return nil
 	}
 	s := c.survey(ctx, linearizable, bucket)
@@ -88,8 +94,9 @@ func (s *survey) fits(quota, bytes int64, withParts bool) error {
 	return nil
 }
 
-// survey waits for the one that began in the last second, or makes one. In a local one a group that is slow keeps its
-// last word. Otherwise it counts for nothing.
+// survey gives the one that is under way or began in the last second, or makes one. A local one that takes long, as with
+// many open uploads, goes on while callers use the one before. In that, a group that fails keeps its last word. Otherwise it
+// counts for nothing.
 func (c *Catalog) survey(ctx context.Context, how consistency, bucket string) *survey {
 	m := new(gauge)
 	if known, found := c.gauges.Get(bucket); found {
@@ -97,28 +104,48 @@ func (c *Catalog) survey(ctx context.Context, how consistency, bucket string) *s
 	} else if first, raced, _ := c.gauges.PeekOrAdd(bucket, m); raced {
 		m = first
 	}
-	last, limit := &m.quorum, c.home().patience
+	last, limit, now := &m.quorum, c.home().patience, c.now()
 	if how == local {
-		last, limit = &m.guess, peekFor
+		last = &m.guess
+	}
+	if how == local && c.home().ledger == nil {
+		limit = peekFor
 	}
 	m.mu.Lock()
-	before, shared := last.value, last.fresh(c.now())
-	if !shared {
-		*last = cached[*survey]{&survey{done: make(chan struct{}), groups: make([]usageRecord, len(c.groups))}, c.now()}
+	if last.value == nil || last.value.ended() && !last.fresh(now) {
+		s := &survey{done: make(chan struct{}), groups: make([]usageRecord, len(c.groups))}
+		if how == local && last.value != nil {
+			m.guessed = *last
+			copy(s.groups, last.value.groups)
+		}
+		*last = cached[*survey]{s, now}
+		go c.take(context.WithoutCancel(ctx), s, how, bucket, limit) // others will go by the result
 	}
-	s := last.value
+	s, began, before := last.value, last.read, m.guessed
 	m.mu.Unlock()
-	if shared {
-		<-s.done
-		return s
+	if how == local && !s.ended() && before.value != nil && now.Sub(before.read).Abs() < 2*limit {
+		select {
+		case <-s.done:
+		case <-time.After(min(peekFor, peekFor-now.Sub(began))):
+			return before.value
+		}
 	}
+	<-s.done
+	return s
+}
+
+func (c *Catalog) take(ctx context.Context, s *survey, how consistency, bucket string, limit time.Duration) {
 	defer close(s.done)
-	if before != nil && how == local {
-		<-before.done
-		copy(s.groups, before.groups)
-	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), limit) // others will go by the result
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	s.err = c.eachGroup(func(g *group) error { return g.measure(ctx, how, bucket, &s.groups[g.id]) })
-	return s
+}
+
+func (s *survey) ended() bool {
+	select {
+	case <-s.done:
+		return true
+	default:
+		return false
+	}
 }

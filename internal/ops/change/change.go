@@ -258,6 +258,10 @@ func (r *reviewer) checkProxies() {
 
 // checkQuota guards against a wrong unit. A group that starts above its quota takes no change, and the map none that would undo this.
 func (r *reviewer) checkQuota() {
+	now, _ := r.now.Group(&topology.Group{Name: topology.LedgersGroup})
+	if is := r.Is.Ledgers.Capacity; is < r.Was.Ledgers.Capacity && now.Used >= topology.SoftLimit(is) {
+		r.refuse("The ledgers hold %s, and with a capacity of %s they would refuse new objects. Choose a larger one.", units.Bytes(now.Used), units.Bytes(is))
+	}
 	for _, g := range r.Is.Groups {
 		switch now, _ := r.now.Group(g); {
 		case r.Is.Quota >= r.Was.Quota || len(g.Members) == 0:
@@ -273,7 +277,7 @@ func (r *reviewer) checkQuota() {
 
 func (r *reviewer) checkRemovals() {
 	for _, name := range r.Abandon {
-		if was := r.Was.Process(name); was == nil || was.Role == topology.Meta || r.Is.Process(name) != nil {
+		if was := r.Was.Process(name); was == nil || was.Role == topology.Meta || was.Role == topology.Ledger || r.Is.Process(name) != nil {
 			r.refuse("--abandon names %s, which is not a node that this file removes, nor such a gateway or healer.", name)
 		}
 	}
@@ -367,7 +371,7 @@ func (r *reviewer) checkWindows() {
 // checkGroups keeps a majority of each etcd group running, and known to its clients. Without the map, this may be the way to get one back.
 func (r *reviewer) checkGroups() {
 	unaware := slices.DeleteFunc(r.now.KnowsOldMembers(), func(name string) bool { return r.Is.Process(name) == nil })
-	for _, g := range r.Was.Groups {
+	for _, g := range r.Was.Quorums() {
 		seen, reports := r.now.Group(g)
 		stay, leave := 0, 0
 		for _, m := range g.Members {

@@ -66,7 +66,9 @@ func Margin(margin int) string {
 
 // Objects writes a metadata group's count of objects, which is not known without its quorum.
 func Objects(g report.Group) string {
-	if !g.Quorum {
+	if g.Log {
+		return "-"
+	} else if !g.Quorum {
 		return unknown
 	}
 	return units.Count(g.Objects)

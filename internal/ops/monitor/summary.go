@@ -154,6 +154,8 @@ func GroupState(g report.Group) string {
 		return "full"
 	case !g.Writable():
 		return "takes no writes"
+	case g.Log:
+		return "orders the ledgers' log"
 	}
 	return "takes writes"
 }

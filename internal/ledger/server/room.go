@@ -1,0 +1,97 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+)
+
+// A delete is a write, and a ledger whose SSD is full stops. So gateways add nothing to the catalog once it has passed
+// topology.SoftLimit, which they learn from their probes. That goes by the fullest ledger that a majority needs: junk on one
+// SSD does not stop the archive, and one large SSD does not let the others fill up.
+
+const (
+	measureEvery = time.Second
+	// Pebble frees the room of deleted rows only as later writes push it to, and a full catalog gets few.
+	compactAfter = 10 * time.Second
+	compactRest  = 9 // times as long as the last one took
+)
+
+// room is how full the ledgers' disks are.
+type room struct {
+	mu          sync.Mutex
+	used, quota int64
+	others      map[string]byte // each one's last word, in percent
+}
+
+func (r *room) own() (used, quota int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.used, r.quota
+}
+
+func (r *room) percent() byte {
+	used, quota := r.own()
+	return byte(min(100*used/max(quota, 1), 100))
+}
+
+func (r *room) hear(from string, percent byte) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.others[from] = percent
+}
+
+// ofMajority gives the percentage that a majority stay within. A ledger that has said nothing counts as this one does.
+func (r *room) ofMajority(ledgers []*topology.Process) byte {
+	all := slices.Repeat([]byte{r.percent()}, len(ledgers))
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i, p := range ledgers {
+		if percent, heard := r.others[p.Name]; heard {
+			all[i] = percent
+		}
+	}
+	slices.Sort(all)
+	return all[len(all)/2]
+}
+
+// measureRoom takes the capacity in the cluster file, or what the disk has left if that is less.
+func (s *server) measureRoom() {
+	store, err := s.ledger.Local()
+	if err != nil {
+		return
+	}
+	bytes, err := store.DiskBytes()
+	if err != nil {
+		return // and the ledger stops
+	}
+	used, quota := int64(bytes+s.ledger.Status().LogBytes), s.Cluster().Ledgers.Capacity
+	if disk, err := s.FS.GetDiskUsage(s.Dir); err == nil {
+		quota = min(quota, used+int64(disk.AvailBytes))
+	}
+	s.room.mu.Lock()
+	defer s.room.mu.Unlock()
+	s.room.used, s.room.quota = used, quota
+}
+
+// makeRoom compacts a store that is past its soft limit, and has changed since the last time.
+func (s *server) makeRoom(ctx context.Context) {
+	var compacted int64 // a revision
+	for rest := compactAfter; pace.Sleep(ctx, rest) == nil; {
+		rest = compactAfter
+		store, err := s.ledger.Local()
+		if used, quota := s.room.own(); err != nil || used < topology.SoftLimit(quota) || store.Revision() == compacted {
+			continue
+		}
+		began := time.Now()
+		compacted = store.Revision()
+		if err := store.Compact(ctx); err != nil && ctx.Err() == nil {
+			s.Log.Warn("cannot compact the store", "error", err)
+		}
+		rest = max(rest, compactRest*time.Since(began))
+	}
+}

@@ -1,0 +1,164 @@
+package ledger_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/md5"
+	"encoding/base64"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"strings"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/meta"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/test/fixture"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+func TestEachRoleMayAskALedgerOnlyWhatItNeeds(t *testing.T) {
+	labtest.Simulate(t, small+" --catalog-groups 2", func(t *testing.T, c *labtest.Cluster) {
+		c.Must(put(t.Context(), c.Clients[0], "k", "text", nil))
+		type request func(context.Context, *clientv3.Client) error
+		do := func(op clientv3.Op) request {
+			return func(ctx context.Context, catalog *clientv3.Client) error {
+				_, err := catalog.Do(ctx, op)
+				return err
+			}
+		}
+		for name, r := range map[string]struct {
+			request
+			allowed string
+		}{
+			"read objects":    {do(clientv3.OpGet("o", clientv3.WithPrefix())), "a-gateway1 a-healer1"},
+			"read S3 keys":    {do(clientv3.OpGet("k", clientv3.WithPrefix())), "a-gateway1"},
+			"put a record":    {do(clientv3.OpPut("z", "")), "a-gateway1"},
+			"drop a record":   {do(clientv3.OpDelete("o-absent")), "a-gateway1"},
+			"lift tombstones": {do(clientv3.OpDelete("m-absent", clientv3.WithPrefix())), "a-gateway1"},
+			"take a lease": {func(ctx context.Context, catalog *clientv3.Client) error {
+				_, err := catalog.Grant(ctx, 5)
+				return err
+			}, "a-gateway1"},
+		} {
+			for _, caller := range []string{"a-gateway1", "a-healer1", "ledger-4", "map-1"} {
+				identity, file := fixture.Stolen(c, caller)
+				for _, group := range file.Groups[1:] {
+					catalog, err := meta.Dial(file, group, 0, identity, slog.New(slog.DiscardHandler))
+					c.Must(err)
+					ctx, cancel := context.WithTimeout(t.Context(), time.Second/2)
+					if err := r.request(ctx, catalog); (err == nil) != strings.Contains(r.allowed, caller) {
+						t.Errorf("%s asks to %s in %s: %v", caller, name, group.Name, err)
+					}
+					cancel()
+					catalog.Close()
+				}
+			}
+		}
+		// The log has the S3 keys, and only a ledger may have it.
+		for _, caller := range []string{"a-node001", "a-healer1", "a-gateway1", "console"} {
+			identity, file := fixture.Stolen(c, caller)
+			conn, err := meta.DialLedger(func() *topology.Cluster { return file }, 0, identity, "ledger-4")
+			c.Must(err)
+			err = conn.Invoke(t.Context(), "/regrow.Ledger/Supply", wrapperspb.Bytes(nil), new(wrapperspb.BytesValue))
+			if conn.Close(); status.Code(err) != codes.PermissionDenied {
+				t.Errorf("%s asks for the log: %v", caller, err)
+			}
+		}
+	})
+}
+
+func TestDeletingAThousandKeysTakesSixRoundTrips(t *testing.T) {
+	const roundTrip = 30 * time.Millisecond
+	labtest.Simulate(t, small, func(t *testing.T, c *labtest.Cluster) {
+		objects, batch := make([]load.Object, 1000), []byte("<Delete>")
+		for i := range objects {
+			objects[i] = load.Object{Key: fmt.Sprintf("tiles/%04d", i), Size: 10}
+			batch = fmt.Appendf(batch, "<Object><Key>%s</Key></Object>", objects[i].Key)
+		}
+		c.Must(c.Clients.PutAll(t.Context(), objects, load.Batch{Workers: 100}).Err())
+		batch = append(batch, "</Delete>"...)
+		sum, began := md5.Sum(batch), time.Now()
+		answer, err := c.At("d")[0].Do(t.Context(), load.Request{ // the log's leader is elsewhere
+			Method: http.MethodPost, Query: url.Values{"delete": {""}}, Body: bytes.NewReader(batch), Size: int64(len(batch)),
+			Header: http.Header{"Content-Md5": {base64.StdEncoding.EncodeToString(sum[:])}},
+		})
+		c.Must(err)
+		defer answer.Body.Close()
+		result, _ := io.ReadAll(answer.Body)
+		trips := float64(time.Since(began)) / float64(roundTrip)
+		t.Logf("it took %.1f round trips", trips)
+		left, err := c.Clients[0].List(t.Context(), "")
+		if deleted := bytes.Count(result, []byte("<Deleted>")); trips > 6 || deleted != len(objects) || len(left) > 0 || err != nil {
+			t.Errorf("%d were deleted in %.1f round trips, and %d are left, %v", deleted, trips, len(left), err)
+		}
+		if n := ledgers(c.Status()).Objects; n != 0 {
+			t.Errorf("the status counts %d objects", n)
+		}
+	})
+}
+
+func TestDeletesGoOnWhenMostLedgersAreFull(t *testing.T) {
+	labtest.Simulate(t, small, func(t *testing.T, c *labtest.Cluster) {
+		ctx := t.Context()
+		writes := func(want int) {
+			t.Helper()
+			time.Sleep(2 * time.Second)
+			for i, via := range c.Clients {
+				if err := put(ctx, via, fmt.Sprint(want, "/", i), "text", nil); load.StatusOf(err) != want || want == 0 && err != nil {
+					t.Errorf("gateway %d answers a PUT with %v, want status %d", i, err, want)
+				}
+			}
+		}
+		c.Sim.Disk("ledger-2").SetCrowded(true)
+		c.Sim.Disk("ledger-3").SetCrowded(true)
+		writes(0)
+		if s := c.Status(); !strings.Contains(problem(s, report.QuotaLow, "ledgers"), "has used 100%") || ledgers(s).Objects != int64(len(c.Clients)) {
+			t.Errorf("the status has %+v", s.Problems)
+		}
+		c.Sim.Disk("ledger-4").SetCrowded(true)
+		writes(http.StatusInsufficientStorage)
+		if s := c.Status(); problem(s, report.QuotaFull, "ledgers") == "" {
+			t.Errorf("the status has %+v", s.Problems)
+		}
+		for i, via := range c.Clients {
+			c.Must(via.Delete(ctx, fmt.Sprint("0/", i)))
+		}
+		c.Sim.Disk("ledger-4").SetCrowded(false)
+		writes(0)
+	})
+}
+
+func TestTheStatusSaysWhatTheLedgersWaitFor(t *testing.T) {
+	labtest.Simulate(t, small, func(t *testing.T, c *labtest.Cluster) {
+		c.Lab("kill", "ledger-1")
+		c.Await("a ledger is down", func(s *report.Status) bool {
+			return s.Healthy && strings.Contains(problem(s, report.MemberDown, "ledgers"), "Down: ledger-1")
+		})
+		c.Lab("kill", "ledger-5")
+		if _, err := c.Try("maintenance", "c", "--for", "1h"); err == nil || !strings.Contains(err.Error(), "ledgers would have no quorum") {
+			t.Errorf("maintenance of a third ledger's site: %v", err)
+		}
+		c.Lab("start", "ledger-1", "ledger-5")
+		awaitAllLedgers(c)
+
+		c.Lab("kill", logMembers(c)[:3]...)
+		c.Await("the log has no quorum", func(s *report.Status) bool {
+			return !s.Healthy && problem(s, report.NoQuorum, logGroup) != "" &&
+				strings.Contains(problem(s, report.NoQuorum, "ledgers"), "orders its log has no leader")
+		})
+		c.Lab("start", logMembers(c)...)
+		awaitAllLedgers(c)
+		c.Must(put(t.Context(), c.Clients[0], "k", "text", nil))
+	})
+}
