@@ -32,7 +32,8 @@ var peerService = grpc.ServiceDesc{
 	ServiceName: "regrow.Ledger", HandlerType: (*any)(nil),
 	Streams: []grpc.StreamDesc{
 		{StreamName: "Reports", ClientStreams: true, Handler: func(s any, in grpc.ServerStream) error { return s.(*server).receive(in) }},
-		{StreamName: "Supply", Handler: func(s any, in grpc.ServerStream) error { return s.(*server).supply(in) }},
+		// gRPC puts no interceptor before a stream that flows in neither direction.
+		{StreamName: "Supply", ServerStreams: true, Handler: func(s any, in grpc.ServerStream) error { return s.(*server).supply(in) }},
 	},
 }
 

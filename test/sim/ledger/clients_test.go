@@ -106,7 +106,8 @@ func (w *witnesses) race(key string) {
 			}
 		})
 	}
-	if racers.Wait(); winners.Load() > 1 {
+	racers.Wait()
+	if winners.Load() > 1 {
 		w.t.Errorf("%d clients were told that they had created %s", winners.Load(), key)
 	}
 }

@@ -70,10 +70,13 @@ func TestEachRoleMayAskALedgerOnlyWhatItNeeds(t *testing.T) {
 			identity, file := fixture.Stolen(c, caller)
 			conn, err := meta.DialLedger(func() *topology.Cluster { return file }, 0, identity, "ledger-4")
 			c.Must(err)
-			err = conn.Invoke(t.Context(), "/regrow.Ledger/Supply", wrapperspb.Bytes(nil), new(wrapperspb.BytesValue))
-			if conn.Close(); status.Code(err) != codes.PermissionDenied {
-				t.Errorf("%s asks for the log: %v", caller, err)
+			for _, method := range []string{"Supply", "Reports"} {
+				err := conn.Invoke(t.Context(), "/regrow.Ledger/"+method, wrapperspb.Bytes(nil), new(wrapperspb.BytesValue))
+				if status.Code(err) != codes.PermissionDenied {
+					t.Errorf("%s calls %s: %v", caller, method, err)
+				}
 			}
+			conn.Close()
 		}
 	})
 }
