@@ -148,11 +148,9 @@ func (o *Outlook) Votes(g *topology.Group, member *topology.Process) bool {
 
 // KnowsOldMembers names the processes that have started before some members of etcd, or some ledgers, were replaced, and cannot use the new ones.
 func (o *Outlook) KnowsOldMembers() (names []string) {
-	for _, site := range o.Cluster.Sites {
-		for _, p := range o.Cluster.Processes() {
-			if p.Site == site.ID && o.oldMembers[p.Name] {
-				names = append(names, p.Name)
-			}
+	for _, p := range o.Cluster.Processes() {
+		if p.Role != topology.Node && o.oldMembers[p.Name] { // a node has no such client, whatever it says
+			names = append(names, p.Name)
 		}
 	}
 	return names
