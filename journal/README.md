@@ -58,6 +58,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 
 | entry | decision |
 |---|---|
+| [blackouts](blackouts.md) | Once a dead node is back, those that died with it have another `dead_after` before the links are used for them. |
 | [peer-health](peer-health.md) | A node's absences add up in one account, which neither a brief return nor a new leader resets. |
 | [node-state](node-state.md) | One struct holds the facts about a node, from its disk to the status. Its one word is only for display. |
 | [busy-or-sick](busy-or-sick.md) | A node is judged beside its peers, so that overload is not taken for failure. |

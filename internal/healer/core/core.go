@@ -25,6 +25,7 @@ type Core struct {
 	sites      []*health.Peer
 	unled      map[topology.SiteID]*unledSite
 	catchingUp map[topology.NodeID]time.Time // other sites' nodes, likewise
+	outages    map[topology.NodeID]outage
 	unverified map[volume.ID][]mark
 	lastMark   uint64
 	sizes      map[volume.ID]size
@@ -112,6 +113,7 @@ func (e MapChanged) applyTo(c *Core) {
 func (Tick) applyTo(c *Core) {
 	c.stale = false
 	c.judge()
+	c.noteReturns()
 	// Until each peer has been polled, it would look absent, and the last leader's targets would be given up.
 	c.history.begun = c.history.begun || c.allPolled()
 	if !c.history.begun {

@@ -1,0 +1,22 @@
+package schedule
+
+import (
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+)
+
+// GainsByAwaiting says that a job would send less between sites once some dead positions are back, and that it is safe to count on
+// them: its other lasting losses leave it volume.SafeMargin.
+func (job *Job) GainsByAwaiting(returning code.Set) bool {
+	wanted, later := job.wanted.Intersect(job.Unusable), job.Unusable.Minus(returning).Minus(job.Absent)
+	if returning.Empty() || wanted.Empty() || job.from.Code().Margin(later) < volume.SafeMargin {
+		return false
+	}
+	planner := job.site.Plans.For(job.site.Cluster, job.site.ID, job.from.Volume)
+	plan := planner.Plan(wanted, job.Unusable)
+	if plan == nil || plan.CrossSite == 0 {
+		return false
+	}
+	left := wanted.Minus(returning)
+	return left.Empty() || cheaper(planner.Plan(left, later), plan)
+}
