@@ -14,7 +14,7 @@ Only the last was built.
 | A longer `dead_after` | Every real death waits as long, and a long enough outage passes it anyway. |
 | No deaths while most of a site is absent | Half a site that has burnt would never be rebuilt. |
 | A return starts the others' accounts of absence again | It also stops the repair inside the site, which costs the links nothing, and the status would call dead nodes absent. |
-| **A return makes the site's nodes that died with it expected, for `dead_after`. Only jobs that would send less with them back wait.** | One return at full size brings 12 TB, which the links need about an hour to rebuild. So each wait of 15 minutes has been paid for by the return before it. |
+| **A return makes the nodes that died with it expected, for `dead_after`. Only jobs that would send less with them back wait.** | One return at full size brings 12 TB, which the links need about an hour to rebuild. So each wait of 15 minutes has been paid for by the return before it. |
 
 A node returns once from each death, so the waits end. A volume does not wait if the losses that nobody expects back leave it a margin below 2.
 Until the first node returns nothing says that it was a blackout, so half a site that stays dark for `dead_after` is rebuilt as before. A new leader has seen no return either, until the next.
@@ -34,3 +34,5 @@ The last column is from `TestRacksThatReturnOneByOneCostTheLinksNothing`, which 
 
 - The first form let a job run that had no bytes to rebuild. But a leader that has heard from none of a volume's holders does not know its size, and takes it for zero.
 - Nodes that died up to `dead_after` apart first counted as one outage. An existing script then held up a repair for a node that had been replaced before the other one stopped. It is now half of that.
+- Any return counted at first, in any site. A tester who wrote none of it replaced dead disks one by one with empty ones, and kept stripes with no margin waiting three times as long.
+  Now only a node of the healer's own site counts, and only if it holds slots. Another site's healer thereby has no say either.

@@ -10,8 +10,8 @@ import (
 // ForReturning is why a job waits that would send bytes between sites for slots that are likely to come back.
 const ForReturning = "waiting for nodes that are returning"
 
-// outage is a dead node, of any site. Nodes of one site that died together probably lost power together, so once one of them is back, the
-// others have dead_after to follow. A node is back only once from each death, which bounds the wait. It is worth it, since a disk
+// outage is a dead node, of any site. Nodes that died together probably lost power together, so once one of them is back with its data,
+// the others have dead_after to follow. A node is back only once from each death, which bounds the wait. It is worth it, since a disk
 // that returns brings more than the links could rebuild in that time.
 type outage struct {
 	since         time.Time // when this leader first knew it as dead
@@ -39,13 +39,13 @@ func (c *Core) noteReturns() {
 		}
 	}
 	for id, was := range c.outages {
-		back := c.world.Cluster.Node(id) // or nil if it was removed
-		if _, still := dead[id]; still || back == nil {
+		// Only this site's polls tell a disk that is back from an empty one that has taken its place.
+		if n := c.byID[id]; n == nil || !n.State().Present() || len(n.slots) == 0 {
 			continue
 		}
-		for _, other := range c.world.Cluster.Sites[back.Site].Nodes { // a site's healer speaks for no other's nodes
-			if o, found := dead[other.ID]; found && o.since.Sub(was.since).Abs() <= c.deadAfter()/2 {
-				dead[other.ID] = outage{o.since, c.now.Add(c.deadAfter())}
+		for other, o := range dead {
+			if o.since.Sub(was.since).Abs() <= c.deadAfter()/2 {
+				dead[other] = outage{o.since, c.now.Add(c.deadAfter())}
 			}
 		}
 	}
