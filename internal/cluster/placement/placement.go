@@ -5,14 +5,13 @@
 // that holds fewer of its fragments is cheaper to rebuild. Within that, Score chooses the nodes.
 // However the volumes came to lie, those that take writes give no node over three slots more than its share of them.
 //
-// Small objects go to volumes of whole copies, on the same sites. Few of those take writes at a time, so that many
-// writes share each sync, and which they are moves on with the clock, so that no disk stays busy with them.
+// Small objects go to volumes of whole copies, on the same sites. Few volumes of each kind take writes at a time, so that many
+// writes share each sync, and which they are moves on with the clock, so that no disk stays busy with them: see Rotation.
 package placement
 
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
@@ -137,27 +136,6 @@ func (h *Health) For(k Kind) *Health {
 	other := *h
 	other.whole = k == Copies
 	return &other
-}
-
-const (
-	// The disks that take copies sync about eight times a second. With a volume for so many of a site's nodes,
-	// that comes to 3% of all the disks' time.
-	nodesPerCopying = 20
-	copyingFor      = 2 * time.Second
-)
-
-// Start says at which of the Writable volumes, counting round, a gateway's n-th write starts to look. For writes that
-// go together, as copies do, it is one of a few on which all gateways agree. If their clocks differ, that only costs syncs.
-func (h *Health) Start(n int, together bool, now time.Time) int {
-	if !together {
-		return n
-	}
-	nodes := 0
-	for _, s := range h.cluster.Sites {
-		nodes += len(s.Nodes)
-	}
-	few := max(1, nodes/len(h.cluster.Sites)/nodesPerCopying)
-	return int(now.UnixNano()/int64(copyingFor))*few + n%few
 }
 
 // nodes are a site's nodes that have none of the troubles.

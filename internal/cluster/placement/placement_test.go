@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strconv"
 	"testing"
-	"time"
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
@@ -147,36 +146,6 @@ func TestNodesThatTurnSlowInTurnOpenNoEndOfVolumes(t *testing.T) {
 	}
 	if len(volumes) > 100 {
 		t.Errorf("%d volumes were opened", len(volumes))
-	}
-}
-
-func TestFewVolumesTakeCopiesAtATimeAndAllDisksTakeTurns(t *testing.T) {
-	c := simulate.Uniform("local", 4, 300, 40, 15e12, 0)
-	coded, volumes := placement.NewHealth(c, views{0: {}, 1: {}, 2: {}, 3: {}}), map[volume.ID]*volume.Volume{}
-	copies := coded.For(placement.Copies)
-	topUp(coded, volumes)
-	topUp(copies, volumes)
-	writable, err := copies.Writable(volumes)
-	if err != nil || copies.Shortfall(volumes) != 0 || len(volumes) > 200 {
-		t.Fatalf("%d volumes: %v", len(volumes), err)
-	}
-	turns := map[topology.NodeID]int{}
-	for second := int64(0); second < 200; second += 2 {
-		active := map[*volume.Volume]bool{}
-		for n := range 1000 {
-			active[writable[copies.Start(n, true, time.Unix(1e9+second, int64(n)*1e6))%len(writable)]] = true
-		}
-		if len(active) != 15 {
-			t.Fatalf("%d volumes take writes at once", len(active))
-		}
-		for v := range active {
-			for _, n := range v.Nodes {
-				turns[n]++
-			}
-		}
-	}
-	if counts := slices.Collect(maps.Values(turns)); len(turns) < 1150 || slices.Max(counts) > 30 {
-		t.Errorf("%d nodes took copies, and one in %d of 100 periods", len(turns), slices.Max(counts))
 	}
 }
 

@@ -87,7 +87,7 @@ type Archive struct {
 
 	mu       sync.Mutex
 	choices  [2]choices // by kind
-	rotation int
+	rotation [2]placement.Rotation
 	full     bool      // the archive was, when a write last looked
 	roomBy   time.Time // when the room that failed attempts hold should be seen to be back
 }
@@ -111,8 +111,10 @@ func New(c Config) *Archive {
 		reads: buffer.NewBudget(m.Downloads), largeReads: buffer.NewBudget(m.LargeDownloads),
 		smallWrites: admission.NewShare(m.SmallUploads), smallReads: buffer.NewBudget(m.SmallDownloads),
 		smallPeerReads: buffer.NewBudget(m.PeerSmall), largePeerReads: buffer.NewBudget(m.PeerLarge),
-		jitter:   c.Seed.For("jitter").Rand(),
-		rotation: c.Seed.Rand().IntN(1 << 20), // or gateways behind one load balancer would all write to the same volume at once
+		jitter: c.Seed.For("jitter").Rand(),
+	}
+	for kind := range a.rotation {
+		a.rotation[kind] = placement.Rotation{Kind: placement.Kind(kind), Next: c.Seed.Rand().IntN(1 << 20)}
 	}
 	a.packer = &packer{
 		longest: func() int { return longestRun(c.Cluster()) }, free: m.Packs, packs: make(map[string]*pack),

@@ -16,7 +16,7 @@ func (a *Archive) AwaitRoom(ctx context.Context, lasts bool) error {
 	if lasts && errors.Is(a.Sites.Health().Refusal(), stripe.ErrNoSpace) {
 		writable = a.Writable
 	}
-	_, err := a.chooseFrom(ctx, placement.VerdictKind(a.Cluster()), nil, writable)
+	_, err := a.chooseFrom(ctx, placement.VerdictKind(a.Cluster()), 0, nil, writable)
 	return err
 }
 

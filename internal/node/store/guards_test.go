@@ -23,7 +23,7 @@ func TestASmallWriteThatIsRefusedSaysSo(t *testing.T) {
 		<-began
 	}
 	wantErr(t, s.WriteSmall(anyEpoch, fragment(1, 1, 1, 100)), queue.ErrBusy)
-	s.small.waiting = make([]*request, mostSmall)
+	s.rounds.total = mostWaiting
 	wantErr(t, s.WriteSmall(anyEpoch, fragment(1, 1, 1, 100)), queue.ErrBusy)
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/regrow-archive/regrow/internal/cluster/disktime"
 	"github.com/regrow-archive/regrow/internal/node/queue"
 	"github.com/regrow-archive/regrow/internal/testbed/disk"
 )
@@ -45,7 +46,10 @@ func TestSmallWritesThatKeepComingTakeAFifthOfTheDisk(t *testing.T) {
 func TestASealDoesNotWaitForSmallWritesAndRefusesThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := openOnReferenceDisk(t)
-		s.small.restUntil = time.Now().Add(time.Minute)
+		must(t, s.Write(1, fragment(2, 2, 1, 100))) // which makes its file
+		s.rounds.underWay[slotOf(1)]++ // so the write has company, and waits for a whole round
+		s.rounds.noteCommit(0, time.Second)
+		time.Sleep(untilRound(disktime.CopyWrites.Round, time.Second, time.Now()))
 		refusal := make(chan error, 1)
 		go func() { refusal <- s.WriteSmall(1, fragment(1, 1, 1, 100)) }()
 		synctest.Wait()

@@ -133,7 +133,7 @@ func TestDisksThatAreOnlyAwayLoseNoObject(t *testing.T) {
 				c.Fill(12e6, labtest.Mixed)
 				c.Healed()
 				away := append(c.Processes("node", "a"), c.Processes("node", "b")...)
-				c.Lab("restart", labtest.Names(away)...) // so that their indexes are saved, as after any 256 MiB
+				c.Lab("restart", labtest.Names(away)...) // so that their indexes are saved, as after any 2 GiB
 				c.Healed()
 				c.Verify(c.Clients)
 
