@@ -80,10 +80,12 @@ func TestAClientThatStreamsAloneWaitsForNoRound(t *testing.T) {
 		s, panel := openOnDisk(t, vfs.NewMem())
 		before, began := panel.Counters(), time.Now()
 		var stripes sync.WaitGroup
-		for first := range disktime.CodedWrites.Alone {
+		for first := range 2 {
 			stripes.Go(func() {
 				for n := range 20 {
-					if err := s.WriteLarge(t.Context(), anyEpoch, fragment(1, 2*n+first, 1, 500e3)); err != nil {
+					f := fragment(1, 1, 1, 500e3)
+					f.Stripe = f.Stripe.Blob().Stripe(uint16(2*n + first))
+					if err := s.WriteLarge(t.Context(), anyEpoch, f); err != nil {
 						t.Error(err)
 					}
 				}
@@ -116,7 +118,7 @@ func TestARoundThatIsFullDoesNotWait(t *testing.T) {
 func TestAWriteThatWaitsForItsRoundEndsWithItsCallerOrTheStore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, _ := openOnDisk(t, vfs.NewMem())
-		s.rounds.underWay[slotOf(1)] += disktime.CodedWrites.Alone
+		s.rounds.underWay[slotOf(1)] = company{count: 1}
 		write := func(ctx context.Context, f Fragment) chan error {
 			outcome := make(chan error, 1)
 			go func() { outcome <- s.WriteLarge(ctx, anyEpoch, f) }()

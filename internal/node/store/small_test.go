@@ -46,8 +46,8 @@ func TestSmallWritesThatKeepComingTakeAFifthOfTheDisk(t *testing.T) {
 func TestASealDoesNotWaitForSmallWritesAndRefusesThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := openOnReferenceDisk(t)
-		must(t, s.Write(1, fragment(2, 2, 1, 100))) // which makes its file
-		s.rounds.underWay[slotOf(1)]++ // so the write has company, and waits for a whole round
+		must(t, s.Write(1, fragment(2, 2, 1, 100)))      // which makes its file
+		s.rounds.underWay[slotOf(1)] = company{count: 1} // so the write has company, and waits for a whole round
 		s.rounds.noteCommit(0, time.Second)
 		time.Sleep(untilRound(disktime.CopyWrites.Round, time.Second, time.Now()))
 		refusal := make(chan error, 1)

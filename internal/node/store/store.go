@@ -183,7 +183,7 @@ func Open(dir string, o Options) (*Store, error) {
 		logger: cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
 		queue:  cmp.Or(o.Queue, queue.New(0)),
 		upkeep: make(lock, 1), installing: make(lock, 1), turn: make(lock, 1), reserving: make(lock, 1),
-		rounds:  rounds{underWay: map[volume.Slot]int{}, open: map[volume.Slot]*round{}},
+		rounds:  rounds{underWay: map[volume.Slot]company{}, open: map[volume.Slot]*round{}},
 		damaged: map[volume.ID]struct{}{},
 		wake:    make(chan struct{}, 1), newTables: make(chan struct{}, 1),
 	}
