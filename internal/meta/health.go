@@ -42,8 +42,11 @@ func (c *Conn) Led() bool {
 	r := c.router
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.current != nil && r.current.health >= shunned || time.Since(r.led) < outageAfter
+	return r.leads() || time.Since(r.led) < outageAfter
 }
+
+// Led is that of one group, by its place in the cluster file.
+func (all Conns) Led(group int) bool { return all[group].Led() }
 
 // Crowded says whether the member in use has passed its soft limit, or is full. It goes by the probes too.
 //

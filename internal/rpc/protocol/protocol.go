@@ -26,6 +26,7 @@ const (
 	gateway = topology.Gateway
 	healer  = topology.Healer
 	member  = topology.Meta
+	ledger  = topology.Ledger
 	admin   = topology.Admin
 	console = topology.Console
 
@@ -80,6 +81,9 @@ var (
 	ReadBackup  = endpoint[ReadBackupRequest, []byte]("read-backup", admin) // answers with the next few megabytes, and at the end with none
 	Status      = endpoint[StatusRequest, report.Status]("status", admin, console)
 
+	// Attested gives the last token of a reading of an etcd group that the nodes of the gateway's site bear out.
+	Attested = endpoint[lineage.Group, lineage.Token]("attested", gateway)
+
 	// For a gateway that puts the status together. Reach waits so long for the sites that have failed their last probes.
 	// SiteStatusOf passes SiteStatus and Reach on to a site that the caller does not reach.
 	Reach        = endpoint[time.Duration, Reached]("reach", gateway)
@@ -97,7 +101,7 @@ var (
 	Kept = endpoint[KeptRequest, []stripe.ID]("kept", healer, farHealer)
 
 	// CheckIn is answered with a later edition as soon as there is one, or with none after a while.
-	CheckIn = endpoint[CheckInRequest, topology.Edition]("check-in", node, gateway, healer, member)
+	CheckIn = endpoint[CheckInRequest, topology.Edition]("check-in", node, gateway, healer, member, ledger)
 	// Trade gives the healer an edition, and is answered at once with a later one, or with none.
 	Trade = endpoint[topology.Edition, topology.Edition]("trade", admin, console)
 )
