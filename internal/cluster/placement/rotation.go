@@ -7,9 +7,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
 
-// leastFragment is what a write counts as, since a node can serve only so many calls.
-const leastFragment = 64 << 10
-
 // A Rotation says at which of the Writable volumes, counting round, a gateway's writes of one kind start to look.
 type Rotation struct {
 	Kind Kind
@@ -35,7 +32,7 @@ func (r *Rotation) Together(c *topology.Cluster, fragmentBytes int, now time.Tim
 	default:
 		r.turn, r.sent, r.last = turn, 0, 0
 	}
-	r.sent += int64(max(fragmentBytes, leastFragment))
+	r.sent += int64(max(fragmentBytes, disktime.LeastFragment))
 
 	nodes, gateways, sharing := 0, 0, disktime.CodedWrites
 	for _, s := range c.Sites {

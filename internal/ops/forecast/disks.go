@@ -6,6 +6,7 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/disktime"
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
 )
 
 func (m *model) disk(s site) disktime.Disk {
@@ -14,8 +15,14 @@ func (m *model) disk(s site) disktime.Disk {
 
 // perNode is the load of so many writes and reads a second, of the usual sizes.
 func (m *model) perNode(writes, reads float64) disktime.Load {
-	nodes := float64(m.nodes())
-	return disktime.Load{Ranges: reads / nodes, RangeBytes: float64(m.load.ReadSize), Images: writes / nodes, ImageBytes: float64(m.load.ObjectSize)}
+	nodes, capacity := float64(m.nodes()), 0.0
+	for _, s := range m.sites {
+		capacity += s.capacity
+	}
+	return disktime.Load{
+		Ranges: reads / nodes, RangeBytes: float64(m.load.ReadSize), Images: writes / nodes, ImageBytes: float64(m.load.ObjectSize),
+		On: disktime.Size{Nodes: m.nodes(), Sites: len(m.sites), SlotBytes: placement.SlotBytesOn(int64(capacity / nodes))},
+	}
 }
 
 // lesser is the most requests that both of the workload's limits allow: on requests, and on bytes.
@@ -31,8 +38,7 @@ func (m *model) peak() disktime.Load {
 	w := m.load
 	writes := lesser(w.WritesPerSecond, w.PeakWriteRate, w.ObjectSize)
 	l := m.perNode(writes, lesser(w.ReadsPerSecond, w.PeakReadRate, w.ReadSize))
-	small := max(0, w.WritesPerSecond-writes)
-	l.SmallPuts = (small + small + writes) / float64(m.nodes()) // each write's verdict costs as much as a small object
+	l.SmallPuts = max(0, w.WritesPerSecond-writes) / float64(m.nodes())
 	return l
 }
 

@@ -116,10 +116,10 @@ func TestBillsAndTimesAgreeWithSumsDoneByHand(t *testing.T) {
 	if rs := f.Profile("rs"); rs.Rack.LimitedBy != "links" || local.Node.LimitedBy != "disks" {
 		t.Errorf("the limits are %s and %s", rs.Rack.LimitedBy, local.Node.LimitedBy)
 	}
-	// An image is 48 fragments, each written and synced. A fragment holds 2 MB, so a range touches one and a half.
-	// The other writes are small, and share their syncs. So does the verdict on each write.
+	// An image is 48 fragments of 2 MB, so a range touches one and a half. Two volumes take images at a time, and each of their disks syncs
+	// 5.25 times a second. Three volumes of 12 disks take the small objects and the verdicts, and sync 9.25 times.
 	const images = 5e9 / 60e6
-	writes, reads := images*(48*3*0.008+60e6*1.6/200e6)+(2000-images+2000)*0.85*3*0.008, 9000*(1.5*0.008+1e6/200e6)
+	writes, reads := images*60e6*1.6/200e6+(2*48*5.25+3*12*9.25)*3*0.008, 9000*(1.5*0.008+1e6/200e6)
 	near(t, "the clients' share of local's disks", local.ClientShare, (writes+reads)/1200, 0.01)
 	// With a rack lost, 13% of what ranges want is on dead nodes, and takes 10 disks to work out.
 	near(t, "their share with a rack lost", local.Rack.ClientShare, (writes+reads*(1+40.0/300*9))/4/260, 0.03)
@@ -149,7 +149,7 @@ func TestRoomAndTheLoadWithASiteOutAgreeWithSumsDoneByHand(t *testing.T) {
 	near(t, "its seconds at the peak", local.Room.PeakSeconds, room/5e9, room/5e9/50)
 	// A quarter of the ranges read 30 disks, and an image is 36 fragments of 3 MB. 900 disks do all that.
 	const images = 5e9 / 60e6
-	busy := (9000*(0.75+0.25*30)*(1.5*0.008+1e6/200e6) + images*36*(3*0.008+3e6/200e6) + (2000-images+2000)*0.85*3*0.008) / 900
+	busy := (9000*(0.75+0.25*30)*(1.5*0.008+1e6/200e6) + images*36*3e6/200e6 + (2*36*5.25+3*12*9.25)*3*0.008) / 900
 	near(t, "the share that fits", local.SiteOut.PeakShare, bearable/busy, 0.005)
 }
 
