@@ -59,7 +59,7 @@ func TestFewVolumesTakeCopiesAtATimeAndAllDisksTakeTurns(t *testing.T) {
 			t.Fatalf("%d volumes take writes at once", len(turn))
 		}
 	}
-	if counts := byNode(turns); len(counts) < 560 || slices.Max(counts) > 6*8000/3+100 {
+	if counts := byNode(turns); len(counts) < 1150 || slices.Max(counts) > 6*8000/3+100 {
 		t.Errorf("%d nodes took copies, and one took %d", len(counts), slices.Max(counts))
 	}
 }
