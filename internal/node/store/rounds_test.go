@@ -150,3 +150,22 @@ func TestRoundsShrinkWithTheTimeOfASync(t *testing.T) {
 		t.Errorf("rounds of %d ms, want %d", waits, want)
 	}
 }
+
+func TestAReadWaitsForOneFragmentOfARoundAndItsSync(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, _ := openOnDisk(t, vfs.NewMem())
+		var writes sync.WaitGroup
+		writes.Go(func() { writeAtPeak(t, s, 40, 2e6, func(Fragment) {}) })
+		defer writes.Wait()
+		wanted := fragment(1, 1<<20, 1, 100)
+		for range 20 {
+			time.Sleep(33 * time.Millisecond)
+			began := time.Now()
+			_, err := s.Manifest(wanted.Slot, wanted.Stripe)
+			must(t, err)
+			if took, most := time.Since(began), 11*time.Millisecond+4*disk.AccessTime; took > most {
+				t.Errorf("a read took %v, want at most %v", took, most)
+			}
+		}
+	})
+}
