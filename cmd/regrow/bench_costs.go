@@ -11,7 +11,7 @@ import (
 )
 
 type benchCostsCmd struct {
-	SmallPutRate float64 `default:"128" help:"Small PUTs a second. The default is what one volume gets of Tidewater's peak." placeholder:"N"`
+	SmallPutRate float64 `default:"128" help:"Small PUTs a second. At Tidewater's peak, one volume gets 640." placeholder:"N"`
 	seedFlag
 	lab.Options
 	outputFlags

@@ -38,9 +38,9 @@ func TestTheLoadCostsWhatSumsByHandSay(t *testing.T) {
 
 func TestRepairHasWhatClientsLeaveAndSeeksBackAfterThem(t *testing.T) {
 	const run, slice = 8 * SliceBytes, SliceBytes / Rate
-	near(t, "a run", Reference.RunSeconds(Work{}, run, false), (0.008+8*slice)/0.95)
-	near(t, "one that is written", Reference.RunSeconds(Work{}, run, true), (3*0.008+8*slice)/0.95)
+	near(t, "a run", Reference.RunSeconds(Work{}, run, false), (0.008+8*slice)/0.98)
+	near(t, "one that is written", Reference.RunSeconds(Work{}, run, true), (3*0.008+8*slice)/0.98)
 	// Clients that take seven tenths of the time come in nearly every slice.
-	near(t, "beside clients", Reference.RunSeconds(Work{87.5, 87.5, 0}, run, false), (0.008+8*slice+7*0.92*0.008)/0.25)
+	near(t, "beside clients", Reference.RunSeconds(Work{87.5, 87.5, 0}, run, false), (0.008+8*slice+7*0.92*0.008)/0.28)
 	near(t, "beside too many", Reference.RunSeconds(Work{1000, 1000, 0}, run, false), 8*(0.008+slice)/leastRepair)
 }

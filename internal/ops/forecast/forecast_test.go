@@ -110,8 +110,8 @@ func TestBillsAndTimesAgreeWithSumsDoneByHand(t *testing.T) {
 	near(t, "local's reads", local.ReadCrossSite, 0.75, 0.03)
 	// Three links share the load, and repair has half of each one's 5 GB/s.
 	about("mbr's rack", mbr.Rack.IdleHealSeconds, linkSlowdown*40*mbrNodeTB*1e12*1.25/3/2.5e9)
-	// 299 disks pass over 11 slots and write one. Each run takes a seek, a write's two more, and upkeep has a twentieth.
-	perByte := (12/200e6 + 14*0.008/runBytes) / 0.95
+	// 299 disks pass over 11 slots and write one. Each run takes a seek, a write's two more, and upkeep has a fiftieth.
+	perByte := (12/200e6 + 14*0.008/runBytes) / 0.98
 	about("local's node", local.Node.IdleHealSeconds, nodeSlowdown*localSiteTB*1e12/300*perByte/299)
 	if rs := f.Profile("rs"); rs.Rack.LimitedBy != "links" || local.Node.LimitedBy != "disks" {
 		t.Errorf("the limits are %s and %s", rs.Rack.LimitedBy, local.Node.LimitedBy)

@@ -27,7 +27,7 @@ func runFor(t *testing.T, clients load.Clients, d time.Duration, m load.Mix) loa
 
 func TestSmallObjectsCostTheDisksLittle(t *testing.T) {
 	labtest.Simulate(t, quietDisks+"--catalog-groups 4", func(t *testing.T, c *labtest.Cluster) {
-		// One volume of copies gets 128 writes a second at the target's peak.
+		// This is a fifth of what one volume of copies gets at the target's peak.
 		puts := load.Mix{Seed: 1, WriteRate: 128, Prefix: "small", Sizes: fixture.SmallObjects}
 		c.Stored = runFor(t, c.Clients, 32*time.Second, load.Mix{WriteRate: 5, Prefix: "first", Sizes: fixture.SmallObjects}).Acknowledged()
 		var record load.Record
