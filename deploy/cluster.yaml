@@ -210,3 +210,14 @@ etcd:
         - {name: "catalog{01..32}-3", site: summit, addr: "10.3.20.{1..32}:2379", peer: "10.3.20.{1..32}:2380"}
         - {name: "catalog{01..32}-4", site: delta, addr: "10.4.20.{1..32}:2379", peer: "10.4.20.{1..32}:2380"}
         - {name: "catalog{01..32}-5", site: mesa, addr: "10.2.21.{1..32}:2379", peer: "10.2.21.{1..32}:2380"}
+
+# For more than a few hundred million objects, let five ledgers hold the catalog, each on an SSD. Keep only one group
+# under `catalog` then, which orders their log. See docs/ledgers.md.
+# ledgers:
+#   capacity: 4TB        # of each one's SSD; new objects are refused at 90%
+#   memory: 32GiB        # what each may use, from its next start (default)
+#   members:
+#     - {name: "harbor-ledger{1..2}", site: harbor, addr: "10.1.0.{41..42}:7400", catalog: "10.1.0.{41..42}:7401"}
+#     - {name: mesa-ledger1, site: mesa, addr: "10.2.0.41:7400", catalog: "10.2.0.41:7401"}
+#     - {name: summit-ledger1, site: summit, addr: "10.3.0.41:7400", catalog: "10.3.0.41:7401"}
+#     - {name: delta-ledger1, site: delta, addr: "10.4.0.41:7400", catalog: "10.4.0.41:7401"}

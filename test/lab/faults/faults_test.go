@@ -26,6 +26,10 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	}
 }
 
+func TestPromisesHoldUnderFaultsOfLedgers(t *testing.T) {
+	runFaults(t, "--rate=50 --seed=9 --profile=local --rounds=2 --catalog=ledger")
+}
+
 // Two cores cannot serve 50 requests a second and heal as well.
 func TestPromisesHoldUnderFaultsAndALightLoad(t *testing.T) {
 	runFaults(t, "--rate=10 --seed=7 --profile=local --rounds=1")

@@ -114,6 +114,11 @@ func (r *run) awaitHealing(ctx context.Context) error {
 			}
 			conn.Close()
 		}
+		for _, g := range s.Metadata {
+			if g.Ledgers && len(g.Down)+len(g.Troubles) > 0 {
+				return fmt.Errorf("not all ledgers commit: %v %v", g.Down, g.Troubles)
+			}
+		}
 		for _, site := range s.Sites {
 			if !site.Reachable || site.States["silent"]+site.States["dead"]+site.States["catching-up"] > 0 {
 				return fmt.Errorf("site %s is not all there", site.Name)

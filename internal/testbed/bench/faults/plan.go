@@ -216,7 +216,7 @@ func (p *planner) siteOut() {
 	p.hitStateless()
 }
 
-// scatter loses a rack, more nodes anywhere, and two members of each etcd group. Sometimes everything then stops.
+// scatter loses a rack, more nodes anywhere, two members of each etcd group and two ledgers. Sometimes everything then stops.
 func (p *planner) scatter() {
 	first := oneOf(p.rand, in(p.processes, topology.Node, "")...)
 	rack := matching(p.processes, func(q lab.Process) bool { return q.Rack == first.Rack && !slices.Contains(p.lost, q) })
@@ -230,6 +230,7 @@ func (p *planner) scatter() {
 		peers := matching(p.lost, func(m lab.Process) bool { return m.Role == q.Role && groupOf(m) == groupOf(q) })
 		return len(peers) < anyMembers
 	})
+	p.hitSome(anyMembers, topology.Ledger, func(lab.Process) bool { return true })
 	p.hitStateless()
 	if targets := oneOf(p.rand, nil, nil, []string{lab.Link}, names(p.processes)); targets != nil {
 		p.Faults = append(p.Faults, fault{Harm: kill, Targets: targets, At: 6 * time.Second, Lasts: time.Second / 2})

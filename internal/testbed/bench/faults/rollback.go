@@ -46,10 +46,13 @@ func (r *run) rollBackGroups(ctx context.Context) error {
 		})
 	}
 	err := r.play(ctx, []fault{old, dead}, 0, func() {})
-	if err == nil {
+	if r.admin.Cluster().OnLedgers() { // which go on by themselves when their log's group has gone back
+		groups = slices.DeleteFunc(groups, func(g string) bool { return g == catalog })
+	}
+	if err == nil && len(groups) > 0 {
 		err = r.awaitFence(ctx, groups)
 	}
-	if err == nil {
+	if err == nil && len(groups) > 0 {
 		err = r.restore(ctx, nil)
 	}
 	stop()
