@@ -14,6 +14,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [set-aside](set-aside.md) | Other codes and disk layouts were weighed and left out, each for a stated cost. |
 | [code-planner](code-planner.md) | Two small solvers find the plan for any read or repair, and each plan is tried on random bytes before use. |
 | [joint-solve](joint-solve.md) | As a last resort, the planner solves all sites' equations together. Whatever has full rank is decoded. |
+| [words](words.md) | The code across sites can be cut into shorter words, so that a range of a lost site reads fewer disks. The default stays whole, and survives any 10. |
 | [code-kernels](code-kernels.md) | The arithmetic runs on a Reed-Solomon library's kernels, with no SIMD of our own. |
 | [checksums](checksums.md) | Checksums are stored inside the data, so that a range is verified however it was decoded. |
 | [block-framing](block-framing.md) | Each block's MAC is stored after its checksum, so a range takes no access of its own for MACs. |
@@ -58,6 +59,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 
 | entry | decision |
 |---|---|
+| [blackouts](blackouts.md) | Once a dead node is back, those that died with it have another `dead_after` before the links are used for them. |
 | [peer-health](peer-health.md) | A node's absences add up in one account, which neither a brief return nor a new leader resets. |
 | [node-state](node-state.md) | One struct holds the facts about a node, from its disk to the status. Its one word is only for display. |
 | [busy-or-sick](busy-or-sick.md) | A node is judged beside its peers, so that overload is not taken for failure. |

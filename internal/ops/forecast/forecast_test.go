@@ -110,16 +110,16 @@ func TestBillsAndTimesAgreeWithSumsDoneByHand(t *testing.T) {
 	near(t, "local's reads", local.ReadCrossSite, 0.75, 0.03)
 	// Three links share the load, and repair has half of each one's 5 GB/s.
 	about("mbr's rack", mbr.Rack.IdleHealSeconds, linkSlowdown*40*mbrNodeTB*1e12*1.25/3/2.5e9)
-	// 299 disks pass over 11 slots and write one. Each run takes a seek, a write's two more, and upkeep has a twentieth.
-	perByte := (12/200e6 + 14*0.008/runBytes) / 0.95
+	// 299 disks pass over 11 slots and write one. Each run takes a seek, a write's two more, and upkeep has a fiftieth.
+	perByte := (12/200e6 + 14*0.008/runBytes) / 0.98
 	about("local's node", local.Node.IdleHealSeconds, nodeSlowdown*localSiteTB*1e12/300*perByte/299)
 	if rs := f.Profile("rs"); rs.Rack.LimitedBy != "links" || local.Node.LimitedBy != "disks" {
 		t.Errorf("the limits are %s and %s", rs.Rack.LimitedBy, local.Node.LimitedBy)
 	}
-	// An image is 48 fragments, each written and synced. A fragment holds 2 MB, so a range touches one and a half.
-	// The other writes are small, and share their syncs. So does the verdict on each write.
+	// An image is 48 fragments of 2 MB, so a range touches one and a half. Two volumes take images at a time, and each of their disks syncs
+	// 5.25 times a second. Three volumes of 12 disks take the small objects and the verdicts, and sync 9.25 times.
 	const images = 5e9 / 60e6
-	writes, reads := images*(48*3*0.008+60e6*1.6/200e6)+(2000-images+2000)*0.85*3*0.008, 9000*(1.5*0.008+1e6/200e6)
+	writes, reads := images*60e6*1.6/200e6+(2*48*5.25+3*12*9.25)*3*0.008, 9000*(1.5*0.008+1e6/200e6)
 	near(t, "the clients' share of local's disks", local.ClientShare, (writes+reads)/1200, 0.01)
 	// With a rack lost, 13% of what ranges want is on dead nodes, and takes 10 disks to work out.
 	near(t, "their share with a rack lost", local.Rack.ClientShare, (writes+reads*(1+40.0/300*9))/4/260, 0.03)
@@ -149,8 +149,22 @@ func TestRoomAndTheLoadWithASiteOutAgreeWithSumsDoneByHand(t *testing.T) {
 	near(t, "its seconds at the peak", local.Room.PeakSeconds, room/5e9, room/5e9/50)
 	// A quarter of the ranges read 30 disks, and an image is 36 fragments of 3 MB. 900 disks do all that.
 	const images = 5e9 / 60e6
-	busy := (9000*(0.75+0.25*30)*(1.5*0.008+1e6/200e6) + images*36*(3*0.008+3e6/200e6) + (2000-images+2000)*0.85*3*0.008) / 900
+	busy := (9000*(0.75+0.25*30)*(1.5*0.008+1e6/200e6) + images*36*3e6/200e6 + (2*36*5.25+3*12*9.25)*3*0.008) / 900
 	near(t, "the share that fits", local.SiteOut.PeakShare, bearable/busy, 0.005)
+}
+
+func TestEachWordShowsItsToleranceAndWhatFitsWithASiteOut(t *testing.T) {
+	f, fits := asItIs(), 0.0
+	if len(f.Words) != 3 || f.Words[0].SiteOut != f.Profile("local").SiteOut {
+		t.Fatalf("%+v", f.Words)
+	}
+	for i, want := range [][3]int{{10, 10, 30}, {5, 8, 15}, {2, 6, 6}} {
+		w := f.Words[i]
+		if [3]int{w.FragmentsPerWord, w.ToleratedFailures, w.SiteOut.Helpers} != want || w.SiteOut.PeakShare <= fits {
+			t.Errorf("%+v, want %v and that more than %v fits", w, want, fits)
+		}
+		fits = w.SiteOut.PeakShare
+	}
 }
 
 func TestTheShapeFollowsTheExpectedLosses(t *testing.T) {
