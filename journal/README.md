@@ -71,6 +71,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | entry | decision |
 |---|---|
 | [store](store.md) | Fragments are appended to a log, and the index can be rebuilt from it. |
+| [relays](relays.md) | The survivors take turns to add up a lost site's shares, so that nine links carry them and not three. |
 | [streaming](streaming.md) | Each slot has its own files, and repair reads them in long runs. |
 | [time-that-clients-leave](time-that-clients-leave.md) | Longer runs and reused buffers let repair use the disk time that clients leave. |
 | [slowest-reads](slowest-reads.md) | What the slowest reads wait for during a heal, and which of those waits were removed. |
