@@ -73,10 +73,10 @@ func pickSlow(c *topology.Cluster, share float64, seed uint64) []string {
 func leastSeconds(c *topology.Cluster, site int, before, after *report.Status) *float64 {
 	var limits []float64
 	var budget int64
-	capped := true
+	capped, planned := true, after.Repair.PlannedCrossSiteBytes-before.Repair.PlannedCrossSiteBytes
 	for _, l := range after.Links {
-		relays := l.From != c.Sites[site].Name && slices.ContainsFunc(before.Links, func(was report.Link) bool {
-			return was.From == l.From && was.To == l.To && was.RepairBytes < l.RepairBytes
+		relays := planned > 0 && l.From != c.Sites[site].Name && slices.ContainsFunc(before.Links, func(was report.Link) bool {
+			return was.From == l.From && was.To == l.To && l.RepairBytes-was.RepairBytes > planned/100
 		})
 		if l.To == c.Sites[site].Name || relays {
 			budget += l.RepairBudget
@@ -84,7 +84,7 @@ func leastSeconds(c *topology.Cluster, site int, before, after *report.Status) *
 		}
 	}
 	if capped && budget > 0 {
-		limits = append(limits, ratio(after.Repair.PlannedCrossSiteBytes-before.Repair.PlannedCrossSiteBytes, budget))
+		limits = append(limits, ratio(planned, budget))
 	}
 
 	earlier := map[string]int64{}

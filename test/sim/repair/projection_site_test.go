@@ -12,7 +12,7 @@ import (
 )
 
 // The projection of a site's rebuild takes it that the gateways keep the links busy, which their memory could prevent. Here one
-// gateway has a quarter of Tidewater's links, as each of its four does, and the disks are about as busy as there.
+// gateway has a quarter of Tidewater's links, as each of its four does, and the survivors' disks are about as busy as there.
 func TestAGatewayKeepsItsPartOfTheProjectedLinksBusy(t *testing.T) {
 	const budget = 10e9 / 8 / 2
 	const flags = "--disk hdd --squeeze --node-capacity 64GiB --node-memory 3GB --nodes-per-site 40 --link 10Gbit --scrub-rate 12.5MB --audit-every 1h --gateways-per-site 1"
@@ -35,6 +35,9 @@ func TestAGatewayKeepsItsPartOfTheProjectedLinksBusy(t *testing.T) {
 		}
 		c.Lab("destroy", c.Nodes("a")...)
 		c.Lab("start", c.Nodes("a")...)
+		for _, node := range c.Nodes("a") {
+			c.Sim.Disk(node).SetFactor(0) // a new node's batches are short until it has learnt that its disk seeks, which takes longer than this
+		}
 		before, all := arrived(), float64(16<<30)/3
 		when := func(share float64) time.Time {
 			for arrived()-before < share*all {
