@@ -22,7 +22,9 @@ import (
 type benchCatalogCmd struct {
 	Images int `help:"How many images the catalog holds." default:"1000000"`
 	// Fill is needed once for a cluster, and is off because the records stay. 10 million took 3.5 minutes: journal/catalog-at-size.md.
-	Fill     bool          `help:"Write their records first."`
+	Fill bool `help:"Write their records first."`
+	// Whole takes a fifth of the rows. It is off because the aws CLI sends images in parts. Use it to stand for small objects.
+	Whole    bool          `help:"The images came in one PUT each, and not in eight parts."`
 	Site     string        `help:"The site that this machine is in (default: the first)."`
 	Duration time.Duration `help:"How long to keep the load up." default:"60s"`
 	Step     time.Duration `help:"The length of each line of the timeline." default:"10s"`
@@ -68,10 +70,14 @@ func (c *benchCatalogCmd) Run(ctx context.Context) error {
 		defer client.Close()
 		groups = append(groups, client)
 	}
-	images := keys.Catalog{Catalog: catalog.New(groups), Images: c.Images}
+	images := keys.Catalog{Catalog: catalog.New(groups), Images: c.Images, Whole: c.Whole}
 	if c.Fill {
 		var b bars
-		if err := images.Fill(ctx, b.count); err != nil {
+		stockers := 32
+		if cluster.OnLedgers() {
+			stockers = 256
+		}
+		if err := images.Fill(ctx, stockers, b.count); err != nil {
 			b.abandon()
 			return err
 		}

@@ -24,7 +24,7 @@ const (
 	perFolder = 1000
 	page      = 1000
 
-	stockAtOnce, stockers = 2000, 32
+	stockAtOnce = 2000
 )
 
 // The images were written one after another from this time on, 40 a second.
@@ -36,6 +36,7 @@ const spacing = 25 * time.Millisecond
 type Catalog struct {
 	*catalog.Catalog
 	Images int
+	Whole  bool // each came in one PUT, and not in parts
 }
 
 func folderOf(i int) string { return fmt.Sprintf("scenes/%06d/", i/perFolder) }
@@ -60,7 +61,11 @@ func (c Catalog) image(i int) *catalog.Object {
 		Trace:    []stripe.Extent{{Stripe: trace.Stripe(0), Volume: 9001, PartSize: 600, Offset: 150, Length: 330}},
 	}
 	binary.BigEndian.PutUint64(o.MD5[:], random.Uint64())
-	const partSize = 8 << 20
+	binary.BigEndian.PutUint64(o.MD5[8:], random.Uint64())
+	partSize := int64(8 << 20)
+	if c.Whole {
+		partSize = o.Size
+	}
 	for start := int64(0); start < o.Size; start += partSize {
 		length := min(partSize, o.Size-start)
 		o.Parts = append(o.Parts, catalog.PartSize{Number: len(o.Parts) + 1, Size: length})
@@ -69,11 +74,14 @@ func (c Catalog) image(i int) *catalog.Object {
 			Key: 1<<31 | 1, Framing: stripe.Authenticated,
 		})
 	}
+	if c.Whole {
+		o.Upload, o.Parts, o.Trace = "", nil, nil
+	}
 	return o
 }
 
 // Fill sets up a catalog that is new, and writes the images' records as they are once they have been pruned.
-func (c Catalog) Fill(ctx context.Context, progress func(step string, done, total int)) error {
+func (c Catalog) Fill(ctx context.Context, stockers int, progress func(step string, done, total int)) error {
 	if err := c.Format(ctx, 0); err != nil {
 		return err
 	}

@@ -13,8 +13,8 @@ import (
 
 func TestARunChecksEveryAnswerThatItTimes(t *testing.T) {
 	groups := []*clientv3.Client{metatest.Start(t), metatest.Start(t)}
-	c := Catalog{catalog.New(groups), 5000}
-	if err := c.Fill(t.Context(), func(string, int, int) {}); err != nil {
+	c := Catalog{Catalog: catalog.New(groups), Images: 5000}
+	if err := c.Fill(t.Context(), 32, func(string, int, int) {}); err != nil {
 		t.Fatal(err)
 	}
 	l := Load{Commits: 10, Lookups: 10, Pages: 2, Audited: auditRun, Checked: checkRun}

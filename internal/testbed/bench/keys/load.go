@@ -2,6 +2,8 @@ package keys
 
 import (
 	"context"
+	"crypto/md5"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -157,9 +159,12 @@ func (c Catalog) commit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return admission.Commit(ctx, &catalog.Object{
-		Key: key, Size: 20e3, Extents: []stripe.Extent{{Stripe: b.Stripe(0), Volume: 9001, PartSize: 21e3, Offset: 150, Length: 20e3}},
-	})
+	o := &catalog.Object{
+		Key: key, Size: 2e3 + rand.Int64N(36e3), MD5: md5.Sum([]byte(key)), Headers: catalog.Headers{ContentType: "image/png"},
+		Checksum: catalog.Checksum{Algorithm: "CRC64NVME", Value: binary.BigEndian.AppendUint64(nil, rand.Uint64())},
+	}
+	o.Extents = []stripe.Extent{{Stripe: b.Stripe(0), Volume: 9001, PartSize: uint32(o.Size) + 200, Offset: 150, Length: uint32(o.Size)}}
+	return admission.Commit(ctx, o)
 }
 
 func (c Catalog) lookup(ctx context.Context) error {
@@ -198,9 +203,11 @@ func (c Catalog) audit(ctx context.Context) error {
 	first := rand.IntN(max(c.Images-auditRun/2, 1))
 	for i := first; i < min(first+auditRun/2, c.Images); i++ {
 		o := c.image(i)
-		ids = append(ids, o.Extents[0].Stripe, o.Trace[0].Stripe)
-		if i%auditTurns == 0 {
-			inDepth = append(inDepth, ids[len(ids)-2:]...)
+		for _, x := range append(o.Extents[:1], o.Trace...) {
+			ids = append(ids, x.Stripe)
+			if i%auditTurns == 0 {
+				inDepth = append(inDepth, x.Stripe)
+			}
 		}
 	}
 	unclaimed, errBulk := c.Unclaimed(ctx, ids)
