@@ -205,6 +205,13 @@ func printAdvice(w io.Writer, f *forecast.Forecast) {
 			fmt.Sprintf("With this quota it holds about %s at most. The number of groups cannot change later.", units.Count(k.MostObjects)),
 		})
 	}
+	if l := f.Ledgers; l != nil {
+		printList(w, "The catalog", []string{
+			fmt.Sprintf("%s objects take %s of the %s on each of the %d ledgers' SSDs.", units.Count(l.Objects), units.Bytes(l.Bytes), units.Bytes(l.Capacity), l.Count),
+			fmt.Sprintf("Each uses up to %s of memory, however many there are.", units.Bytes(l.Memory)),
+			fmt.Sprintf("With this capacity they hold about %s at most. It can be raised later.", units.Count(l.MostObjects)),
+		})
+	}
 	printList(w, "Warnings", f.Warnings)
 }
 

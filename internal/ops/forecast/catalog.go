@@ -28,11 +28,11 @@ type Catalog struct {
 }
 
 func sizeCatalog(c *topology.Cluster, load topology.Workload) *Catalog {
-	if len(c.Groups) < 2 {
+	if len(c.Groups) < 2 || c.OnLedgers() {
 		return nil
 	}
 	k := &Catalog{
-		Objects: math.Round(float64(load.StoredBytes)/float64(load.ObjectSize) + load.SmallObjects),
+		Objects: objectsOf(load),
 		Groups:  len(c.Groups) - 1, quota: float64(c.Quota),
 	}
 	for _, g := range c.Groups[1:] {
@@ -40,16 +40,24 @@ func sizeCatalog(c *topology.Cluster, load topology.Workload) *Catalog {
 	}
 	each := k.Objects / float64(k.Groups)
 	k.MemberBytes, k.MemberMemory = each*catalogBytes, each*catalogMemory
-	most := float64(topology.SoftLimit(c.Quota)) / catalogBytes * float64(k.Groups)
-	unit := math.Pow(10, math.Floor(math.Log10(most))-1) // two digits are all that is known
-	k.MostObjects = math.Round(most/unit) * unit
+	k.MostObjects = twoDigits(float64(topology.SoftLimit(c.Quota)) / catalogBytes * float64(k.Groups))
 	return k
+}
+
+func objectsOf(load topology.Workload) float64 {
+	return math.Round(float64(load.StoredBytes)/float64(load.ObjectSize) + load.SmallObjects)
+}
+
+// twoDigits are all that is known of a limit.
+func twoDigits(n float64) float64 {
+	unit := math.Pow(10, math.Floor(math.Log10(n))-1)
+	return math.Round(n/unit) * unit
 }
 
 func (k *Catalog) check(warn func(string, ...any)) {
 	if k != nil && k.MemberBytes > catalogFill*k.quota {
 		warn("%s objects would take %s of each catalog group's quota, and new ones are refused at 90%%. Start with %.0f groups or more, since "+
-			"their number cannot change later, or raise the quota and give each member the memory.",
+			"their number cannot change later, or raise the quota and give each member the memory. For billions, use `ledgers`.",
 			units.Count(k.Objects), units.Percent(k.MemberBytes/k.quota), math.Ceil(k.Objects*catalogBytes/(catalogFill*k.quota)))
 	}
 }

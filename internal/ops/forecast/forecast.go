@@ -37,6 +37,7 @@ type Forecast struct {
 	Reason      string   `json:"reason"`
 	Warnings    []string `json:"warnings"`
 	Catalog     *Catalog `json:"catalog,omitempty"` // if the file lists its groups
+	Ledgers     *Ledgers `json:"ledgers,omitempty"` // in its place, if the file has them
 
 	// Shapes are those of profile local, named as in 10+2. Among the profiles it has two parities.
 	Shapes           []Profile `json:"shapes"`
@@ -158,6 +159,7 @@ func Make(c *topology.Cluster) (*Forecast, error) {
 	f := &Forecast{
 		Cluster: m.describe(), RackNodes: m.rackNodes, StoredBytes: float64(m.load.StoredBytes),
 		Assumptions: m.assumptions, Shapes: m.shapes(), Words: m.words(), Peak: m.peak(), model: m, Catalog: sizeCatalog(c, m.load),
+		Ledgers: sizeLedgers(c, m.load),
 	}
 	var unfit []string
 	for _, name := range code.Profiles() {
@@ -176,7 +178,7 @@ func Make(c *topology.Cluster) (*Forecast, error) {
 	}
 	f.recommend()
 	f.recommendShape()
-	f.Warnings = slices.Concat(m.warnings(f.Profile(f.Recommended), f.Catalog), unfit)
+	f.Warnings = slices.Concat(m.warnings(f.Profile(f.Recommended), f.Catalog, f.Ledgers), unfit)
 	if f.Warnings == nil {
 		f.Warnings = []string{}
 	}

@@ -4,16 +4,20 @@ import (
 	"bytes"
 	"context"
 	"crypto/md5"
+	"crypto/rand"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -163,5 +167,60 @@ func TestTheStatusSaysWhatTheLedgersWaitFor(t *testing.T) {
 		c.Lab("start", logMembers(c)...)
 		awaitAllLedgers(c)
 		c.Must(put(t.Context(), c.Clients[0], "k", "text", nil))
+	})
+}
+
+func TestALedgerRefusesAnOverloadBeforeItLogsIt(t *testing.T) {
+	labtest.Simulate(t, small, func(t *testing.T, c *labtest.Cluster) {
+		catalog := fixture.DialAs(c, "a-gateway1", 1)
+		defer catalog.Close()
+		errs := make([]error, 10_000)
+		var all sync.WaitGroup
+		for i := range errs {
+			all.Go(func() { _, errs[i] = catalog.Put(t.Context(), fmt.Sprintf("z%05d", i), "") })
+		}
+		all.Wait()
+		c.Must(put(t.Context(), c.At("a")[0], "after", "text", nil))
+		stored, err := catalog.Get(t.Context(), "z", clientv3.WithPrefix())
+		c.Must(err)
+		kept, refused := stored.Kvs, 0
+		for i, err := range errs {
+			switch has := len(kept) > 0 && string(kept[0].Key) == fmt.Sprintf("z%05d", i); {
+			case err == nil && has:
+				kept = kept[1:]
+			case errors.Is(err, rpctypes.ErrTooManyRequests) && !has:
+				refused++
+			default:
+				t.Fatalf("write %d got %v, and is stored: %v", i, err, has)
+			}
+		}
+		if refused == 0 || refused > len(errs)/4 {
+			t.Errorf("%d of %d were refused", refused, len(errs))
+		}
+	})
+}
+
+func TestFullLedgersTakeObjectsAgainOnceRowsAreDeleted(t *testing.T) {
+	labtest.Simulate(t, small+" --ledger-capacity 16MiB", func(t *testing.T, c *labtest.Cluster) {
+		catalog := fixture.DialAs(c, "admin", 1)
+		defer catalog.Close()
+		junk := make([]byte, 1<<20)
+		for i := range 16 {
+			rand.Read(junk)
+			_, err := catalog.Put(t.Context(), fmt.Sprint("z", i), string(junk))
+			c.Must(err)
+		}
+		answers := func(want int) {
+			c.Eventually(fmt.Sprint("a PUT gets status ", want), func() error {
+				if err := put(t.Context(), c.Clients[0], "k", "text", nil); load.StatusOf(err) != want || want == 0 && err != nil {
+					return fmt.Errorf("it gets %v", err)
+				}
+				return nil
+			})
+		}
+		answers(http.StatusInsufficientStorage)
+		_, err := catalog.Delete(t.Context(), "z", clientv3.WithPrefix())
+		c.Must(err)
+		answers(0)
 	})
 }
