@@ -58,6 +58,10 @@ That is 2.7 times the rate, in heals of 21 s whose start and end count. No read 
 
 The projection gives **5.9 days**, with the links 98% busy, for the same 2.50. It charges the three crossings and the same reads, and takes it that the gateways keep up.
 
+`go test -tags projection ./test/sim/repair -run PartOfTheProjected` tries that on the real roles: one gateway a site, with the default memory and a quarter of a 40 Gbit/s link, as each of Tidewater's four has.
+The links into the site were 99.9% busy, in one run. It sent 2.56 for each byte, and we did not find out why. With modelled disks in the rebuilt site too it sent 2.50, and the links were 81% busy. We blamed the gateway's memory,
+but three times as much gave 77%. The limit was those 40 disks, which in a heal of four seconds get one stripe at a time. Virtual time shows nothing of processors or ports: each of those gateways takes in about 3 GB/s and sends about 2.
+
 ## The price
 
 - A relay keeps nothing. When a site or a link that it needs fails, what the others have sent it is sent again: at most what is booked, 4 s of each link's budget. A reviewer's runs, in which that is a seventh of the whole rebuild:
