@@ -45,6 +45,7 @@ func (c *planCmd) Run() error {
 		printTraffic(w, f)
 		printBills(w, f)
 		printShapes(w, f)
+		printPlacements(w, f)
 		printList(w, "Assumptions", f.Assumptions)
 	})
 }
@@ -139,18 +140,34 @@ func printShapes(w io.Writer, f *forecast.Forecast) {
 		}
 		row(w, cells...)
 	}
-	heal := func(s forecast.Scenario) string {
-		return units.Seconds(s.HealSeconds) + ", " + units.Figure(s.CrossSite)
-	}
 	line("shape", func(p forecast.Profile) string { return p.Name })
 	line("storage", func(p forecast.Profile) string { return fmt.Sprintf("%.3f×", p.StorageOverhead) })
 	line("regenerates", func(p forecast.Profile) string { return map[bool]string{true: "yes", false: "no"}[p.Regenerates] })
 	line("clients' share of the disks", func(p forecast.Profile) string { return units.Percent(p.ClientShare) })
-	line("one node", func(p forecast.Profile) string { return heal(p.Node) })
-	line("a rack", func(p forecast.Profile) string { return heal(p.Rack) })
-	line("half of two racks", func(p forecast.Profile) string { return heal(p.TwoRacks) })
-	line(fmt.Sprint(f.RackNodes, " at random"), func(p forecast.Profile) string { return heal(p.Random) })
+	line("one node", func(p forecast.Profile) string { return timeAndTraffic(p.Node) })
+	line("a rack", func(p forecast.Profile) string { return timeAndTraffic(p.Rack) })
+	line("half of two racks", func(p forecast.Profile) string { return timeAndTraffic(p.TwoRacks) })
+	line(fmt.Sprint(f.RackNodes, " at random"), func(p forecast.Profile) string { return timeAndTraffic(p.Random) })
 	line("yearly bill", func(p forecast.Profile) string { return units.Dollars(p.YearlyCost) })
+}
+
+func printPlacements(w io.Writer, f *forecast.Forecast) {
+	if len(f.Placements) == 0 {
+		return
+	}
+	fmt.Fprintln(w, "\nPlacements: the time to heal, and bytes between sites for each rebuilt")
+	row(w, "placement", "a rack", "until no stripe lacks two", "half of two racks")
+	for _, p := range f.Placements {
+		if p.Chosen {
+			p.Name += " (this file)"
+		}
+		row(w, p.Name, timeAndTraffic(p.Rack), units.Seconds(p.NoneLacksTwo), timeAndTraffic(p.TwoRacks))
+	}
+	fmt.Fprintln(w, "  With pairs, a rack's repair reads less, but each stripe that it touches lacks two fragments.")
+}
+
+func timeAndTraffic(s forecast.Scenario) string {
+	return units.Seconds(s.HealSeconds) + ", " + units.Figure(s.CrossSite)
 }
 
 func printAdvice(w io.Writer, f *forecast.Forecast) {

@@ -1,8 +1,8 @@
 // Package placement decides which volumes take writes, and which nodes make up a new one.
 //
 // A write goes to four sites whenever four can take it, to three while one is out, and otherwise
-// nowhere. Inside a site a volume is spread over racks by RackShares, because a rack
-// that holds fewer of its fragments is cheaper to rebuild. Within that, Score chooses the nodes.
+// nowhere. Inside a site a volume lies on the racks as its Layout says, so that the site
+// can rebuild any rack by itself. Within that, Score chooses the nodes.
 // However the volumes came to lie, those that take writes give no node over three slots more than its share of them.
 //
 // Small objects go to volumes of whole copies, on the same sites. Few of those take writes at a time, so that many

@@ -2,34 +2,11 @@ package placement
 
 import (
 	"cmp"
-	"math"
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
-
-// RackShares gives the most fragments of a volume that each rack should have, given their capacities. A fragment goes to a rack that
-// is furthest below that. Shares follow the racks' sizes, or the nodes of a small rack would be fuller and busier than
-// the rest. But a rack's loss must cost no more between sites than with equal shares, so where sizes differ too much, they are equal.
-func RackShares(sizes map[string]int64, shape code.Shape) map[string]int {
-	var all int64
-	for _, size := range sizes {
-		all += size
-	}
-	width, shares, sum := shape.Width(), make(map[string]int), 0
-	equal := (width + len(sizes) - 1) / max(len(sizes), 1)
-	for rack, size := range sizes {
-		shares[rack] = min(int(math.Ceil(float64(width)*float64(size)/float64(max(all, 1))-1e-9)), max(equal, width-shape.PerSite))
-		sum += shares[rack]
-	}
-	if sum < width {
-		for rack := range shares {
-			shares[rack] = equal
-		}
-	}
-	return shares
-}
 
 const (
 	// behind is the share of the site's mean under which a node may have one growing slot more than its peers.

@@ -125,7 +125,7 @@ type parser struct {
 func (p *parser) file(v value) {
 	v = v.only("version", "name", "region", "domains", "profile", "fragments_per_site", "local_parities", "repair_share", "cache", "scrub_rate",
 		"copies_up_to", "gateway_memory", "node_memory", "hour_worth", "timing", "steps", "links", "sites", "etcd", "workload", "backups",
-		"access_log")
+		"placement", "access_log")
 	if !v.need("version", "1").isFormat() {
 		return
 	}
@@ -138,6 +138,9 @@ func (p *parser) file(v value) {
 	c.Profile = v.get("profile").text("local")
 	c.PerSite = v.get("fragments_per_site").integer(10, 1, 64)
 	c.Extra = v.get("local_parities").integer(code.UsualParities, 0, 64) - code.UsualParities
+	if err := c.Placement.UnmarshalText([]byte(v.get("placement").text(Spread.String()))); err != nil {
+		v.get("placement").errorf("%v", err)
+	}
 	small := v.get("copies_up_to")
 	c.CopiesUpTo = small.size(DefaultCopiesUpTo)
 	if c.CopiesUpTo > mostCopiesUpTo {
@@ -197,6 +200,9 @@ func (p *parser) file(v value) {
 	p.etcd(v.need("etcd", "{map: ..., catalog: [...]}"))
 	if !v.doc.failed() {
 		p.checkProfile(v.get("profile"), sites)
+	}
+	if err := c.CheckPlacement(); err != nil && !v.doc.failed() {
+		v.get("placement").errorf("%v", err)
 	}
 }
 

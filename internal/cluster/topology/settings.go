@@ -41,6 +41,7 @@ var (
 		{"profile", live, func(c *Cluster) any { return c.Profile }},
 		{"fragments_per_site", live, func(c *Cluster) any { return c.PerSite }},
 		{"local_parities", live, func(c *Cluster) any { return code.UsualParities + c.Extra }},
+		{"placement", live, func(c *Cluster) any { return c.Placement }},
 		{"copies_up_to", live, func(c *Cluster) any { return size(c.CopiesUpTo) }},
 		{"repair_share", live, func(c *Cluster) any { return c.RepairShare }},
 		{"hour_worth", live, func(c *Cluster) any { return c.HourWorth }},

@@ -52,7 +52,12 @@ type Cluster struct {
 	// Extra (`local_parities` above 2) makes bursts of failures cheaper. With 10+3, 40 nodes at random sent 0.212 bytes between sites
 	// for each byte rebuilt, against 0.515 (one run each). It is off because that takes 8% more storage, which Tidewater would earn
 	// back only at 18 bursts a year. Raise it if `regrow plan` recommends that for your losses. See journal/wider-shapes.md.
-	Extra  int // local parities beyond two
+	Extra int // local parities beyond two
+	// Placement (`placement: pairs`) heals a rack PAIRSGAIN sooner (projected). It is off because every stripe that the rack touched then lacks
+	// two fragments until it is rebuilt, and half of two racks sends a quarter more between sites. Set it if the time to heal a whole
+	// rack counts most. See journal/pairs.md.
+	Placement Placement
+
 	Sites  []*Site
 	Groups []*Group // etcd: the cluster map first, then the catalog's groups
 	Links  [][]Link // by sending site, then receiving site; the diagonal prices traffic inside a site

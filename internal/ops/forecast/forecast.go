@@ -43,6 +43,9 @@ type Forecast struct {
 	RecommendedShape string    `json:"recommended_shape,omitempty"`
 	ShapeReason      string    `json:"shape_reason,omitempty"`
 
+	// Placements are those of the file's code, if there is a choice.
+	Placements []Placement `json:"placements,omitempty"`
+
 	Peak disktime.Load `json:"-"` // under which the heals are timed
 
 	model *model
@@ -156,6 +159,7 @@ func Make(c *topology.Cluster) (*Forecast, error) {
 	f := &Forecast{
 		Cluster: m.describe(), RackNodes: m.rackNodes, StoredBytes: float64(m.load.StoredBytes),
 		Assumptions: m.assumptions, Shapes: m.shapes(), Peak: m.peak(), model: m, Catalog: sizeCatalog(c, m.load),
+		Placements: m.placements(c.Shape(len(c.Sites))),
 	}
 	var unfit []string
 	for _, name := range code.Profiles() {

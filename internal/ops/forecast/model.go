@@ -31,6 +31,7 @@ type model struct {
 	name        string
 	perSite     int
 	extra       int
+	placement   topology.Placement
 	sites       []site
 	links       [][]topology.Link
 	prices      code.Prices // dollars a gigabyte
@@ -46,6 +47,7 @@ type model struct {
 type site struct {
 	name     string
 	nodes    int
+	racks    int
 	capacity float64
 	limit    float64 // of that, for clients
 	cache    float64 // of all its gateways
@@ -57,6 +59,7 @@ func (s site) meanRate() float64 { return s.diskRate / float64(s.nodes) }
 func newModel(c *topology.Cluster) *model {
 	m := &model{
 		name: c.Name, perSite: c.PerSite, extra: c.Extra, links: c.Links, repairShare: c.RepairShare, load: c.Workload, copiesUpTo: int64(c.CopiesUpTo),
+		placement: c.Placement,
 	}
 	m.prices = code.NewPrices(len(c.Sites), func(from, to int) float64 { return c.Links[from][to].PricePerGB })
 	m.statePrices()
@@ -96,6 +99,7 @@ func (m *model) addSites(sites []*topology.Site, cache int64) {
 			racks[n.Rack]++
 			m.rackNodes = max(m.rackNodes, racks[n.Rack])
 		}
+		sum.racks = len(racks)
 		m.sites = append(m.sites, sum)
 	}
 	if assumed {

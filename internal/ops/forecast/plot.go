@@ -51,7 +51,7 @@ func (f *Forecast) Plot(format string) ([]byte, error) {
 	default:
 		return nil, fmt.Errorf("a plot is drawn as .svg or .png, and not as %q", format)
 	}
-	node, _, _, random := f.model.failures()
+	node, random := f.model.scatteredFailures()
 	panels := [][]*plot.Plot{
 		f.panels("One node", node, func(p Profile) Scenario { return p.Node }, func(r *Rival) float64 { return r.Node }),
 		f.panels(fmt.Sprint(f.RackNodes, " nodes at random"), random,

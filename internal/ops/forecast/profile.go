@@ -32,7 +32,8 @@ func (m *model) profile(shape code.Shape) (Profile, error) {
 		return Profile{}, err
 	}
 
-	node, rack, twoRacks, random := m.failures()
+	node, random := m.scatteredFailures()
+	rack, twoRacks := m.rackFailures(shape, m.placement)
 	p := Profile{
 		Name: shape.Profile, StorageOverhead: round(c.Overhead()), ToleratedFailures: c.Tolerance(), Regenerates: shape.Regenerates(),
 		UsableBytes: math.Floor(max(0, m.rawLimit()-m.smallBytes(c)) / footprint(c, m.load.ObjectSize)),
@@ -129,7 +130,8 @@ func (m *model) rival(rs *Profile) *Rival {
 	per := func(f failure) float64 {
 		return m.perRebuilt(f, len(r.Repair), func(_, lost int) float64 { return r.Repair[lost-1] })
 	}
-	node, rack, twoRacks, random := m.failures()
+	node, random := m.scatteredFailures()
+	rack, twoRacks := m.rackFailures(rs.code.Shape(), m.placement)
 	r.Node, r.Rack, r.Random = per(node), per(rack), per(random)
 	priced := func(f failure) Scenario { return Scenario{DollarsPerTB: per(f) * m.meanPrice() * terabyte / gigabyte} }
 	r.Bill.Repair = m.repairBill(&Profile{code: rs.code, Node: priced(node), Rack: priced(rack), TwoRacks: priced(twoRacks), Random: priced(random)})

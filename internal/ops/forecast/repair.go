@@ -7,6 +7,7 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/disktime"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
 
 // odds holds, for each count from zero, the share of a site's stripes that lost that many fragments.
@@ -21,6 +22,17 @@ func evenOdds(width, dead, nodes int) odds {
 	if rest > 0 {
 		o[least+1] = rest
 	}
+	return o
+}
+
+// pairOdds is the loss of a rack that has two fragments of a stripe or none, unless it is so large that it must have more.
+func pairOdds(width, dead, nodes int) odds {
+	mean := float64(width*dead) / float64(nodes)
+	if mean >= 2 {
+		return evenOdds(width, dead, nodes)
+	}
+	o := make(odds, width+1)
+	o[0], o[2] = 1-mean/2, mean/2
 	return o
 }
 
@@ -41,9 +53,10 @@ func randomOdds(width, dead, nodes int) odds {
 
 // twoRackOdds is the loss of half of each of two racks, which have as many nodes as die in all. It takes the
 // racks' shares of a stripe for independent.
-func twoRackOdds(width, dead, nodes int) odds {
+func twoRackOdds(rack odds, dead int) odds {
+	width := len(rack) - 1
 	one, both := make(odds, width+1), make(odds, width+1)
-	for held, share := range evenOdds(width, dead, nodes)[:min(width, dead)+1] {
+	for held, share := range rack[:min(width, dead)+1] {
 		for lost, chance := range randomOdds(held, (dead+1)/2, dead) {
 			one[lost] += share * chance
 		}
@@ -164,8 +177,18 @@ type failure struct {
 	odds func(width, dead, nodes int) odds
 }
 
-func (m *model) failures() (node, rack, twoRacks, random failure) {
-	return failure{1, evenOdds}, failure{m.rackNodes, evenOdds}, failure{m.rackNodes, twoRackOdds}, failure{m.rackNodes, randomOdds}
+// scatteredFailures are those to which placement does not matter.
+func (m *model) scatteredFailures() (node, random failure) {
+	return failure{1, evenOdds}, failure{m.rackNodes, randomOdds}
+}
+
+func (m *model) rackFailures(shape code.Shape, placed topology.Placement) (rack, twoRacks failure) {
+	rack = failure{m.rackNodes, evenOdds}
+	if placed == topology.Pairs && m.canPair(shape) {
+		rack.odds = pairOdds
+	}
+	halves := func(width, dead, nodes int) odds { return twoRackOdds(rack.odds(width, dead, nodes), dead) }
+	return rack, failure{m.rackNodes, halves}
 }
 
 func (f failure) in(s site, width int) odds { return f.odds(width, min(f.dead, s.nodes), s.nodes) }

@@ -21,6 +21,7 @@ func format(c *topology.Cluster) []byte {
 	fmt.Fprintf(w, "domains: [%s]\n", strings.Join(c.Domains, ", "))
 	fmt.Fprintf(w, "profile: %q\nfragments_per_site: %d\nlocal_parities: %d\ncopies_up_to: %s\n",
 		c.Profile, c.PerSite, code.UsualParities+c.Extra, units.Exact(c.CopiesUpTo))
+	fmt.Fprintf(w, "placement: %v\n", c.Placement)
 	fmt.Fprintf(w, "repair_share: %v\nscrub_rate: %s\ncache: %s\n", c.RepairShare, units.Exact(c.ScrubRate), units.Exact(c.CacheBytes))
 	fmt.Fprintf(w, "gateway_memory: %s\nnode_memory: %s\nhour_worth: %v\n", units.Exact(c.GatewayMemory), units.Exact(c.NodeMemory), c.HourWorth)
 	fmt.Fprintf(w, "timing: {dead_after: %v, reclaim_after: %v, abandon_after: %v, grace_period: %v, audit_every: %v}\n",

@@ -1,0 +1,55 @@
+package topology
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/regrow-archive/regrow/code"
+)
+
+// Placement is how a site's fragments of a coded stripe lie on its racks.
+type Placement int
+
+// The placements.
+const (
+	Spread Placement = iota // on as many racks as there are
+	Pairs                   // two in each rack that has any
+)
+
+func (p Placement) String() string { return [...]string{"spread", "pairs"}[p] }
+
+// UnmarshalText reads what String gives.
+func (p *Placement) UnmarshalText(text []byte) error {
+	for _, known := range []Placement{Spread, Pairs} {
+		if string(text) == known.String() {
+			*p = known
+			return nil
+		}
+	}
+	return fmt.Errorf("there is no placement %q; use spread or pairs", text)
+}
+
+// CanPair says why a site with so many racks should not keep a shape in pairs, or is nil.
+func CanPair(shape code.Shape, racks int) error {
+	if shape.Width()-shape.PerSite < 2 {
+		return errors.New("a site rebuilds a pair by itself only with profile local and two local parities or more")
+	}
+	if 2*racks < shape.Width() {
+		return fmt.Errorf("%d fragments in pairs need %d racks, and there are %d", shape.Width(), (shape.Width()+1)/2, racks)
+	}
+	return nil
+}
+
+// CheckPlacement says why some site cannot place new writes as the cluster file asks, or is nil.
+func (c *Cluster) CheckPlacement() error {
+	for _, s := range c.Sites {
+		racks := make(map[string]bool)
+		for _, n := range s.Nodes {
+			racks[n.Rack] = true
+		}
+		if err := CanPair(c.Shape(len(c.Sites)), len(racks)); c.Placement == Pairs && err != nil {
+			return fmt.Errorf("placement pairs does not suit site %s: %w; use spread", s.Name, err)
+		}
+	}
+	return nil
+}
