@@ -229,6 +229,9 @@ func (h *leader) reportWeak(r *protocol.SiteReport, p *topology.Process) {
 			p.Name, units.Rate(rate), units.Rate(usual)),
 		Action: fmt.Sprintf("If that lasts, run `regrow drain %s` and replace the disk.", p.Name),
 	}
+	if h.core.Drains(p.ID) {
+		problem.Text += " While the site is calm, its data moves to nodes that have room, so that no repair will wait for it."
+	}
 	if d := h.core.Detour(); d.Node == p.ID {
 		r.Site.Detour = &report.Detour{Node: p.Name, Seconds: d.Seconds, Dollars: d.Price, Taken: d.Taken}
 		saves, costs := units.Seconds(d.Seconds), units.Dollars(d.Price)

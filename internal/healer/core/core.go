@@ -47,7 +47,8 @@ type Core struct {
 	burst     bool       // more than one node's slots are being rebuilt, likewise
 	siteFlaps bool       // most nodes do, so the fault is none of their own; likewise
 	detour    schedule.Detour
-	space     Space // likewise
+	drained   []topology.NodeID // for being weak, likewise
+	space     Space             // likewise
 	history   history
 
 	// The present step.

@@ -147,6 +147,9 @@ func (c *Core) Queue() []JobStatus {
 // Detour is the way round a weak disk, as of the last Tick.
 func (c *Core) Detour() schedule.Detour { return c.detour }
 
+// Drains says that rebalancing takes a weak disk's slots away, whenever the site is calm.
+func (c *Core) Drains(id topology.NodeID) bool { return slices.Contains(c.drained, id) }
+
 // Finished gives the latest jobs that rebuilt anything, oldest first.
 func (c *Core) Finished() []report.Job { return slices.Clone(c.history.done) }
 

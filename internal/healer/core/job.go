@@ -80,7 +80,7 @@ func (c *Core) follow(orders schedule.Orders) {
 	wasRepairing := c.repairing()
 	c.takeQueue(orders.Queue)
 	start := c.admit()
-	c.seeks, c.burst, c.detour = c.disksSeek(), c.inBurst(), orders.Detour
+	c.seeks, c.burst, c.detour, c.drained = c.disksSeek(), c.inBurst(), orders.Detour, orders.Drained
 	if c.repairing() {
 		c.history.troubledAt = c.now
 	} else if wasRepairing {

@@ -86,8 +86,8 @@ func (a *archive) busiestHelper() (mean float64) {
 	return mean
 }
 
-func TestSlotsStayEvenThroughDeaths(t *testing.T) {
-	c := simulate.Uniform("local", 4, 300, 40, 15e12, 0)
+// newArchive has no volumes yet.
+func newArchive(c *topology.Cluster) *archive {
 	a := &archive{
 		Site: &Site{Cluster: c, Plans: new(Plans), Calm: true}, volumes: map[volume.ID]*volume.Volume{}, rng: rand.New(rand.NewPCG(1, 1)),
 		placer: placement.NewHealth(c, map[topology.SiteID]placement.View{0: {}, 1: {}, 2: {}, 3: {}}),
@@ -95,6 +95,11 @@ func TestSlotsStayEvenThroughDeaths(t *testing.T) {
 	for _, p := range c.Sites[0].Nodes {
 		a.Nodes = append(a.Nodes, Node{ID: p.ID, Rack: p.Rack, Room: p.Capacity, Capacity: p.Capacity})
 	}
+	return a
+}
+
+func TestSlotsStayEvenThroughDeaths(t *testing.T) {
+	a := newArchive(simulate.Uniform("local", 4, 300, 40, 15e12, 0))
 	a.write(4500) // 70% full, and 80% after a year
 	fresh := a.busiestHelper()
 	var open, copies, repairs, moves int
