@@ -13,7 +13,7 @@ func TestAWeakDiskIsDrainedToItsLastSlot(t *testing.T) {
 	t.Parallel()
 	for _, placed := range []topology.Placement{topology.Spread, topology.Pairs} {
 		// With racks of two, a pair can leave only together.
-		for _, nodes := range []int{15, 60} {
+		for _, nodes := range []int{16, 60} {
 			a := filled(placed, nodes, 0.3)
 			weak := &a.Nodes[0]
 			weak.State = health.Weak
