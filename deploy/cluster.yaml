@@ -15,6 +15,7 @@ region: us-east-1        # what S3 clients sign with (default)
 profile: local           # the code for new writes; `regrow plan` compares them (default)
 fragments_per_site: 10   # of each stripe (default)
 local_parities: 2        # that profile local adds to those, and so the losses that a site repairs by itself (default)
+placement: spread        # of a stripe over a site's racks, or "pairs": two fragments in each of six; `regrow plan` compares them (default)
 copies_up_to: 128KiB     # objects up to this size are kept as 12 or more whole copies; 0 codes them all (default)
 
 repair_share: 0.5        # of each link's rate, until `regrow repair limit --links` says otherwise (default)

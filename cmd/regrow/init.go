@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"github.com/regrow-archive/regrow/deploy"
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/control/edition"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
@@ -62,8 +63,9 @@ func (c *initCmd) Run() error {
 		}
 	}
 	keyFile, trustFile := pki.RootKeyFile(keys), pki.S3Authority(keys)
+	warnings := append([]string{}, placement.MachineWarnings(cluster)...)
 	result := map[string]any{
-		"cluster_file": c.Cluster, "issued": issued, "root_key_file": keyFile, "s3_authority": trustFile,
+		"cluster_file": c.Cluster, "issued": issued, "root_key_file": keyFile, "s3_authority": trustFile, "warnings": warnings,
 	}
 	return c.print(result, func(w io.Writer) {
 		fmt.Fprintf(w, "Cluster %s has %d sites and %d processes. Issued %d certificates.\n\n",
@@ -71,6 +73,7 @@ func (c *initCmd) Run() error {
 		fmt.Fprintf(w, "The first S3 key:\t%s\nS3 clients must trust:\t%s\n\n", keyFile, trustFile)
 		fmt.Fprintln(w, "Keep pki/authority here. Give each machine pki/trust, which has the topology, and the pki/identity/NAME")
 		fmt.Fprintln(w, "of its own processes, and give gateways pki/root-key.json too. deploy/README.md has the steps.")
+		printList(w, "Warnings", warnings)
 	})
 }
 

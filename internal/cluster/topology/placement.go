@@ -53,3 +53,6 @@ func (c *Cluster) CheckPlacement() error {
 	}
 	return nil
 }
+
+// Machine is the host that a process runs on, by its address.
+func (p *Process) Machine() string { return hostName(p.Addr) }

@@ -82,8 +82,8 @@ func (c *Core) situation() *schedule.Site {
 	for _, n := range c.nodes {
 		rate, _ := n.Rates()
 		s.Nodes = append(s.Nodes, schedule.Node{
-			ID: n.ID, Rack: n.Rack, State: n.State(), Leaving: c.leaving(n), Flapping: c.leaving(n) && !c.retiring(n), Room: n.room, Capacity: n.Capacity,
-			Rate: rate * max(1-n.clients, leastShare),
+			ID: n.ID, Rack: n.Rack, Machine: n.Machine(), State: n.State(), Leaving: c.leaving(n), Flapping: c.leaving(n) && !c.retiring(n),
+			Room: n.room, Capacity: n.Capacity, Rate: rate * max(1-n.clients, leastShare),
 		})
 	}
 	elsewhere, volumes := c.elsewhere(), c.volumes()

@@ -93,7 +93,7 @@ func newArchive(c *topology.Cluster) *archive {
 		placer: placement.NewHealth(c, map[topology.SiteID]placement.View{0: {}, 1: {}, 2: {}, 3: {}}),
 	}
 	for _, p := range c.Sites[0].Nodes {
-		a.Nodes = append(a.Nodes, Node{ID: p.ID, Rack: p.Rack, Room: p.Capacity, Capacity: p.Capacity})
+		a.Nodes = append(a.Nodes, Node{ID: p.ID, Rack: p.Rack, Machine: p.Machine(), Room: p.Capacity, Capacity: p.Capacity})
 	}
 	return a
 }

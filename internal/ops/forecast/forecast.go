@@ -178,7 +178,7 @@ func Make(c *topology.Cluster) (*Forecast, error) {
 	}
 	f.recommend()
 	f.recommendShape()
-	f.Warnings = slices.Concat(m.warnings(f.Profile(f.Recommended), f.Catalog), unfit)
+	f.Warnings = slices.Concat(m.warnings(f.Profile(f.Recommended), f.Catalog), placement.MachineWarnings(c), unfit)
 	if f.Warnings == nil {
 		f.Warnings = []string{}
 	}
