@@ -14,7 +14,10 @@ import (
 func TestStoredVolumesMoveIntoPairsAndBackInsideTheirSites(t *testing.T) {
 	labtest.Simulate(t, "--sites 3 --gateways-per-site 1 --dead-after 2s", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(16e6, load.Sizes{Large: 1e6})
-		site := c.Sim.Topology().Sites[0]
+		site, rackOf := c.Sim.Topology().Sites[0], make(map[topology.NodeID]string)
+		for _, n := range site.Nodes {
+			rackOf[topology.NodeIDOf(n.Name)] = n.Rack
+		}
 		place := func(from, to topology.Placement, racks int) {
 			c.Must(applyToSimulated(t, c, func(text string) string {
 				return strings.Replace(text, "placement: "+from.String(), "placement: "+to.String(), 1)
@@ -24,7 +27,7 @@ func TestStoredVolumesMoveIntoPairsAndBackInsideTheirSites(t *testing.T) {
 				for _, v := range c.Map().Volumes {
 					on := make(map[string]bool)
 					for p := range v.Positions(site.ID).All() {
-						on[c.Sim.Topology().Node(v.Nodes[p]).Rack] = true
+						on[rackOf[v.Nodes[p]]] = true
 					}
 					if !v.Shape.Whole() && !slices.Contains(unwritten, v.ID) && len(on) != racks {
 						return fmt.Errorf("volume %d is on %d", v.ID, len(on))
