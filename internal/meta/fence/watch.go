@@ -34,13 +34,17 @@ type watch struct {
 	id     lineage.Group
 	etcd   *Group
 	jitter *rand.Rand
+	index  int // in Watcher.groups
 
 	mu            sync.Mutex
 	seen          *lineage.History // nil until the first look
 	seenAt        time.Time
-	agrees        bool          // with most of this site's nodes, at that look
-	since         lineage.Token // the Head when the present unbroken watch began
-	wanted        lineage.Token // someone waits for a later one
+	agrees        bool           // with most of this site's nodes, at that look
+	since         lineage.Token  // the Head when the present unbroken watch began
+	breaks        int            // counts the looks that began one
+	cutOff        bool           // at the last look
+	second        *lineage.Token // what another site has attested since
+	wanted        lineage.Token  // someone waits for a later one
 	changed       chan struct{}
 	actAt, mintAt time.Time
 	warnAt        map[slog.Level]time.Time
@@ -55,9 +59,11 @@ func (g *watch) latest() (*lineage.History, <-chan struct{}) {
 
 // run goes on looking while it waits for a write, so that a slow group or disk makes no gap in the watch.
 func (g *watch) run(ctx context.Context) {
-	var acting errgroup.Group
+	var acting, asking errgroup.Group
 	acting.SetLimit(1)
+	asking.SetLimit(1)
 	defer acting.Wait()
+	defer asking.Wait()
 	report := func(err error) {
 		if err != nil && ctx.Err() == nil {
 			g.warn(slog.LevelWarn, "cannot check the history of an etcd group", "error", err)
@@ -70,6 +76,9 @@ func (g *watch) run(ctx context.Context) {
 		report(err)
 		if err == nil {
 			acting.TryGo(func() error { report(g.act(ctx, h, said, enough)); return nil })
+		}
+		if err == nil && g.Second != nil && g.index > 0 {
+			asking.TryGo(func() error { g.seekSecond(ctx); return nil })
 		}
 	})
 }
@@ -132,7 +141,9 @@ func (g *watch) act(ctx context.Context, h *lineage.History, said lineage.Testim
 func (g *watch) look(ctx context.Context, said lineage.Testimonies, enough bool) (h *lineage.History, err error) {
 	old, _ := g.latest()
 	asked := time.Now()
-	if unbroken := asked.Sub(g.seenAt) < gapLimit; unbroken {
+	cutOff := !g.Led(g.index)       // this site's member still answers, and shows nothing of what the others do
+	rejoined := g.cutOff && !cutOff // and that member may have yet to catch up
+	if unbroken := asked.Sub(g.seenAt) < gapLimit && !rejoined; unbroken {
 		if h, err = g.etcd.peek(ctx, old); err != nil {
 			return nil, err
 		}
@@ -159,13 +170,20 @@ func (g *watch) look(ctx context.Context, said lineage.Testimonies, enough bool)
 		}
 		g.mintAt = g.actAt.Add(leastPause + random.Duration(g.jitter, pauseSpread))
 	}
-	if old == nil || time.Since(g.seenAt) >= gapLimit || h.Fence != "" {
-		g.since, g.wanted = h.Head, h.Head
+	if old == nil || time.Since(g.seenAt) >= gapLimit || cutOff || rejoined || h.Fence != "" {
+		g.since, g.wanted, g.second = h.Head, h.Head, nil
+		g.breaks++
 	}
 	g.agrees = enough && h.Doubt() == "" && said.Ahead(g.id, h) < lineage.Quorum
-	close(g.changed)
-	g.seen, g.seenAt, g.changed = h, asked, make(chan struct{})
+	g.seen, g.seenAt, g.cutOff = h, asked, cutOff
+	g.announce()
 	return h, nil
+}
+
+// announce wakes those who wait. It needs the lock.
+func (g *watch) announce() {
+	close(g.changed)
+	g.changed = make(chan struct{})
 }
 
 // ahead counts the nodes that know of something which the group lacks.
