@@ -14,6 +14,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [set-aside](set-aside.md) | Other codes and disk layouts were weighed and left out, each for a stated cost. |
 | [code-planner](code-planner.md) | Two small solvers find the plan for any read or repair, and each plan is tried on random bytes before use. |
 | [joint-solve](joint-solve.md) | As a last resort, the planner solves all sites' equations together. Whatever has full rank is decoded. |
+| [words](words.md) | The code across sites can be cut into shorter words, so that a range of a lost site reads fewer disks. The default stays whole, and survives any 10. |
 | [code-kernels](code-kernels.md) | The arithmetic runs on a Reed-Solomon library's kernels, with no SIMD of our own. |
 | [checksums](checksums.md) | Checksums are stored inside the data, so that a range is verified however it was decoded. |
 | [block-framing](block-framing.md) | Each block's MAC is stored after its checksum, so a range takes no access of its own for MACs. |
@@ -46,6 +47,8 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [repair-protocol](repair-protocol.md) | A dead node, a restart, rot, a drain and rebalancing are all one kind of job. |
 | [healer-core](healer-core.md) | Every decision about repair is made by a state machine that does no I/O. |
 | [placement](placement.md) | One score chooses nodes for new volumes, for repair and for rebalancing. |
+| [pairs](pairs.md) | Two fragments in each of six racks is a setting, and spread the default. |
+| [machines](machines.md) | Within a rack, a volume is spread over the machines. |
 | [one-bad-stripe](one-bad-stripe.md) | A stripe that cannot be rebuilt is recorded, and the rest of its volume is repaired. |
 | [empty-witnesses](empty-witnesses.md) | A node's list of stripes says which disk it came from, so that a new, empty disk cannot outvote absent ones. |
 | [slow-writes-and-bad-entries](slow-writes-and-bad-entries.md) | Repair rebuilds the stripes of uploads that are still running, and survives malformed entries. |
@@ -62,7 +65,8 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [node-state](node-state.md) | One struct holds the facts about a node, from its disk to the status. Its one word is only for display. |
 | [busy-or-sick](busy-or-sick.md) | A node is judged beside its peers, so that overload is not taken for failure. |
 | [late-or-gone](late-or-gone.md) | The more bytes a call would have to send again, the longer it waits for a late peer. |
-| [weak-disk](weak-disk.md) | Repair spares a slow disk. It goes round it over the links only at a price that the operator sets. |
+| [order-of-jobs](order-of-jobs.md) | Jobs begin so that disks end together, and repair uses all of its memory. |
+| [weak-disk](weak-disk.md) | A slow disk is drained when it is found, and repair spares it meanwhile. It goes round it over the links only at a price that the operator sets. |
 
 ## A node's disk
 

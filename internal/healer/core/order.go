@@ -42,7 +42,8 @@ func (c *Core) chooseNext() {
 		}
 		best, least := i, queue[i].burden()
 		for k := i + 1; k < len(queue) && queue[k].order.Urgency(queue[i].order) == 0; k++ {
-			if b := queue[k].burden(); cmp.Or(queue[best].order.LostData-queue[k].order.LostData, cmp.Compare(b, least)) < 0 {
+			b := queue[k].burden()
+			if queue[k].order.Blocked == "" && cmp.Or(queue[best].order.LostData-queue[k].order.LostData, cmp.Compare(b, least)) < 0 {
 				best, least = k, b
 			}
 		}
