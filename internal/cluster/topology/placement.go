@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -8,15 +9,15 @@ import (
 )
 
 // Placement is how a site's fragments of a coded stripe lie on its racks.
-type Placement int
+type Placement string
 
 // The placements.
 const (
-	Spread Placement = iota // on as many racks as there are
-	Pairs                   // two in each rack that has any
+	Spread Placement = ""      // on as many racks as there are; the zero value, since it is the default
+	Pairs  Placement = "pairs" // two in each rack that has any
 )
 
-func (p Placement) String() string { return [...]string{"spread", "pairs"}[p] }
+func (p Placement) String() string { return cmp.Or(string(p), "spread") }
 
 // UnmarshalText reads what String gives.
 func (p *Placement) UnmarshalText(text []byte) error {

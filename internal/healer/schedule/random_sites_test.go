@@ -18,7 +18,7 @@ func TestRebalancingEndsAndSpoilsNoRackInAnySite(t *testing.T) {
 	for seed := range uint64(30) {
 		r := rand.New(rand.NewPCG(seed, 1))
 		c := simulate.Uniform("local", 4, 16+r.IntN(30), 2, 15e12, 0)
-		c.Placement = topology.Placement(r.IntN(2))
+		c.Placement = []topology.Placement{topology.Spread, topology.Pairs}[r.IntN(2)]
 		racks, machines := 5+r.IntN(6), 1+r.IntN(3)
 		for i, n := range c.Sites[0].Nodes {
 			rack := i
@@ -75,7 +75,7 @@ func TestRebalancingEndsAndSpoilsNoRackInAnySite(t *testing.T) {
 			case 1:
 				n.State = health.Weak
 			default:
-				c.Placement = 1 - c.Placement
+				c.Placement = map[topology.Placement]topology.Placement{topology.Spread: topology.Pairs, topology.Pairs: topology.Spread}[c.Placement]
 			}
 			rest("later")
 		}
