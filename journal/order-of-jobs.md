@@ -30,6 +30,20 @@ With one disk at half speed the three changes gave 46.3 hours for 47.9, and for 
 
 **Data before parity** ends the reads of lost fragments sooner. Alone it loses, since the jobs that it picks lie unevenly on the disks.
 
+### The dips
+
+Once writes shared their syncs, clients took 24%, and the three changes together gave 37.3 hours for 40.3. A trace of the disks' time then showed dips to 85% wherever the jobs with lost data ran out, and one to 50% before the first lone losses began.
+
+| each beside those above it | hours | until no stripe lacks two | with pairs, at 499 TB |
+|---|---|---|---|
+| lost data strictly first | 37.3 | 25.2 | 26.2 |
+| it is only worth so many jobs on the disks: 10, 20 or 30 | 37.0 to 37.3 | 24.6 to 25.1 | 25.3 |
+| a job's first batch waits for no disk | 36.5 | 24.7 | 25.4 |
+| **what is to come counts only equally urgent jobs** | **36.6** | **24.2** | |
+
+No safer job may begin while a more urgent one has yet to. The last urgent ones lay on several busy disks, which never all had room at once, so the rest of the site ran dry.
+Now the disks have repair to do for 95% of the time, apart from the start and the end. Those take 2% here, and are longer in the projection than they would be, since it shortens the slots and not the queues.
+
 ## What gained nothing
 
 - **Sending the batch whose disks have the shortest queues**, in place of jobs advancing in step. By the sum of squares, by the longest, or by the emptiest, it was no better at full size (45.5 to 47.0 hours) or on 16 nodes.

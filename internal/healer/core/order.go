@@ -1,12 +1,11 @@
 package core
 
-import (
-	"cmp"
-	"slices"
-)
-
 // A burden is how many jobs a disk has a part in now, less those that are still to come.
 type burden float64
+
+// lostDataWeight is the burden that a job is let off for each lost fragment of data. It is enough to rebuild most of
+// those first. If they strictly went first, the last of them would lie on a few disks, and leave the others idle.
+const lostDataWeight burden = 20
 
 // candidate is a job with the disks that it would use.
 type candidate struct {
@@ -21,7 +20,8 @@ func (k candidate) add(b burden) {
 	}
 }
 
-func (k candidate) burden() (sum burden) {
+func (k candidate) burden() burden {
+	sum := -lostDataWeight * burden(k.order.LostData)
 	for _, disk := range k.disks {
 		sum += *disk
 	}
@@ -30,34 +30,52 @@ func (k candidate) burden() (sum burden) {
 
 // chooseNext says which of equally urgent jobs begin next, by moving them up in the queue, just behind their equals that are under way.
 //
-// Lost data goes before lost parity, since each read of it takes many disks and nobody reads parity. Beyond that, a disk is as busy
-// as the number of jobs that it has a part in. One that has few runs dry, and one that falls behind works alone at the end.
-// So the next job is the one whose disks have the least under way and the most to come. See journal/order-of-jobs.md.
+// A disk is as busy as the number of jobs that it has a part in. One that has few runs dry, and one that falls behind works alone
+// at the end. So the next job is the one whose disks have the least under way and the most to come. Lost data goes before
+// lost parity, since each read of it takes many disks and nobody reads parity. See journal/order-of-jobs.md.
 func (c *Core) chooseNext() {
 	queue := c.candidates()
 	left := c.tuning.ListsAtOnce // no more can begin before the next Tick
-	for i := 0; i < len(queue) && left > 0; i++ {
-		if queue[i].state.underWay() || queue[i].order.Blocked != "" {
-			continue
+	for rest := queue; len(rest) > 0 && left > 0; {
+		equals := 1
+		for equals < len(rest) && rest[equals].order.Urgency(rest[0].order) == 0 {
+			equals++
 		}
-		best, least := i, queue[i].burden()
-		for k := i + 1; k < len(queue) && queue[k].order.Urgency(queue[i].order) == 0; k++ {
-			b := queue[k].burden()
-			if queue[k].order.Blocked == "" && cmp.Or(queue[best].order.LostData-queue[k].order.LostData, cmp.Compare(b, least)) < 0 {
-				best, least = k, b
-			}
-		}
-		chosen := queue[best]
-		chosen.add(1 + chosen.size)
-		queue = slices.Insert(slices.Delete(queue, best, best+1), i, chosen)
-		left--
+		left, rest = left-chooseAmong(rest[:equals], left), rest[equals:]
 	}
 	for i, k := range queue {
 		c.queue[i] = k.job
 	}
 }
 
-// candidates is the queue, with each disk's burden.
+// chooseAmong moves up to so many jobs forward, and says how many.
+func chooseAmong(equals []candidate, most int) (chosen int) {
+	mayBegin := func(k candidate) bool { return !k.state.underWay() && k.order.Blocked == "" }
+	for _, k := range equals {
+		if mayBegin(k) {
+			k.add(-k.size)
+		}
+	}
+	for i := 0; i < len(equals) && chosen < most; i++ {
+		if !mayBegin(equals[i]) {
+			continue
+		}
+		best, least := i, equals[i].burden()
+		for at := i + 1; at < len(equals); at++ {
+			if b := equals[at].burden(); b < least && mayBegin(equals[at]) {
+				best, least = at, b
+			}
+		}
+		k := equals[best]
+		copy(equals[i+1:], equals[i:best])
+		equals[i] = k
+		k.add(1 + k.size)
+		chosen++
+	}
+	return chosen
+}
+
+// candidates is the queue, with the burden of the jobs that are under way.
 func (c *Core) candidates() []candidate {
 	var bytes int64
 	for _, j := range c.queue {
@@ -79,8 +97,6 @@ func (c *Core) candidates() []candidate {
 		}
 		if j.state.underWay() {
 			k.add(1)
-		} else {
-			k.add(-k.size)
 		}
 		queue[i] = k
 	}
