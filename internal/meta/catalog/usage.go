@@ -25,49 +25,28 @@ type usageRecord struct {
 
 func (u Usage) plus(v Usage) Usage { return Usage{u.Objects + v.Objects, u.Bytes + v.Bytes} }
 
-// Usage gives each bucket's, as the groups' tallies last saved it.
+// Usage gives each bucket's.
 func (c *Catalog) Usage(ctx context.Context) (map[string]Usage, error) {
 	all := make(map[string]Usage)
 	var mu sync.Mutex
 	return all, c.eachGroup(func(g *group) error {
-		return g.walkLatest(ctx, under(usageSpace), func(kv *keyValue) error {
-			mu.Lock()
-			defer mu.Unlock()
-			bucket := string(kv.Key[len(usageSpace):])
-			u, err := decode[Usage](kv.Value)
-			if u != (Usage{}) {
-				all[bucket] = all[bucket].plus(u)
-			}
-			return err
-		})
-	})
-}
-
-// StaleUsage says why the usage is not to be trusted, or is empty. It asks this site's members.
-func (c *Catalog) StaleUsage(ctx context.Context) string {
-	err := c.eachGroup(func(g *group) error {
-		seen, err := g.read(ctx, local, one(tallyKey))
+		latest, err := g.read(ctx, linearizable, one(stampKey))
 		if err != nil {
 			return err
 		}
-		switch t, err := decode[tallyRecord](seen.first(0).GetValue()); {
-		case err != nil || t.counting():
-			return fmt.Errorf("the objects of catalog group %d are being counted", g.id)
-		case c.now().Sub(fromMillis(t.Saved)) > tallyStaleAfter:
-			return fmt.Errorf("catalog group %d was last counted at %s", g.id, fromMillis(t.Saved).Format(time.RFC3339))
-		}
-		return nil
+		return g.eachUsage(ctx, latest.revision, func(bucket string, u Usage) {
+			mu.Lock()
+			defer mu.Unlock()
+			all[bucket] = all[bucket].plus(u)
+		})
 	})
-	if err != nil {
-		return err.Error()
-	}
-	return ""
 }
 
 // gauge has the last surveys of one bucket.
 type gauge struct {
 	mu            sync.Mutex
 	guess, quorum cached[*survey]
+	guessed       cached[*survey] // the last guess that has ended
 }
 
 // survey is one reading of every group's figure, which all callers within a second share.
@@ -89,7 +68,11 @@ func (c *Catalog) FitsCompleted(ctx context.Context, bucket string, quota, bytes
 }
 
 func (c *Catalog) fits(ctx context.Context, bucket string, quota, bytes int64, withParts bool) error {
-	if quota == 0 || c.survey(ctx, local, bucket).fits(quota, bytes, withParts) == nil {
+	if quota == 0 {
+		return nil
+	}
+	// One slow etcd group must not stop the writes to the others.
+	if guess := c.survey(ctx, local, bucket); guess.fits(quota, bytes, withParts) == nil && (guess.err == nil || c.home().ledger == nil) {
 		return nil
 	}
 	s := c.survey(ctx, linearizable, bucket)
@@ -111,8 +94,9 @@ func (s *survey) fits(quota, bytes int64, withParts bool) error {
 	return nil
 }
 
-// survey waits for the one that began in the last second, or makes one. In a local one a group that is slow keeps its
-// last word. Otherwise it counts for nothing.
+// survey gives the one that is under way or began in the last second, or makes one. A local one that takes long, as with
+// many open uploads, goes on while callers use the one before. In that, a group that fails keeps its last word. Otherwise it
+// counts for nothing.
 func (c *Catalog) survey(ctx context.Context, how consistency, bucket string) *survey {
 	m := new(gauge)
 	if known, found := c.gauges.Get(bucket); found {
@@ -120,34 +104,48 @@ func (c *Catalog) survey(ctx context.Context, how consistency, bucket string) *s
 	} else if first, raced, _ := c.gauges.PeekOrAdd(bucket, m); raced {
 		m = first
 	}
-	last, limit := &m.quorum, c.home().patience
+	last, limit, now := &m.quorum, c.home().patience, c.now()
 	if how == local {
-		last, limit = &m.guess, peekFor
+		last = &m.guess
+	}
+	if how == local && c.home().ledger == nil {
+		limit = peekFor
 	}
 	m.mu.Lock()
-	before, shared := last.value, last.fresh(c.now())
-	if !shared {
-		*last = cached[*survey]{&survey{done: make(chan struct{}), groups: make([]usageRecord, len(c.groups))}, c.now()}
-	}
-	s := last.value
-	m.mu.Unlock()
-	if shared {
-		<-s.done
-		return s
-	}
-	defer close(s.done)
-	if before != nil && how == local {
-		<-before.done
-		copy(s.groups, before.groups)
-	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), limit) // others will go by the result
-	defer cancel()
-	s.err = c.eachGroup(func(g *group) error {
-		seen, err := g.read(ctx, how, one(usageSpace+bucket))
-		if err == nil {
-			s.groups[g.id], _ = decode[usageRecord](seen.first(0).GetValue()) // an empty bucket has no record
+	if last.value == nil || last.value.ended() && !last.fresh(now) {
+		s := &survey{done: make(chan struct{}), groups: make([]usageRecord, len(c.groups))}
+		if how == local && last.value != nil {
+			m.guessed = *last
+			copy(s.groups, last.value.groups)
 		}
-		return err
-	})
+		*last = cached[*survey]{s, now}
+		go c.take(context.WithoutCancel(ctx), s, how, bucket, limit) // others will go by the result
+	}
+	s, began, before := last.value, last.read, m.guessed
+	m.mu.Unlock()
+	if how == local && !s.ended() && before.value != nil && now.Sub(before.read).Abs() < 2*limit {
+		select {
+		case <-s.done:
+		case <-time.After(min(peekFor, peekFor-now.Sub(began))):
+			return before.value
+		}
+	}
+	<-s.done
 	return s
+}
+
+func (c *Catalog) take(ctx context.Context, s *survey, how consistency, bucket string, limit time.Duration) {
+	defer close(s.done)
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	s.err = c.eachGroup(func(g *group) error { return g.measure(ctx, how, bucket, &s.groups[g.id]) })
+}
+
+func (s *survey) ended() bool {
+	select {
+	case <-s.done:
+		return true
+	default:
+		return false
+	}
 }
