@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer/core"
 )
 
@@ -116,5 +118,17 @@ func TestRepairGoesRoundAWeakDiskOnlyIfTheTimeIsWorthIt(t *testing.T) {
 	}
 	if _, round := try(1.01 * perHour); round != 4 {
 		t.Errorf("%d batches go round, want the half that would overfill the disk's queue", round)
+	}
+}
+
+func TestAJobThatHasAPlaceBeginsThoughItsDisksAreBusy(t *testing.T) {
+	m := seeking(20, 3)
+	m.tuning.DiskQueue = mib
+	begun := make(map[volume.ID]int)
+	for _, q := range m.batchesAfter("a5") {
+		begun[q.Volume.ID]++
+	}
+	if !maps.Equal(begun, map[volume.ID]int{0: 1, 1: 1, 2: 1}) {
+		t.Errorf("the volumes have so many batches under way: %v", begun)
 	}
 }
