@@ -28,6 +28,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [virtual-hosts](virtual-hosts.md) | A bucket may be named in the host. A host that the cluster does not know is refused. |
 | [grants](grants.md) | Keys can be limited to a prefix or to adding, and a public bucket is one more key. |
 | [usage](usage.md) | A bucket's usage is counted by following etcd's history, so a commit costs no more. |
+| [shared-syncs](shared-syncs.md) | Writes go to a few volumes at a time, and are committed in rounds. |
 | [small-objects](small-objects.md) | Small objects are kept as whole copies, because coding them used most of the disks' time. |
 | [small-put](small-put.md) | A small PUT takes about 3.5 round trips between sites. Three are the protocol's, and most of the rest is syncs that cannot be skipped. |
 | [parts](parts.md) | The parts of an upload that arrive together share one stripe. |

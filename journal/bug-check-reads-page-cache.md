@@ -19,4 +19,4 @@ A page that a client is copying at that very moment is not evicted, and is check
 ## Writing a slice out on XFS
 
 A repair writes each slice out before the next, so that the final sync does not hold the disk. It used Pebble's `SyncTo`, which by its source is `sync_file_range` on ext4 and a whole `fdatasync` anywhere else.
-The store now makes that one call itself, with the flag to wait, where it needed two. This was not measured on XFS.
+The store now makes that one call itself, with the flag to wait, where it needed two. It was [later counted on XFS](shared-syncs.md#a-slice-on-xfs).
