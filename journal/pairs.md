@@ -32,5 +32,6 @@ All three take the cheapest rack, and a move is worth making if it lowers the su
 | 1,031 volumes on 60 nodes, from spread to pairs | 1,832 | 203 to 206 |
 | and back | 1,638 | 150 to 215 |
 | a rack dies, and is replaced with empty disks | | 149 to 215 |
+| 300 nodes, and a year's 274 deaths, each followed by an empty disk (`-nodes 300 -deaths 274`): every volume ends in pairs | 169 for each death, most of them to fill that disk | 161 to 214 |
 
-The low counts are the half rack's and the new rack's: rebalancing leaves a node alone once it has 70% of the others'. In a cluster in virtual time, both changes and a rack's repair between them sent no byte between sites.
+The low counts are those of the half rack and of new disks: rebalancing leaves a node alone once it has 70% of the others'. In a cluster in virtual time, both changes and a rack's repair between them sent no byte between sites.

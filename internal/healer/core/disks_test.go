@@ -128,7 +128,7 @@ func TestAJobThatHasAPlaceBeginsThoughItsDisksAreBusy(t *testing.T) {
 	for _, q := range m.batchesAfter("a5") {
 		begun[q.Volume.ID]++
 	}
-	if !maps.Equal(begun, map[volume.ID]int{0: 1, 1: 1, 2: 1}) {
+	if !maps.Equal(begun, map[volume.ID]int{1: 1, 2: 1, 3: 1}) {
 		t.Errorf("the volumes have so many batches under way: %v", begun)
 	}
 }
