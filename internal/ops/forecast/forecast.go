@@ -162,7 +162,7 @@ func Make(c *topology.Cluster) (*Forecast, error) {
 	f := &Forecast{
 		Cluster: m.describe(), RackNodes: m.rackNodes, StoredBytes: float64(m.load.StoredBytes),
 		Assumptions: m.assumptions, Shapes: m.shapes(), Words: m.words(), Peak: m.peak(), model: m, Catalog: sizeCatalog(c, m.load),
-		Ledgers: sizeLedgers(c, m.load),
+		Ledgers:    sizeLedgers(c, m.load),
 		Placements: m.placements(c.Shape(len(c.Sites))),
 	}
 	var unfit []string
