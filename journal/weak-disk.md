@@ -19,6 +19,30 @@ Those with a weak disk are single runs. [docs/performance.md](../docs/performanc
 Only so many batches go round that the disk ends with the others. In a site of 14 it took a quarter off a heal, for 0.16 bytes between sites for each one rebuilt (modelled, one pair of runs).
 At full size the projection finds nothing to go round: the weak disk ends its share after 45 hours, and the others after 48.
 
+## Drain it when it is found
+
+Sparing helps only lone losses. With one disk at half speed, the last stripe of a rack lacks two fragments for 44 hours and not 31. With [pairs](pairs.md) there are no lone losses, and the whole heal waits.
+But the scrub finds the disk long before a rack dies, and copying from it costs the links nothing.
+
+| a rack under `tidewater`, projected hours, one run each | even disks | one at half speed | that one drained first |
+|---|---|---|---|
+| spread: healed, and until no stripe lacks two | 45.5, 30.6 | 46.3, 43.6 | 46.1, 31.3 |
+| pairs | 38.4 | 48.0 | 38.5 |
+
+For the last column, the real schedule was run on the map until nothing moved, before the rack died. `bench project --half-speed-disks` still shows a disk that has just turned weak.
+
+| option | |
+|---|---|
+| Treat it as `regrow drain` does | Not built. Such moves join repair jobs, take any rack if they must, and the node gets no lost slot even as the last resort. A false alarm would start 200 moves. |
+| Wait until it has been weak for some hours | Not built. It needs a clock that outlives a leader, and the bounds below make a false alarm cheap anyway. |
+| **Rebalancing counts it as very full** | It then has all of rebalancing's bounds: only while the site is calm, behind all repair, never to a worse layout, and only to nodes under 85% full. |
+
+- Four slots leave at a time, so a short false alarm costs no more than those.
+- One disk in 50 is drained, or one in a small site: those that hold least. One that is empty so keeps its place until it is replaced, and a site in which a third of the disks are of an older model gives up 2% of them and no more.
+- **It keeps its last slot.** The disk's rate comes from the scrub's reads, so an empty disk could never be found well again.
+
+A slot that has no place as good as its own stays. A site at its limit has only 2% to spare under that 85%, so with pairs, where slots should stay in their rack, a drain may stop short there.
+
 ## The first test failed on real machines
 
 It took the median speed of the last 32 reads. A disk that the kernel or a cloud rations reads in bursts, at up to 1.4 GB/s, and then waits. Equal disks were called weak, up to 19 of 64 at once,

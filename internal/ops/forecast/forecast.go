@@ -46,6 +46,9 @@ type Forecast struct {
 	// Words are local 10+2 with each fragments_per_word. Shorter ones trade tolerance for reads with a site out, so none is recommended.
 	Words []Words `json:"words,omitempty"`
 
+	// Placements are those of the file's code, if there is a choice.
+	Placements []Placement `json:"placements,omitempty"`
+
 	Peak disktime.Load `json:"-"` // under which the heals are timed
 
 	model *model
@@ -159,7 +162,8 @@ func Make(c *topology.Cluster) (*Forecast, error) {
 	f := &Forecast{
 		Cluster: m.describe(), RackNodes: m.rackNodes, StoredBytes: float64(m.load.StoredBytes),
 		Assumptions: m.assumptions, Shapes: m.shapes(), Words: m.words(), Peak: m.peak(), model: m, Catalog: sizeCatalog(c, m.load),
-		Ledgers: sizeLedgers(c, m.load),
+		Ledgers:    sizeLedgers(c, m.load),
+		Placements: m.placements(c.Shape(len(c.Sites))),
 	}
 	var unfit []string
 	for _, name := range code.Profiles() {
@@ -178,7 +182,7 @@ func Make(c *topology.Cluster) (*Forecast, error) {
 	}
 	f.recommend()
 	f.recommendShape()
-	f.Warnings = slices.Concat(m.warnings(f.Profile(f.Recommended), f.Catalog, f.Ledgers), unfit)
+	f.Warnings = slices.Concat(m.warnings(f.Profile(f.Recommended), f.Catalog, f.Ledgers), placement.MachineWarnings(c), unfit)
 	if f.Warnings == nil {
 		f.Warnings = []string{}
 	}
