@@ -28,6 +28,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [virtual-hosts](virtual-hosts.md) | A bucket may be named in the host. A host that the cluster does not know is refused. |
 | [grants](grants.md) | Keys can be limited to a prefix or to adding, and a public bucket is one more key. |
 | [usage](usage.md) | A bucket's usage is counted by following etcd's history, so a commit costs no more. |
+| [shared-syncs](shared-syncs.md) | Writes go to a few volumes at a time, and are committed in rounds. |
 | [small-objects](small-objects.md) | Small objects are kept as whole copies, because coding them used most of the disks' time. |
 | [small-put](small-put.md) | A small PUT takes about 3.5 round trips between sites. Three are the protocol's, and most of the rest is syncs that cannot be skipped. |
 | [parts](parts.md) | The parts of an upload that arrive together share one stripe. |
@@ -48,6 +49,8 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [repair-protocol](repair-protocol.md) | A dead node, a restart, rot, a drain and rebalancing are all one kind of job. |
 | [healer-core](healer-core.md) | Every decision about repair is made by a state machine that does no I/O. |
 | [placement](placement.md) | One score chooses nodes for new volumes, for repair and for rebalancing. |
+| [pairs](pairs.md) | Two fragments in each of six racks is a setting, and spread the default. |
+| [machines](machines.md) | Within a rack, a volume is spread over the machines. |
 | [one-bad-stripe](one-bad-stripe.md) | A stripe that cannot be rebuilt is recorded, and the rest of its volume is repaired. |
 | [empty-witnesses](empty-witnesses.md) | A node's list of stripes says which disk it came from, so that a new, empty disk cannot outvote absent ones. |
 | [slow-writes-and-bad-entries](slow-writes-and-bad-entries.md) | Repair rebuilds the stripes of uploads that are still running, and survives malformed entries. |
@@ -60,17 +63,20 @@ An entry's figures are those of the commit at which it was written. Today's figu
 
 | entry | decision |
 |---|---|
+| [blackouts](blackouts.md) | Once a dead node is back, those that died with it have another `dead_after` before the links are used for them. |
 | [peer-health](peer-health.md) | A node's absences add up in one account, which neither a brief return nor a new leader resets. |
 | [node-state](node-state.md) | One struct holds the facts about a node, from its disk to the status. Its one word is only for display. |
 | [busy-or-sick](busy-or-sick.md) | A node is judged beside its peers, so that overload is not taken for failure. |
 | [late-or-gone](late-or-gone.md) | The more bytes a call would have to send again, the longer it waits for a late peer. |
-| [weak-disk](weak-disk.md) | Repair spares a slow disk. It goes round it over the links only at a price that the operator sets. |
+| [order-of-jobs](order-of-jobs.md) | Jobs begin so that disks end together, and repair uses all of its memory. |
+| [weak-disk](weak-disk.md) | A slow disk is drained when it is found, and repair spares it meanwhile. It goes round it over the links only at a price that the operator sets. |
 
 ## A node's disk
 
 | entry | decision |
 |---|---|
 | [store](store.md) | Fragments are appended to a log, and the index can be rebuilt from it. |
+| [relays](relays.md) | The survivors take turns to add up a lost site's shares, so that nine links carry them and not three. |
 | [streaming](streaming.md) | Each slot has its own files, and repair reads them in long runs. |
 | [time-that-clients-leave](time-that-clients-leave.md) | Longer runs and reused buffers let repair use the disk time that clients leave. |
 | [slowest-reads](slowest-reads.md) | What the slowest reads wait for during a heal, and which of those waits were removed. |

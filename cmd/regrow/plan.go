@@ -46,6 +46,7 @@ func (c *planCmd) Run() error {
 		printBills(w, f)
 		printShapes(w, f)
 		printWords(w, f)
+		printPlacements(w, f)
 		printList(w, "Assumptions", f.Assumptions)
 	})
 }
@@ -140,18 +141,34 @@ func printShapes(w io.Writer, f *forecast.Forecast) {
 		}
 		row(w, cells...)
 	}
-	heal := func(s forecast.Scenario) string {
-		return units.Seconds(s.HealSeconds) + ", " + units.Figure(s.CrossSite)
-	}
 	line("shape", func(p forecast.Profile) string { return p.Name })
 	line("storage", func(p forecast.Profile) string { return fmt.Sprintf("%.3f×", p.StorageOverhead) })
 	line("regenerates", func(p forecast.Profile) string { return map[bool]string{true: "yes", false: "no"}[p.Regenerates] })
 	line("clients' share of the disks", func(p forecast.Profile) string { return units.Percent(p.ClientShare) })
-	line("one node", func(p forecast.Profile) string { return heal(p.Node) })
-	line("a rack", func(p forecast.Profile) string { return heal(p.Rack) })
-	line("half of two racks", func(p forecast.Profile) string { return heal(p.TwoRacks) })
-	line(fmt.Sprint(f.RackNodes, " at random"), func(p forecast.Profile) string { return heal(p.Random) })
+	line("one node", func(p forecast.Profile) string { return timeAndTraffic(p.Node) })
+	line("a rack", func(p forecast.Profile) string { return timeAndTraffic(p.Rack) })
+	line("half of two racks", func(p forecast.Profile) string { return timeAndTraffic(p.TwoRacks) })
+	line(fmt.Sprint(f.RackNodes, " at random"), func(p forecast.Profile) string { return timeAndTraffic(p.Random) })
 	line("yearly bill", func(p forecast.Profile) string { return units.Dollars(p.YearlyCost) })
+}
+
+func printPlacements(w io.Writer, f *forecast.Forecast) {
+	if len(f.Placements) == 0 {
+		return
+	}
+	fmt.Fprintln(w, "\nPlacements: the time to heal, and bytes between sites for each rebuilt")
+	row(w, "placement", "a rack", "until no stripe lacks two", "half of two racks")
+	for _, p := range f.Placements {
+		if p.Chosen {
+			p.Name += " (this file)"
+		}
+		row(w, p.Name, timeAndTraffic(p.Rack), units.Seconds(p.NoneLacksTwo), timeAndTraffic(p.TwoRacks))
+	}
+	fmt.Fprintln(w, "  With pairs, a rack's repair reads less, but each stripe that it touches lacks two fragments.")
+}
+
+func timeAndTraffic(s forecast.Scenario) string {
+	return units.Seconds(s.HealSeconds) + ", " + units.Figure(s.CrossSite)
 }
 
 func printWords(w io.Writer, f *forecast.Forecast) {
@@ -203,6 +220,13 @@ func printAdvice(w io.Writer, f *forecast.Forecast) {
 				units.Count(k.Objects), k.Groups, units.Bytes(k.MemberMemory), units.Bytes(k.MemberMemory*float64(k.Members)), k.Members),
 			fmt.Sprintf("Each member's database is %s. Leave as much for the page cache, and twice that on an SSD.", units.Bytes(k.MemberBytes)),
 			fmt.Sprintf("With this quota it holds about %s at most. The number of groups cannot change later.", units.Count(k.MostObjects)),
+		})
+	}
+	if l := f.Ledgers; l != nil {
+		printList(w, "The catalog", []string{
+			fmt.Sprintf("%s objects take %s of the %s on each of the %d ledgers' SSDs.", units.Count(l.Objects), units.Bytes(l.Bytes), units.Bytes(l.Capacity), l.Count),
+			fmt.Sprintf("Each uses up to %s of memory, however many there are.", units.Bytes(l.Memory)),
+			fmt.Sprintf("With this capacity they hold about %s at most. It can be raised later.", units.Count(l.MostObjects)),
 		})
 	}
 	printList(w, "Warnings", f.Warnings)

@@ -25,6 +25,7 @@ type Core struct {
 	sites      []*health.Peer
 	unled      map[topology.SiteID]*unledSite
 	catchingUp map[topology.NodeID]time.Time // other sites' nodes, likewise
+	outages    map[topology.NodeID]outage
 	unverified map[volume.ID][]mark
 	lastMark   uint64
 	sizes      map[volume.ID]size
@@ -42,12 +43,14 @@ type Core struct {
 	// urgent work goes first only as long as this is little.
 	crossing  int64
 	inbound   [256]int64 // the same, by sender
+	relayed   [256]int64 // the part of that which the sender relays, and so takes in on each of its own links
 	ahead     float64    // the bytes by which the batches sent so far are ahead of the operator's limit
 	seeks     bool       // the site's disks do, as of the last Tick
 	burst     bool       // more than one node's slots are being rebuilt, likewise
 	siteFlaps bool       // most nodes do, so the fault is none of their own; likewise
 	detour    schedule.Detour
-	space     Space // likewise
+	drained   []topology.NodeID // for being weak, likewise
+	space     Space             // likewise
 	history   history
 
 	// The present step.
@@ -112,6 +115,7 @@ func (e MapChanged) applyTo(c *Core) {
 func (Tick) applyTo(c *Core) {
 	c.stale = false
 	c.judge()
+	c.noteReturns()
 	// Until each peer has been polled, it would look absent, and the last leader's targets would be given up.
 	c.history.begun = c.history.begun || c.allPolled()
 	if !c.history.begun {

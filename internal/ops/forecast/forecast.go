@@ -37,6 +37,7 @@ type Forecast struct {
 	Reason      string   `json:"reason"`
 	Warnings    []string `json:"warnings"`
 	Catalog     *Catalog `json:"catalog,omitempty"` // if the file lists its groups
+	Ledgers     *Ledgers `json:"ledgers,omitempty"` // in its place, if the file has them
 
 	// Shapes are those of profile local, named as in 10+2. Among the profiles it has two parities.
 	Shapes           []Profile `json:"shapes"`
@@ -44,6 +45,9 @@ type Forecast struct {
 	ShapeReason      string    `json:"shape_reason,omitempty"`
 	// Words are local 10+2 with each fragments_per_word. Shorter ones trade tolerance for reads with a site out, so none is recommended.
 	Words []Words `json:"words,omitempty"`
+
+	// Placements are those of the file's code, if there is a choice.
+	Placements []Placement `json:"placements,omitempty"`
 
 	Peak disktime.Load `json:"-"` // under which the heals are timed
 
@@ -158,6 +162,8 @@ func Make(c *topology.Cluster) (*Forecast, error) {
 	f := &Forecast{
 		Cluster: m.describe(), RackNodes: m.rackNodes, StoredBytes: float64(m.load.StoredBytes),
 		Assumptions: m.assumptions, Shapes: m.shapes(), Words: m.words(), Peak: m.peak(), model: m, Catalog: sizeCatalog(c, m.load),
+		Ledgers:    sizeLedgers(c, m.load),
+		Placements: m.placements(c.Shape(len(c.Sites))),
 	}
 	var unfit []string
 	for _, name := range code.Profiles() {
@@ -176,7 +182,7 @@ func Make(c *topology.Cluster) (*Forecast, error) {
 	}
 	f.recommend()
 	f.recommendShape()
-	f.Warnings = slices.Concat(m.warnings(f.Profile(f.Recommended), f.Catalog), unfit)
+	f.Warnings = slices.Concat(m.warnings(f.Profile(f.Recommended), f.Catalog, f.Ledgers), placement.MachineWarnings(c), unfit)
 	if f.Warnings == nil {
 		f.Warnings = []string{}
 	}
