@@ -12,6 +12,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer/core"
+	"github.com/regrow-archive/regrow/internal/stripeio/gather"
 	"github.com/regrow-archive/regrow/internal/testbed/disk"
 )
 
@@ -165,5 +166,23 @@ func TestAProjectionFollowsTheDisksAndTheirClients(t *testing.T) {
 	}
 	if loaded := project(func(s *Setup) { s.Load = disktime.Tidewater.LargeOnly() }); float64(loaded.Healed)*(1-loaded.Clients/2) < float64(quiet.Healed) {
 		t.Errorf("the heal takes %v, and %v while clients take %.2f of the disks", quiet.Healed, loaded.Healed, loaded.Clients)
+	}
+}
+
+func TestOffloadedReadsAreProjectedOnlyForSeveralNodesAndWithinTheirShare(t *testing.T) {
+	t.Parallel()
+	for lost, ranges := range map[int]float64{1: 6, 4: 6, 5: 20} {
+		s := Setup{Cluster: Uniform("local", 4, 40, 5, 1e12, 5e9), Volumes: 100, Slot: 2e9, Load: disktime.Tidewater, Seed: 1, MostBytes: 1e11}
+		s.Load.Ranges = ranges
+		for _, n := range s.Cluster.Sites[0].Nodes[:lost] {
+			s.Lost = append(s.Lost, n.ID)
+		}
+		p, err := Project(t.Context(), s)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if share := p.Offloaded / p.Rebuilt; (share > 0.001) != (lost > 1) || share > gather.OffloadShare || p.CrossSite > 0 {
+			t.Errorf("with %d lost, reads add %v between sites for each byte rebuilt, and repair sends %v bytes", lost, share, p.CrossSite)
+		}
 	}
 }

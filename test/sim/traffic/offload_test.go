@@ -11,7 +11,7 @@ import (
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
-// The clients ask for far more of the lost fragments than the allowance pays for. The limit only makes the heal last.
+// The limit makes the heal last, and the reads are short, so that the little which it earns pays for many.
 func TestReadsAreOffloadedFromARacksHealAndOnlyAsFarAsItHasEarned(t *testing.T) {
 	const flags = "--disk hdd --squeeze --fragments-per-site 4 --nodes-per-site 10 --racks-per-site 5 --gateways-per-site 1 --link 0 --scrub-rate 4MB"
 	labtest.Simulate(t, flags, func(t *testing.T, c *labtest.Cluster) {
@@ -19,7 +19,7 @@ func TestReadsAreOffloadedFromARacksHealAndOnlyAsFarAsItHasEarned(t *testing.T) 
 		c.Healed()
 		time.Sleep(10 * time.Second) // for the scrub to show the nodes that their disks seek
 		c.Run("repair", "limit", "4MB")
-		traffic := c.Clients.Start(t.Context(), load.Mix{Seed: 1, ReadRate: 60, Objects: c.Stored, Range: load.Span{Min: 2000, Max: 200_000}})
+		traffic := c.Clients.Start(t.Context(), load.Mix{Seed: 1, ReadRate: 150, Objects: c.Stored, Range: load.Span{Min: 1, Max: 4000}})
 		heal := func(nodes ...string) report.Totals {
 			before := c.Status().Repair.Totals
 			c.Lab("destroy", nodes...)
