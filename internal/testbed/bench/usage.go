@@ -51,11 +51,12 @@ func (c census) add(role string, pid int) {
 
 // since takes away the CPU time that had been used at an earlier census.
 func (c census) since(earlier census) census {
+	used := make(census, len(c))
 	for pid, u := range c {
 		u.CPUSeconds -= earlier[pid].CPUSeconds
-		c[pid] = u
+		used[pid] = u
 	}
-	return c
+	return used
 }
 
 func (c census) byRole() map[string]Usage {
@@ -79,10 +80,12 @@ type Processor struct {
 	// Repair is what the damaged site's nodes took beyond as many of the others, which have the same clients and scrub. It includes
 	// the reads of lost fragments, and the model of the disks. It is absent if other sites helped, since they are then no yardstick.
 	Repair *float64 `json:"repair,omitempty"`
+	// Warm is Repair over the second half of the bytes. A lab's heal is short, and its first batches fill new memory.
+	Warm *float64 `json:"warm,omitempty"`
 }
 
-// perGB takes the processes of the damaged site.
-func (c census) perGB(site []lab.Process, h *Heal) Processor {
+// perGB gives the seconds of all nodes, and those of some beyond as many others.
+func (c census) perGB(site []lab.Process, rebuilt int64) (nodes, beyond float64) {
 	var all, here Usage
 	for pid, u := range c {
 		if u.role != string(topology.Node) {
@@ -93,12 +96,9 @@ func (c census) perGB(site []lab.Process, h *Heal) Processor {
 			here.Processes, here.CPUSeconds = here.Processes+1, here.CPUSeconds+u.CPUSeconds
 		}
 	}
-	gb := float64(max(h.RebuiltBytes, 1)) / 1e9
-	p := Processor{Nodes: all.CPUSeconds / gb}
-	if others := all.Processes - here.Processes; others > 0 && h.Planned == 0 {
-		p.Repair = new((here.CPUSeconds - (all.CPUSeconds-here.CPUSeconds)*float64(here.Processes)/float64(others)) / gb)
-	}
-	return p
+	gb := float64(max(rebuilt, 1)) / 1e9
+	other := (all.CPUSeconds - here.CPUSeconds) / float64(max(all.Processes-here.Processes, 1))
+	return all.CPUSeconds / gb, (here.CPUSeconds - other*float64(here.Processes)) / gb
 }
 
 // machineLoad is the last minute's load average for each core, or 0 if the system does not say.
