@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -85,32 +86,39 @@ func TestEachRoleMayAskALedgerOnlyWhatItNeeds(t *testing.T) {
 	})
 }
 
+// The first batch may have to open connections between sites, at two round trips each.
 func TestDeletingAThousandKeysTakesSixRoundTrips(t *testing.T) {
-	const roundTrip = 30 * time.Millisecond
+	const roundTrip, keys = 30 * time.Millisecond, 1000
 	labtest.Simulate(t, small, func(t *testing.T, c *labtest.Cluster) {
-		objects, batch := make([]load.Object, 1000), []byte("<Delete>")
+		objects := make([]load.Object, 2*keys)
 		for i := range objects {
 			objects[i] = load.Object{Key: fmt.Sprintf("tiles/%04d", i), Size: 10}
-			batch = fmt.Appendf(batch, "<Object><Key>%s</Key></Object>", objects[i].Key)
 		}
-		c.Must(c.Clients.PutAll(t.Context(), objects, load.Batch{Workers: 100}).Err())
-		batch = append(batch, "</Delete>"...)
-		sum, began := md5.Sum(batch), time.Now()
-		answer, err := c.At("d")[0].Do(t.Context(), load.Request{ // the log's leader is elsewhere
-			Method: http.MethodPost, Query: url.Values{"delete": {""}}, Body: bytes.NewReader(batch), Size: int64(len(batch)),
-			Header: http.Header{"Content-Md5": {base64.StdEncoding.EncodeToString(sum[:])}},
-		})
-		c.Must(err)
-		defer answer.Body.Close()
-		result, _ := io.ReadAll(answer.Body)
-		trips := float64(time.Since(began)) / float64(roundTrip)
-		t.Logf("it took %.1f round trips", trips)
+		c.Must(c.Clients.PutAll(t.Context(), objects, load.Batch{Workers: 200}).Err())
+		var trips float64
+		for some := range slices.Chunk(objects, keys) {
+			batch := []byte("<Delete>")
+			for _, o := range some {
+				batch = fmt.Appendf(batch, "<Object><Key>%s</Key></Object>", o.Key)
+			}
+			batch = append(batch, "</Delete>"...)
+			sum, began := md5.Sum(batch), time.Now()
+			answer, err := c.At("d")[0].Do(t.Context(), load.Request{
+				Method: http.MethodPost, Query: url.Values{"delete": {""}}, Body: bytes.NewReader(batch), Size: int64(len(batch)),
+				Header: http.Header{"Content-Md5": {base64.StdEncoding.EncodeToString(sum[:])}},
+			})
+			c.Must(err)
+			result, _ := io.ReadAll(answer.Body)
+			answer.Body.Close()
+			trips = float64(time.Since(began)) / float64(roundTrip)
+			t.Logf("it took %.1f round trips", trips)
+			if deleted := bytes.Count(result, []byte("<Deleted>")); deleted != keys {
+				t.Fatalf("%d were deleted: %.500s", deleted, result)
+			}
+		}
 		left, err := c.Clients[0].List(t.Context(), "")
-		if deleted := bytes.Count(result, []byte("<Deleted>")); trips > 6 || deleted != len(objects) || len(left) > 0 || err != nil {
-			t.Errorf("%d were deleted in %.1f round trips, and %d are left, %v", deleted, trips, len(left), err)
-		}
-		if n := ledgers(c.Status()).Objects; n != 0 {
-			t.Errorf("the status counts %d objects", n)
+		if counted := ledgers(c.Status()).Objects; trips > 6 || len(left) > 0 || counted != 0 || err != nil {
+			t.Errorf("after %.1f round trips, %d are listed and %d counted, %v", trips, len(left), counted, err)
 		}
 	})
 }

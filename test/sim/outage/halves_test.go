@@ -166,7 +166,7 @@ func TestTheStatusNamesALittleUsedGatewayThatReachesNoMember(t *testing.T) {
 		c.Stored = fixture.PutEach(t, c, "kept/", 1)
 		cut := []string{"d-gateway1"}
 		members := slices.DeleteFunc(labtest.Names(c.Processes("meta", "")), func(name string) bool { return !strings.HasPrefix(name, "catalog1-") })
-		c.Must(c.Sim.Bar(cut, members, false))
+		c.Must(c.Sim.Bar(cut, append(members, labtest.Names(c.Processes("ledger", ""))...), false))
 		time.Sleep(10 * time.Second)
 		if c.At("d")[0].Get(t.Context(), c.Stored[0]) == nil {
 			t.Fatal("it reads without the catalog")
