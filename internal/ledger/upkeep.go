@@ -63,6 +63,9 @@ func (l *Ledger) trim(ctx context.Context) error {
 			continue
 		}
 		durable, err := l.store.Flush(ctx)
+		if archived, _ := l.Archiving(); l.config.Archive != nil {
+			durable.Index = min(durable.Index, archived.Index)
+		}
 		if err == nil {
 			err = l.ask(ctx, func(*driver) error { return l.log.Trim(most-most/8, durable.Index) })
 		}

@@ -3,38 +3,53 @@
 //
 // # Files
 //
-//	segment-FIRST-LAST-HASH      those stable entries, the position before them, and the store's digest after them
-//	checkpoint-LAST-LAST-HASH    the list of a store's files after that entry, and of the pieces of each
-//	piece-LAST-LAST-MAC          up to 16 MiB of such a file, with the checkpoint that first had it
+//	segment     a few stable entries, the position before them, and the store's digest after them
+//	merged      a long segment, which takes the place of many
+//	checkpoint  the list of a store's files after some entry, and of the pieces of each
+//	piece       up to 16 MiB of such a file
 //
-// FIRST and LAST are indexes, HASH is that of entry LAST, and MAC is keyed and covers the piece. All are in hex.
-// A file is a format byte, a random nonce and then CBOR under XChaCha20-Poly1305, which also covers the format and the name.
-// So the storage learns only indexes and sizes, and cannot pass one file off as another.
+// A name has 16 bytes, so that it can be a stripe's:
+//
+//	0xf0 + kind (1) | index (6) | number of entries (2) | the start of that entry's hash (4) | random (3)
+//
+// The index is that of the entry before a segment's first, or of a checkpoint's last. A piece has that of the checkpoint which
+// stored it, and the rest is random. A file is a format byte, a random nonce and then CBOR under XChaCha20-Poly1305, which also
+// covers the format and the name. So the storage learns only indexes and sizes, and cannot pass one file off as another.
+//
+// # Forks
+//
+// Ledgers that go on from the archive lose the entries that were stable but not stored. A segment with those can still turn
+// up, late or from a node that was down. So a name vouches for the position that it states: its writer knew that all up to
+// there was stored, so every later Survey has seen it. A segment's entries are believed only as far as some name vouches for
+// them. The latest such position is the anchor, and the longest segment that goes on from there is the tail.
+//
+// A fork begins an epoch. So an entry is safe once it is in a stored segment that began within its epoch, or in any before that.
 //
 // # Invariants
 //
-//   - Any file of a name is as good as another. So any ledger may write one again, and segments may overlap.
-//   - A file is deleted only when others that are stored make it needless. Every operation may be broken off and run
-//     again, and may run beside any other. At worst a restore that loses such a race fails, and is run again.
-//   - A restore reaches the last entry of any listed segment or checkpoint, or fails. It changes nothing in the storage.
-//     Whether the list itself is complete, only the storage can know.
+//   - Any ledger may store any stable entries that follow the stored ones, so segments may overlap.
+//   - A file is deleted only when Whole ones make it needless. Every operation may be broken off and run again, and may run
+//     beside any other. At worst a reader that loses such a race fails, and surveys again.
+//   - A Survey reaches the last entry of every Sure file of the history that it follows, or fails. Reading changes nothing.
 package archive
 
 import (
+	"cmp"
 	"context"
 	"crypto/cipher"
 	"crypto/hkdf"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"golang.org/x/crypto/chacha20poly1305"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/base/versioned"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 )
 
@@ -46,17 +61,18 @@ const (
 )
 
 // ErrUnreadable means that a file is not as it was written.
-var ErrUnreadable = errors.New("it is damaged, or was encrypted with another cluster's secret")
+var ErrUnreadable = errors.New("it is damaged, or was encrypted with another archive key")
 
 // Storage holds files that never change. It must be safe for concurrent use.
 type Storage interface {
-	// Put returns once the file is durable. If it fails, the file is whole or absent.
-	Put(ctx context.Context, name string, content []byte) error
-	Get(ctx context.Context, name string) ([]byte, error)
+	// Put returns once the file is durable. If it fails, the file may be listed all the same.
+	// Clients wait for an urgent one, so it goes first, and may use the room that full disks keep.
+	Put(ctx context.Context, name stripe.Blob, content []byte, urgent bool) error
+	Get(context.Context, stripe.File) ([]byte, error)
 	// List gives at least every file whose Put has returned, and that was not deleted. If it cannot be sure, it fails.
-	List(ctx context.Context) ([]string, error)
-	// Delete succeeds for a file that is absent.
-	Delete(ctx context.Context, name string) error
+	List(context.Context) (stripe.Files, error)
+	// Delete succeeds for a file that is absent. What it misses is listed again.
+	Delete(context.Context, []stripe.Ref) error
 }
 
 // Archive is safe for concurrent use.
@@ -80,69 +96,113 @@ func New(storage Storage, secret []byte) (*Archive, error) {
 	return &Archive{storage, aead, keys[keyBytes:]}, err
 }
 
-// The kinds of file.
+type kind uint8
+
 const (
-	segmentKind    = "segment"
-	checkpointKind = "checkpoint"
-	pieceKind      = "piece"
+	segmentKind kind = iota
+	mergedKind
+	checkpointKind
+	pieceKind
 )
 
-type name struct {
-	kind        string
-	first, last uint64
-	hash        consensus.Hash
+var kindNames = [...]string{"segment", "merged segment", "checkpoint", "piece"}
+
+// name is a stripe.Blob, laid out as the package comment says.
+type name stripe.Blob
+
+// mark is as much of a position as a name has room for.
+type mark struct {
+	index uint64
+	hash  [4]byte
 }
+
+func markOf(p consensus.Position) mark { return mark{p.Index, [4]byte(p.Hash[:])} }
+
+func newName(k kind, at mark, entries int) (n name) {
+	binary.BigEndian.PutUint64(n[:], at.index<<8)
+	n[0] = stripe.FirstLedgerByte + byte(k)
+	binary.BigEndian.PutUint16(n[7:], uint16(entries))
+	copy(n[9:], at.hash[:])
+	rand.Read(n[13:])
+	return n
+}
+
+func (n name) kind() kind    { return kind(n[0] - stripe.FirstLedgerByte) }
+func (n name) index() uint64 { return binary.BigEndian.Uint64(n[:]) << 8 >> 16 }
+func (n name) mark() mark    { return mark{n.index(), [4]byte(n[9:])} }
+func (n name) last() uint64  { return n.index() + uint64(binary.BigEndian.Uint16(n[7:])) }
 
 func (n name) String() string {
-	return fmt.Sprintf("%s-%016x-%016x-%x", n.kind, n.first, n.last, n.hash)
+	return fmt.Sprintf("%s %x (at entry %d)", kindNames[n.kind()], n[:], n.index())
 }
 
-func parseName(text string) (n name, _ error) {
-	var hash []byte
-	_, err := fmt.Sscanf(strings.ReplaceAll(text, "-", " "), "%s %x %x %x", &n.kind, &n.first, &n.last, &hash)
-	copy(n.hash[:], hash)
-	known := slices.Contains([]string{segmentKind, checkpointKind, pieceKind}, n.kind)
-	if err != nil || !known || n.String() != text {
-		return n, fmt.Errorf("the archive has a file %q, which this version of regrow does not know", text)
-	}
-	return n, nil
+// file is a listed one. A Put that was tried twice may leave two of a name.
+type file struct {
+	name
+	stripe.File
 }
 
-// list gives the files by kind, each kind by its first index.
-func (a *Archive) list(ctx context.Context) (map[string][]name, error) {
-	texts, err := a.storage.List(ctx)
+func (f file) String() string { return f.name.String() }
+
+// listing has each kind of file by its index.
+type listing struct {
+	segments, checkpoints, pieces []file
+	newCluster                    bool
+}
+
+func (a *Archive) list(ctx context.Context) (l listing, _ error) {
+	found, err := a.storage.List(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("list the archive: %w", err)
+		return l, fmt.Errorf("list the archive: %w", err)
 	}
-	files := make(map[string][]name)
-	for _, text := range slices.Compact(slices.Sorted(slices.Values(texts))) {
-		n, err := parseName(text)
-		if err != nil {
-			return nil, err
+	for _, stored := range found.All {
+		switch f := (file{name(stored.Ref.ID.Blob()), stored}); f.kind() {
+		case segmentKind, mergedKind:
+			l.segments = append(l.segments, f)
+		case checkpointKind:
+			l.checkpoints = append(l.checkpoints, f)
+		case pieceKind:
+			l.pieces = append(l.pieces, f)
+		default:
+			if f.Sure {
+				return l, fmt.Errorf("the archive has a file %v, which this version of regrow does not know", f.Ref.ID)
+			}
 		}
-		files[n.kind] = append(files[n.kind], n)
 	}
-	return files, nil
+	slices.SortFunc(l.segments, byIndex)
+	slices.SortFunc(l.checkpoints, byIndex)
+	l.newCluster = found.NewCluster
+	return l, nil
 }
+
+func byIndex(a, b file) int {
+	return cmp.Or(cmp.Compare(a.index(), b.index()), cmp.Compare(a.last(), b.last()), a.Ref.ID.Compare(b.Ref.ID))
+}
+
+func those(files []file, test func(file) bool) []file {
+	return slices.DeleteFunc(slices.Clone(files), func(f file) bool { return !test(f) })
+}
+
+func isWhole(f file) bool { return f.Whole }
 
 func (a *Archive) put(ctx context.Context, n name, value any) error {
 	plain := format.Encode(value)
 	nonce := make([]byte, a.cipher.NonceSize())
 	rand.Read(nonce)
-	sealed := a.cipher.Seal(slices.Concat(plain[:1], nonce), nonce, plain[1:], fmt.Append(plain[:1:1], n))
-	if err := a.storage.Put(ctx, n.String(), sealed); err != nil {
+	sealed := a.cipher.Seal(slices.Concat(plain[:1], nonce), nonce, plain[1:], slices.Concat(plain[:1], n[:]))
+	if err := a.storage.Put(ctx, stripe.Blob(n), sealed, n.kind() == segmentKind); err != nil {
 		return fmt.Errorf("store %v: %w", n, err)
 	}
 	return nil
 }
 
-func (a *Archive) get(ctx context.Context, n name, into any) error {
-	sealed, err := a.storage.Get(ctx, n.String())
+func (a *Archive) get(ctx context.Context, f file, into any) error {
+	sealed, err := a.storage.Get(ctx, f.File)
 	if err == nil {
-		err = a.open(n, sealed, into)
+		err = a.open(f.name, sealed, into)
 	}
 	if err != nil {
-		return fmt.Errorf("read %v: %w", n, err)
+		return fmt.Errorf("read %v: %w", f, err)
 	}
 	return nil
 }
@@ -153,15 +213,22 @@ func (a *Archive) open(n name, sealed []byte, into any) error {
 		return ErrUnreadable
 	}
 	version := sealed[:1:1]
-	plain, err := a.cipher.Open(version, sealed[1:start], sealed[start:], fmt.Append(version, n))
+	plain, err := a.cipher.Open(version, sealed[1:start], sealed[start:], slices.Concat(version, n[:]))
 	if err != nil {
 		return ErrUnreadable
 	}
 	return format.Decode(plain, into)
 }
 
-func (a *Archive) delete(ctx context.Context, names []name) error {
-	return each(ctx, names, func(ctx context.Context, _ int, n name) error { return a.storage.Delete(ctx, n.String()) })
+func (a *Archive) delete(ctx context.Context, files []file) error {
+	if len(files) == 0 {
+		return nil
+	}
+	refs := make([]stripe.Ref, len(files))
+	for i, f := range files {
+		refs[i] = f.Ref
+	}
+	return a.storage.Delete(ctx, refs)
 }
 
 // each runs a few jobs at a time, until one fails.

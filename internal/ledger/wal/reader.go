@@ -78,7 +78,7 @@ func (r *reader) entries(after, through uint64, bytes int) (entries []consensus.
 
 func decodeRecord(index uint64, stored []byte) (r record, _ error) {
 	if err := format.Decode(stored, &r); err != nil {
-		return r, fmt.Errorf("entry %d of the log: %w", index, err)
+		return r, fmt.Errorf("%w: entry %d: %w", ErrDamaged, index, err)
 	}
 	if r.Entry.Index != index {
 		return r, errMissing(index)
@@ -86,4 +86,9 @@ func decodeRecord(index uint64, stored []byte) (r record, _ error) {
 	return r, nil
 }
 
-func errMissing(index uint64) error { return fmt.Errorf("entry %d is missing from the log", index) }
+// ErrDamaged means that the disk holds something other than what was written.
+var ErrDamaged = errors.New("the ledger's log is damaged")
+
+func errMissing(index uint64) error {
+	return fmt.Errorf("%w: entry %d is missing from the log", ErrDamaged, index)
+}

@@ -1,0 +1,31 @@
+package stripe
+
+// FirstLedgerByte begins the names of the stripes that hold the ledgers' log and checkpoints. No date comes near it, so they
+// are the last in every slot's list. The rest of such a name is no date and no group: see package archive.
+const FirstLedgerByte = 0xf0
+
+// Ledger says whether the stripe is a file of the ledgers. No record refers to one, and only a ledger has it freed.
+// It has a reserved number, so Verdict is true of it too: nodes keep room for it, and it counts as no client's data.
+func (id ID) Ledger() bool { return id[0] >= FirstLedgerByte && id.Verdict() }
+
+// File is such a stripe, as a census has found it.
+type File struct {
+	_      struct{} `cbor:",toarray"`
+	Ref    Ref
+	Length uint32 // of a fragment
+	Bytes  uint32 // of its content, or a little more
+
+	// Sure files are listed by two sites, and by enough nodes to be read. Any other may be of a write that failed, or one node's invention.
+	Sure bool
+	// Whole files are on all their nodes that answer, or all but one, and those are most.
+	Whole bool
+	// Misplaced files lie on other sites than a new one would, as when they were written during an outage.
+	Misplaced bool
+}
+
+// Files is what a census has found.
+type Files struct {
+	All []File
+	// NewCluster says that no node holds anything, and that the cluster map has never had a volume.
+	NewCluster bool
+}

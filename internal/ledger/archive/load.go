@@ -1,0 +1,119 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/regrow-archive/regrow/internal/ledger/kv"
+	"github.com/regrow-archive/regrow/internal/ledger/lsm"
+)
+
+// Checkpointed is the index of the newest checkpoint that is Sure, or zero.
+func (s *Survey) Checkpointed() (index uint64) {
+	for _, f := range s.files.checkpoints {
+		if f.Sure {
+			index = f.index()
+		}
+	}
+	return index
+}
+
+// Load replaces a folder with a durable store: the newest checkpoint that can be read, or an empty one if the log reaches
+// back that far. After an error the folder holds no store that may be used.
+func (s *Survey) Load(ctx context.Context, fs vfs.FS, dir string, log *slog.Logger) error {
+	l := loader{s.archive, fs, dir, log, byName(s.files.pieces)}
+	failures, unsure := errors.New("the archive has no checkpoint that can be read, and its log does not reach back to the start"), 0
+	for _, f := range slices.Backward(s.files.checkpoints) {
+		if f.index() > s.Anchor.Index || !f.Sure && unsure == mostUnsure {
+			continue
+		} else if !f.Sure {
+			unsure++
+		}
+		var c checkpoint
+		err := l.get(ctx, f, &c)
+		if err == nil {
+			err = l.load(ctx, c)
+		}
+		if err == nil || ctx.Err() != nil {
+			return err
+		} else if f.Sure {
+			log.Warn("a checkpoint of the catalog cannot be used", "checkpoint", f, "error", err)
+			failures = errors.Join(failures, err)
+		}
+	}
+	if s.Anchor.Index > 0 && !slices.ContainsFunc(s.files.segments, func(f file) bool { return f.index() == 0 }) {
+		return failures
+	}
+	return l.load(ctx, checkpoint{})
+}
+
+// byName gives the copies of each file, the surest first.
+func byName(files []file) map[name][]file {
+	copies := make(map[name][]file, len(files))
+	for _, f := range files {
+		if f.Sure {
+			copies[f.name] = slices.Insert(copies[f.name], 0, f)
+		} else if len(copies[f.name]) < mostUnsure {
+			copies[f.name] = append(copies[f.name], f)
+		}
+	}
+	return copies
+}
+
+type loader struct {
+	*Archive
+	fs     vfs.FS
+	dir    string
+	log    *slog.Logger
+	pieces map[name][]file
+}
+
+func (l loader) load(ctx context.Context, c checkpoint) error {
+	if err := errors.Join(l.fs.RemoveAll(l.dir), l.fs.MkdirAll(l.dir, 0o700)); err != nil {
+		return err
+	}
+	if err := errors.Join(each(ctx, c.Files, l.fetch), lsm.SyncDir(l.fs, l.dir)); err != nil {
+		return err
+	}
+	store, err := kv.Open(l.fs, l.dir, l.log, kv.Options{CacheBytes: 16 << 20})
+	if err != nil {
+		return err
+	}
+	if err = store.Verify(ctx); err == nil && store.Applied().Position != c.At {
+		err = fmt.Errorf("%w: it ends with %v, and not with %v", kv.ErrDamaged, store.Applied().Position, c.At)
+	}
+	return errors.Join(err, store.Close())
+}
+
+func (l loader) fetch(ctx context.Context, _ int, f storeFile) (err error) {
+	out, err := l.fs.Create(l.fs.PathJoin(l.dir, f.Name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, out.Close()) }()
+	for _, p := range f.Pieces {
+		content, err := l.getPiece(ctx, p.Name)
+		if err != nil {
+			return err
+		}
+		if _, err := out.Write(content); err != nil {
+			return err
+		}
+	}
+	return out.Sync()
+}
+
+func (l loader) getPiece(ctx context.Context, n name) (content []byte, _ error) {
+	err := fmt.Errorf("no node lists %v", n)
+	for _, f := range l.pieces[n] {
+		if err = l.get(ctx, f, &content); err == nil {
+			break
+		}
+	}
+	return content, err
+}

@@ -1,0 +1,147 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/regrow-archive/regrow/internal/ledger/consensus"
+)
+
+// mostUnsure bounds the reads that are spent, at one place in the log, on files that a node may have made up.
+const mostUnsure = 32
+
+// ErrGap means that the archive speaks of later entries, but has no readable segment with the next one.
+var ErrGap = errors.New("the archive's log has a gap")
+
+// Survey is how far the archive had come at one moment.
+type Survey struct {
+	// Anchor is the latest position up to which all is known to be stored.
+	Anchor consensus.Position
+	// Tail goes on from there. Its writer may not have finished storing it.
+	Tail []consensus.Entry
+	// Digest is that of a store after the tail, or zero.
+	Digest uint64
+	// NewCluster says that an empty archive has lost nothing.
+	NewCluster bool
+
+	archive *Archive
+	files   listing
+}
+
+// End is that of the tail. It is zero if the archive is empty.
+func (s *Survey) End() consensus.Position {
+	if len(s.Tail) == 0 {
+		return s.Anchor
+	}
+	return s.Tail[len(s.Tail)-1].Position
+}
+
+// Survey finds the end of the log. It usually reads one small segment.
+func (a *Archive) Survey(ctx context.Context) (*Survey, error) {
+	files, err := a.list(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s := &Survey{NewCluster: files.newCluster, archive: a, files: files}
+	all, anchored, unsure := slices.SortedFunc(slices.Values(slices.Concat(files.segments, files.checkpoints)), byIndex), false, 0
+	unread := make(map[file]error)
+	for _, f := range slices.Backward(all) {
+		if anchored && f.last() <= s.End().Index || !f.Sure && unsure == mostUnsure {
+			continue
+		}
+		found, err := a.getPlace(ctx, f)
+		if err != nil && f.Sure {
+			unread[f] = err
+		} else if err != nil {
+			unsure++
+		} else if !anchored {
+			s.Anchor, s.Tail, s.Digest, anchored = found.After, found.Entries, found.Digest, true
+		} else if rest, joins := found.from(s.Anchor); joins {
+			s.Tail, s.Digest = rest.Entries, rest.Digest
+		}
+	}
+	for f, err := range unread {
+		if f.last() > s.End().Index {
+			return nil, fmt.Errorf("%w after %v: %w", ErrGap, s.End(), err)
+		}
+	}
+	return s, ctx.Err()
+}
+
+// getPlace reads a checkpoint as a segment with no entries.
+func (a *Archive) getPlace(ctx context.Context, f file) (segment, error) {
+	if f.kind() != checkpointKind {
+		return a.getSegment(ctx, f)
+	}
+	var c checkpoint
+	err := a.get(ctx, f, &c)
+	return segment{After: c.At}, err
+}
+
+// Replay gives the entries from a position to the anchor, in order. The error is consensus.ErrDiverged if the position is of another history.
+func (s *Survey) Replay(ctx context.Context, from consensus.Position, take func([]consensus.Entry) error) error {
+	w := walk{Survey: s, at: from, ahead: s.files.segments, vouched: make(map[mark]bool)}
+	for _, f := range slices.Concat(s.files.segments, s.files.checkpoints) {
+		w.vouched[f.mark()] = true
+	}
+	for w.at.Index < s.Anchor.Index {
+		entries, err := w.next(ctx)
+		if err == nil {
+			err = take(entries)
+		}
+		if err != nil {
+			return err
+		}
+		w.at = entries[len(entries)-1].Position
+	}
+	if w.at != s.Anchor {
+		return fmt.Errorf("%w: the archive has %v in the place of %v", consensus.ErrDiverged, s.Anchor, w.at)
+	}
+	return nil
+}
+
+// walk goes along the log, through whichever segments can be read.
+type walk struct {
+	*Survey
+	at      consensus.Position
+	ahead   []file // the segments that begin after the next entry
+	current []file // those that have it
+	vouched map[mark]bool
+}
+
+// next reads the segment that leads furthest, as far as a name vouches for it.
+func (w *walk) next(ctx context.Context) ([]consensus.Entry, error) {
+	for len(w.ahead) > 0 && w.ahead[0].index() <= w.at.Index {
+		w.current, w.ahead = append(w.current, w.ahead[0]), w.ahead[1:]
+	}
+	w.current = slices.DeleteFunc(w.current, func(f file) bool { return f.last() <= w.at.Index })
+	slices.SortFunc(w.current, func(a, b file) int { return cmp.Compare(b.last(), a.last()) })
+	sure, unsure := those(w.current, func(f file) bool { return f.Sure }), those(w.current, func(f file) bool { return !f.Sure })
+	failures := fmt.Errorf("%w after %v", ErrGap, w.at)
+	for _, f := range append(sure, unsure[:min(len(unsure), mostUnsure)]...) {
+		s, err := w.archive.getSegment(ctx, f)
+		if err != nil {
+			failures = errors.Join(failures, err)
+			continue
+		}
+		believed := w.believed(s.Entries[w.at.Index-s.After.Index:])
+		if len(believed) > 0 && !believed[0].Follows(w.at) {
+			return nil, fmt.Errorf("%w: %v does not go on from %v", consensus.ErrDiverged, f, w.at)
+		} else if len(believed) > 0 {
+			return believed, nil
+		}
+	}
+	return nil, failures
+}
+
+func (w *walk) believed(entries []consensus.Entry) []consensus.Entry {
+	for i, e := range slices.Backward(entries) {
+		if e.Index <= w.Anchor.Index && w.vouched[markOf(e.Position)] {
+			return entries[:i+1]
+		}
+	}
+	return nil
+}

@@ -1,0 +1,246 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/ledger/archive"
+	"github.com/regrow-archive/regrow/internal/ledger/consensus"
+	"github.com/regrow-archive/regrow/internal/ledger/kv"
+	"github.com/regrow-archive/regrow/internal/ledger/lsm"
+	"github.com/regrow-archive/regrow/internal/ledger/wal"
+)
+
+const (
+	// While condemnedFile is there, the log and the store beside it are not to be used.
+	condemnedFile = "condemned"
+	loadingFolder = "loading"
+
+	// trustAfter is how long the ledgers get to recover from each other. It is longer than it takes one that is cut off to notice.
+	trustAfter  = 2 * time.Second
+	rejoinEvery = 500 * time.Millisecond
+)
+
+var (
+	// ErrNoLog keeps empty ledgers from answering that a cluster which has been used holds nothing.
+	ErrNoLog = errors.New("the cluster is not new, but its nodes hold no log of the catalog; " +
+		"if the catalog was in etcd until now, run `regrow migrate`")
+
+	errBehind   = errors.New("the archive has entries that this ledger cannot get from the others")
+	errUnusable = errors.New("this ledger's folder cannot be used")
+)
+
+// Start is Open for a ledger with an archive, whose folder may be empty, old, damaged or of a history that was lost. It
+// first gives the folder all that the archive has. It may be broken off at any point, and after an error may be tried again.
+func Start(ctx context.Context, config Config) (*Ledger, error) {
+	survey, err := config.Archive.Survey(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if _, err = config.FS.Stat(config.path(condemnedFile)); err == nil {
+		err = errUnusable
+	} else if errors.Is(err, os.ErrNotExist) {
+		err = catchUp(ctx, config, survey, false)
+	}
+	if errors.Is(err, errUnusable) && ctx.Err() == nil {
+		config.Log.Warn("loading the catalog from the archive", "reason", err, "end", survey.End())
+		if err = replace(ctx, config, survey); err == nil {
+			err = catchUp(ctx, config, survey, true)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	l, err := Open(config)
+	if err != nil {
+		return nil, err
+	}
+	stored := survey.Anchor
+	if trimmed := l.log.Trimmed(); trimmed > stored.Index { // it was safe then. If the archive has lost it, a checkpoint falls due
+		if stored, err = l.log.Position(trimmed); err != nil {
+			return nil, errors.Join(err, l.Close())
+		}
+	}
+	l.scribe = newScribe(config.Self, l.store.Applied().Position, stored)
+	l.expected.at, l.expected.digest = survey.End(), survey.Digest
+	return l, nil
+}
+
+// Mendable says, of the error that Run has given, whether Start can put it right. Call it once the ledger is closed.
+func Mendable(config Config, err error) bool {
+	if damaged(err) || errors.Is(err, ErrStoreDiffers) {
+		return condemn(config) == nil
+	}
+	return errors.Is(err, errBehind) || errors.Is(err, consensus.ErrDiverged)
+}
+
+func damaged(err error) bool {
+	return errors.Is(err, kv.ErrDamaged) || errors.Is(err, wal.ErrDamaged) || pebble.IsCorruptionError(err)
+}
+
+func (c Config) path(name string) string { return c.FS.PathJoin(c.Dir, name) }
+
+func condemn(c Config) error {
+	if err := c.FS.MkdirAll(c.Dir, 0o700); err != nil {
+		return err
+	}
+	f, err := c.FS.Create(c.path(condemnedFile), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close(), lsm.SyncDir(c.FS, c.Dir))
+}
+
+// replace puts the archive's checkpoint in the place of the log and the store. Those stay until it has been loaded.
+func replace(ctx context.Context, c Config, survey *archive.Survey) error {
+	if survey.End().Index == 0 && !survey.NewCluster {
+		return ErrNoLog
+	}
+	for _, step := range []func() error{
+		func() error { return c.FS.RemoveAll(c.path(checkpointFolder)) },
+		func() error { return survey.Load(ctx, c.FS, c.path(loadingFolder), c.Log) },
+		func() error { return condemn(c) },
+		func() error { return c.FS.RemoveAll(c.path(logFolder)) },
+		func() error { return c.FS.RemoveAll(c.path(StoreFolder)) },
+		func() error { return c.FS.Rename(c.path(loadingFolder), c.path(StoreFolder)) },
+		func() error { return lsm.SyncDir(c.FS, c.Dir) },
+		func() error { return c.FS.Remove(c.path(condemnedFile)) },
+		func() error { return lsm.SyncDir(c.FS, c.Dir) },
+	} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// catchUp adds to the folder's log what it lacks of the archive's. The error is errUnusable if only replace can help.
+func catchUp(ctx context.Context, c Config, survey *archive.Survey, replaced bool) (err error) {
+	l, err := Open(c)
+	var refusal syscall.Errno
+	if errors.As(err, &refusal) && refusal != syscall.ENOENT { // as when the disk is full, or another process has it
+		return err
+	} else if err != nil {
+		return fmt.Errorf("%w: %w", errUnusable, err)
+	}
+	defer func() {
+		if err = errors.Join(err, l.Close()); damaged(err) || errors.Is(err, consensus.ErrDiverged) {
+			err = fmt.Errorf("%w: %w", errUnusable, err)
+		}
+	}()
+	saved, err := l.log.Resume(l.store.Applied())
+	if err != nil {
+		return err
+	}
+	switch empty := l.log.End().Index == 0; {
+	case empty && survey.End().Index == 0 && !survey.NewCluster:
+		return ErrNoLog
+	case empty && survey.Checkpointed() > 0 && !replaced:
+		return fmt.Errorf("%w: it is empty", errUnusable)
+	}
+	log := appender{l.log, saved}
+	if saved.Stable.Index < survey.Anchor.Index {
+		err := survey.Replay(ctx, saved.Stable.Position, log.add)
+		if errors.Is(err, archive.ErrGap) && log.Stable.Index < survey.Checkpointed() && !replaced {
+			return fmt.Errorf("%w: %w", errUnusable, err)
+		} else if err != nil {
+			return err
+		}
+	}
+	lacking, err := lacks(l.log, log.Stable.Index, survey)
+	if err != nil || len(lacking) == 0 {
+		return err
+	}
+	return log.add(lacking)
+}
+
+// lacks gives the entries of the tail that are not stable in a log which is so up to an index. The error is
+// consensus.ErrDiverged if that log is of a history that has lost.
+func lacks(log *wal.Log, stable uint64, survey *archive.Survey) ([]consensus.Entry, error) {
+	differs := func(p consensus.Position) (bool, error) {
+		if p.Index < log.Trimmed() || p.Index > stable {
+			return false, nil
+		}
+		own, err := log.Position(p.Index)
+		return own != p, err
+	}
+	lost, err := differs(survey.Anchor)
+	if known := min(stable, survey.End().Index); !lost && err == nil && known > survey.Anchor.Index {
+		// Neither history has acknowledged anything since the fork. The later one is kept, as the ledgers would choose.
+		var forked bool
+		if forked, err = differs(survey.Tail[known-survey.Anchor.Index-1].Position); forked && !log.End().Before(survey.End()) {
+			return nil, err
+		}
+		lost = forked
+	}
+	if err == nil && lost {
+		err = fmt.Errorf("%w: the archive has %v, and this ledger another history", consensus.ErrDiverged, survey.End())
+	}
+	if err != nil || stable >= survey.End().Index {
+		return nil, err
+	}
+	return survey.Tail[max(stable, survey.Anchor.Index)-survey.Anchor.Index:], nil
+}
+
+// appender adds stable entries to a log that no machine has yet.
+type appender struct {
+	log *wal.Log
+	consensus.Saved
+}
+
+// add keeps the unstable entries that agree, and those after them: the ledger has vouched for those.
+func (a *appender) add(entries []consensus.Entry) error {
+	out := consensus.Output{Sync: true}
+	for _, e := range entries {
+		if len(a.Unstable) > 0 && a.Unstable[0].Position == e.Position {
+			a.Unstable = a.Unstable[1:]
+		} else {
+			a.Unstable, out.Entries = nil, append(out.Entries, e)
+		}
+		a.Stable, a.Promised = a.Stable.With(e), max(a.Promised, e.Epoch)
+	}
+	out.Stable, out.Promised = a.Stable, a.Promised
+	return a.log.Save(out)
+}
+
+// rejoin does for a ledger what the others cannot. If they have dropped the entries that it needs, it ends, to be started from
+// the archive. If too few are left to show that its disk is not an old one, it goes by the archive: whatever else it may have
+// forgotten was never acknowledged.
+func (l *Ledger) rejoin(ctx context.Context) error {
+	for fine := time.Now(); pace.Sleep(ctx, rejoinEvery) == nil; {
+		status := l.consensus.Load()
+		voters := status.Members.Voters
+		unsure := status.Recovering && !status.Connected && 2*l.scribe.hears(voters) > len(voters)
+		if !unsure && !status.Stranded {
+			fine = time.Now()
+		}
+		if time.Since(fine) < trustAfter {
+			continue
+		} else if status.Stranded {
+			return errBehind
+		}
+		survey, err := l.config.Archive.Survey(ctx) // again, since entries from before the start may have been stored since
+		if err != nil {
+			continue
+		}
+		if lacking, err := lacks(l.log, l.consensus.Load().Stable.Index, survey); err != nil {
+			return err
+		} else if len(lacking) > 0 || l.consensus.Load().Stable.Index < survey.Anchor.Index {
+			return errBehind
+		}
+		l.config.Log.Info("going on without some ledgers, since this one has all that the archive does", "end", survey.End())
+		if err := l.Trust(ctx); err != nil {
+			return err
+		}
+		fine = time.Now()
+	}
+	return nil
+}
