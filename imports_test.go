@@ -48,7 +48,7 @@ var layers = []struct {
 	{edge, "rpc/wire meta gateway/s3 ops/console"},
 	{edge, "rpc/protocol"},
 	{edge, "control/clock control/edition stripeio/gather stripeio/listing stripeio/census meta/clustermap"},
-	{edge, "jobs"},
+	{edge, "jobs ledger/nodes"},
 	{edge, "backup gateway/dispute gateway/recode"},
 	{edge, "healer/reclaim check gateway/certwatch"},
 	{edge, "node gateway/relay gateway/object healer ops/recovery"},

@@ -10,6 +10,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/meta/access"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 	"github.com/regrow-archive/regrow/internal/stripeio/census"
@@ -40,13 +41,12 @@ func (g *Gateway) found(ctx context.Context) {
 
 // setUp can be repeated, also by several gateways at once.
 func (g *Gateway) setUp(ctx context.Context, m *clustermap.Snapshot) error {
+	ctx = access.Unarchived(ctx) // no volume is opened until this is done
 	blank, err := g.S3.Catalog.Lost(ctx)
 	if err != nil || m.Revision == 0 || !slices.Contains(blank, true) {
 		return err
 	}
-	client := wire.NewClient(g.Cluster, g.Self.Site, g.Identity) // so that no connection to another site's node stays
-	defer client.Close()
-	if err := census.CheckEmpty(ctx, g.Cluster(), g.Self.Site, client, m.Era != 0); err != nil {
+	if err := g.checkEmpty(ctx, m); err != nil {
 		return err
 	}
 	if m.Era == 0 {
@@ -61,4 +61,10 @@ func (g *Gateway) setUp(ctx context.Context, m *clustermap.Snapshot) error {
 		}
 	}
 	return g.S3.Catalog.Format(ctx, m.Era)
+}
+
+func (g *Gateway) checkEmpty(ctx context.Context, m *clustermap.Snapshot) error {
+	client := wire.NewClient(g.Cluster, g.Self.Site, g.Identity) // so that no connection to another site's node stays
+	defer client.Close()
+	return census.CheckEmpty(ctx, g.Cluster(), g.Self.Site, client, m.Era != 0)
 }

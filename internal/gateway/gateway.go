@@ -92,9 +92,7 @@ func New(c Config) *Gateway {
 		Cluster: c.Cluster, Site: c.Self.Site, Ask: census.Ask(g.client, c.Map.Cluster), Map: c.Map, Catalog: g.S3.Catalog.Fences(),
 		Now: g.clock.AtLeast, Log: c.Log, Standby: true, Seed: c.Seed.For("fence"),
 	})
-	g.S3.Catalog.RequireToken(g.watcher.Current)
 	g.receipts = receipts.New(c.Dir, len(c.Groups)-1, c.Log)
-	g.S3.Catalog.KeepReceipts(g.receipts)
 	g.S3.Gate, g.S3.RoundTrip = admission.New(func() int { return leastAdmitted(c.Cluster()) }), g.clock.RoundTrip
 	g.S3.Counter, g.S3.Rations = new(s3.Counter), new(s3.Rations)
 	g.relay = relay.New(relay.Config{
@@ -110,8 +108,13 @@ func New(c Config) *Gateway {
 		})
 	}
 	g.archive = archiveFor(pace.Foreground)
-	g.S3.Catalog.RequireVerdicts(witness{g.archive})
+	if !c.Cluster().OnLedgers() {
+		g.S3.Catalog.RequireToken(g.watcher.Current)
+		g.S3.Catalog.KeepReceipts(g.receipts)
+		g.S3.Catalog.RequireVerdicts(witness{g.archive})
+	}
 	background := archiveFor(pace.Recode)
+	g.serveFiles(background)
 	g.recoder = g.newRecoder(background)
 	g.patrol = g.newPatrol()
 	g.doomed = check.NewDoomed(&g.patrol.Checker, g.archive.Labels, background)

@@ -116,9 +116,13 @@ func (p *Process) serve(ctx context.Context) error {
 	case topology.Healer:
 		return p.healer(ctx)
 	case topology.Ledger:
+		key, err := pki.ArchiveKey(p.PKI)
+		if err != nil {
+			return err
+		}
 		return server.Run(ctx, server.Config{
 			Cluster: p.Cluster, Self: p.Self, Identity: p.Identity, Dir: p.Dir, FS: p.FS, Listen: p.Listen, Log: p.Log,
-			SetHealth: p.Metrics.SetHealth,
+			SetHealth: p.Metrics.SetHealth, ArchiveKey: key,
 		})
 	}
 	return meta.Run(ctx, meta.Config{

@@ -169,7 +169,7 @@ func (a *auditor) page(
 	a.completeVerdicts(ctx, v, page)
 	lacking := make(map[stripe.ID]code.Set)
 	for _, s := range page.Stripes {
-		if now.Sub(s.ID.Blob().Time()).Abs() <= young {
+		if s.ID.Ledger() || now.Sub(s.ID.Blob().Time()).Abs() <= young {
 			continue
 		}
 		ids = append(ids, s.ID)

@@ -140,7 +140,7 @@ func (r *Reclaimer) compareOn(ctx context.Context, s sighting, last comparison) 
 			}
 		}
 		// A stripe that nothing refers to may be of a write that is under way. Only its burial keeps that from being acknowledged.
-		dead, open, err := r.Catalog.Appraise(ctx, only)
+		dead, open, err := r.Catalog.Appraise(ctx, withoutFiles(only))
 		if err != nil {
 			return found, err
 		}
@@ -154,7 +154,7 @@ func (r *Reclaimer) compareOn(ctx context.Context, s sighting, last comparison) 
 		if err != nil {
 			return found, err
 		}
-		dead = withVerdicts(append(dead, buried...), only)
+		dead = withVerdicts(append(dead, buried...), only) // and files, which handOver judges
 		lacksLive = lacksLive || len(dead) < len(only)
 		inDoubt, err := r.handOver(ctx, s, slices.DeleteFunc(unlisted, func(e stripe.Entry) bool {
 			_, isDead := slices.BinarySearchFunc(dead, e.ID, stripe.ID.Compare)

@@ -8,6 +8,7 @@ import (
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/meta/access"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/stripeio/listing"
 )
@@ -21,11 +22,16 @@ import (
 // Torn writes are common, and the nodes bear the catalog out on them. So they are skipped without waiting for the
 // metadata's history to be confirmed, which one site or one group that is down could keep every repair from.
 func (r *Reclaimer) Sift(ctx context.Context, v *volume.Volume, lacking []listing.Stripe, sound code.Set) (dead, uncommitted []stripe.ID, _ error) {
-	var doomed, others, verdicts []stripe.ID
+	ctx = access.Unarchived(ctx) // nothing is erased here, and repair must go on while no segment can be stored
+	var doomed, others, verdicts, files []stripe.ID
 	c, shared := v.Code(), make(map[stripe.ID]bool)
 	for _, s := range lacking {
 		shared[s.ID] = s.Has.Len() > 1
 		switch torn := !sound.Minus(s.Has).Empty() || !s.Possible(c); {
+		case s.ID.Ledger():
+			if abandonedFile(v, s, sound) {
+				files = append(files, s.ID)
+			}
 		case torn && s.ID.Verdict():
 			verdicts = append(verdicts, s.ID)
 		case torn:
@@ -50,14 +56,15 @@ func (r *Reclaimer) Sift(ctx context.Context, v *volume.Volume, lacking []listin
 		}
 	}
 	dead, err = r.giveUp(ctx, v, doomed, shared, confirm)
-	return withVerdicts(dead, verdicts), uncommitted, err
+	return withVerdicts(append(dead, files...), verdicts), uncommitted, err
 }
 
 // Settle gives up those of a volume's stripes that are not committed, so that a repair which failed to rebuild them
 // may skip them for ever. It gives them in id order.
 func (r *Reclaimer) Settle(ctx context.Context, v *volume.Volume, ids []stripe.ID) ([]stripe.ID, error) {
-	dead, err := r.giveUp(ctx, v, ids, nil, r.Begin())
-	return withVerdicts(dead, ids), err
+	others := withoutFiles(ids)
+	dead, err := r.giveUp(access.Unarchived(ctx), v, others, nil, r.Begin())
+	return withVerdicts(append(dead, r.abandonedFiles(ctx, v, ids)...), others), err
 }
 
 // giveUp gives those of the stripes that are not committed, and sees to their freeing. It buries them, so that no write is

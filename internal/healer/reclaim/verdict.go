@@ -51,7 +51,7 @@ func (h horizon) heldAt(g stripe.Group, at time.Time) horizon {
 
 // passed allows a margin, for clocks that differ and for a write whose stripes arrive long after its date.
 func (h horizon) passed(verdict stripe.ID, margin time.Duration) bool {
-	return verdict.Blob().Time().Add(margin).UnixMilli() < h.of(verdict.Blob().Group())
+	return !verdict.Ledger() && verdict.Blob().Time().Add(margin).UnixMilli() < h.of(verdict.Blob().Group())
 }
 
 func (h horizon) earliest() int64 {
@@ -141,7 +141,7 @@ func (a *auditor) completeVerdicts(ctx context.Context, v *volume.Volume, page l
 	lacking := make(map[stripe.ID]code.Set)
 	for _, s := range page.Stripes {
 		lacks := page.Reached.Minus(s.Has)
-		if s.ID.Verdict() && !lacks.Empty() && lacks.Len() <= s.Has.Len() && s.ID.Blob().Time().Before(young) && !h.passed(s.ID, margin) {
+		if s.ID.Verdict() && !lacks.Empty() && lacks.Len() <= s.Has.Len() && (s.ID.Ledger() || s.ID.Blob().Time().Before(young)) && !h.passed(s.ID, margin) {
 			lacking[s.ID] = lacks
 		}
 	}

@@ -29,7 +29,7 @@ func (s *server) serveCatalog(ctx context.Context, l net.Listener) error {
 		if err := door.Check(ctx, request); err != nil {
 			return nil, err
 		}
-		return handle(ctx, request)
+		return s.archived(ctx, request, handle)
 	}
 	port := grpc.NewServer(meta.PortOptions(
 		grpc.Creds(credentials.NewTLS(config)), grpc.UnaryInterceptor(check), grpc.StreamInterceptor(door.CheckStream), grpc.WaitForHandlers(true),

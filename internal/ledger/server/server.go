@@ -9,7 +9,6 @@ package server
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"net"
 
@@ -29,14 +28,15 @@ import (
 
 // Config says which ledger to run.
 type Config struct {
-	Cluster   func() *topology.Cluster
-	Self      *topology.Process
-	Identity  *pki.Identity
-	Dir       string
-	FS        vfs.FS // nil is the real disk
-	Listen    func(addr string) (net.Listener, error)
-	SetHealth func(check func() error)
-	Log       *slog.Logger
+	Cluster    func() *topology.Cluster
+	Self       *topology.Process
+	Identity   *pki.Identity
+	ArchiveKey []byte
+	Dir        string
+	FS         vfs.FS // nil is the real disk
+	Listen     func(addr string) (net.Listener, error)
+	SetHealth  func(check func() error)
+	Log        *slog.Logger
 }
 
 type server struct {
@@ -64,12 +64,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	}
 	defer s.etcd.Close()
 	s.etcd.Follow(c.Cluster)
-	if s.ledger, err = ledger.Open(s.ledgerConfig(cluster)); err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, s.ledger.Close()) }()
-	c.SetHealth(s.health)
-	return s.serve(ctx)
+	return s.keep(ctx, s.ledgerConfig(cluster))
 }
 
 func (s *server) ledgerConfig(c *topology.Cluster) ledger.Config {

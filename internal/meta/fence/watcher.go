@@ -61,6 +61,9 @@ type Watcher struct {
 
 // NewWatcher returns a watcher. From now on the map gives out no volume id and no epoch without its leave.
 func NewWatcher(c Config) *Watcher {
+	if c.Cluster().OnLedgers() { // which compare themselves with their log in the archive
+		c.Catalog = nil
+	}
 	w := &Watcher{Config: c, nodes: newWitnesses(c)}
 	for i, etcd := range append([]*Group{c.Map.Fence()}, c.Catalog...) {
 		name := fmt.Sprint(i)

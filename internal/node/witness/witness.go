@@ -168,7 +168,7 @@ func (w *Witness) Freed() stripe.Freed { return w.saved.Load().Freed }
 
 // NoteFreeing comes before stripes are freed.
 func (w *Witness) NoteFreeing(ctx context.Context, ids []stripe.ID) error {
-	ids = slices.DeleteFunc(slices.Clone(ids), func(id stripe.ID) bool { return !id.Verdict() || id.Blob().Group() >= maxGroups })
+	ids = slices.DeleteFunc(slices.Clone(ids), func(id stripe.ID) bool { return !id.Verdict() || id.Ledger() || id.Blob().Group() >= maxGroups })
 	if len(ids) == 0 {
 		return nil
 	}

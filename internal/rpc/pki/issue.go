@@ -52,6 +52,9 @@ func Init(f Folder, c *topology.Cluster, https bool) ([]Issued, error) {
 	if err == nil {
 		err = f.initRootKey()
 	}
+	if err == nil && c.OnLedgers() {
+		err = f.initArchiveKey()
+	}
 	return issued, err
 }
 

@@ -1,0 +1,145 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/gateway/object"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/rpc/failover"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
+	"github.com/regrow-archive/regrow/internal/stripeio/census"
+)
+
+const (
+	filesMemory   = 160 << 20 // for the pieces of a checkpoint that are on their way
+	siteListLimit = 20 * time.Second
+	mapSyncLimit  = 2 * time.Second
+	nextGateway   = 4 * time.Second // by when one that works has given up on its silent nodes
+)
+
+// serveFiles lets the ledgers keep their log and checkpoints on the nodes. background is for what no client waits for.
+func (g *Gateway) serveFiles(background *object.Archive) {
+	protocol.PutFile.HandleApart(g.server, filesMemory, func(ctx context.Context, q *protocol.PutFileRequest) (*wire.Empty, error) {
+		to := background
+		if q.Urgent {
+			to = g.archive
+		}
+		return new(wire.Empty), to.WriteFile(ctx, q)
+	})
+	protocol.GetFile.Handle(g.server, func(ctx context.Context, q *protocol.GetFileRequest) (*protocol.FileContent, error) {
+		content, err := g.archive.ReadFile(ctx, q)
+		return &protocol.FileContent{Payload: wire.Payload{Chunks: [][]byte{content}}}, err
+	})
+	protocol.ListFiles.Handle(g.server, func(ctx context.Context, _ *wire.Empty) (*protocol.Long[stripe.Files], error) {
+		files, err := g.listFiles(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return protocol.LongOf(files)
+	})
+	protocol.SiteFiles.Handle(g.server, func(ctx context.Context, _ *wire.Empty) (*protocol.Long[protocol.FilesOfSite], error) {
+		m, err := g.layout(ctx)
+		if err != nil {
+			return nil, err
+		} else if !m.Founded() {
+			return nil, errMapEmpty
+		}
+		return protocol.LongOf(g.siteFiles(ctx, m))
+	})
+	protocol.DeleteFiles.Handle(g.server, g.deleteFiles)
+}
+
+// layout gives the latest map that can be had. If that is an old one, the nodes show it.
+func (g *Gateway) layout(ctx context.Context) (*clustermap.Snapshot, error) {
+	ctx, cancel := context.WithTimeout(ctx, mapSyncLimit)
+	defer cancel()
+	m, err := g.Map.Sync(ctx)
+	if err != nil {
+		if m = g.Map.Snapshot(); !m.Founded() {
+			return nil, fmt.Errorf("the cluster map cannot be read: %w", err)
+		}
+	}
+	if m.Fenced != "" {
+		return nil, m.Refusal()
+	}
+	return m, nil
+}
+
+func (g *Gateway) siteFiles(ctx context.Context, m *clustermap.Snapshot) protocol.FilesOfSite {
+	ask := func(ctx context.Context, n *topology.Process) (*[]protocol.FilesOfSlot, error) {
+		return protocol.NodeFiles.Call(ctx, g.client, wire.Control, n, new(wire.Empty))
+	}
+	return census.SiteFiles(ctx, g.Cluster().Sites[g.Self.Site], census.Layout{Volumes: m.Volumes, Next: m.NextVolume}, ask)
+}
+
+// listFiles does not wait for the sites that fail their probes, unless it must.
+func (g *Gateway) listFiles(ctx context.Context) (files stripe.Files, _ error) {
+	m, err := g.layout(ctx)
+	if err != nil {
+		return files, err
+	} else if !m.Founded() {
+		return stripe.Files{NewCluster: true}, g.checkEmpty(ctx, m)
+	}
+	ctx, cancel := context.WithTimeout(ctx, siteListLimit)
+	defer cancel()
+	c, said := g.Cluster(), make(map[topology.SiteID]protocol.FilesOfSite)
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for _, site := range c.Sites {
+		asking.Go(func() {
+			if answer, err := g.askForFiles(ctx, site, m); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				said[site.ID] = answer
+			}
+		})
+	}
+	asking.Wait()
+	files.All, err = census.Files(c, census.Layout{Volumes: m.Volumes, Next: m.NextVolume}, said, g.relay.Health().Sites())
+	return files, err
+}
+
+func (g *Gateway) askForFiles(ctx context.Context, site *topology.Site, m *clustermap.Snapshot) (protocol.FilesOfSite, error) {
+	if site.ID == g.Self.Site {
+		return g.siteFiles(ctx, m), nil
+	}
+	answering := slices.DeleteFunc(slices.Clone(site.Gateways), func(p *topology.Process) bool { return !g.relay.Answers(p.Name) })
+	return failover.Hedged(ctx, answering, nextGateway, func(ctx context.Context, p *topology.Process) (protocol.FilesOfSite, error) {
+		answer, err := protocol.SiteFiles.Call(ctx, g.client, wire.Control, p, new(wire.Empty))
+		if err != nil {
+			return protocol.FilesOfSite{}, err
+		}
+		return answer.Value()
+	})
+}
+
+// deleteFiles succeeds if any site has freed them. The others' copies are listed again.
+func (g *Gateway) deleteFiles(ctx context.Context, refs *[]stripe.Ref) (*wire.Empty, error) {
+	ctx, cancel := context.WithTimeout(ctx, siteListLimit)
+	defer cancel()
+	sites := g.Cluster().Sites
+	failures := make([]error, len(sites))
+	var asking sync.WaitGroup
+	for i, site := range sites {
+		if failures[i] = errOutOfReach; site.ID != g.Self.Site && !g.relay.Health().Reaches(site.ID) {
+			continue
+		}
+		asking.Go(func() {
+			_, failures[i] = failover.Any(ctx, &g.leaders, site.Healers, func(ctx context.Context, p *topology.Process) (*wire.Empty, error) {
+				return protocol.FreeFiles.Call(ctx, g.client, wire.Control, p, refs)
+			})
+		})
+	}
+	if asking.Wait(); slices.Contains(failures, nil) {
+		return new(wire.Empty), nil
+	}
+	return nil, errors.Join(failures...)
+}

@@ -1,0 +1,62 @@
+package reclaim
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/stripeio/listing"
+)
+
+// The catalog knows nothing of the ledgers' own files, and is never asked about one. They are repaired while it is down, and are
+// freed only on a ledger's word.
+
+// FreeFiles frees some of the ledgers' files on the site's nodes that answer.
+func (r *Reclaimer) FreeFiles(ctx context.Context, refs []stripe.Ref) error {
+	byVolume := make(map[volume.ID][]stripe.ID)
+	for _, ref := range refs {
+		if !ref.ID.Ledger() {
+			return errors.New("only the ledgers' files are freed without asking the catalog")
+		}
+		byVolume[ref.Volume] = append(byVolume[ref.Volume], ref.ID)
+	}
+	var frees errgroup.Group
+	frees.SetLimit(freesAtOnce)
+	for id, files := range byVolume {
+		frees.Go(func() error {
+			if v := r.Map.Snapshot().Volumes[id]; v != nil && v.Index(r.Self.Site) >= 0 {
+				r.free(ctx, v, files, r.Site.Permits())
+			}
+			return nil
+		})
+	}
+	return frees.Wait()
+}
+
+func withoutFiles(ids []stripe.ID) []stripe.ID {
+	return slices.DeleteFunc(slices.Clone(ids), stripe.ID.Ledger)
+}
+
+// abandonedFile says that most of the sound holders lack a file, so that its write failed or it is being freed.
+func abandonedFile(v *volume.Volume, s listing.Stripe, sound code.Set) bool {
+	return !s.Possible(v.Code()) || 2*sound.Minus(s.Has).Len() > sound.Len()
+}
+
+// abandonedFiles gives the files among some stripes that could not be read even if every silent holder had them, or that most holders lack.
+func (r *Reclaimer) abandonedFiles(ctx context.Context, v *volume.Volume, ids []stripe.ID) (abandoned []stripe.ID) {
+	files := slices.DeleteFunc(slices.Clone(ids), func(id stripe.ID) bool { return !id.Ledger() })
+	if len(files) == 0 {
+		return nil
+	}
+	for id, seen := range r.Site.Inspect(ctx, v, files) {
+		if 2*seen.Lacking.Len() > len(v.Nodes) || !v.Code().Decodable(seen.Lacking) {
+			abandoned = append(abandoned, id)
+		}
+	}
+	return abandoned
+}

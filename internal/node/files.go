@@ -1,0 +1,31 @@
+package node
+
+import (
+	"context"
+	"errors"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/node/store"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
+)
+
+// files lists the ledgers' stripes in every slot, from the index alone.
+func (n *node) files(context.Context, *wire.Empty) (*[]protocol.FilesOfSlot, error) {
+	if n.store.Recovering() {
+		return nil, store.ErrRecovering
+	}
+	var all []protocol.FilesOfSlot
+	room := protocol.MostFiles
+	for _, s := range n.inventory().Slots() {
+		entries, _, err := n.inventory().ListArrivals(s.Slot, stripe.ID{stripe.FirstLedgerByte}, room)
+		if err != nil {
+			return nil, err
+		} else if room -= len(entries); room == 0 {
+			return nil, errors.New("this node has too many of the ledgers' files to list")
+		} else if len(entries) > 0 {
+			all = append(all, protocol.FilesOfSlot{Slot: s.Slot, Files: entries})
+		}
+	}
+	return &all, nil
+}

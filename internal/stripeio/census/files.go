@@ -1,0 +1,113 @@
+package census
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+)
+
+// Layout is the part of the cluster map that says where files may lie.
+type Layout struct {
+	Volumes map[volume.ID]*volume.Volume
+	Next    volume.ID
+}
+
+// fileKey tells apart the copies of a stripe to which nodes give different lengths.
+type fileKey struct {
+	volume volume.ID
+	entry  stripe.Entry
+}
+
+// SiteFiles asks a site's nodes for the ledgers' files. A node counts only for the slots that the map gives it.
+func SiteFiles(
+	ctx context.Context, site *topology.Site, m Layout, ask func(context.Context, *topology.Process) (*[]protocol.FilesOfSlot, error),
+) (said protocol.FilesOfSite) {
+	var mu sync.Mutex
+	held := make(map[fileKey]code.Set)
+	each(ctx, []*topology.Site{site}, func(ctx context.Context, n *topology.Process) {
+		slots, err := ask(ctx, n)
+		mu.Lock()
+		defer mu.Unlock()
+		if err != nil {
+			said.Silent = append(said.Silent, n.ID)
+			return
+		}
+		for _, s := range *slots {
+			var by code.Set
+			if v, p := m.Volumes[s.Slot.Volume], int(s.Slot.Position); v != nil && p < len(v.Nodes) && v.Nodes[p] == n.ID {
+				by = code.SetOf(code.Position(p))
+			} else if v != nil {
+				continue
+			}
+			for _, e := range s.Files {
+				if k := (fileKey{s.Slot.Volume, e}); e.ID.Ledger() {
+					held[k] = held[k].Union(by)
+				}
+			}
+		}
+	})
+	for k, by := range held {
+		said.Held = append(said.Held, protocol.HeldFile{Volume: k.volume, Entry: k.entry, By: by})
+	}
+	return said
+}
+
+// Files puts together what the sites have said. One that has not is left out. The error says why a segment that was stored may be missing.
+// width is how many sites a new file would lie on.
+func Files(c *topology.Cluster, m Layout, said map[topology.SiteID]protocol.FilesOfSite, width int) ([]stripe.File, error) {
+	silent := make(map[volume.ID]code.Set, len(m.Volumes))
+	for id, v := range m.Volumes {
+		silent[id] = v.Guessed.Union(v.Where(func(id topology.NodeID) bool {
+			n := c.Node(id)
+			if n == nil {
+				return true
+			}
+			site, answered := said[n.Site]
+			return !answered || slices.Contains(site.Silent, id)
+		}))
+		takesSegments := v.Shape.Whole() || placement.VerdictKind(c) == placement.Coded
+		if takesSegments && !attests(v, v.Everywhere().Minus(silent[id])) {
+			return nil, fmt.Errorf("%d of the %d nodes of volume %d do not answer, and it may hold the end of the log", silent[id].Len(), len(v.Nodes), id)
+		}
+	}
+	held, unmapped := make(map[fileKey]code.Set), make(map[fileKey]int)
+	for site, answer := range said {
+		for _, f := range answer.Held {
+			k := fileKey{f.Volume, f.Entry}
+			if v := m.Volumes[f.Volume]; v != nil {
+				held[k] = held[k].Union(f.By.Intersect(v.Positions(site)))
+			} else if unmapped[k]++; unmapped[k] >= lineage.Quorum && f.Volume >= m.Next {
+				return nil, fmt.Errorf("the nodes have a volume %d, which the cluster map lacks; if that lasts, run `regrow restore`", f.Volume)
+			}
+		}
+	}
+	var files []stripe.File
+	for k, by := range held {
+		v := m.Volumes[k.volume]
+		if by.Empty() || !k.entry.Possible(v.Code()) {
+			continue
+		}
+		f := stripe.File{
+			Ref: stripe.Ref{ID: k.entry.ID, Volume: v.ID}, Length: k.entry.Length, Bytes: k.entry.Length / uint32(v.Code().Parts()) * uint32(v.Code().DataParts()),
+			Sure: attests(v, by), Misplaced: len(v.Sites) < width,
+		}
+		f.Whole = f.Sure && 2*by.Len() > len(v.Nodes) && v.Everywhere().Minus(by).Minus(silent[v.ID]).Len() <= 1
+		files = append(files, f)
+	}
+	return files, nil
+}
+
+// attests says that some positions are enough to read a stripe, and are not all in one site.
+func attests(v *volume.Volume, some code.Set) bool {
+	sites := slices.DeleteFunc(slices.Clone(v.Sites), func(s topology.SiteID) bool { return some.Intersect(v.Positions(s)).Empty() })
+	return len(sites) >= lineage.Quorum && v.Code().Decodable(v.Everywhere().Minus(some))
+}
