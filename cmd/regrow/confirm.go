@@ -36,7 +36,7 @@ func (c consent) ask(warning, name string) error {
 // The restriction holds either way, so it is no failure if they cannot be told.
 func (f clusterFlags) witness(ctx context.Context, cat *catalog.Catalog) error {
 	cluster, err := f.applied()
-	if err != nil {
+	if err != nil || cluster.OnLedgers() { // which have stored it on the nodes before they answered
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, witnessLimit)

@@ -40,7 +40,8 @@ type lossFlag struct {
 func (*restoreCmd) Help() string {
 	return "Fills the etcd groups that are empty, merges into those that have gone back in time, and leaves the others " +
 		"alone. The nodes and the members must be running, and gateways and healers may be. Objects that neither " +
-		"the group nor the backup has are read from the fragments. See docs/recovery.md for the limits.\n\n" +
+		"the group nor the backup has are read from the fragments.\n\nOn ledgers it needs no backup. It rebuilds the map if that is " +
+		"lost, and waits while the ledgers load their checkpoint and log from the nodes, for which a gateway must run. See docs/recovery.md for the limits.\n\n" +
 		example("regrow restore --dry-run", "regrow restore", "regrow restore /backups/regrow-2027-01-04")
 }
 
@@ -56,15 +57,48 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 
 func (f clusterFlags) restore(ctx context.Context, o recovery.Options) error {
 	var r *recovery.Report
+	describe := describeRestore
 	err := f.withMetadata(ctx, func(cluster recovery.Cluster, progress recovery.Progress) (err error) {
 		o.Progress, o.Resume = progress, filepath.Join(filepath.Dir(f.path()), "restoring")
+		if cluster.File.OnLedgers() {
+			describe = describeOnLedgers
+		}
 		r, err = recovery.Restore(ctx, cluster, o)
 		return err
 	})
 	if err != nil {
 		return fmt.Errorf("%w; it is safe to run this again", err)
 	}
-	return f.print(r, func(w io.Writer) { describeRestore(w, r, o.DryRun) })
+	return f.print(r, func(w io.Writer) { describe(w, r, o.DryRun) })
+}
+
+func describeOnLedgers(w io.Writer, r *recovery.Report, dryRun bool) {
+	switch {
+	case len(r.LostGroups)+len(r.MergedGroups) == 0:
+		fmt.Fprintln(w, "The map is sound, and was left alone.")
+	case dryRun:
+		fmt.Fprintf(w, "Would rebuild the map from the %s volumes that were found on the nodes.\n", units.Count(r.Volumes))
+	default:
+		fmt.Fprintf(w, "Rebuilt the map from the %s volumes that were found on the nodes.\n", units.Count(r.Volumes))
+	}
+	if r.LogEntries > 0 && dryRun {
+		fmt.Fprintf(w, "The log on the nodes ends with entry %d.\n", r.LogEntries)
+	} else if r.LogEntries > 0 {
+		fmt.Fprintf(w, "The ledgers serve, and have all of the log on the nodes, up to entry %d.\n", r.LogEntries)
+	}
+	describeDoubts(w, r)
+}
+
+func describeDoubts(w io.Writer, r *recovery.Report) {
+	if len(r.SilentNodes) > 0 {
+		fmt.Fprintf(w, "These nodes did not answer: %s\n", strings.Join(r.SilentNodes, ", "))
+	}
+	for _, doubt := range r.Doubts {
+		fmt.Fprintf(w, "Data may be lost: %s.\n", doubt)
+	}
+	for _, warning := range r.Warnings {
+		fmt.Fprintf(w, "Warning: %s.\n", warning)
+	}
 }
 
 func describeRestore(w io.Writer, r *recovery.Report, dryRun bool) {
@@ -100,12 +134,6 @@ func describeRestore(w io.Writer, r *recovery.Report, dryRun bool) {
 	if r.Damaged > 0 {
 		fmt.Fprintf(w, "Among those that cannot be read: %s\n", strings.Join(r.DamagedExamples, ", "))
 	}
-	if len(r.SilentNodes) > 0 {
-		fmt.Fprintf(w, "These nodes did not answer: %s\n", strings.Join(r.SilentNodes, ", "))
-	}
-	for _, doubt := range r.Doubts {
-		fmt.Fprintf(w, "Data may be lost: %s.\n", doubt)
-	}
 	if r.AccessKeys > 0 {
 		fmt.Fprintf(w, "%d S3 keys open nothing for now, since any may have been revoked. "+
 			"See `regrow key list`, and run `regrow key confirm` for those that are to work.\n", r.AccessKeys)
@@ -117,7 +145,5 @@ func describeRestore(w io.Writer, r *recovery.Report, dryRun bool) {
 	if r.Backup != "" {
 		fmt.Fprintf(w, "The backup was %s.\n", r.Backup)
 	}
-	for _, warning := range r.Warnings {
-		fmt.Fprintf(w, "Warning: %s.\n", warning)
-	}
+	describeDoubts(w, r)
 }

@@ -154,6 +154,9 @@ func Covered(ctx context.Context, records clustermap.Records, c *topology.Cluste
 // Report adds the latest backup, and the sites' failures, to a status that has its jobs.
 func (s Schedule) Report(ctx context.Context, status *report.Status) error {
 	c := s.Cluster()
+	if c.File.OnLedgers() { // which need none
+		return nil
+	}
 	var all map[string]taken
 	if err := clustermap.SharedRecords(c.Map).Read(ctx, backupsRecord, &all); err != nil {
 		return err

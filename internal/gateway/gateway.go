@@ -109,7 +109,9 @@ func New(c Config) *Gateway {
 		})
 	}
 	g.archive = archiveFor(pace.Foreground)
-	if !c.Cluster().OnLedgers() {
+	if c.Cluster().OnLedgers() {
+		g.S3.LogRoom = g.archive.AwaitRoom
+	} else {
 		g.S3.Catalog.RequireToken(g.watcher.Current)
 		g.S3.Catalog.KeepReceipts(g.receipts)
 		g.S3.Catalog.RequireVerdicts(witness{g.archive})

@@ -29,16 +29,17 @@ func (g *Gateway) newJobs() *jobs.Runner {
 	}
 	fixed := func(r jobs.Rate) func() jobs.Rate { return func() jobs.Rate { return r } }
 	founded := func() bool { return g.Map.Snapshot().Founded() }
+	inEtcd := func() bool { return founded() && !g.Cluster().OnLedgers() }
 	pruneRate := jobs.Rate{Least: retryPruneAfter, Most: pruneEvery, BetweenPasses: pruneEvery}
 	return &jobs.Runner{
 		Self: g.Self.Name, Answers: g.relay.Answers, Records: g.Map.Records(), Now: g.clock.Now, Log: g.Log,
 		Jobs: []jobs.Job{
-			{Name: backup.JobName, Shards: perSite(g.backups.Step), Rate: g.backups.Rate, Ready: founded},
+			{Name: backup.JobName, Shards: perSite(g.backups.Step), Rate: g.backups.Rate, Ready: inEtcd},
 			{Name: "certificates", Shards: perSite(g.certificates.Step), Rate: fixed(certwatch.Rate)},
 			{Name: check.JobName, Shards: perSite(g.patrol.Step), Rate: fixed(check.Rate), Ready: founded},
 			{Name: "prune", Shards: perSite(g.prune), Rate: fixed(pruneRate), Ready: founded},
 			{Name: "recode", Shards: g.recodeShards, Rate: g.recoder.Rate, Ready: g.recoder.Calm},
-			{Name: "restate", Shards: once(g.restate), Rate: fixed(jobs.Every(restateEvery)), Ready: founded},
+			{Name: "restate", Shards: once(g.restate), Rate: fixed(jobs.Every(restateEvery)), Ready: inEtcd},
 		},
 	}
 }

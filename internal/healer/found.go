@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/meta/access"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 	"github.com/regrow-archive/regrow/internal/stripeio/census"
@@ -13,7 +14,7 @@ import (
 
 // checkNew is nil if the first volumes may be opened.
 func (h *leader) checkNew(ctx context.Context, m *clustermap.Snapshot) error {
-	blank, err := h.Catalog.Blank(ctx)
+	blank, err := h.Catalog.Blank(access.Unarchived(ctx)) // no segment can be stored until there is a volume
 	if err != nil {
 		return err
 	} else if slices.Contains(blank, true) {

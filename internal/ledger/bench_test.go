@@ -32,7 +32,7 @@ import (
 var (
 	objects = flag.Int("objects", 200_000, "how many objects a benchmark commits")
 	cacheMB = flag.Int64("cache", 256, "each store's cache, in MiB")
-	rate    = flag.Int("rate", 20_000, "the commits a second that BenchmarkLog offers")
+	offered = flag.Int("rate", 20_000, "the commits a second that BenchmarkLog offers")
 )
 
 func benchOptions() kv.Options {
@@ -191,7 +191,7 @@ func BenchmarkLog(b *testing.B) {
 	c.peerBytes.Store(0)
 	measure(b, "offer", len(commits), func() {
 		for i, command := range commits {
-			due := began.Add(time.Duration(i) * time.Second / time.Duration(*rate))
+			due := began.Add(time.Duration(i) * time.Second / time.Duration(*offered))
 			time.Sleep(time.Until(due))
 			calls.Go(func() {
 				request := new(pb.TxnRequest) // decoded here, as gRPC would

@@ -188,6 +188,9 @@ func (s *server) answer(r *request) (err error) {
 		}
 	}()
 	r.ctx = admission.WithKey(r.ctx, r.caller.ID)
+	if err := s.prepareLog(r, op); err != nil {
+		return err
+	}
 	if r.body.wire != nil {
 		r.ctx = admission.WithSender(r.ctx, r.body.wire)
 	}

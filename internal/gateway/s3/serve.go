@@ -59,6 +59,9 @@ type Archive interface {
 type Options struct {
 	Catalog *catalog.Catalog
 	Archive Archive
+	// LogRoom is set if the catalog keeps its log on the nodes, and is nil once that can be stored. A change that adds
+	// something gets stripe.ErrNoSpace from a full archive, whose last room is for deletes.
+	LogRoom func(_ context.Context, adds bool) error
 
 	Gate      *admission.Gate
 	RoundTrip func() time.Duration // to the farthest site

@@ -117,3 +117,13 @@ func (l loader) getPiece(ctx context.Context, n name) (content []byte, _ error) 
 	}
 	return content, err
 }
+
+// Bytes is about the size of all the archive's files.
+func (s *Survey) Bytes() (bytes uint64) {
+	for _, f := range slices.Concat(s.files.segments, s.files.pieces) {
+		if f.Sure {
+			bytes += uint64(f.Bytes)
+		}
+	}
+	return bytes
+}

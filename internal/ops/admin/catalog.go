@@ -8,6 +8,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/ledger/archive"
+	"github.com/regrow-archive/regrow/internal/ledger/nodes"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
@@ -60,9 +62,20 @@ func (c *Client) WithMetadata(ctx context.Context, f func(recovery.Cluster) erro
 			return err
 		}
 		failure = c.catalogFrom(site, func(objects *catalog.Catalog) error {
-			return f(recovery.Cluster{File: c.Cluster(), Map: etcd, Catalog: objects, Via: c.via, Latest: c.askAround, RootSecret: c.rootSecret})
+			return f(recovery.Cluster{
+				File: c.Cluster(), Map: etcd, Catalog: objects, Via: c.via, Latest: c.askAround, RootSecret: c.rootSecret,
+				Archive: func() (*archive.Archive, error) { return c.archive(site) },
+			})
 		})
 		return nil
 	})
 	return errors.Join(err, failure)
+}
+
+func (c *Client) archive(from topology.SiteID) (*archive.Archive, error) {
+	secret, err := pki.ArchiveKey(c.keys)
+	if err != nil {
+		return nil, err
+	}
+	return nodes.Open(c.Cluster, from, c.via, secret)
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/stripeio/census"
-	"github.com/regrow-archive/regrow/internal/stripeio/listing"
 )
 
 // mapIsSound says that the live map knows every volume, and who holds each slot.
@@ -74,7 +73,7 @@ func (r *restore) findHolders(ctx context.Context, s *stock, holdings []census.H
 		if err != nil {
 			return err
 		}
-		if v, _, err = layOut(r.File, r.nodes.now(), shape, r.withLatest(ctx, holdings), was); err != nil {
+		if v, _, err = layOut(r.File, r.nodes.now(), shape, r.withLatest(ctx, holdings, r.nodes), was); err != nil {
 			return err
 		}
 	}
@@ -103,44 +102,6 @@ func (r *restore) findHolders(ctx context.Context, s *stock, holdings []census.H
 		s.settledAt = r.groups[0].savedAt.Add(-recentFor) // a write is named before it arrives
 	}
 	return nil
-}
-
-// withLatest discounts the stripes of a node if another has a later one in the same slot. A node that the slot has
-// left may have more stripes than its holder, if they have been deleted since, but it has none that came later.
-func (r *restore) withLatest(ctx context.Context, holdings []census.Holding) []census.Holding {
-	holdings = slices.Clone(holdings)
-	own, latest := make([]stripe.ID, len(holdings)), make(map[volume.Slot]stripe.ID)
-	for i, h := range holdings {
-		if slices.ContainsFunc(holdings, func(other census.Holding) bool { return other.Slot == h.Slot && other.Node != h.Node }) {
-			listHolding(ctx, h, r.listSlot, r.nodes, func(e stripe.Entry) { own[i] = e.ID })
-		}
-		if own[i].Compare(latest[h.Slot]) > 0 {
-			latest[h.Slot] = own[i]
-		}
-	}
-	for i, h := range holdings {
-		if own[i] != latest[h.Slot] {
-			holdings[i].Stripes = 0
-		}
-	}
-	return holdings
-}
-
-// listHolding visits the stripes of one node's slot in order. A node that fails counts as silent.
-func listHolding(ctx context.Context, h census.Holding, ask listing.List, nodes *roster, visit func(stripe.Entry)) {
-	p := code.Position(h.Slot.Position)
-	q := listing.Query{Volume: h.Slot.Volume, Holders: []protocol.Holder{{Position: p, Node: h.Node.ID}}, Needed: code.SetOf(p)}
-	for q.After != listing.End {
-		page := ask.Take(ctx, q)
-		if page.Reached.Empty() {
-			nodes.lose(h.Node)
-			return
-		}
-		for _, s := range page.Stripes {
-			visit(s.Entry)
-		}
-		q.After = page.Through
-	}
 }
 
 // judgeLone decides about the volumes that only one site shows, and no map has. A node can have its neighbours store

@@ -194,13 +194,13 @@ func firstEpoch(was clustermap.Saved, known volume.Epoch, now time.Time) volume.
 
 // newGeneration gives the map to restore. The volume ids that were used after the backup are unknown, so they
 // leap ahead by a random gap.
-func newGeneration(was clustermap.Saved, found map[volume.ID]*stock, epoch volume.Epoch) clustermap.Saved {
+func newGeneration(was clustermap.Saved, found map[volume.ID]*volume.Volume, epoch volume.Epoch) clustermap.Saved {
 	const leastGap = 1 << 16
 	next := was
 	next.Era = lineage.Era(epoch)
 	next.Volumes = make(map[volume.ID]*volume.Volume, len(found))
-	for id, s := range found {
-		v := *s.Volume
+	for id, laidOut := range found {
+		v := *laidOut
 		v.Epoch = epoch
 		next.Volumes[id], next.NextVolume = &v, max(next.NextVolume, id)
 	}

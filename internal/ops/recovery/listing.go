@@ -12,34 +12,12 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
-	"github.com/regrow-archive/regrow/internal/stripeio/census"
 	"github.com/regrow-archive/regrow/internal/stripeio/listing"
 )
 
 const (
-	volumesAtOnce = 64
-	speakers      = 2 // for the slots that hold the same stripes, so that one faulty node hides none, and makes none up
+	speakers = 2 // for the slots that hold the same stripes, so that one faulty node hides none, and makes none up
 )
-
-// roster is the census, with the nodes that have stopped answering since.
-type roster struct {
-	mu     sync.Mutex
-	census census.Census
-}
-
-func (r *roster) lose(n *topology.Process) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if !slices.Contains(r.census.Silent, n) {
-		r.census.Silent = append(r.census.Silent, n)
-	}
-}
-
-func (r *roster) now() census.Census {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.census // whose lists only grow
-}
 
 // callRoll reports the nodes that do not answer, and has doubts if a volume may hide on them.
 func (r *restore) callRoll() {

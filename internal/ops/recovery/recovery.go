@@ -26,6 +26,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/backup"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/control/clock"
+	"github.com/regrow-archive/regrow/internal/ledger/archive"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
@@ -41,6 +42,8 @@ type Cluster struct {
 	Wall   clock.Wall // optional: stands for this machine's clock
 
 	RootSecret backup.RootSecret
+	// Archive has the ledgers' log and checkpoints.
+	Archive func() (*archive.Archive, error)
 }
 
 // clock goes by the gateways' clocks if enough of them run, and otherwise by this machine's.

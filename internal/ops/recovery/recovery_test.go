@@ -201,7 +201,7 @@ func TestEachGenerationPassesTheLast(t *testing.T) {
 	s := stockOf(fourSites())
 	s.Epoch = 40
 	was := clustermap.Saved{Volumes: map[volume.ID]*volume.Volume{5: s.Volume}, NextVolume: 3}
-	first, second := newGeneration(was, inventory{5: s}, firstEpoch(was, 0, at(0))), newGeneration(was, inventory{5: s}, firstEpoch(was, 0, at(1)))
+	first, second := newGeneration(was, inventory{5: s}.volumes(), firstEpoch(was, 0, at(0))), newGeneration(was, inventory{5: s}.volumes(), firstEpoch(was, 0, at(1)))
 	if a, b := first.Volumes[5].Epoch, second.Volumes[5].Epoch; a < 1e6 || b < a+1e6 || first.NextVolume < 60_000 {
 		t.Fatalf("epochs %d and %d, next volume %d", a, b, first.NextVolume)
 	}

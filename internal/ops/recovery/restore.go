@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -40,6 +39,7 @@ type Report struct {
 	MergedGroups []string `json:"merged_groups"` // which were live but behind
 	SilentNodes  []string `json:"silent_nodes"`
 	Volumes      int      `json:"volumes"`
+	LogEntries   uint64   `json:"log_entries,omitempty"` // how far the ledgers' log in the archive reaches
 
 	FromBackup         int      `json:"objects_from_backup"`
 	Kept               int      `json:"objects_kept"` // as the merged groups had them
@@ -90,6 +90,9 @@ func Restore(ctx context.Context, c Cluster, o Options) (_ *Report, err error) {
 	// Not even a map that seems sound is believed: what lies on nodes that are not asked would seem gone.
 	if c.File, err = c.Latest(ctx); err != nil {
 		return nil, err
+	}
+	if c.File.OnLedgers() {
+		return restoreOnLedgers(ctx, c, o)
 	}
 	clock := c.clock(ctx)
 	c.Catalog = c.Catalog.WithClock(clock)
@@ -150,8 +153,7 @@ func (r *restore) sure() error {
 	if len(r.report.Doubts) == 0 || r.AcceptLoss || r.DryRun {
 		return nil
 	}
-	return fmt.Errorf("nothing was given up and no group was opened, because %s. Start the nodes that are down, each on its own disk, or, "+
-		"if that data is gone for good, add --accept-loss", r.report.Doubts[0])
+	return errDoubt(r.report.Doubts[0])
 }
 
 // rebuild finds the volumes, and brings the catalog's groups up to date, one after another.
@@ -192,7 +194,7 @@ func (r *restore) rebuild(ctx context.Context, into target) error {
 // open writes the map, and then opens the catalog's groups, so that those never name a volume which it lacks.
 func (r *restore) open(ctx context.Context, into *catalog.Restore) error {
 	if r.groups[0].restored() {
-		if err := clustermap.Restore(ctx, r.Map, newGeneration(r.header.Map, r.stock, r.epoch)); err != nil {
+		if err := clustermap.Restore(ctx, r.Map, newGeneration(r.header.Map, r.stock.volumes(), r.epoch)); err != nil {
 			return err
 		}
 	}
@@ -241,24 +243,13 @@ func (r *restore) startFrom(live *clustermap.Snapshot) error {
 	if live.Founded() || r.backup == nil {
 		r.header.Map, r.header.Disks = live.Saved(), backup.DisksOf(live)
 	}
-	var known volume.Epoch // the highest epoch or era on the nodes
 	for _, t := range r.said {
-		r.header.Map.NextVolume = max(r.header.Map.NextVolume, t.Newest.Volume)
 		r.everWriteOnce = r.everWriteOnce.With(t.WriteOnce...)
-		known = max(known, t.FirstEpoch)
-		for _, sealed := range t.Seals {
-			known = max(known, sealed)
-		}
-		for _, token := range t.Tokens {
-			known = max(known, volume.Epoch(token.Era))
-		}
 	}
 	r.header.Map.Era = max(r.header.Map.Era, live.Era)
-	r.clusterID = r.said.Cluster(r.File.Sites)
-	if r.clusterID.Foreign(r.header.Map.Cluster) { // in doubt, nothing is foreign
-		r.clusterID, r.header.Map.Cluster = 0, 0
+	if r.clusterID = r.said.Cluster(r.File.Sites); r.clusterID.Foreign(r.header.Map.Cluster) {
+		r.clusterID = 0
 	}
-	r.header.Map.Cluster = cmp.Or(r.clusterID, r.header.Map.Cluster)
-	r.epoch = volume.Epoch(lineage.EraFrom(firstEpoch(r.header.Map, known, time.Now())))
+	r.header.Map, r.epoch = goOnFrom(r.File, r.header.Map, r.said)
 	return r.header.Map.Stamp.Check(r.File)
 }

@@ -66,14 +66,7 @@ func SiteFiles(
 func Files(c *topology.Cluster, m Layout, said map[topology.SiteID]protocol.FilesOfSite, width int) ([]stripe.File, error) {
 	silent := make(map[volume.ID]code.Set, len(m.Volumes))
 	for id, v := range m.Volumes {
-		silent[id] = v.Guessed.Union(v.Where(func(id topology.NodeID) bool {
-			n := c.Node(id)
-			if n == nil {
-				return true
-			}
-			site, answered := said[n.Site]
-			return !answered || slices.Contains(site.Silent, id)
-		}))
+		silent[id] = unheard(c, v, said)
 		takesSegments := v.Shape.Whole() || placement.VerdictKind(c) == placement.Coded
 		if takesSegments && !attests(v, v.Everywhere().Minus(silent[id])) {
 			return nil, fmt.Errorf("%d of the %d nodes of volume %d do not answer, and it may hold the end of the log", silent[id].Len(), len(v.Nodes), id)
@@ -110,4 +103,20 @@ func Files(c *topology.Cluster, m Layout, said map[topology.SiteID]protocol.File
 func attests(v *volume.Volume, some code.Set) bool {
 	sites := slices.DeleteFunc(slices.Clone(v.Sites), func(s topology.SiteID) bool { return some.Intersect(v.Positions(s)).Empty() })
 	return len(sites) >= lineage.Quorum && v.Code().Decodable(v.Everywhere().Minus(some))
+}
+
+// unheard gives the positions whose holders have not answered. After a restore, any silent node of a site may be the holder for which one stands in.
+func unheard(c *topology.Cluster, v *volume.Volume, said map[topology.SiteID]protocol.FilesOfSite) (silent code.Set) {
+	for _, site := range v.Sites {
+		answer, answered := said[site]
+		hidden := len(answer.Silent)
+		for p := range v.Positions(site).All() {
+			if !answered || c.Node(v.Nodes[p]) == nil || slices.Contains(answer.Silent, v.Nodes[p]) {
+				silent = silent.With(p)
+			} else if v.Guessed.Has(p) && hidden > 0 {
+				silent, hidden = silent.With(p), hidden-1
+			}
+		}
+	}
+	return silent
 }

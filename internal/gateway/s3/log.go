@@ -1,0 +1,36 @@
+package s3
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/meta/access"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+)
+
+// prepareLog lets reads go on while the catalog's log cannot be stored. It refuses changes then, since one would
+// take effect and never be acknowledged.
+func (s *server) prepareLog(r *request, op *operation) error {
+	if s.LogRoom == nil {
+		return nil
+	} else if !op.changes() {
+		r.ctx = access.Unarchived(r.ctx)
+		return nil
+	}
+	storesBytes := op.target == onObject && op.method == http.MethodPut && (op.copies || r.body.size != 0)
+	if storesBytes { // which fails first
+		return nil
+	}
+	adds := op.method != http.MethodDelete && op.selector != "delete"
+	switch err := s.LogRoom(r.ctx, adds); {
+	case err == nil || adds && errors.Is(err, stripe.ErrNoSpace):
+		return err
+	case errors.Is(err, stripe.ErrNoSpace): // whose own advice is to delete objects
+		return fmt.Errorf("%w: the nodes have no room even to record the change, so it was not made; "+
+			"clear other files from their disks, or add or replace nodes", catalog.ErrUnavailable)
+	default:
+		return fmt.Errorf("%w: the change could not be recorded on the nodes, so it was not made: %v", catalog.ErrUnavailable, err)
+	}
+}

@@ -1,0 +1,84 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/ledger/archive"
+	"github.com/regrow-archive/regrow/internal/meta/access"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
+)
+
+const (
+	// The gateways get so long to follow the new map, and to hear from each other.
+	surveyPatience = 20 * time.Second
+	// The ledgers get so long, and a second more for each leastLoadRate bytes in the archive.
+	ledgersPatience = time.Minute
+	leastLoadRate   = 10 << 20
+	askEvery        = 250 * time.Millisecond
+)
+
+// restoreOnLedgers rebuilds the map if need be. The ledgers then load the checkpoint and replay the log by themselves, as
+// after any start. So all that is left is to say why they cannot, or to wait for them.
+func restoreOnLedgers(ctx context.Context, c Cluster, o Options) (*Report, error) {
+	if o.Backup != "" {
+		return nil, errors.New("ledgers are restored from their log on the nodes, so name no file; to load a backup of a catalog in etcd, see `regrow migrate`")
+	} else if i := slices.IndexFunc(o.Merge, func(name string) bool { return name != topology.MapGroup }); i >= 0 {
+		return nil, fmt.Errorf("on ledgers only the group %s can be named, and not %q", topology.MapGroup, o.Merge[i])
+	}
+	report := new(Report)
+	if err := (remap{c, o, report}).run(ctx); err != nil {
+		return report, err
+	} else if o.DryRun && len(report.LostGroups)+len(report.MergedGroups) > 0 { // the archive cannot be read without the map
+		return report, nil
+	}
+	o.Progress("finding the end of the log", 0, 0)
+	survey, err := c.Survey(ctx)
+	if err != nil && !wire.Refused(err) && !errors.Is(err, archive.ErrGap) && !errors.Is(err, errNoKey) && ctx.Err() == nil {
+		report.Warnings = append(report.Warnings, "no gateway answers, so the ledgers will load the catalog once one does")
+		return report, nil
+	} else if err != nil {
+		return report, fmt.Errorf("the ledgers cannot start: %w", err)
+	}
+	if report.LogEntries = survey.End().Index; report.LogEntries == 0 {
+		return report, errors.New("the nodes hold no log of the catalog; if that was in etcd until now, run `regrow migrate`")
+	} else if o.DryRun {
+		return report, nil
+	}
+	return report, c.AwaitLedgers(ctx, survey.Bytes(), o.Progress)
+}
+
+var errNoKey = errors.New("the archive cannot be opened")
+
+// Survey finds the end of the ledgers' log.
+func (c Cluster) Survey(ctx context.Context) (*archive.Survey, error) {
+	a, err := c.Archive()
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errNoKey, err)
+	}
+	for began := time.Now(); ; {
+		survey, err := a.Survey(ctx)
+		if err == nil || time.Since(began) > surveyPatience || pace.Sleep(ctx, 4*askEvery) != nil {
+			return survey, err
+		}
+	}
+}
+
+// AwaitLedgers returns once they answer, which is after they have loaded an archive of so many bytes.
+func (c Cluster) AwaitLedgers(ctx context.Context, bytes uint64, progress Progress) error {
+	progress("waiting for the ledgers to load the catalog", 0, 0)
+	for began, limit := time.Now(), ledgersPatience+time.Duration(bytes/leastLoadRate)*time.Second; ; {
+		_, err := c.Catalog.Buckets(access.Unarchived(ctx))
+		if err == nil {
+			return nil
+		} else if time.Since(began) > limit || pace.Sleep(ctx, askEvery) != nil {
+			return fmt.Errorf("the ledgers do not answer yet (%w). Start those that are down, and the members of group %s; their logs say what they wait for",
+				err, c.File.LogGroup().Name)
+		}
+	}
+}

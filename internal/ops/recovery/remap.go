@@ -1,0 +1,160 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/meta/fence"
+	"github.com/regrow-archive/regrow/internal/stripeio/census"
+)
+
+// remap rebuilds the cluster map from the nodes alone. It needs no catalog, and with layout.go and slots.go nothing else of this package.
+type remap struct {
+	Cluster
+	Options
+	report *Report
+}
+
+// run rebuilds the map if it is empty or behind the nodes, or is named.
+func (r remap) run(ctx context.Context) error {
+	r.Progress("asking the nodes", 0, 0)
+	said := census.Testimonies(ctx, r.File.Sites, r.Via) // first, or a new token would seem lost
+	live, err := clustermap.Load(ctx, r.Map)
+	if err != nil {
+		return err
+	}
+	group := clustermap.FenceOf(r.Map)
+	history, err := group.Read(ctx, nil)
+	if err != nil {
+		return fmt.Errorf("reading the map's history: %w", err)
+	}
+	ahead := said.Count(func(t *lineage.Testimony) bool { return history.Lacks(t.Tokens[topology.MapGroup]) || live.Lacks(t) })
+	switch {
+	case !live.Founded():
+		r.report.LostGroups = []string{topology.MapGroup}
+	case history.Fence != "" || !fence.Sound(history) || ahead >= lineage.Quorum || slices.Contains(r.Merge, topology.MapGroup):
+		r.report.MergedGroups = []string{topology.MapGroup}
+	default:
+		return nil
+	}
+	was, epoch := goOnFrom(r.File, live.Saved(), said)
+	if err := was.Stamp.Check(r.File); err != nil {
+		return err
+	}
+	if !r.DryRun {
+		if live.Founded() {
+			if err := group.Fence(ctx, history.Head.Era, "a restore was asked for, and has not finished"); err != nil {
+				return fmt.Errorf("fencing the map: %w", err)
+			}
+		}
+		census.SealAll(ctx, r.File.Sites, r.Via, epoch) // so that a gateway with the old map completes no write
+	}
+	found, err := r.findVolumes(ctx, was.Volumes)
+	switch {
+	case err != nil:
+		return err
+	case r.DryRun:
+		return nil
+	case len(r.report.Doubts) > 0 && !r.AcceptLoss:
+		return errDoubt(r.report.Doubts[0])
+	case len(found) == 0:
+		return errors.New("no node holds anything, so there is nothing to restore; a new cluster sets itself up")
+	}
+	was.Stamp = r.File.Stamp()
+	return clustermap.Restore(ctx, r.Map, newGeneration(was, found, epoch))
+}
+
+func errDoubt(doubt string) error {
+	return fmt.Errorf("nothing was given up and no group was opened, because %s. Start the nodes that are down, each on its own disk, or, "+
+		"if that data is gone for good, add --accept-loss", doubt)
+}
+
+// goOnFrom adds to a map's records what the nodes know, and chooses the first epoch of the next map.
+func goOnFrom(c *topology.Cluster, was clustermap.Saved, said lineage.Testimonies) (clustermap.Saved, volume.Epoch) {
+	var known volume.Epoch // the highest epoch or era on the nodes
+	for _, t := range said {
+		was.NextVolume, known = max(was.NextVolume, t.Newest.Volume), max(known, t.FirstEpoch)
+		for _, sealed := range t.Seals {
+			known = max(known, sealed)
+		}
+		for _, token := range t.Tokens {
+			known = max(known, volume.Epoch(token.Era))
+		}
+	}
+	if id := said.Cluster(c.Sites); id.Foreign(was.Cluster) { // in doubt, nothing is foreign
+		was.Cluster = 0
+	} else if id != 0 {
+		was.Cluster = id
+	}
+	return was, volume.Epoch(lineage.EraFrom(firstEpoch(was, known, time.Now())))
+}
+
+// findVolumes takes a census, and lays out every volume that is known or holds anything.
+func (r remap) findVolumes(ctx context.Context, was map[volume.ID]*volume.Volume) (map[volume.ID]*volume.Volume, error) {
+	nodes := &roster{census: census.Take(ctx, r.File.Sites, r.Via)}
+	if err := nodes.now().Fits(r.File); err != nil {
+		return nil, err
+	}
+	holdings := make(map[volume.ID][]census.Holding)
+	for id := range was { // although no slot is seen: its nodes may be silent
+		holdings[id] = nil
+	}
+	for _, h := range nodes.now().Holdings {
+		holdings[h.Slot.Volume] = append(holdings[h.Slot.Volume], h)
+	}
+	var mu sync.Mutex
+	found, shapes := make(map[volume.ID]*volume.Volume), make(map[code.Shape]bool)
+	err := inParallel(ctx, "finding the volumes", r.Progress, volumesAtOnce, slices.Sorted(maps.Keys(holdings)), func(ctx context.Context, id volume.ID) error {
+		v, err := r.findVolume(ctx, nodes, holdings[id], was[id])
+		mu.Lock()
+		defer mu.Unlock()
+		if err != nil {
+			return fmt.Errorf("volume %d: %w", id, err)
+		} else if v == nil {
+			r.report.Malformed++
+		} else {
+			found[id], shapes[v.Shape] = v, true
+		}
+		return nil
+	})
+	for _, n := range nodes.now().Silent {
+		r.report.SilentNodes = append(r.report.SilentNodes, n.Name)
+	}
+	slices.Sort(r.report.SilentNodes)
+	if doubt := nodes.now().Conclusive(r.File, slices.Collect(maps.Keys(shapes))...); doubt != nil {
+		r.report.Doubts = append(r.report.Doubts, doubt.Error())
+	}
+	r.report.Volumes = len(found)
+	return found, err
+}
+
+// findVolume gives nil for one that only one site shows, unless enough disks are missing elsewhere to have held the rest.
+// A node can have its neighbours store anything.
+func (r remap) findVolume(ctx context.Context, nodes *roster, holdings []census.Holding, was *volume.Volume) (*volume.Volume, error) {
+	lone := was == nil && !slices.ContainsFunc(holdings, func(h census.Holding) bool { return h.Node.Site != holdings[0].Node.Site })
+	var v *volume.Volume
+	shape, err := r.shapeOf(ctx, holdings, was)
+	if err == nil {
+		v, _, err = layOut(r.File, nodes.now(), shape, r.withLatest(ctx, holdings, nodes), was)
+	}
+	if !lone || ctx.Err() != nil {
+		return v, err
+	}
+	couldNotHide := func(s topology.SiteID) bool {
+		return s != holdings[0].Node.Site && nodes.now().UnheardIn(s) < v.Width()
+	}
+	if err != nil || slices.ContainsFunc(v.Sites, couldNotHide) {
+		return nil, nil
+	}
+	return v, nil
+}
