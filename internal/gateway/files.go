@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/backup"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/gateway/object"
@@ -46,7 +47,7 @@ func (g *Gateway) serveFiles(background *object.Archive) {
 		return protocol.LongOf(files)
 	})
 	protocol.SiteFiles.Handle(g.server, func(ctx context.Context, _ *wire.Empty) (*protocol.Long[protocol.FilesOfSite], error) {
-		m, err := g.layout(ctx)
+		m, err := g.latestMap(ctx)
 		if err != nil {
 			return nil, err
 		} else if !m.Founded() {
@@ -57,8 +58,8 @@ func (g *Gateway) serveFiles(background *object.Archive) {
 	protocol.DeleteFiles.Handle(g.server, g.deleteFiles)
 }
 
-// layout gives the latest map that can be had. If that is an old one, the nodes show it.
-func (g *Gateway) layout(ctx context.Context) (*clustermap.Snapshot, error) {
+// latestMap gives the latest map that can be had. If that is an old one, the nodes show it.
+func (g *Gateway) latestMap(ctx context.Context) (*clustermap.Snapshot, error) {
 	ctx, cancel := context.WithTimeout(ctx, mapSyncLimit)
 	defer cancel()
 	m, err := g.Map.Sync(ctx)
@@ -73,16 +74,20 @@ func (g *Gateway) layout(ctx context.Context) (*clustermap.Snapshot, error) {
 	return m, nil
 }
 
+func layoutOf(m *clustermap.Snapshot) census.Layout {
+	return census.Layout{Volumes: m.Volumes, Next: m.NextVolume, Disks: backup.DisksOf(m)}
+}
+
 func (g *Gateway) siteFiles(ctx context.Context, m *clustermap.Snapshot) protocol.FilesOfSite {
-	ask := func(ctx context.Context, n *topology.Process) (*[]protocol.FilesOfSlot, error) {
+	ask := func(ctx context.Context, n *topology.Process) (*protocol.FilesOfNode, error) {
 		return protocol.NodeFiles.Call(ctx, g.client, wire.Control, n, new(wire.Empty))
 	}
-	return census.SiteFiles(ctx, g.Cluster().Sites[g.Self.Site], census.Layout{Volumes: m.Volumes, Next: m.NextVolume}, ask)
+	return census.SiteFiles(ctx, g.Cluster().Sites[g.Self.Site], layoutOf(m), ask)
 }
 
 // listFiles does not wait for the sites that fail their probes, unless it must.
 func (g *Gateway) listFiles(ctx context.Context) (files stripe.Files, _ error) {
-	m, err := g.layout(ctx)
+	m, err := g.latestMap(ctx)
 	if err != nil {
 		return files, err
 	} else if !m.Founded() {
@@ -103,7 +108,7 @@ func (g *Gateway) listFiles(ctx context.Context) (files stripe.Files, _ error) {
 		})
 	}
 	asking.Wait()
-	files.All, err = census.Files(c, census.Layout{Volumes: m.Volumes, Next: m.NextVolume}, said, g.relay.Health().Sites())
+	files.All, err = census.Files(c, layoutOf(m), said, g.relay.Health().Sites())
 	return files, err
 }
 

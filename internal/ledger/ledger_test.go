@@ -364,37 +364,18 @@ func TestMessagesMustBeWholeAndFromWhomTheySay(t *testing.T) {
 	})
 }
 
-// shelf is an archive's storage.
-type shelf struct{ files sync.Map }
-
-func (s *shelf) Put(_ context.Context, name string, content []byte) error {
-	s.files.Store(name, content)
-	return nil
-}
-
-func (s *shelf) Get(_ context.Context, name string) ([]byte, error) {
-	content, _ := s.files.Load(name)
-	return content.([]byte), nil
-}
-
-func (s *shelf) List(context.Context) (names []string, _ error) {
-	for name := range s.files.Range {
-		names = append(names, name.(string))
-	}
-	return names, nil
-}
-
-func (s *shelf) Delete(context.Context, string) error { return errors.ErrUnsupported }
-
 func TestLedgersGoOnFromAnArchiveWhenEveryDiskIsLost(t *testing.T) {
 	simulate(t, 3, 0, func(t *testing.T, c *cluster) {
 		c.run()
 		r, source := c.race(), c.machines[0]
 		r.goesOn("the start")
-		shelved, err := archive.New(new(shelf), make([]byte, 32))
+		shelved, err := archive.New(new(ledgertest.Storage), make([]byte, 32))
 		must(t, err)
-		at, err := shelved.Checkpoint(t.Context(), source.ledger().store, source.config.FS, "scratch")
-		must(t, err)
+		var at consensus.Position
+		must(t, shelved.Checkpoint(t.Context(), source.ledger().store, source.config.FS, "scratch", func(_ context.Context, p consensus.Position) error {
+			at = p
+			return nil
+		}))
 		r.goesOn("the checkpoint")
 		r.check()
 		time.Sleep(time.Second)
@@ -405,9 +386,11 @@ func TestLedgersGoOnFromAnArchiveWhenEveryDiskIsLost(t *testing.T) {
 		c.replaceEtcd(c.machines...)
 		for _, m := range c.machines {
 			m.config.FS = vfs.NewCrashableMem()
-			must(t, m.config.FS.MkdirAll("ledger", 0o700))
-			_, err := shelved.Restore(t.Context(), m.config.FS, "ledger/"+StoreFolder, m.config.Log, m.config.Store)
+			config := m.config
+			config.Archive = shelved
+			l, err := Start(t.Context(), config)
 			must(t, err)
+			must(t, l.Close())
 			m.start()
 		}
 		source.awaitReady()

@@ -24,7 +24,7 @@ const (
 	condemnedFile = "condemned"
 	loadingFolder = "loading"
 
-	// trustAfter is how long the ledgers get to recover from each other. It is longer than it takes one that is cut off to notice.
+	// trustAfter is how long the ledgers get to recover from each other. See also confirmHistory.
 	trustAfter  = 2 * time.Second
 	rejoinEvery = 500 * time.Millisecond
 )

@@ -11,7 +11,7 @@ import (
 )
 
 // files lists the ledgers' stripes in every slot, from the index alone.
-func (n *node) files(context.Context, *wire.Empty) (*[]protocol.FilesOfSlot, error) {
+func (n *node) files(context.Context, *wire.Empty) (*protocol.FilesOfNode, error) {
 	if n.store.Recovering() {
 		return nil, store.ErrRecovering
 	}
@@ -27,5 +27,5 @@ func (n *node) files(context.Context, *wire.Empty) (*[]protocol.FilesOfSlot, err
 			all = append(all, protocol.FilesOfSlot{Slot: s.Slot, Files: entries})
 		}
 	}
-	return &all, nil
+	return &protocol.FilesOfNode{Slots: all, Disk: n.boot.Disk()}, nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/meta/access"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/stripeio/listing"
@@ -47,6 +48,7 @@ type auditor struct {
 }
 
 func (a *auditor) audit(ctx context.Context) error {
+	ctx = access.Unarchived(ctx) // it only raises suspicions
 	for ctx.Err() == nil {
 		p, every := a.saved(), a.Cluster().Timing.AuditEvery
 		a.mu.Lock()

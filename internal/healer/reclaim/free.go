@@ -15,6 +15,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/meta/access"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
@@ -46,7 +47,7 @@ func (f *follower) follow(ctx context.Context) error {
 	// The end is fixed here. While clients keep overwriting, a round that chased the present would never reach it.
 	through, before := time.Now().Add(-wait), f.Clock.Now().Add(-wait)
 	for {
-		refs, next, err := f.Catalog.Released(ctx, f.ahead, before, releasedPage)
+		refs, next, err := f.Catalog.Released(access.Unarchived(ctx), f.ahead, before, releasedPage) // only a hint
 		if err != nil {
 			return err
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/meta/access"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 	"github.com/regrow-archive/regrow/internal/stripeio/listing"
@@ -135,7 +136,7 @@ type knowledge struct {
 }
 
 func (l *learner) learn(ctx context.Context) error {
-	now, err := l.Catalog.WriteOnce(ctx)
+	now, err := l.Catalog.WriteOnce(access.Unarchived(ctx))
 	all, _ := l.writeOnceBuckets()
 	if l.Reprieves != nil {
 		all = l.Reprieves.remember(all)

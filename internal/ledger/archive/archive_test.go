@@ -6,26 +6,24 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
-	"math"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
 	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 )
 
 var (
-	secret     = bytes.Repeat([]byte("s"), 32)
-	quiet      = slog.New(slog.DiscardHandler)
-	small      = kv.Options{CacheBytes: 4 << 20}
-	errStopped = errors.New("the storage has stopped")
+	secret = bytes.Repeat([]byte("s"), 32)
+	quiet  = slog.New(slog.DiscardHandler)
+	small  = kv.Options{CacheBytes: 4 << 20}
 )
 
 func must(t *testing.T, err error) {
@@ -35,60 +33,10 @@ func must(t *testing.T, err error) {
 	}
 }
 
-// memory is a Storage that stops after so many calls.
-type memory struct {
-	mu    sync.Mutex
-	files map[string][]byte
-	calls int
-	sent  int // bytes
-}
-
-func (m *memory) call(do func() error) error {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.calls--
-	if m.calls < 0 {
-		return errStopped
-	}
-	return do()
-}
-
-func (m *memory) Put(_ context.Context, name string, content []byte) error {
-	return m.call(func() error {
-		m.files[name], m.sent = content, m.sent+len(content)
-		return nil
-	})
-}
-
-func (m *memory) Get(_ context.Context, name string) (content []byte, err error) {
-	err = m.call(func() error {
-		if content = m.files[name]; content == nil {
-			return os.ErrNotExist
-		}
-		return nil
-	})
-	return content, err
-}
-
-func (m *memory) List(context.Context) (names []string, err error) {
-	err = m.call(func() error {
-		names = slices.Collect(maps.Keys(m.files))
-		return nil
-	})
-	return names, err
-}
-
-func (m *memory) Delete(_ context.Context, name string) error {
-	return m.call(func() error {
-		delete(m.files, name)
-		return nil
-	})
-}
-
-// world is a ledger's store and its archive.
+// world is a ledger's store and its archive. It is also that ledger's Log.
 type world struct {
 	*Archive
-	*memory
+	*ledgertest.Storage
 	t        *testing.T
 	fs       vfs.FS
 	store    *kv.Store
@@ -100,11 +48,11 @@ type world struct {
 
 func newWorld(t *testing.T, seed uint64) *world {
 	w := &world{
-		memory: &memory{files: map[string][]byte{}, calls: math.MaxInt}, t: t, fs: vfs.NewMem(), log: ledgertest.NewLog(consensus.Position{}),
+		Storage: new(ledgertest.Storage), t: t, fs: vfs.NewMem(), log: ledgertest.NewLog(consensus.Position{}),
 		requests: ledgertest.Requests{Rand: rand.New(rand.NewPCG(seed, 0))}, entries: []consensus.Entry{{}}, digests: []uint64{0},
 	}
 	var err error
-	w.Archive, err = New(w.memory, secret)
+	w.Archive, err = New(w.Storage, secret)
 	must(t, err)
 	w.store, err = kv.Open(w.fs, "store", quiet, small)
 	must(t, err)
@@ -112,70 +60,133 @@ func newWorld(t *testing.T, seed uint64) *world {
 	return w
 }
 
-func (w *world) commit(commands ...kv.Command) {
-	e := w.log.Append(commands...)
+// fork gives a world with the same log so far, and the same archive.
+func (w *world) fork(seed uint64) *world {
+	other := newWorld(w.t, seed)
+	for _, e := range w.entries[1:] {
+		other.add(e)
+	}
+	other.Archive, other.Storage, other.log = w.Archive, w.Storage, ledgertest.NewLog(w.store.Applied().Position)
+	return other
+}
+
+func (w *world) Trimmed() uint64 { return 0 }
+
+func (w *world) Position(index uint64) (consensus.Position, error) {
+	return w.entries[index].Position, nil
+}
+
+func (w *world) Stable(after uint64, _ int) ([]consensus.Entry, error) {
+	return w.entries[after+1 : min(len(w.entries), int(after)+13)], nil
+}
+
+func (w *world) add(e consensus.Entry) {
 	outcomes, err := w.store.Apply([]consensus.Entry{e})
 	must(w.t, err)
 	w.entries, w.digests = append(w.entries, e), append(w.digests, outcomes[0].Digest)
 }
 
+func (w *world) commit(commands ...kv.Command) { w.add(w.log.Append(commands...)) }
+
 func (w *world) segment(first, last int) {
 	must(w.t, w.Append(w.t.Context(), w.entries[first-1].Position, w.entries[first:last+1], w.digests[last]))
+}
+
+// extend adds a segment of so many entries.
+func (w *world) extend(entries int) {
+	for range entries {
+		w.commit(w.requests.Command(), w.requests.Command())
+	}
+	w.segment(len(w.entries)-entries, len(w.entries)-1)
 }
 
 // grow adds segments of five entries each.
 func (w *world) grow(segments int) {
 	for range segments {
-		for range 5 {
-			w.commit(w.requests.Command(), w.requests.Command())
-		}
-		w.segment(len(w.entries)-5, len(w.entries)-1)
+		w.extend(5)
 	}
 }
 
 func (w *world) checkpoint() error {
-	_, err := w.Checkpoint(w.t.Context(), w.store, w.fs, "scratch")
-	return err
+	return w.Checkpoint(w.t.Context(), w.store, w.fs, "scratch", func(context.Context, consensus.Position) error { return nil })
 }
 
-func (w *world) named(prefix string) []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(w.files)), func(name string) bool { return !strings.HasPrefix(name, prefix) })
+func (w *world) tidy() (due bool, _ error) {
+	return w.Tidy(w.t.Context(), w, w.store.Applied().Index, 0)
 }
 
-// restoreOn demands that a restore which succeeds has left the whole store, even after a power cut, and one which fails nothing.
-func (w *world) restoreOn(fs *vfs.MemFS) error {
+func (w *world) mustTidy() (due bool) {
 	w.t.Helper()
-	end, err := w.Restore(w.t.Context(), fs, "restored", quiet, small)
-	if err != nil {
-		if _, absent := fs.Stat("restored"); absent == nil {
-			w.t.Errorf("a store is left after: %v", err)
+	due, err := w.tidy()
+	must(w.t, err)
+	return due
+}
+
+func (w *world) named(k kind) (names []stripe.Blob) {
+	for n := range w.Files() {
+		if name(n).kind() == k {
+			names = append(names, n)
 		}
+	}
+	slices.SortFunc(names, func(a, b stripe.Blob) int { return bytes.Compare(a[:], b[:]) })
+	return names
+}
+
+func (w *world) edit(change func(map[stripe.Blob]ledgertest.Stored)) {
+	files := w.Files()
+	change(files)
+	w.SetFiles(files)
+}
+
+func (w *world) lose(names ...stripe.Blob) {
+	w.edit(func(files map[stripe.Blob]ledgertest.Stored) {
+		maps.DeleteFunc(files, func(n stripe.Blob, _ ledgertest.Stored) bool { return slices.Contains(names, n) })
+	})
+}
+
+// restore demands that one which succeeds has given this world's store, and that what it loaded outlasts a power cut.
+func (w *world) restore() error {
+	w.t.Helper()
+	ctx, fs := w.t.Context(), vfs.NewCrashableMem()
+	survey, err := w.Survey(ctx)
+	if err == nil {
+		err = survey.Load(ctx, fs, "restored", quiet)
+	}
+	if err != nil {
 		return err
 	}
+	root, _ := fs.OpenDir("")
+	must(w.t, errors.Join(root.Sync(), root.Close()))
 	store, err := kv.Open(fs.CrashClone(vfs.CrashCloneCfg{}), "restored", quiet, small)
 	must(w.t, err)
-	if want := w.store.Applied().Position; end != want || store.Applied().Position != want || store.Digest() != w.store.Digest() {
+	defer func() { must(w.t, errors.Join(store.Verify(ctx), store.Close())) }()
+	apply := func(entries []consensus.Entry) error {
+		_, err := store.Apply(entries)
+		return err
+	}
+	if err := survey.Replay(ctx, store.Applied().Position, apply); err != nil {
+		return err
+	}
+	must(w.t, apply(survey.Tail))
+	if want := w.store.Applied().Position; survey.End() != want || store.Applied().Position != want || store.Digest() != w.store.Digest() {
 		w.t.Errorf("it has come to %v, want %v, or has other contents", store.Applied().Position, want)
 	}
-	must(w.t, errors.Join(store.Verify(w.t.Context()), store.Close()))
 	return nil
 }
-
-func (w *world) restore() error { return w.restoreOn(vfs.NewCrashableMem()) }
 
 func TestTheArchiveStaysBoundedAndRestoresEverything(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1)
 	for range 8 {
-		merged := w.store.Applied().Position
 		w.grow(4)
 		w.segment(len(w.entries)-12, len(w.entries)-3) // another site's
 		must(t, w.restore())
-		_, err := w.Merge(t.Context(), merged, w.store.Applied().Index)
-		must(t, errors.Join(err, w.checkpoint(), w.Prune(t.Context()), w.restore()))
+		must(t, w.checkpoint())
+		w.mustTidy()
+		must(t, w.restore())
 	}
-	if len(w.named("segment")) != 1 || len(w.named("checkpoint")) != 2 || len(w.named("piece")) > 16 {
-		t.Errorf("it holds %q", w.named(""))
+	if len(w.named(segmentKind)) > 2 || len(w.named(mergedKind)) > 2 || len(w.named(checkpointKind)) != 2 || len(w.named(pieceKind)) > 16 {
+		t.Errorf("it holds %d files", len(w.Files()))
 	}
 }
 
@@ -183,26 +194,31 @@ func TestEveryOperationMayBeBrokenOffAtAnyCall(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 2)
 	for range 3 {
-		must(t, w.checkpoint())
 		w.grow(2)
+		must(t, w.checkpoint())
 	}
-	before, disk := w.files, vfs.NewCrashableMem()
+	w.grow(4)
+	before := w.Files()
 	for name, operation := range map[string]func() error{
 		"checkpoint": w.checkpoint,
-		"prune":      func() error { return w.Prune(t.Context()) },
-		"restore":    func() error { return w.restoreOn(disk) },
-		"merge": func() error {
-			_, err := w.Merge(t.Context(), w.entries[10].Position, 30)
-			return err
-		},
+		"tidy":       func() error { _, err := w.tidy(); return err },
 	} {
-		for calls, err := 0, errStopped; err != nil; calls++ {
-			w.files, w.calls = maps.Clone(before), calls
-			if err = operation(); err != nil && !errors.Is(err, errStopped) {
+		for calls, err := int64(0), ledgertest.ErrStopped; err != nil; calls++ {
+			var made atomic.Int64
+			w.SetFiles(before)
+			w.Before(func(context.Context, bool) error {
+				if made.Add(1) > calls {
+					return ledgertest.ErrStopped
+				}
+				return nil
+			})
+			if err = operation(); err != nil && !errors.Is(err, ledgertest.ErrStopped) {
 				t.Fatalf("%s after %d calls: %v", name, calls, err)
 			}
-			w.calls = math.MaxInt
-			must(t, errors.Join(w.Prune(t.Context()), w.restore()))
+			w.Before(nil)
+			must(t, w.restore())
+			w.mustTidy()
+			must(t, w.restore())
 		}
 	}
 }
@@ -214,54 +230,123 @@ func TestADamagedFileIsPassedOverOrNamed(t *testing.T) {
 		w.grow(1)
 		must(t, w.checkpoint())
 	}
-	must(t, w.Prune(t.Context()))
 	w.grow(3)
 	w.segment(9, 17)
-	segments, sound := w.named("segment"), w.files
+	segments, sound := w.named(segmentKind), w.Files()
 	needed := segments[len(segments)-2:] // entries 18 to 25 are nowhere else
-	for _, name := range slices.Concat(segments, w.named("checkpoint"), w.named("piece-000000000000000a")) {
-		flipped := slices.Clone(sound[name])
+	for damagedName, file := range sound {
+		flipped := slices.Clone(file.Content)
 		flipped[len(flipped)/2] ^= 1
-		for _, damaged := range [][]byte{flipped, flipped[:3], sound[w.named("piece")[0]]} {
-			w.files = maps.Clone(sound)
-			w.files[name] = damaged
+		other := sound[slices.DeleteFunc(slices.Clone(segments), func(n stripe.Blob) bool { return n == damagedName })[0]]
+		for _, damaged := range [][]byte{flipped, flipped[:3], other.Content} {
+			w.SetFiles(sound)
+			w.edit(func(files map[stripe.Blob]ledgertest.Stored) {
+				files[damagedName] = ledgertest.Stored{Content: damaged}
+			})
 			err := w.restore()
-			named := errors.Is(err, ErrGap) && errors.Is(err, ErrUnreadable) && strings.Contains(err.Error(), name)
-			if slices.Contains(needed, name) != named || err != nil && !named {
-				t.Errorf("with %s damaged: %v", name, err)
+			named := errors.Is(err, ErrGap) && errors.Is(err, ErrUnreadable) && strings.Contains(err.Error(), name(damagedName).String())
+			if slices.Contains(needed, damagedName) != named || err != nil && !named {
+				t.Errorf("with %v damaged: %v", name(damagedName), err)
 			}
 		}
 	}
-	w.files = sound
-	delete(w.files, needed[0])
+	w.SetFiles(sound)
+	w.lose(needed[0])
 	if err := w.restore(); !errors.Is(err, ErrGap) {
 		t.Errorf("with a segment lost: %v", err)
 	}
 }
 
-func TestTwoHistoriesAreNeverMixedOrChosenBetween(t *testing.T) {
+func TestASegmentOfALostHistoryDoesNoHarm(t *testing.T) {
 	t.Parallel()
-	for _, length := range []int{3, 5, 10} {
-		w, other := newWorld(t, 4), newWorld(t, 5)
-		w.grow(1)
-		other.grow(2)
-		other.Archive = w.Archive
-		other.segment(1, length)
-		_, mergeErr := w.Merge(t.Context(), consensus.Position{}, 5)
-		if err := w.restore(); !errors.Is(err, consensus.ErrDiverged) || !errors.Is(mergeErr, consensus.ErrDiverged) {
-			t.Errorf("beside another of %d entries, a restore gives %v and a merge %v", length, err, mergeErr)
+	for _, c := range []struct{ overlap, length int }{{0, 1}, {0, 2}, {0, 4}, {0, 40}, {3, 1}, {3, 40}} {
+		w := newWorld(t, 4)
+		w.grow(2)
+		lost, before := w.fork(5), w.Files()
+		for range c.length {
+			lost.commit(lost.requests.Command())
+		}
+		lost.segment(11-c.overlap, 10+c.length)
+		late := lost.Files()
+		w.SetFiles(before)
+		w.extend(1) // as ledgers do at a new epoch, before they acknowledge anything
+		for range 4 {
+			w.extend(1 + c.length%3)
+			w.edit(func(files map[stripe.Blob]ledgertest.Stored) { maps.Copy(files, late) })
+			must(t, w.restore())
+			survey, err := w.Survey(t.Context())
+			must(t, err)
+			if err := survey.Replay(t.Context(), lost.entries[11].Position, func([]consensus.Entry) error { return nil }); !errors.Is(err, consensus.ErrDiverged) {
+				t.Errorf("%+v: a ledger of the lost history is told: %v", c, err)
+			}
+			w.mustTidy()
+			must(t, w.restore())
 		}
 	}
 }
 
-func TestAReplayThatLeadsElsewhereFails(t *testing.T) {
+func TestOneNodesWordNeitherBlocksARestoreNorDeletesAnything(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 6)
-	w.commit()
-	w.digests[1]++
-	w.segment(1, 1)
-	if w.restore() == nil {
-		t.Error("it succeeds")
+	w.grow(2)
+	must(t, w.checkpoint())
+	w.grow(2)
+	w.edit(func(files map[stripe.Blob]ledgertest.Stored) {
+		for k := range pieceKind + 2 {
+			for index := range uint64(100) {
+				files[stripe.Blob(newName(k, mark{index: index}, 1000))] = ledgertest.Stored{Content: []byte("made up"), Torn: true}
+			}
+		}
+	})
+	must(t, w.restore())
+	w.mustTidy()
+	must(t, w.restore())
+}
+
+func TestTheLastCopyOfTheTailIsEnough(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 6)
+	w.grow(3)
+	w.edit(func(files map[stripe.Blob]ledgertest.Stored) {
+		for n, f := range files {
+			files[n] = ledgertest.Stored{Content: f.Content, Torn: true}
+		}
+	})
+	must(t, w.restore())
+}
+
+func TestAMergedSegmentThatIsNotWholeReplacesNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 14)
+	w.grow(3)
+	short := w.Files()
+	w.mustTidy()
+	for _, n := range w.named(mergedKind) {
+		short[n] = ledgertest.Stored{Torn: true}
+	}
+	w.SetFiles(short)
+	w.Before(func(_ context.Context, put bool) error { return map[bool]error{true: ledgertest.ErrStopped}[put] })
+	if _, err := w.tidy(); err == nil {
+		t.Error("it is not merged again")
+	}
+	must(t, w.restore())
+}
+
+func TestACheckpointIsDueAfterEnoughLogOrAGap(t *testing.T) {
+	t.Parallel()
+	w, noise := newWorld(t, 15), make([]byte, leastLogBytes)
+	rand.NewChaCha8([32]byte{}).Read(noise)
+	w.grow(3)
+	short := w.mustTidy()
+	w.lose(w.named(mergedKind)...)
+	w.grow(1)
+	gap := w.mustTidy()
+	must(t, w.checkpoint())
+	mended := w.mustTidy()
+	w.commit(kv.Command{Txn: ledgertest.Txn(ledgertest.Put("k", string(noise)))})
+	w.segment(len(w.entries)-1, len(w.entries)-1)
+	if long := w.mustTidy(); short || !gap || mended || !long {
+		t.Errorf("due after a short log: %v, a gap: %v, a checkpoint: %v, a long log: %v", short, gap, mended, long)
 	}
 }
 
@@ -271,13 +356,21 @@ func TestACheckpointSendsOnlyWhatTheArchiveLacks(t *testing.T) {
 	rand.NewChaCha8([32]byte{}).Read(noise)
 	w.commit(kv.Command{Txn: ledgertest.Txn(ledgertest.Put("k", string(noise)))})
 	must(t, errors.Join(w.checkpoint(), w.checkpoint()))
-	again := w.sent >> 20
-	for _, name := range w.named("piece") {
-		delete(w.files, name)
-	}
+	again := w.Sent >> 20
+	w.lose(w.named(pieceKind)...)
 	must(t, errors.Join(w.checkpoint(), w.restore()))
-	if again != 1 || w.sent>>20 != 2 {
-		t.Errorf("two checkpoints sent %d MiB, and with a third after a loss %d", again, w.sent>>20)
+	if again != 1 || w.Sent>>20 != 2 {
+		t.Errorf("two checkpoints sent %d MiB, and with a third after a loss %d", again, w.Sent>>20)
+	}
+}
+
+func TestACheckpointIsNotCompletedUntilItsPositionIsSafe(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 16)
+	w.commit(w.requests.Command())
+	err := w.Checkpoint(t.Context(), w.store, w.fs, "scratch", func(context.Context, consensus.Position) error { return ledgertest.ErrStopped })
+	if err == nil || len(w.named(checkpointKind)) > 0 {
+		t.Errorf("it gives %v, and leaves %d", err, len(w.named(checkpointKind)))
 	}
 }
 
@@ -285,7 +378,9 @@ func TestALargeFileIsCutIntoPieces(t *testing.T) {
 	t.Parallel()
 	w, content := newWorld(t, 8), append(make([]byte, pieceBytes), "end"...)
 	pieces, err := w.putPieces(t.Context(), bytes.NewReader(content), 1, nil)
-	must(t, errors.Join(err, restore{Archive: w.Archive, fs: w.fs}.fetch(t.Context(), 0, file{"large", pieces})))
+	must(t, err)
+	files, err := w.list(t.Context())
+	must(t, errors.Join(err, loader{Archive: w.Archive, fs: w.fs, pieces: byName(files.pieces)}.fetch(t.Context(), 0, storeFile{"large", pieces})))
 	if got, _ := w.fs.(*vfs.MemFS).UnsafeGetFileDataBuffer("large"); len(pieces) != 2 || !bytes.Equal(got, content) {
 		t.Errorf("%d pieces give %d bytes", len(pieces), len(got))
 	}
@@ -298,11 +393,9 @@ func TestNothingIsPrunedBehindACheckpointThatIsNotWhole(t *testing.T) {
 		w.grow(1)
 		must(t, w.checkpoint())
 	}
-	for _, name := range w.named("piece") {
-		delete(w.files, name)
-	}
-	if w.Prune(t.Context()) == nil {
-		t.Error("it finds no fault")
+	w.lose(w.named(pieceKind)...)
+	if due, err := w.tidy(); err == nil || !due {
+		t.Errorf("it gives %v, and asks for another: %v", err, due)
 	}
 	must(t, w.restore())
 }
@@ -317,47 +410,27 @@ func TestOnlyTheSecretOpensTheArchive(t *testing.T) {
 	if !bytes.Contains(w.entries[1].Data, []byte(value)) {
 		t.Fatal("compression alone hides the value")
 	}
-	for name, content := range w.files {
-		if bytes.Contains(content, []byte(key)) || bytes.Contains(content, []byte(value)) {
-			t.Errorf("%s is readable", name)
+	for n, f := range w.Files() {
+		if bytes.Contains(f.Content, []byte(key)) || bytes.Contains(f.Content, []byte(value)) {
+			t.Errorf("%v is readable", name(n))
 		}
 	}
-	w.Archive, _ = New(w.memory, bytes.ToUpper(secret))
-	if _, short := New(w.memory, secret[1:]); short == nil || !errors.Is(w.restore(), ErrUnreadable) {
+	w.Archive, _ = New(w.Storage, bytes.ToUpper(secret))
+	if _, short := New(w.Storage, secret[1:]); short == nil || !errors.Is(w.restore(), ErrUnreadable) {
 		t.Errorf("a short secret gives %v, and another one %v", short, w.restore())
 	}
 }
 
-func TestARestoreRefusesWhatItCannotBeSureOf(t *testing.T) {
+func TestAFileOfALaterReleaseStopsARestore(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 11)
-	empty := w.restore()
 	w.grow(1)
-	_, occupied := w.Restore(t.Context(), w.fs, "store", quiet, small)
-	w.files["segment2-1"] = []byte("of a later release")
-	if unknown := w.restore(); empty == nil || occupied == nil || unknown == nil {
-		t.Errorf("an empty archive gives %v, a folder in use %v, and an unknown file %v", empty, occupied, unknown)
+	w.edit(func(files map[stripe.Blob]ledgertest.Stored) {
+		files[stripe.Blob(newName(pieceKind+1, mark{}, 0))] = ledgertest.Stored{Content: []byte("new")}
+	})
+	if w.restore() == nil {
+		t.Error("it succeeds")
 	}
-}
-
-// overtaken is a Storage whose first list misses the last segment, as one may that runs beside a merge.
-type overtaken struct {
-	*memory
-	once sync.Once
-}
-
-func (o *overtaken) List(ctx context.Context) ([]string, error) {
-	names, err := o.memory.List(ctx)
-	o.once.Do(func() { names = slices.Sorted(slices.Values(names))[:len(names)-1] })
-	return names, err
-}
-
-func TestARestoreListsUntilTheEndStandsStill(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 12)
-	w.grow(2)
-	w.storage = &overtaken{memory: w.memory}
-	must(t, w.restore())
 }
 
 func TestACheckpointThatRottedOnItsWayIsPassedOver(t *testing.T) {
@@ -367,9 +440,10 @@ func TestACheckpointThatRottedOnItsWayIsPassedOver(t *testing.T) {
 	w.commit(kv.Command{Txn: ledgertest.Txn(ledgertest.Put("k", string(noise)))})
 	w.segment(1, 1)
 	must(t, w.checkpoint())
-	table, err := parseName(slices.MaxFunc(w.named("piece"), func(a, b string) int { return len(w.files[a]) - len(w.files[b]) }))
+	files, err := w.list(t.Context())
+	table := slices.MaxFunc(files.pieces, func(a, b file) int { return int(a.Bytes) - int(b.Bytes) })
 	var content []byte
 	must(t, errors.Join(err, w.get(t.Context(), table, &content)))
 	content[len(noise)/2] ^= 1
-	must(t, errors.Join(w.put(t.Context(), table, content), w.restore()))
+	must(t, errors.Join(w.put(t.Context(), table.name, content), w.restore()))
 }

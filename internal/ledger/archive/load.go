@@ -6,12 +6,16 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
 	"github.com/regrow-archive/regrow/internal/ledger/lsm"
 )
+
+const longestPause = 30 * time.Second
 
 // Checkpointed is the index of the newest checkpoint that is Sure, or zero.
 func (s *Survey) Checkpointed() (index uint64) {
@@ -108,14 +112,20 @@ func (l loader) fetch(ctx context.Context, _ int, f storeFile) (err error) {
 	return out.Sync()
 }
 
+// getPiece is patient, since to fail is to load all the others again.
 func (l loader) getPiece(ctx context.Context, n name) (content []byte, _ error) {
+	copies := l.pieces[n]
 	err := fmt.Errorf("no node lists %v", n)
-	for _, f := range l.pieces[n] {
-		if err = l.get(ctx, f, &content); err == nil {
-			break
+	for pause := time.Second; ; pause *= 2 {
+		for _, f := range copies {
+			if err = l.get(ctx, f, &content); err == nil {
+				return content, nil
+			}
+		}
+		if len(copies) == 0 || !copies[0].Sure || errors.Is(err, ErrUnreadable) || pause > longestPause || pace.Sleep(ctx, pause) != nil {
+			return nil, err
 		}
 	}
-	return content, err
 }
 
 // Bytes is about the size of all the archive's files.

@@ -88,14 +88,23 @@ var doors = []door{
 	opensFor(Redeem, node),
 	opensFor(CensusOf, gateway, healer, farHealer),
 	opensFor(Kept, healer, farHealer),
-	opensFor(CheckIn, node, gateway, healer, member),
+	opensFor(CheckIn, node, gateway, healer, member, ledger),
 	opensFor(Trade, admin, console),
+	opensFor(PutFile, ledger, admin),
+	opensFor(GetFile, ledger, admin),
+	opensFor(ListFiles, ledger, admin),
+	opensFor(DeleteFiles, ledger),
+	opensFor(SiteFiles, gateway),
+	opensFor(NodeFiles, gateway),
+	opensFor(FreeFiles, gateway),
 }
 
 func TestEveryEndpointIsAmongTheDoors(t *testing.T) {
 	source, err := os.ReadFile("protocol.go")
 	must(t, err)
-	declared := regexp.MustCompile(`= endpoint\[.*\("(.*)"`).FindAllSubmatch(source, -1)
+	files, err := os.ReadFile("files.go")
+	must(t, err)
+	declared := regexp.MustCompile(`= endpoint\[.*\("(.*)"`).FindAllSubmatch(append(source, files...), -1)
 	for _, m := range declared {
 		if !slices.ContainsFunc(doors, func(d door) bool { return d.name == string(m[1]) }) {
 			t.Errorf("say in this test who may call %s", m[1])
@@ -129,7 +138,8 @@ func twoSites() *topology.Cluster {
 		Nodes:    slices.Concat(one("server", node, 0), one("node", node, 0), one("removed", node, 0)),
 		Gateways: slices.Concat(one("gateway", gateway, 0), one("demoted", gateway, 0)),
 		Healers:  one("healer", healer, 0),
-	}, {ID: 1, Nodes: one("far", node, 1), Healers: one("far-healer", healer, 1)}}, Groups: []*topology.Group{{Members: one("meta", topology.Meta, 0)}}}).Index()
+	}, {ID: 1, Nodes: one("far", node, 1), Healers: one("far-healer", healer, 1)}}, Groups: []*topology.Group{{Members: one("meta", topology.Meta, 0)}},
+		Ledgers: topology.Ledgers{Members: one("ledger", ledger, 0)}}).Index()
 }
 
 func certify(t *testing.T, c *topology.Cluster) (file string) {
@@ -166,7 +176,7 @@ func build(t *testing.T) *house {
 func TestEachEndpointOpensForItsRolesAlone(t *testing.T) {
 	h := build(t)
 	for name, role := range map[string]topology.Role{
-		"node": node, "gateway": gateway, "healer": healer, "admin": admin, "meta": topology.Meta,
+		"node": node, "gateway": gateway, "healer": healer, "admin": admin, "meta": topology.Meta, "ledger": ledger,
 		"console": console, "far-healer": farHealer, "far": "a node of another site", "removed": "no longer in the file", "demoted": "no longer a gateway",
 	} {
 		client := wire.NewClient(func() *topology.Cluster { return h.cluster }, 0, identity(t, h.file, name))

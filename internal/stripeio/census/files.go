@@ -19,6 +19,7 @@ import (
 type Layout struct {
 	Volumes map[volume.ID]*volume.Volume
 	Next    volume.ID
+	Disks   map[topology.NodeID]uint32 // on which each node was last found to have all that it should
 }
 
 // fileKey tells apart the copies of a stripe to which nodes give different lengths.
@@ -29,19 +30,21 @@ type fileKey struct {
 
 // SiteFiles asks a site's nodes for the ledgers' files. A node counts only for the slots that the map gives it.
 func SiteFiles(
-	ctx context.Context, site *topology.Site, m Layout, ask func(context.Context, *topology.Process) (*[]protocol.FilesOfSlot, error),
+	ctx context.Context, site *topology.Site, m Layout, ask func(context.Context, *topology.Process) (*protocol.FilesOfNode, error),
 ) (said protocol.FilesOfSite) {
 	var mu sync.Mutex
 	held := make(map[fileKey]code.Set)
 	each(ctx, []*topology.Site{site}, func(ctx context.Context, n *topology.Process) {
-		slots, err := ask(ctx, n)
+		answer, err := ask(ctx, n)
 		mu.Lock()
 		defer mu.Unlock()
-		if err != nil {
+		if disk, known := m.Disks[n.ID]; err != nil || known && disk != answer.Disk {
 			said.Silent = append(said.Silent, n.ID)
+		}
+		if err != nil {
 			return
 		}
-		for _, s := range *slots {
+		for _, s := range answer.Slots {
 			var by code.Set
 			if v, p := m.Volumes[s.Slot.Volume], int(s.Slot.Position); v != nil && p < len(v.Nodes) && v.Nodes[p] == n.ID {
 				by = code.SetOf(code.Position(p))

@@ -1,0 +1,134 @@
+package ledgertest
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+)
+
+// ErrStopped is for a Storage's Before to give.
+var ErrStopped = errors.New("the storage has stopped")
+
+// Storage is an archive.Storage in memory. The zero value is that of a new cluster.
+type Storage struct {
+	mu     sync.Mutex
+	files  map[stripe.Blob]Stored
+	used   bool
+	before func(ctx context.Context, put bool) error
+	other  *Storage
+	Sent   int // bytes
+}
+
+// Stored is one of its files.
+type Stored struct {
+	Content []byte
+	Torn    bool // it is listed as one node's word would be
+}
+
+// Before has every later call begin with f, unless that is nil.
+func (s *Storage) Before(f func(ctx context.Context, put bool) error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.before = f
+}
+
+// Files gives a copy.
+func (s *Storage) Files() map[stripe.Blob]Stored {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return maps.Clone(s.files)
+}
+
+// SetFiles replaces them all.
+func (s *Storage) SetFiles(files map[stripe.Blob]Stored) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.files, s.used = maps.Clone(files), true
+}
+
+// Add stores more, as if they had arrived late.
+func (s *Storage) Add(files map[stripe.Blob]Stored) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.add(files)
+}
+
+func (s *Storage) add(files map[stripe.Blob]Stored) {
+	if s.files == nil {
+		s.files = make(map[stripe.Blob]Stored)
+	}
+	for name, f := range files {
+		s.files[name], s.used, s.Sent = f, true, s.Sent+len(f.Content)
+	}
+}
+
+// Divert has every Put fail, and leave its file in another Storage, unless that is nil.
+func (s *Storage) Divert(to *Storage) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.other = to
+}
+
+func (s *Storage) call(ctx context.Context, put bool, do func() error) error {
+	s.mu.Lock()
+	before := s.before
+	s.mu.Unlock()
+	if before != nil {
+		if err := before(ctx, put); err != nil {
+			return err
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return do()
+}
+
+// Put is part of archive.Storage.
+func (s *Storage) Put(ctx context.Context, name stripe.Blob, content []byte, _ bool) error {
+	return s.call(ctx, true, func() error {
+		if s.other != nil {
+			return errors.Join(s.other.Put(ctx, name, content, false), ErrStopped)
+		}
+		s.add(map[stripe.Blob]Stored{name: {Content: content}})
+		return nil
+	})
+}
+
+// Get is part of archive.Storage.
+func (s *Storage) Get(ctx context.Context, f stripe.File) (content []byte, err error) {
+	err = s.call(ctx, false, func() error {
+		if content = s.files[f.Ref.ID.Blob()].Content; content == nil {
+			return os.ErrNotExist
+		}
+		return nil
+	})
+	return slices.Clone(content), err
+}
+
+// List is part of archive.Storage.
+func (s *Storage) List(ctx context.Context) (found stripe.Files, err error) {
+	err = s.call(ctx, false, func() error {
+		for name, f := range s.files {
+			ref := stripe.Ref{ID: name.Stripe(stripe.FirstVerdict)}
+			found.All = append(found.All, stripe.File{Ref: ref, Bytes: uint32(len(f.Content)), Sure: !f.Torn, Whole: !f.Torn})
+		}
+		found.NewCluster = !s.used
+		return nil
+	})
+	return found, err
+}
+
+// Delete is part of archive.Storage.
+func (s *Storage) Delete(ctx context.Context, refs []stripe.Ref) error {
+	for _, ref := range refs {
+		if err := s.call(ctx, false, func() error { delete(s.files, ref.ID.Blob()); return nil }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
