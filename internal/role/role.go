@@ -122,7 +122,7 @@ func (p *Process) serve(ctx context.Context) error {
 		}
 		return server.Run(ctx, server.Config{
 			Cluster: p.Cluster, Self: p.Self, Identity: p.Identity, Dir: p.Dir, FS: p.FS, Listen: p.Listen, Log: p.Log,
-			SetHealth: p.Metrics.SetHealth, ArchiveKey: key,
+			SetHealth: p.Metrics.SetHealth, Export: p.Metrics.Ledger, ArchiveKey: key,
 		})
 	}
 	return meta.Run(ctx, meta.Config{
