@@ -56,7 +56,7 @@ var layers = []struct {
 	{edge, "healer/reclaim check gateway/certwatch"},
 	{edge, "node gateway/relay gateway/object healer ops/recovery"},
 	{edge, "gateway ops/admin ledger/server"},
-	{edge, "role"},
+	{edge, "role ops/migrate"},
 
 	{scaffolding, "ledger/ledgertest"},
 	{scaffolding, "testbed/bug testbed/syncs testbed/disk testbed/thin testbed/phantom testbed/link testbed/sim/network testbed/bench/load testbed/bench/keys meta/metatest rpc/wire/wiretest"},

@@ -20,6 +20,9 @@ const (
 	leastLedgerCapacity = 16 << 20
 )
 
+// OnLedgersSetting names the Difference between a cluster with ledgers and one without.
+const OnLedgersSetting = "catalog on ledgers"
+
 // OnLedgers says that ledgers hold the catalog, and not etcd.
 func (c *Cluster) OnLedgers() bool { return len(c.Ledgers.Members) > 0 }
 

@@ -51,7 +51,7 @@ var (
 		{"access_log", live, func(c *Cluster) any { return size(c.AccessLog) }},
 		{"node_memory", restart(Node), func(c *Cluster) any { return size(c.NodeMemory) }},
 		{"quota", restart(Meta), func(c *Cluster) any { return size(c.Quota) }},
-		{"catalog on ledgers", fixed, func(c *Cluster) any { return c.OnLedgers() }},
+		{OnLedgersSetting, fixed, func(c *Cluster) any { return c.OnLedgers() }},
 		{"ledgers", restart(Gateway, Healer), func(c *Cluster) any { return sortedNames(c.Ledgers.Members) }},
 		{"ledgers' memory", restart(Ledger), func(c *Cluster) any { return size(c.Ledgers.Memory) }},
 		{"ledgers' capacity", live, func(c *Cluster) any { return size(c.Ledgers.Capacity) }},

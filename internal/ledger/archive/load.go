@@ -33,7 +33,7 @@ func (s *Survey) Load(ctx context.Context, fs vfs.FS, dir string, log *slog.Logg
 	l := loader{s.archive, fs, dir, log, byName(s.files.pieces)}
 	failures, unsure := errors.New("the archive has no checkpoint that can be read, and its log does not reach back to the start"), 0
 	for _, f := range slices.Backward(s.files.checkpoints) {
-		if f.index() > s.Anchor.Index || !f.Sure && unsure == mostUnsure {
+		if f.index() >= s.Anchor.Index && f.mark() != markOf(s.Anchor) || !f.Sure && unsure == mostUnsure {
 			continue
 		} else if !f.Sure {
 			unsure++

@@ -23,17 +23,14 @@ import (
 
 // serveCatalog serves the catalog port until ctx ends. Calls under way then fail, and their clients turn to another ledger.
 func (s *server) serveCatalog(ctx context.Context, l net.Listener) error {
-	door, config := s.door(), s.Identity.Server()
-	config.SessionTicketsDisabled = true // no client resumes
+	door := s.door()
 	check := func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 		if err := door.Check(ctx, request); err != nil {
 			return nil, err
 		}
 		return s.archived(ctx, request, handle)
 	}
-	port := grpc.NewServer(meta.PortOptions(
-		grpc.Creds(credentials.NewTLS(config)), grpc.UnaryInterceptor(check), grpc.StreamInterceptor(door.CheckStream), grpc.WaitForHandlers(true),
-	)...)
+	port := s.port(grpc.UnaryInterceptor(check), grpc.StreamInterceptor(door.CheckStream))
 	etcdapi.Register(port, s.ledger)
 	pb.RegisterMaintenanceServer(port, probed{server: s})
 	port.RegisterService(&peerService, s)
@@ -43,6 +40,12 @@ func (s *server) serveCatalog(ctx context.Context, l net.Listener) error {
 		return err
 	}
 	return nil
+}
+
+func (s *server) port(options ...grpc.ServerOption) *grpc.Server {
+	config := s.Identity.Server()
+	config.SessionTicketsDisabled = true // no client resumes
+	return grpc.NewServer(meta.PortOptions(append(options, grpc.Creds(credentials.NewTLS(config)), grpc.WaitForHandlers(true))...)...)
 }
 
 func (s *server) door() meta.Door { return meta.Door{Latest: s.Cluster, Admit: s.admit} }

@@ -78,9 +78,7 @@ func (s *server) ledgerConfig(c *topology.Cluster) ledger.Config {
 		Etcd: s.etcd.Raw(), KeyPrefix: c.Name + "/", SharedEtcd: len(c.LogGroup().Endpoints) > 0,
 		Store: kv.Options{CacheBytes: c.Ledgers.CacheBytes(), HistoryBytes: c.Ledgers.HistoryBytes()},
 	}
-	for _, p := range c.Ledgers.Members {
-		config.Voters = append(config.Voters, IDOf(p))
-	}
+	config.Voters = Voters(c)
 	for g := range stripe.Group(len(c.Groups) - 1) {
 		for _, prefix := range catalog.BusiestSpaces() {
 			config.Store.Resident = append(config.Store.Resident, meta.LedgerNamespace(g)+prefix)
@@ -105,5 +103,6 @@ func (s *server) serve(ctx context.Context) error {
 	jobs.Go(func() error { return calls.Serve(ctx, inside, s.Identity, s.Log) })
 	jobs.Go(func() error { return s.serveCatalog(ctx, clients) })
 	jobs.Go(func() error { return s.watchVitals(ctx) })
+	jobs.Go(func() error { return s.followVoters(ctx) })
 	return jobs.Wait()
 }

@@ -65,6 +65,8 @@ type Change struct {
 	Text    []byte
 	Abandon []string // see change.Proposal
 	Offline bool     // do without the cluster map
+	// Migrating is as in change.Proposal.
+	Migrating bool
 }
 
 // Reviewed is a change that has been compared with the cluster.
@@ -82,6 +84,9 @@ type Reviewed struct {
 	format      release.Format // to raise the cluster to, if any
 }
 
+// Next is the topology that the change would make.
+func (r *Reviewed) Next() *topology.Cluster { return r.next }
+
 // Review says what a change would do to the latest topology.
 func (c *Client) Review(ctx context.Context, ch Change) (*Reviewed, error) {
 	next, err := topology.Parse(ch.File, ch.Text)
@@ -91,7 +96,7 @@ func (c *Client) Review(ctx context.Context, ch Change) (*Reviewed, error) {
 	if _, err := c.Fetch(ctx); err != nil {
 		return nil, err
 	}
-	r, p := &Reviewed{Change: ch, next: next}, change.Proposal{Is: next, Abandon: ch.Abandon}
+	r, p := &Reviewed{Change: ch, next: next}, change.Proposal{Is: next, Abandon: ch.Abandon, Migrating: ch.Migrating}
 	seen, unread := c.loadMap(ctx)
 	compare := func() {
 		p.Was = c.Cluster()

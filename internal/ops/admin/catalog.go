@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/ledger/archive"
 	"github.com/regrow-archive/regrow/internal/ledger/nodes"
+	"github.com/regrow-archive/regrow/internal/meta"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
@@ -63,7 +65,7 @@ func (c *Client) WithMetadata(ctx context.Context, f func(recovery.Cluster) erro
 		}
 		failure = c.catalogFrom(site, func(objects *catalog.Catalog) error {
 			return f(recovery.Cluster{
-				File: c.Cluster(), Map: etcd, Catalog: objects, Via: c.via, Latest: c.askAround, RootSecret: c.rootSecret,
+				File: c.Cluster(), Site: site, Map: etcd, Catalog: objects, Via: c.via, Latest: c.askAround, RootSecret: c.rootSecret,
 				Archive: func() (*archive.Archive, error) { return c.archive(site) },
 			})
 		})
@@ -78,4 +80,13 @@ func (c *Client) archive(from topology.SiteID) (*archive.Archive, error) {
 		return nil, err
 	}
 	return nodes.Open(c.Cluster, from, c.via, secret)
+}
+
+// DialEtcd reaches a group's own members, even if ledgers hold the catalog.
+func (c *Client) DialEtcd(g *topology.Group, from topology.SiteID) (*clientv3.Client, error) {
+	conn, err := meta.ConnectEtcd(c.Cluster(), g, from, c.identity, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return nil, err
+	}
+	return conn.Client, nil
 }

@@ -27,6 +27,9 @@ import (
 
 // Proposal is a change, and the cluster that it is to be made to.
 type Proposal struct {
+	// Migrating lets ledgers take the place of etcd, for a caller that moves the catalog.
+	Migrating bool
+
 	Was, Is *topology.Cluster
 	Abandon []string // nodes that may be removed although they have slots, and gateways or healers although no other runs
 	Issued  []string // the names in Is that have a certificate already
@@ -118,6 +121,10 @@ func (r *reviewer) checkFixed() {
 	for _, d := range r.Differences {
 		switch {
 		case !d.Fixed:
+		case d.Setting == topology.OnLedgersSetting && r.Is.OnLedgers():
+			if !r.Migrating {
+				r.refuse("Ledgers need the catalog that is now in etcd. Run `regrow migrate`, which also applies the cluster file.")
+			}
 		case len(d.Of) == 0:
 			r.refuse("The cluster's %s cannot change, since stored data depends on it. Put back: %s.", d.Setting, d.Was)
 		case d.Setting == "number of members":

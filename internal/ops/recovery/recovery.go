@@ -34,6 +34,7 @@ import (
 // Cluster is how an operator reaches a cluster.
 type Cluster struct {
 	File    *topology.Cluster
+	Site    topology.SiteID // from which the map answers
 	Map     *clientv3.Client
 	Catalog *catalog.Catalog
 	Via     func(topology.SiteID) *wire.Client

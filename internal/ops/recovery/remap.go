@@ -25,6 +25,14 @@ type remap struct {
 	report *Report
 }
 
+// RestoreMap rebuilds the cluster map if it is empty or behind the nodes.
+func RestoreMap(ctx context.Context, c Cluster, acceptLoss bool, progress Progress) (err error) {
+	if c.File, err = c.Latest(ctx); err != nil {
+		return err
+	}
+	return remap{c, Options{AcceptLoss: acceptLoss, Progress: progress}, new(Report)}.run(ctx)
+}
+
 // run rebuilds the map if it is empty or behind the nodes, or is named.
 func (r remap) run(ctx context.Context) error {
 	r.Progress("asking the nodes", 0, 0)

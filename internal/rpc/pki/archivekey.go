@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
 
 const archiveKeyBytes = 32
@@ -14,8 +17,10 @@ const archiveKeyBytes = 32
 // ArchiveKeyFile names the file whose key encrypts what the ledgers keep on the nodes. Unlike the root key it is never replaced.
 func ArchiveKeyFile(f Folder) string { return filepath.Join(string(f), "archive-key") }
 
-func (f Folder) initArchiveKey() error {
-	if !missing(ArchiveKeyFile(f)) {
+// initArchiveKey comes before the first ledger's certificate. After that a key that is missing may be in use, and is not made anew.
+func (f Folder) initArchiveKey(c *topology.Cluster) error {
+	certified := func(p *topology.Process) bool { return Certified(f, p.Name) }
+	if !c.OnLedgers() || !missing(ArchiveKeyFile(f)) || slices.ContainsFunc(c.Ledgers.Members, certified) {
 		return nil
 	}
 	key := make([]byte, archiveKeyBytes)

@@ -52,9 +52,6 @@ func Init(f Folder, c *topology.Cluster, https bool) ([]Issued, error) {
 	if err == nil {
 		err = f.initRootKey()
 	}
-	if err == nil && c.OnLedgers() {
-		err = f.initArchiveKey()
-	}
 	return issued, err
 }
 
@@ -71,6 +68,9 @@ func Renew(f Folder, c *topology.Cluster, window time.Duration) ([]Issued, error
 			return nil, err
 		}
 		authorities = append(authorities, a)
+	}
+	if err := f.initArchiveKey(c); err != nil {
+		return nil, err
 	}
 	issued := []Issued{}
 	var g errgroup.Group

@@ -57,6 +57,9 @@ func Up(ctx context.Context, o Options) (*Lab, error) {
 	}
 	var info Info
 	err = l.change(func(s *session) error {
+		if err := s.beginMigration(o); err != nil {
+			return err
+		}
 		if isNew {
 			fmt.Fprintf(o.Progress, "Starting %d processes in %s, with up to %s of memory for each node\n", len(s.info.Processes), dir, units.Bytes(int64(o.NodeMemory)))
 		} else {
@@ -68,6 +71,9 @@ func Up(ctx context.Context, o Options) (*Lab, error) {
 	})
 	if err == nil {
 		err = l.awaitService(ctx, info, isNew, o.Progress)
+	}
+	if err == nil {
+		err = l.finishMigration(ctx, o)
 	}
 	if err == nil && isNew && o.FullSize {
 		fmt.Fprintln(o.Progress, "Adding the phantom volumes")

@@ -1,0 +1,201 @@
+// Package migrate moves a catalog from etcd to the ledgers.
+//
+// It builds a ledger's store on the operator's machine, from the old groups' rows or from a backup, and stores that as the
+// archive's first checkpoint. The ledgers load it from there, as after any loss of their disks. No stripe is rewritten.
+//
+// # Invariants
+//
+//   - The old groups are fenced before they are read, so they have all that was ever acknowledged, and answer nobody afterwards.
+//   - Ledgers do not start in a cluster that has been used until there is a checkpoint. Storing its list is the one step that counts.
+//   - So a migration may be broken off anywhere, and run again. Once the archive has a log it reads nothing.
+//   - The old rows are left as they are, but for a mark that keeps them from being taken over twice.
+package migrate
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/ledger/archive"
+	"github.com/regrow-archive/regrow/internal/ledger/consensus"
+	"github.com/regrow-archive/regrow/internal/ledger/kv"
+	"github.com/regrow-archive/regrow/internal/ledger/server"
+	"github.com/regrow-archive/regrow/internal/meta"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/ops/admin"
+	"github.com/regrow-archive/regrow/internal/ops/recovery"
+)
+
+const (
+	// A cluster that has just started gets so long to take writes.
+	storePatience = time.Minute
+	storeAgain    = time.Second
+)
+
+// Options say what to take over.
+type Options struct {
+	// Change is the cluster file with the ledgers. It is applied, unless the topology has them already.
+	Change admin.Change
+	// Backup is a file to take in the place of groups that are empty.
+	Backup string
+	// AcceptLoss takes groups that may be behind the nodes, and a backup whose S3 keys cannot be decrypted.
+	AcceptLoss bool
+	// Dir is a folder for the store, which is removed.
+	Dir      string
+	Progress recovery.Progress
+}
+
+// Report says what was moved.
+type Report struct {
+	Done     bool     `json:"done_before"` // so nothing was
+	Objects  int64    `json:"objects"`
+	Rows     int64    `json:"rows"`
+	Bytes    uint64   `json:"bytes"`
+	Seconds  float64  `json:"seconds"` // from the first read until the checkpoint was stored
+	Warnings []string `json:"warnings,omitempty"`
+}
+
+// source is where the rows come from.
+type source interface {
+	// check changes nothing.
+	check(context.Context) error
+	// read says how many objects there must be, or gives -1.
+	read(_ context.Context, take func(stripe.Group, []*mvccpb.KeyValue) error) (objects int64, _ error)
+}
+
+// Run returns once the ledgers can start.
+func Run(ctx context.Context, client *admin.Client, o Options) (report *Report, err error) {
+	report = new(Report)
+	if o.Backup != "" { // the map was most likely lost with the catalog
+		err = client.WithMetadata(ctx, func(c recovery.Cluster) error { return recovery.RestoreMap(ctx, c, o.AcceptLoss, o.Progress) })
+	}
+	if err != nil {
+		return nil, err
+	}
+	return report, client.WithMetadata(ctx, func(c recovery.Cluster) error {
+		old, err := openGroups(client, c, o.AcceptLoss)
+		if err != nil {
+			return err
+		}
+		defer old.close()
+		if c.File.OnLedgers() {
+			survey, err := c.Survey(ctx)
+			if err != nil {
+				return fmt.Errorf("%w; the nodes and a gateway must be running", err)
+			} else if report.Done = survey.End().Index > 0 || survey.NewCluster; report.Done {
+				return old.markMoved(ctx)
+			}
+		}
+		var from source = old
+		if o.Backup != "" {
+			from = &saved{old: old, path: o.Backup, report: report}
+		}
+		if err := from.check(ctx); err != nil {
+			return err
+		}
+		if err := addLedgers(ctx, client, o.Change); err != nil {
+			return err
+		}
+		a, err := c.Archive()
+		if err != nil {
+			return err
+		}
+		if err := move(ctx, client.Cluster(), from, a, o, report); err != nil {
+			return err
+		}
+		return old.markMoved(ctx)
+	})
+}
+
+func addLedgers(ctx context.Context, client *admin.Client, change admin.Change) error {
+	if client.Cluster().OnLedgers() {
+		_, err := client.Resume(ctx)
+		return err
+	}
+	change.Migrating = true
+	reviewed, err := client.Review(ctx, change)
+	switch {
+	case err != nil:
+		return err
+	case !reviewed.Next().OnLedgers():
+		return fmt.Errorf("%s has no `ledgers`; add them as docs/ledgers.md shows", change.File)
+	case len(reviewed.Refusals) > 0:
+		return fmt.Errorf("%w: %s", admin.ErrRefused, reviewed.Refusals[0])
+	}
+	_, err = client.Apply(ctx, reviewed)
+	return err
+}
+
+func move(ctx context.Context, c *topology.Cluster, from source, to *archive.Archive, o Options, report *Report) (err error) {
+	began, fs := time.Now(), vfs.Default
+	if err := errors.Join(fs.RemoveAll(o.Dir), fs.MkdirAll(o.Dir, 0o700)); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, fs.RemoveAll(o.Dir)) }()
+	store, err := kv.Open(fs, fs.PathJoin(o.Dir, "store"), slog.Default(), kv.Options{CacheBytes: 512 << 20})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, store.Close()) }()
+	if err := build(ctx, c, from, store, o.Progress, report); err != nil {
+		return err
+	}
+	o.Progress("storing the first checkpoint", 0, 0)
+	safe := func(context.Context, consensus.Position) error { return nil } // there is no log before it
+	for first := time.Now(); ; {
+		err = to.Checkpoint(ctx, store, fs, fs.PathJoin(o.Dir, "checkpoint"), safe)
+		if err == nil || time.Since(first) > storePatience || pace.Sleep(ctx, storeAgain) != nil {
+			break
+		}
+	}
+	report.Seconds = time.Since(began).Seconds()
+	size, sizeErr := store.DiskBytes()
+	report.Bytes = size
+	return cmp.Or(err, sizeErr)
+}
+
+// build fills an empty store.
+func build(ctx context.Context, c *topology.Cluster, from source, store *kv.Store, progress recovery.Progress, report *Report) error {
+	var mu sync.Mutex
+	read := 0
+	want, err := from.read(ctx, func(g stripe.Group, page []*mvccpb.KeyValue) error {
+		rows, namespace := make([]kv.Row, len(page)), meta.LedgerNamespace(g)
+		for i, r := range page {
+			weight := catalog.Weight(r.Key, r.Value)
+			if weight.Account > 0 {
+				weight.Account += len(namespace)
+			}
+			r.Key = append([]byte(namespace), r.Key...)
+			rows[i] = kv.Row{KeyValue: r, Weight: weight}
+		}
+		err := store.Load(rows)
+		mu.Lock()
+		defer mu.Unlock()
+		read += len(page)
+		progress("reading the catalog's rows", read, 0)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	first := consensus.Prefix{Position: consensus.Position{Epoch: 1, Index: 1}, Members: consensus.Members{Index: 1, Voters: server.Voters(c)}}
+	err = store.Begin(ctx, first, func(key []byte) {
+		if report.Rows++; catalog.IsObject(key[len(meta.LedgerNamespace(0)):]) {
+			report.Objects++
+		}
+	})
+	if err == nil && want >= 0 && want != report.Objects {
+		err = fmt.Errorf("the groups count %d objects, and %d were read", want, report.Objects)
+	}
+	return err
+}

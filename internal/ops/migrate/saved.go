@@ -1,0 +1,138 @@
+package migrate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/regrow-archive/regrow/internal/backup"
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/stripeio/census"
+)
+
+const rowsPerPage = 8192
+
+// saved is a backup of a catalog in etcd. It gives the catalog as it was then.
+type saved struct {
+	old    *groups
+	path   string
+	report *Report
+}
+
+func (s *saved) open(use func(*backup.File) error) error {
+	file, err := os.Open(s.path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	b, err := backup.Open(file, info.Size())
+	if err != nil {
+		return fmt.Errorf("%s: %w", s.path, err)
+	}
+	if h, c := b.Header, s.old.File; h.Cluster != c.Name || h.Groups != len(c.Groups)-1 {
+		return fmt.Errorf("the backup is of cluster %q with %d catalog groups, not of %q with %d", h.Cluster, h.Groups, c.Name, len(c.Groups)-1)
+	}
+	if err := b.Header.DecryptKeys(s.old.RootSecret); err != nil && !s.old.acceptLoss {
+		return fmt.Errorf("%w. Put back the root key that was in use when the backup was taken, or add --accept-loss to go on without them", err)
+	}
+	return use(b)
+}
+
+func (s *saved) check(ctx context.Context) error {
+	err := s.old.each(ctx, func(ctx context.Context, g catalog.OldGroup) error {
+		if g.KV == nil {
+			return nil
+		}
+		stamped, err := g.Stamped(ctx)
+		if stamped {
+			return errors.New("it still has its catalog, which is later than any backup. Name no file, or erase its members first")
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return s.open(func(b *backup.File) error {
+		for g := range stripe.Group(b.Header.Groups) { // a damaged file is found before the topology changes
+			if err := b.Read(g, func(backup.Item) error { return ctx.Err() }); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (s *saved) read(ctx context.Context, take func(stripe.Group, []*mvccpb.KeyValue) error) (int64, error) {
+	return -1, s.open(func(b *backup.File) error {
+		h, now, buckets := b.Header, time.Now(), make(map[string]catalog.Bucket)
+		for _, bucket := range h.Buckets {
+			if !slices.Contains(h.Ended, bucket.Name) {
+				buckets[bucket.Name] = bucket
+			}
+		}
+		for g := range stripe.Group(h.Groups) {
+			var page []*mvccpb.KeyValue
+			err := b.Read(g, func(i backup.Item) (err error) {
+				if page = append(page, catalog.ReleaseRows(g, i.Released, now)...); i.Entry != nil {
+					page = append(page, i.Entry.Rows()...)
+					if _, known := buckets[i.Entry.Bucket]; !known { // it was made while the backup ran
+						buckets[i.Entry.Bucket] = catalog.Bucket{Name: i.Entry.Bucket, Created: h.Began, Guessed: true, Unconfirmed: true}
+					}
+				}
+				if len(page) >= rowsPerPage {
+					page, err = nil, errors.Join(take(g, page), ctx.Err())
+				}
+				return err
+			})
+			if err := errors.Join(err, take(g, page)); err != nil {
+				return err
+			}
+		}
+		all := slices.Collect(maps.Values(buckets))
+		s.restrict(ctx, h, all)
+		for g := range h.Groups {
+			if err := take(stripe.Group(g), catalog.HeadRows(g, h.Groups, all, h.AccessKeys, now)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// restrict holds back the keys and buckets, unless the nodes show that none was restricted after the backup.
+func (s *saved) restrict(ctx context.Context, h backup.Header, buckets []catalog.Bucket) {
+	warn := func(format string, args ...any) {
+		s.report.Warnings = append(s.report.Warnings, fmt.Sprintf(format, args...))
+	}
+	warn("the catalog is as it was at %s. Objects that were written later are unreferenced, and those that were replaced or deleted later may be unreadable",
+		h.Began.UTC().Format(time.RFC3339))
+	said := census.Testimonies(ctx, s.old.File.Sites, s.old.Via)
+	current := func(kind lineage.Restriction) bool {
+		_, current := said.Unchanged(s.old.File.Sites, lineage.Group(s.old.name(0)), new(lineage.History), h.Nonces, kind)
+		return current
+	}
+	if len(h.AccessKeys) > 0 && !current(lineage.Revocation) {
+		for _, k := range h.AccessKeys {
+			k.Unconfirmed = true
+		}
+		warn("no S3 key works for now, since any may have been revoked. See `regrow key list` and `regrow key confirm`")
+	}
+	if !current(lineage.WriteOnce) {
+		for i := range buckets {
+			buckets[i].Unconfirmed = !buckets[i].WriteOnce
+		}
+		warn("the buckets refuse overwrites and deletes for now, since any may have been made write-once. See `regrow bucket confirm`")
+	}
+}

@@ -1,0 +1,70 @@
+package lab
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/regrow-archive/regrow/internal/base/atomicfile"
+	"github.com/regrow-archive/regrow/internal/base/units"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/ops/admin"
+	"github.com/regrow-archive/regrow/internal/ops/migrate"
+	"github.com/regrow-archive/regrow/internal/ops/recovery"
+)
+
+// migrationFile is there from before a lab's topology gets its ledgers until they serve.
+func (l *Lab) migrationFile() string { return filepath.Join(l.Dir, "migration") }
+
+// AddLedgers gives a cluster whose catalog is in etcd the ledgers of a new lab. Its groups keep their members, which have the rows.
+func (o Options) AddLedgers(c *topology.Cluster) error {
+	ports := portsAfter(c)
+	c.Ledgers = o.ledgers(len(c.Sites), ports)
+	return ports.err
+}
+
+// beginMigration stops a lab whose catalog is in etcd, and adds the ledgers, if those are asked for.
+func (s *session) beginMigration(o Options) error {
+	if o.Catalog != "ledger" || s.cluster.OnLedgers() {
+		return nil
+	}
+	if err := errors.Join(s.stopAll(downGrace), o.AddLedgers(s.cluster)); err != nil {
+		return err
+	}
+	if err := atomicfile.Write(s.migrationFile(), nil, 0o600); err != nil {
+		return err
+	}
+	if err := WriteCluster(s.ClusterFile(), s.cluster); err != nil {
+		return err
+	}
+	return s.refresh()
+}
+
+// finishMigration does what is left of one. The processes have been started.
+func (l *Lab) finishMigration(ctx context.Context, o Options) error {
+	if _, err := os.Stat(l.migrationFile()); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	client, err := admin.Open(l.PKI())
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	if !client.Cluster().OnLedgers() { // it was broken off before that
+		return os.Remove(l.migrationFile())
+	}
+	fmt.Fprintln(o.Progress, "Moving the catalog from etcd to the ledgers")
+	quiet := func(string, int, int) {}
+	r, err := migrate.Run(ctx, client, migrate.Options{Dir: filepath.Join(l.Dir, "migrating"), Progress: quiet})
+	if err == nil {
+		err = client.WithMetadata(ctx, func(c recovery.Cluster) error { return c.AwaitLedgers(ctx, r.Bytes, quiet) })
+	}
+	if err != nil {
+		return fmt.Errorf("%w; the lab is running, and `regrow migrate --dir %s` tries again", err, l.Dir)
+	} else if !r.Done {
+		fmt.Fprintf(o.Progress, "Moved %s objects\n", units.Count(r.Objects))
+	}
+	return os.Remove(l.migrationFile())
+}
