@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -41,20 +43,17 @@ var (
 // Start is Open for a ledger with an archive, whose folder may be empty, old, damaged or of a history that was lost. It
 // first gives the folder all that the archive has. It may be broken off at any point, and after an error may be tried again.
 func Start(ctx context.Context, config Config) (*Ledger, error) {
-	survey, err := config.Archive.Survey(ctx)
-	if err != nil {
+	_, err := config.FS.Stat(config.path(condemnedFile))
+	condemned := err == nil
+	if !condemned && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
-	if _, err = config.FS.Stat(config.path(condemnedFile)); err == nil {
-		err = errUnusable
-	} else if errors.Is(err, os.ErrNotExist) {
-		err = catchUp(ctx, config, survey, false)
-	}
-	if errors.Is(err, errUnusable) && ctx.Err() == nil {
-		config.Log.Warn("loading the catalog from the archive", "reason", err, "end", survey.End())
-		if err = replace(ctx, config, survey); err == nil {
-			err = catchUp(ctx, config, survey, true)
-		}
+	survey, err := config.Archive.Survey(ctx)
+	if err == nil {
+		err = prepare(ctx, config, survey, condemned)
+	} else if !condemned && othersServe(ctx, config) {
+		config.Log.Warn("joining the other ledgers without the archive", "reason", err)
+		survey, err = new(archive.Survey), nil
 	}
 	if err != nil {
 		return nil, err
@@ -72,6 +71,44 @@ func Start(ctx context.Context, config Config) (*Ledger, error) {
 	l.scribe = newScribe(config.Self, l.store.Applied().Position, stored)
 	l.expected.at, l.expected.digest = survey.End(), survey.Digest
 	return l, nil
+}
+
+func prepare(ctx context.Context, c Config, survey *archive.Survey, condemned bool) error {
+	err := errUnusable
+	if !condemned {
+		err = catchUp(ctx, c, survey, false)
+	}
+	if !errors.Is(err, errUnusable) || ctx.Err() != nil {
+		return err
+	}
+	c.Log.Warn("loading the catalog from the archive", "reason", err, "end", survey.End())
+	if err := replace(ctx, c, survey); err != nil {
+		return err
+	}
+	return catchUp(ctx, c, survey, true)
+}
+
+// othersServe says that a majority of the voters run and have recovered. Between them they have all that the archive does.
+// Once that is no longer so, whoever starts next needs the archive, and brings it to the others.
+func othersServe(ctx context.Context, c Config) bool {
+	ctx, cancel := context.WithTimeout(ctx, trustAfter)
+	defer cancel()
+	var serving atomic.Int32
+	var asking sync.WaitGroup
+	for _, id := range c.Voters {
+		if id == c.Self {
+			continue
+		}
+		asking.Go(func() {
+			var supply consensus.Supply
+			answer, err := c.Peers.Fetch(ctx, id, format.EncodeFile(consensus.Fetch{To: id}))
+			if err == nil && format.DecodeFile(answer, &supply) == nil && !supply.State.Recovering {
+				serving.Add(1)
+			}
+		})
+	}
+	asking.Wait()
+	return 2*int(serving.Load()) > len(c.Voters)
 }
 
 // Mendable says, of the error that Run has given, whether Start can put it right. Call it once the ledger is closed.

@@ -22,6 +22,7 @@
 //	b bucket             this group's copy of the bucket's record
 //	B bucket             the bucket's record (group 0)
 //	k id                 an access key (group 0)
+//	M                    the operators' settings of the cluster map (group 0, on ledgers)
 //	n bucket             its objects and bytes in this group
 //	N                    the tally: how far those totals have come
 //	N filling            a restore has begun to fill the group, so the next may throw away what it holds

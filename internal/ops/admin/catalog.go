@@ -90,3 +90,12 @@ func (c *Client) DialEtcd(g *topology.Group, from topology.SiteID) (*clientv3.Cl
 	}
 	return conn.Client, nil
 }
+
+// mirrored passes on the outcome of a change of the map's settings, once the ledgers have a copy. Repair must be steerable
+// while they are down, so their failure is left to the gateways, which try again.
+func (c *Client) mirrored(ctx context.Context, outcome error) error {
+	if outcome == nil && c.Cluster().OnLedgers() {
+		_ = c.WithMetadata(ctx, func(cluster recovery.Cluster) error { return cluster.MirrorSettings(ctx) })
+	}
+	return outcome
+}

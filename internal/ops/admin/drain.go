@@ -42,7 +42,7 @@ func (c *Client) Drain(ctx context.Context, names []string, force bool) (d Drain
 	if err == nil && len(refusals) > 0 && !force {
 		err = fmt.Errorf("the drain is refused, since it might never end. %s To move what can be moved, as off a failing disk, add --force", strings.Join(refusals, " "))
 	}
-	return Drained{nodes, err == nil, append(refusals, d.Notes...)}, err
+	return Drained{nodes, err == nil, append(refusals, d.Notes...)}, c.mirrored(ctx, err)
 }
 
 // CancelDrain has some nodes and racks used again.
@@ -51,9 +51,9 @@ func (c *Client) CancelDrain(ctx context.Context, names []string) (Drained, erro
 	if err != nil {
 		return Drained{}, err
 	}
-	return Drained{Nodes: nodes}, c.withMap(ctx, func(_ topology.SiteID, etcd *clientv3.Client) error {
+	return Drained{Nodes: nodes}, c.mirrored(ctx, c.withMap(ctx, func(_ topology.SiteID, etcd *clientv3.Client) error {
 		return clustermap.SetDraining(ctx, etcd, ids, false)
-	})
+	}))
 }
 
 // nodesOf finds nodes and racks in the latest topology.

@@ -41,9 +41,9 @@ func (c *Client) LimitRepair(ctx context.Context, site string, bytesPerSecond in
 	if err != nil {
 		return err
 	}
-	return c.withMap(ctx, func(_ topology.SiteID, etcd *clientv3.Client) error {
+	return c.mirrored(ctx, c.withMap(ctx, func(_ topology.SiteID, etcd *clientv3.Client) error {
 		return clustermap.SetLimit(ctx, etcd, sites, bytesPerSecond)
-	})
+	}))
 }
 
 // SetBudget sets how many bytes a second repair may send over the links from one site to another.
@@ -68,7 +68,7 @@ func (c *Client) SetBudget(ctx context.Context, from, to string, bytesPerSecond 
 	if len(links) == 0 {
 		return errors.New("a link joins two different sites")
 	}
-	return c.withMap(ctx, func(_ topology.SiteID, etcd *clientv3.Client) error {
+	return c.mirrored(ctx, c.withMap(ctx, func(_ topology.SiteID, etcd *clientv3.Client) error {
 		return clustermap.SetBudget(ctx, etcd, links, bytesPerSecond)
-	})
+	}))
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/ledger/archive"
 	"github.com/regrow-archive/regrow/internal/meta/access"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
 
@@ -50,7 +51,20 @@ func restoreOnLedgers(ctx context.Context, c Cluster, o Options) (*Report, error
 	} else if o.DryRun {
 		return report, nil
 	}
-	return report, c.AwaitLedgers(ctx, survey.Bytes(), o.Progress)
+	if err := c.AwaitLedgers(ctx, survey.Bytes(), o.Progress); err != nil {
+		return report, err
+	}
+	_ = c.MirrorSettings(access.Unarchived(ctx)) // which puts them back. Or else a gateway does
+	return report, nil
+}
+
+// MirrorSettings is clustermap.MirrorSettings.
+func (c Cluster) MirrorSettings(ctx context.Context) error {
+	m, err := clustermap.Load(ctx, c.Map)
+	if err != nil {
+		return err
+	}
+	return clustermap.MirrorSettings(ctx, c.Map, m, c.Catalog)
 }
 
 var errNoKey = errors.New("the archive cannot be opened")

@@ -1,19 +1,27 @@
 package replay_test
 
 import (
+	"context"
 	"crypto/rand"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/base/random"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/ops/recovery"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
-const onLedgers = "--catalog ledger --gateways-per-site 1 --in-memory"
+const (
+	onLedgers = "--catalog ledger --gateways-per-site 1 --in-memory"
+	small     = onLedgers + " --nodes-per-site 8 --fragments-per-site 4"
+)
 
 func ledgers(c *labtest.Cluster) []string { return labtest.Names(c.Processes("ledger", "")) }
 
@@ -41,8 +49,20 @@ func newKey(t *testing.T, c *labtest.Cluster) (key *catalog.AccessKey, _ *load.C
 	return key, client
 }
 
+func loseMetadata(c *labtest.Cluster) {
+	c.Lab("destroy", fixture.Metadata(c)...)
+	c.Lab("start", fixture.Metadata(c)...)
+}
+
 func TestAllThatWasAcknowledgedOutlivesAllTheMetadata(t *testing.T) {
-	labtest.Simulate(t, onLedgers, func(t *testing.T, c *labtest.Cluster) {
+	t.Parallel()
+	for name, flags := range map[string]string{"copies": small + " --catalog-groups 2", "coded": small + " --copies-up-to 0"} {
+		t.Run(name, func(t *testing.T) { outliveAllTheMetadata(t, flags) })
+	}
+}
+
+func outliveAllTheMetadata(t *testing.T, flags string) {
+	labtest.Simulate(t, flags, func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(5e6, labtest.Mixed)
 		churn := fixture.StartChurn(t, c.Clients, 2, 20*time.Millisecond)
 		for round := range 2 {
@@ -51,9 +71,12 @@ func TestAllThatWasAcknowledgedOutlivesAllTheMetadata(t *testing.T) {
 			revoked, refused := newKey(t, c)
 			someMoment(t, round)
 			fixture.EditCatalog(c, func(cat *catalog.Catalog) error { return cat.RevokeAccessKey(t.Context(), revoked.ID) })
-			c.Lab("destroy", fixture.Metadata(c)...)
-			c.Lab("start", fixture.Metadata(c)...)
+			c.Run("repair", "limit", fmt.Sprint(round+1, "GB"))
+			loseMetadata(c)
 			fixture.RestoreMetadata(c)
+			if limits := c.Map().Limits; limits[0] != int64(round+1)*1e9 {
+				t.Errorf("the limits of repair are %v", limits)
+			}
 			c.Eventually("", func() error { return kept.Get(t.Context(), c.Stored[0]) })
 			if err := refused.Get(t.Context(), c.Stored[0]); load.StatusOf(err) != 403 {
 				t.Errorf("a key that was revoked gets %v", err)
@@ -95,6 +118,113 @@ func TestARestoreNeedsNeitherOneSiteNorTwoMoreNodes(t *testing.T) {
 		fixture.RestoreMetadata(c)
 		c.Healed()
 		churn.Verify(c.Clients)
+		c.Verify(c.Clients)
+	})
+}
+
+func TestARollbackOfAllTheMetadataAtOnceIsUndone(t *testing.T) {
+	labtest.Simulate(t, small, func(t *testing.T, c *labtest.Cluster) {
+		churn := fixture.StartChurn(t, c.Clients, 2, 20*time.Millisecond)
+		churn.AwaitMore(c, 30)
+		goBack, err := c.Sim.Copy(ledgers(c)...)
+		c.Must(err)
+		mapBack, logBack := c.CopyGroup("map"), c.CopyGroup("catalog1")
+		c.Lab("start", ledgers(c)...)
+		for _, withMap := range []bool{false, true} {
+			churn.AwaitMore(c, 200)
+			someMoment(t, withMap)
+			c.Lab("kill", fixture.GatewaysAndHealers(c)...) // so that only the nodes remember
+			c.Must(goBack())
+			if logBack(); withMap {
+				mapBack()
+			}
+			c.Lab("start", slices.Concat(ledgers(c), fixture.GatewaysAndHealers(c))...)
+			if withMap {
+				fixture.RestoreMetadata(c)
+			}
+			churn.AwaitMore(c, 30)
+		}
+		churn.Verify(c.Clients)
+	})
+}
+
+func TestARestoreMayBeBrokenOffAtAnyMoment(t *testing.T) {
+	labtest.Simulate(t, small, func(t *testing.T, c *labtest.Cluster) {
+		churn := fixture.StartChurn(t, c.Clients, 2, 50*time.Millisecond)
+		churn.AwaitMore(c, 100)
+		loseMetadata(c)
+		client, err := c.Admin()
+		c.Must(err)
+		defer client.Close()
+		r := labtest.Seed(t).Rand()
+		for limit := 10 * time.Millisecond; ; limit += limit / 4 {
+			ctx, cancel := context.WithTimeout(t.Context(), limit)
+			err := client.WithMetadata(ctx, func(cluster recovery.Cluster) error {
+				_, err := recovery.Restore(ctx, cluster, recovery.Options{Progress: func(string, int, int) {}})
+				return err
+			})
+			if cancel(); err == nil {
+				break
+			} else if limit > time.Minute {
+				t.Fatal(err)
+			}
+			struck := []string{ledgers(c)[r.IntN(5)], c.Nodes("")[r.IntN(32)]}
+			c.Must(c.Sim.PowerCut(r, struck...))
+			c.Lab("start", struck...)
+		}
+		churn.AwaitMore(c, 30)
+		churn.Verify(c.Clients)
+	})
+}
+
+func TestAPowerCutEverywhereLosesNoSegment(t *testing.T) {
+	labtest.Simulate(t, small, func(t *testing.T, c *labtest.Cluster) {
+		churn := fixture.StartChurn(t, c.Clients, 2, 20*time.Millisecond)
+		for round := range 2 {
+			churn.AwaitMore(c, 50)
+			someMoment(t, round)
+			c.Must(c.Sim.PowerCut(labtest.Seed(t).For(round).Rand(), c.Nodes("")...))
+			c.Lab("destroy", ledgers(c)...)
+			c.Lab("start", slices.Concat(c.Nodes(""), ledgers(c))...)
+		}
+		churn.AwaitMore(c, 30)
+		churn.Verify(c.Clients)
+	})
+}
+
+func TestLedgersThatCannotBeSureOfTheLogAnswerNothingAndSayWhy(t *testing.T) {
+	labtest.Simulate(t, small+" --dead-after 1h", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(1e5, fixture.SmallObjects)
+		down := without(c.Nodes(""), c.Nodes("a")...)
+		c.Lab("kill", down...)
+		c.Lab("destroy", ledgers(c)...)
+		c.Lab("start", ledgers(c)...)
+		const why = "may hold the end of the log"
+		c.Await("the status says why", func(s *report.Status) bool { return strings.Contains(fmt.Sprint(s.Problems), why) })
+		_, refusal := c.Try("restore")
+		if err := c.Clients[0].Get(t.Context(), c.Stored[0]); load.StatusOf(err) != 503 || !strings.Contains(fmt.Sprint(refusal), why) {
+			t.Errorf("a read gives %v, and a restore %v", err, refusal)
+		}
+		c.Lab("start", down...)
+		fixture.RestoreMetadata(c)
+		c.Healed()
+		c.Verify(c.Clients)
+	})
+}
+
+func TestEveryLedgerCanBeReplacedByOneOfAnotherName(t *testing.T) {
+	labtest.Simulate(t, small, func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(1e5, fixture.SmallObjects)
+		for _, old := range ledgers(c) {
+			c.Must(c.Sim.ReplaceLedger(old, "new-"+old))
+			c.Lab("restart", fixture.GatewaysAndHealers(c)...)
+			time.Sleep(5 * time.Second)
+			c.Healed()
+			c.Fill(1e5, fixture.SmallObjects)
+		}
+		loseMetadata(c)
+		fixture.RestoreMetadata(c)
+		c.Healed()
 		c.Verify(c.Clients)
 	})
 }
