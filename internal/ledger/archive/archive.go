@@ -10,10 +10,11 @@
 //
 // A name has 16 bytes, so that it can be a stripe's:
 //
-//	0xf0 + kind (1) | index (6) | number of entries (2) | the start of that entry's hash (4) | random (3)
+//	0xf0 + kind (1) | index (6) | number of entries (2) | the start of that entry's hash (3) | random (2) | MAC (2)
 //
 // The index is that of the entry before a segment's first, or of a checkpoint's last. A piece has that of the checkpoint which
-// stored it, and the rest is random. A file is a format byte, a random nonce and then CBOR under XChaCha20-Poly1305, which also
+// stored it, and is random from there to the MAC. That only spares the reads of names which a node has made up.
+// A file is a format byte, a random nonce and then CBOR under XChaCha20-Poly1305, which also
 // covers the format and the name. So the storage learns only indexes and sizes, and cannot pass one file off as another.
 //
 // # Forks
@@ -38,6 +39,7 @@ import (
 	"context"
 	"crypto/cipher"
 	"crypto/hkdf"
+	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
@@ -113,23 +115,37 @@ type name stripe.Blob
 // mark is as much of a position as a name has room for.
 type mark struct {
 	index uint64
-	hash  [4]byte
+	hash  [3]byte
 }
 
-func markOf(p consensus.Position) mark { return mark{p.Index, [4]byte(p.Hash[:])} }
+func markOf(p consensus.Position) mark { return mark{p.Index, [3]byte(p.Hash[:])} }
 
-func newName(k kind, at mark, entries int) (n name) {
+func (a *Archive) newName(k kind, at mark, entries int) (n name) {
 	binary.BigEndian.PutUint64(n[:], at.index<<8)
 	n[0] = stripe.FirstLedgerByte + byte(k)
 	binary.BigEndian.PutUint16(n[7:], uint16(entries))
 	copy(n[9:], at.hash[:])
-	rand.Read(n[13:])
+	if rand.Read(n[12:14]); k == pieceKind {
+		rand.Read(n[7:12])
+	}
+	return a.signed(n)
+}
+
+func (a *Archive) signed(n name) name {
+	copy(n[14:], a.mac("name", n[:14]))
 	return n
+}
+
+func (a *Archive) mac(purpose string, content []byte) []byte {
+	mac := hmac.New(sha256.New, a.macKey)
+	mac.Write([]byte(purpose))
+	mac.Write(content)
+	return mac.Sum(nil)
 }
 
 func (n name) kind() kind    { return kind(n[0] - stripe.FirstLedgerByte) }
 func (n name) index() uint64 { return binary.BigEndian.Uint64(n[:]) << 8 >> 16 }
-func (n name) mark() mark    { return mark{n.index(), [4]byte(n[9:])} }
+func (n name) mark() mark    { return mark{n.index(), [3]byte(n[9:])} }
 func (n name) last() uint64  { return n.index() + uint64(binary.BigEndian.Uint16(n[7:])) }
 
 func (n name) String() string {
@@ -156,7 +172,11 @@ func (a *Archive) list(ctx context.Context) (l listing, _ error) {
 		return l, fmt.Errorf("list the archive: %w", err)
 	}
 	for _, stored := range found.All {
-		switch f := (file{name(stored.Ref.ID.Blob()), stored}); f.kind() {
+		f := file{name(stored.Ref.ID.Blob()), stored}
+		if !f.Sure && f.name != a.signed(f.name) {
+			continue
+		}
+		switch f.kind() {
 		case segmentKind, mergedKind:
 			l.segments = append(l.segments, f)
 		case checkpointKind:

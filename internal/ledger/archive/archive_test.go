@@ -294,7 +294,9 @@ func TestOneNodesWordNeitherBlocksARestoreNorDeletesAnything(t *testing.T) {
 	w.edit(func(files map[stripe.Blob]ledgertest.Stored) {
 		for k := range pieceKind + 2 {
 			for index := range uint64(100) {
-				files[stripe.Blob(newName(k, mark{index: index}, 1000))] = ledgertest.Stored{Content: []byte("made up"), Torn: true}
+				n := w.newName(k, mark{index: index}, 1000)
+				n[15] += byte(index % 2) // the others are of writes that failed
+				files[stripe.Blob(n)] = ledgertest.Stored{Content: []byte("made up"), Torn: true}
 			}
 		}
 	})
@@ -426,7 +428,7 @@ func TestAFileOfALaterReleaseStopsARestore(t *testing.T) {
 	w := newWorld(t, 11)
 	w.grow(1)
 	w.edit(func(files map[stripe.Blob]ledgertest.Stored) {
-		files[stripe.Blob(newName(pieceKind+1, mark{}, 0))] = ledgertest.Stored{Content: []byte("new")}
+		files[stripe.Blob(w.newName(pieceKind+1, mark{}, 0))] = ledgertest.Stored{Content: []byte("new")}
 	})
 	if w.restore() == nil {
 		t.Error("it succeeds")

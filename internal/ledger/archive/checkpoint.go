@@ -2,9 +2,6 @@ package archive
 
 import (
 	"context"
-	"crypto/hmac"
-	"crypto/rand"
-	"crypto/sha256"
 	"errors"
 	"io"
 
@@ -76,7 +73,7 @@ func (a *Archive) Checkpoint(
 	if err != nil {
 		return err
 	}
-	return a.put(ctx, newName(checkpointKind, markOf(at), 0), c)
+	return a.put(ctx, a.newName(checkpointKind, markOf(at), 0), c)
 }
 
 // reusable gives the pieces of the last checkpoint that are as good as new ones. Any other may be about to be pruned.
@@ -102,14 +99,10 @@ func (a *Archive) putPieces(ctx context.Context, in io.Reader, index uint64, sto
 		if len(content) == 0 || err != nil {
 			return pieces, err
 		}
-		mac := hmac.New(sha256.New, a.macKey)
-		mac.Write(content)
-		sum := consensus.Hash(mac.Sum(nil))
+		sum := consensus.Hash(a.mac("part", content))
 		p, found := stored[sum]
 		if !found {
-			at := mark{index: index}
-			rand.Read(at.hash[:])
-			p = piece{newName(pieceKind, at, 0), sum}
+			p = piece{a.newName(pieceKind, mark{index: index}, 0), sum}
 			if err := a.put(ctx, p.Name, content); err != nil {
 				return nil, err
 			}

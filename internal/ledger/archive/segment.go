@@ -63,7 +63,7 @@ func (a *Archive) putSegment(ctx context.Context, k kind, s segment) error {
 		}
 		before = e.Position
 	}
-	return a.put(ctx, newName(k, markOf(s.After), len(s.Entries)), stored)
+	return a.put(ctx, a.newName(k, markOf(s.After), len(s.Entries)), stored)
 }
 
 func (a *Archive) getSegment(ctx context.Context, f file) (segment, error) {
