@@ -125,11 +125,13 @@ func TestWhatEachReleaseStoredIsRead(t *testing.T) {
 	for _, version := range release.Published {
 		file := releases + version + ".tar.xz"
 		t.Run(filepath.Base(file), func(t *testing.T) { readRelease(t, file) })
+		t.Run(filepath.Base(file)+" on ledgers", func(t *testing.T) { migrateRelease(t, file) })
+		t.Run(filepath.Base(file)+" from its backup", func(t *testing.T) { migrateBackup(t, file) })
 	}
 }
 
 // startOn starts a lab of this release on the disks in a recording, and gives the version of the topology that those ran.
-func startOn(t *testing.T, file string) (c *labtest.Cluster, was topology.Version) {
+func startOn(t *testing.T, file string, flags ...string) (c *labtest.Cluster, was topology.Version) {
 	c = labtest.StartIn(t, func(dir string) {
 		run(t, "tar", "--extract", "--no-same-owner", "--file", file, "--directory", dir)
 		cluster, err := edition.Read(pki.Folder(filepath.Join(dir, "public")))
@@ -146,13 +148,13 @@ func startOn(t *testing.T, file string) (c *labtest.Cluster, was topology.Versio
 				t.Fatal(err)
 			}
 		}
-	})
+	}, flags...)
 	return c, was
 }
 
-func readRelease(t *testing.T, file string) {
-	var has contents
-	c, version := startOn(t, file)
+// openRelease starts a lab on a recording. check demands all that the recording holds.
+func openRelease(t *testing.T, file, catalog string) (c *labtest.Cluster, has contents, check func()) {
+	c, version := startOn(t, file, "--catalog", catalog)
 	text, _ := os.ReadFile(filepath.Join(c.Dir, "contents.json"))
 	if err := json.Unmarshal(text, &has); err != nil || version != has.Topology {
 		t.Fatalf("its topology is not version %d: %v", has.Topology, err)
@@ -160,8 +162,8 @@ func readRelease(t *testing.T, file string) {
 	c.Stored = has.Objects
 	keyed := fixture.ClientOf(c, labtest.Bucket, load.Credentials{AccessKey: has.Key.ID, SecretKey: has.Key.Secret})
 	once := fixture.ClientOf(c, writeOnceBucket, load.Credentials{})
-	defer load.Clients{keyed, once}.Close()
-	check := func() {
+	t.Cleanup(load.Clients{keyed, once}.Close)
+	return c, has, func() {
 		t.Helper()
 		fixture.AwaitWrites(t, c)
 		c.Verify(c.Clients)
@@ -184,6 +186,32 @@ func readRelease(t *testing.T, file string) {
 			t.Errorf("a browser with no key gets %s, %v", answer.Status, answer.Header)
 		}
 	}
+}
+
+func migrateRelease(t *testing.T, file string) {
+	c, has, check := openRelease(t, file, "ledger")
+	check()
+	c.Await("the ledgers count every object", func(s *report.Status) bool { return s.Healthy && s.Metadata[1].Objects == int64(len(has.Objects)+1) })
+	c.Lab("destroy", fixture.Metadata(c)...)
+	c.Lab("start", fixture.Metadata(c)...)
+	fixture.RestoreMetadata(c)
+	check()
+}
+
+func migrateBackup(t *testing.T, file string) {
+	c, _, check := openRelease(t, file, "etcd")
+	c.Lab("destroy", fixture.Metadata(c)...)
+	c.Lab("down")
+	if _, err := c.Try("lab", "up", "--catalog", "ledger"); err == nil {
+		t.Fatal("a lab with no catalog has come up")
+	}
+	c.Run("migrate", filepath.Join(c.Dir, "backup"))
+	c.Lab("up")
+	check()
+}
+
+func readRelease(t *testing.T, file string) {
+	c, has, check := openRelease(t, file, "etcd")
 	check()
 	// Repair would hide a disk that could not be read. But the healers compare the disks while the deleted object and old verdicts are
 	// being freed and the probes written, and may rightly rebuild one of those. No coded object that is stored has fragments as small.
