@@ -16,7 +16,7 @@ type migrateCmd struct {
 	File string `arg:"" optional:"" help:"A backup to take, if the catalog's etcd groups were lost." type:"existingfile"`
 	// AcceptLoss lets a migration take a catalog that is in doubt. It is off because acknowledged changes may be missing from that. Use
 	// it only if the old release cannot restore the groups. There is no gain to measure. See journal/ledger-archive.md.
-	AcceptLoss bool `help:"Take groups that may have gone back in time, or a backup without its S3 keys."`
+	AcceptLoss bool `help:"Take groups that may have gone back in time, or a backup, which lacks all later changes."`
 	clusterFlags
 }
 
@@ -24,7 +24,7 @@ func (*migrateCmd) Help() string {
 	return "Add `ledgers` to the cluster file first, and change nothing else. The nodes, the healers, a gateway and the etcd members must be running. " +
 		"It applies the file, closes the catalog's groups, and stores their rows on the nodes, where the ledgers find them. " +
 		"Clients get 503 from then until the ledgers serve. It may be broken off and run again. See docs/recovery.md.\n\n" +
-		example("regrow migrate", "regrow migrate /backups/regrow-2027-01-04")
+		example("regrow migrate", "regrow migrate /backups/regrow-2027-01-04 --accept-loss")
 }
 
 func (c *migrateCmd) Run(ctx context.Context) error {

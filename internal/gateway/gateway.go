@@ -109,7 +109,7 @@ func New(c Config) *Gateway {
 		})
 	}
 	g.archive = archiveFor(pace.Foreground)
-	if c.Cluster().OnLedgers() {
+	if c.Groups[1].OnLedgers() {
 		g.S3.LogRoom = g.archive.AwaitRoom
 	} else {
 		g.S3.Catalog.RequireToken(g.watcher.Current)

@@ -33,7 +33,7 @@ func (g *Gateway) newJobs() *jobs.Runner {
 	fixed := func(r jobs.Rate) func() jobs.Rate { return func() jobs.Rate { return r } }
 	founded := func() bool { return g.Map.Snapshot().Founded() }
 	inEtcd := func() bool { return founded() && !g.Cluster().OnLedgers() }
-	onLedgers := func() bool { return founded() && g.Cluster().OnLedgers() }
+	onLedgers := func() bool { return founded() && g.Groups[1].OnLedgers() }
 	pruneRate := jobs.Rate{Least: retryPruneAfter, Most: pruneEvery, BetweenPasses: pruneEvery}
 	return &jobs.Runner{
 		Self: g.Self.Name, Answers: g.relay.Answers, Records: g.Map.Records(), Now: g.clock.Now, Log: g.Log,

@@ -25,7 +25,7 @@ func (g *Gateway) metadata() backup.Source {
 
 // examineGroups tries the map's group and each of the catalog's. Ledgers make one entry for all of those, and their log's group another.
 func (g *Gateway) examineGroups(ctx context.Context) []report.Group {
-	if !g.Cluster().OnLedgers() {
+	if !g.Groups[1].OnLedgers() {
 		return g.examineEach(ctx, len(g.Groups))
 	}
 	var log report.Group

@@ -138,7 +138,7 @@ func condemn(c Config) error {
 
 // replace puts the archive's checkpoint in the place of the log and the store. Those stay until it has been loaded.
 func replace(ctx context.Context, c Config, survey *archive.Survey) error {
-	if survey.End().Index == 0 && !survey.NewCluster {
+	if !survey.Begun() && !survey.NewCluster {
 		return ErrNoLog
 	}
 	for _, step := range []func() error{
@@ -178,7 +178,7 @@ func catchUp(ctx context.Context, c Config, survey *archive.Survey, replaced boo
 		return err
 	}
 	switch empty := l.log.End().Index == 0; {
-	case empty && survey.End().Index == 0 && !survey.NewCluster:
+	case empty && !survey.Begun() && !survey.NewCluster:
 		return ErrNoLog
 	case empty && survey.Checkpointed() > 0 && !replaced:
 		return fmt.Errorf("%w: it is empty", errUnusable)

@@ -47,6 +47,9 @@ func connectLedgers(c *topology.Cluster, g *topology.Group, from topology.SiteID
 	return conn, nil
 }
 
+// OnLedgers says what this reaches. The topology may have changed since.
+func (c *Conn) OnLedgers() bool { return c.log != nil }
+
 // ExamineLog is Examine for the group that orders the ledgers' log, in which only they may try a write.
 func (c *Conn) ExamineLog(ctx context.Context) report.Group {
 	g, led := c.log.survey(ctx)

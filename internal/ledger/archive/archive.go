@@ -196,7 +196,13 @@ func (a *Archive) list(ctx context.Context) (l listing, _ error) {
 }
 
 func byIndex(a, b file) int {
-	return cmp.Or(cmp.Compare(a.index(), b.index()), cmp.Compare(a.last(), b.last()), a.Ref.ID.Compare(b.Ref.ID))
+	rank := func(f file) int {
+		if f.Whole {
+			return 1
+		}
+		return 0
+	}
+	return cmp.Or(cmp.Compare(a.index(), b.index()), cmp.Compare(a.last(), b.last()), rank(a)-rank(b), a.Ref.ID.Compare(b.Ref.ID))
 }
 
 func those(files []file, test func(file) bool) []file {

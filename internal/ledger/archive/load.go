@@ -17,14 +17,26 @@ import (
 
 const longestPause = 30 * time.Second
 
-// Checkpointed is the index of the newest checkpoint that is Sure, or zero.
+// Begun says that the archive has a log to go on from: a segment, or a first checkpoint that was stored in full.
+func (s *Survey) Begun() bool {
+	return s.End().Index > 0 && (len(s.files.segments) > 0 || slices.ContainsFunc(s.files.checkpoints, isWhole))
+}
+
+// Checkpointed is the index of the newest checkpoint, or zero.
 func (s *Survey) Checkpointed() (index uint64) {
-	for _, f := range s.files.checkpoints {
-		if f.Sure {
-			index = f.index()
-		}
+	for _, f := range those(s.files.checkpoints, s.mayLeadOn) {
+		index = f.index()
 	}
 	return index
+}
+
+// mayLeadOn is false for a first checkpoint that another has replaced before any ledger began.
+func (s *Survey) mayLeadOn(c file) bool {
+	if c.index() >= s.Anchor.Index {
+		return c.mark() == markOf(s.Anchor)
+	}
+	next := those(s.files.segments, func(f file) bool { return f.index() == c.index() })
+	return len(next) == 0 || slices.ContainsFunc(next, func(f file) bool { return f.mark() == c.mark() })
 }
 
 // Load replaces a folder with a durable store: the newest checkpoint that can be read, or an empty one if the log reaches
@@ -33,7 +45,7 @@ func (s *Survey) Load(ctx context.Context, fs vfs.FS, dir string, log *slog.Logg
 	l := loader{s.archive, fs, dir, log, byName(s.files.pieces)}
 	failures, unsure := errors.New("the archive has no checkpoint that can be read, and its log does not reach back to the start"), 0
 	for _, f := range slices.Backward(s.files.checkpoints) {
-		if f.index() >= s.Anchor.Index && f.mark() != markOf(s.Anchor) || !f.Sure && unsure == mostUnsure {
+		if !s.mayLeadOn(f) || !f.Sure && unsure == mostUnsure {
 			continue
 		} else if !f.Sure {
 			unsure++

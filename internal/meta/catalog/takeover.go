@@ -165,16 +165,16 @@ func (e Entry) Rows() (rows []*mvccpb.KeyValue) {
 }
 
 // ReleaseRows gives those that log some of a group's stripes as released.
-func ReleaseRows(g stripe.Group, refs []stripe.Ref, now time.Time) (rows []*mvccpb.KeyValue) {
+func ReleaseRows(g stripe.Group, refs []stripe.Ref, at time.Time) (rows []*mvccpb.KeyValue) {
 	for some := range slices.Chunk(refs, maxLogged) {
-		rows = append(rows, firstRow(blobKey(logSpace, stripe.NewBlob(g, now)), encode(logRecord{Refs: some})))
+		rows = append(rows, firstRow(blobKey(logSpace, stripe.MakeBlob(g, at, some[0].ID.Hash())), encode(logRecord{Refs: some})))
 	}
 	return rows
 }
 
-// HeadRows gives a group's other rows. A backup has no tombstones, so a floor refuses the writes that began before now.
-func HeadRows(g, of int, buckets []Bucket, keys []*AccessKey, now time.Time) []*mvccpb.KeyValue {
-	rows := []*mvccpb.KeyValue{firstRow(stampKey, encode(stampRecord{g, of})), firstRow(timeKey(floorSpace, now), "")}
+// HeadRows gives a group's other rows. A backup has no tombstones, so a floor refuses the writes that began before it.
+func HeadRows(g, of int, buckets []Bucket, keys []*AccessKey, began time.Time) []*mvccpb.KeyValue {
+	rows := []*mvccpb.KeyValue{firstRow(stampKey, encode(stampRecord{g, of})), firstRow(timeKey(floorSpace, began), "")}
 	for _, b := range buckets {
 		record := bucketRecord{
 			Version: firstVersion, Born: firstVersion, State: open, Created: b.Created.UnixMilli(),

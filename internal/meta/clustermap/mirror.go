@@ -46,8 +46,8 @@ func MirrorSettings(ctx context.Context, etcd *clientv3.Client, m *Snapshot, to 
 		same := maps.Equal(was.Draining, is.Draining) && maps.Equal(was.Budgets, is.Budgets) && maps.Equal(was.Limits, is.Limits)
 		switch {
 		case was.Era < is.Era:
-			revision, err := putBack(ctx, etcd, was, is)
-			was.Era, was.Revision = is.Era, revision
+			revision, err := putBack(ctx, etcd, was, m)
+			was.Era, was.Revision = is.Era, revision-1 // so that the map of that revision is copied next, and no earlier one
 			return mirrorFormat.Encode(was), err
 		case same || was.Era > is.Era || was.Revision >= is.Revision:
 			return nil, nil
@@ -56,11 +56,14 @@ func MirrorSettings(ctx context.Context, etcd *clientv3.Client, m *Snapshot, to 
 	})
 }
 
-// putBack gives the map's revision afterwards.
-func putBack(ctx context.Context, etcd *clientv3.Client, was, is mirrored) (int64, error) {
+// putBack leaves alone what has been set since the restore. It gives the map's revision afterwards.
+func putBack(ctx context.Context, etcd *clientv3.Client, was mirrored, m *Snapshot) (int64, error) {
 	ops := slices.Concat(
-		differences(drainKey, was.Draining, is.Draining), differences(budgetKey, was.Budgets, is.Budgets), differences(limitKey, was.Limits, is.Limits))
-	revision := is.Revision
+		differences(drainKey, was.Draining, m.Draining), differences(budgetKey, was.Budgets, m.budgets), differences(limitKey, was.Limits, m.Limits))
+	restored, revision := m.revisions[FenceOf(nil).EraKey()], m.Revision
+	for i, op := range ops {
+		ops[i] = clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(string(op.KeyBytes())), "<", restored)}, []clientv3.Op{op}, nil)
+	}
 	for batch := range slices.Chunk(ops, maxBatch) {
 		done, err := commit(ctx, etcd, unfenced(etcd), batch...)
 		if err != nil {

@@ -90,7 +90,7 @@ func (all *groups) check(ctx context.Context) error {
 		if stamped, err := g.Stamped(ctx); err != nil {
 			return err
 		} else if !stamped {
-			return errors.New("it is empty. Restore it with the release that stored it, which loses nothing, or name a backup")
+			return errors.New("it is empty. Restore it first, with the release that stored it")
 		}
 		if marked, err := g.KV.Get(ctx, movedKey); err != nil {
 			return err

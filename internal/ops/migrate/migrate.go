@@ -48,7 +48,7 @@ type Options struct {
 	Change admin.Change
 	// Backup is a file to take in the place of groups that are empty.
 	Backup string
-	// AcceptLoss takes groups that may be behind the nodes, and a backup whose S3 keys cannot be decrypted.
+	// AcceptLoss takes groups that may be behind the nodes, or a backup.
 	AcceptLoss bool
 	// Dir is a folder for the store, which is removed.
 	Dir      string
@@ -76,8 +76,11 @@ type source interface {
 // Run returns once the ledgers can start.
 func Run(ctx context.Context, client *admin.Client, o Options) (report *Report, err error) {
 	report = new(Report)
-	if o.Backup != "" { // the map was most likely lost with the catalog
-		err = client.WithMetadata(ctx, func(c recovery.Cluster) error { return recovery.RestoreMap(ctx, c, o.AcceptLoss, o.Progress) })
+	if o.Backup != "" && !o.AcceptLoss {
+		return nil, errors.New("a backup lacks all that was written, replaced or deleted after it, and a migration gives that up for good. " +
+			"To lose nothing, run `regrow restore` with the file first, and then `regrow migrate` with none. Or add --accept-loss")
+	} else if o.Backup != "" { // the map was most likely lost with the catalog
+		err = client.WithMetadata(ctx, func(c recovery.Cluster) error { return recovery.RestoreMap(ctx, c, o.Progress) })
 	}
 	if err != nil {
 		return nil, err
@@ -92,7 +95,7 @@ func Run(ctx context.Context, client *admin.Client, o Options) (report *Report, 
 			survey, err := c.Survey(ctx)
 			if err != nil {
 				return fmt.Errorf("%w; the nodes and a gateway must be running", err)
-			} else if report.Done = survey.End().Index > 0 || survey.NewCluster; report.Done {
+			} else if report.Done = survey.Begun() || survey.NewCluster; report.Done {
 				return old.markMoved(ctx)
 			}
 		}

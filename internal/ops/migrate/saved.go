@@ -44,8 +44,8 @@ func (s *saved) open(use func(*backup.File) error) error {
 	if h, c := b.Header, s.old.File; h.Cluster != c.Name || h.Groups != len(c.Groups)-1 {
 		return fmt.Errorf("the backup is of cluster %q with %d catalog groups, not of %q with %d", h.Cluster, h.Groups, c.Name, len(c.Groups)-1)
 	}
-	if err := b.Header.DecryptKeys(s.old.RootSecret); err != nil && !s.old.acceptLoss {
-		return fmt.Errorf("%w. Put back the root key that was in use when the backup was taken, or add --accept-loss to go on without them", err)
+	if err := b.Header.DecryptKeys(s.old.RootSecret); err != nil {
+		s.report.Warnings = []string{err.Error() + ", so they are left out"}
 	}
 	return use(b)
 }
@@ -76,7 +76,7 @@ func (s *saved) check(ctx context.Context) error {
 
 func (s *saved) read(ctx context.Context, take func(stripe.Group, []*mvccpb.KeyValue) error) (int64, error) {
 	return -1, s.open(func(b *backup.File) error {
-		h, now, buckets := b.Header, time.Now(), make(map[string]catalog.Bucket)
+		h, buckets := b.Header, make(map[string]catalog.Bucket)
 		for _, bucket := range h.Buckets {
 			if !slices.Contains(h.Ended, bucket.Name) {
 				buckets[bucket.Name] = bucket
@@ -85,7 +85,7 @@ func (s *saved) read(ctx context.Context, take func(stripe.Group, []*mvccpb.KeyV
 		for g := range stripe.Group(h.Groups) {
 			var page []*mvccpb.KeyValue
 			err := b.Read(g, func(i backup.Item) (err error) {
-				if page = append(page, catalog.ReleaseRows(g, i.Released, now)...); i.Entry != nil {
+				if page = append(page, catalog.ReleaseRows(g, i.Released, h.Began)...); i.Entry != nil {
 					page = append(page, i.Entry.Rows()...)
 					if _, known := buckets[i.Entry.Bucket]; !known { // it was made while the backup ran
 						buckets[i.Entry.Bucket] = catalog.Bucket{Name: i.Entry.Bucket, Created: h.Began, Guessed: true, Unconfirmed: true}
@@ -103,7 +103,7 @@ func (s *saved) read(ctx context.Context, take func(stripe.Group, []*mvccpb.KeyV
 		all := slices.Collect(maps.Values(buckets))
 		s.restrict(ctx, h, all)
 		for g := range h.Groups {
-			if err := take(stripe.Group(g), catalog.HeadRows(g, h.Groups, all, h.AccessKeys, now)); err != nil {
+			if err := take(stripe.Group(g), catalog.HeadRows(g, h.Groups, all, h.AccessKeys, h.Began)); err != nil {
 				return err
 			}
 		}

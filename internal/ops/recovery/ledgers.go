@@ -46,7 +46,7 @@ func restoreOnLedgers(ctx context.Context, c Cluster, o Options) (*Report, error
 	} else if err != nil {
 		return report, fmt.Errorf("the ledgers cannot start: %w", err)
 	}
-	if report.LogEntries = survey.End().Index; report.LogEntries == 0 {
+	if report.LogEntries = survey.End().Index; !survey.Begun() {
 		return report, errors.New("the nodes hold no log of the catalog; if that was in etcd until now, run `regrow migrate`")
 	} else if o.DryRun {
 		return report, nil

@@ -26,11 +26,11 @@ type remap struct {
 }
 
 // RestoreMap rebuilds the cluster map if it is empty or behind the nodes.
-func RestoreMap(ctx context.Context, c Cluster, acceptLoss bool, progress Progress) (err error) {
+func RestoreMap(ctx context.Context, c Cluster, progress Progress) (err error) {
 	if c.File, err = c.Latest(ctx); err != nil {
 		return err
 	}
-	return remap{c, Options{AcceptLoss: acceptLoss, Progress: progress}, new(Report)}.run(ctx)
+	return remap{c, Options{Progress: progress}, new(Report)}.run(ctx)
 }
 
 // run rebuilds the map if it is empty or behind the nodes, or is named.

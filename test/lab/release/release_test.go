@@ -205,7 +205,7 @@ func migrateBackup(t *testing.T, file string) {
 	if _, err := c.Try("lab", "up", "--catalog", "ledger"); err == nil {
 		t.Fatal("a lab with no catalog has come up")
 	}
-	c.Run("migrate", filepath.Join(c.Dir, "backup"))
+	c.Run("migrate", filepath.Join(c.Dir, "backup"), "--accept-loss")
 	c.Lab("up")
 	check()
 }

@@ -94,20 +94,23 @@ func TestAMigrationFromABackupWidensNoAccess(t *testing.T) {
 		fixture.EditCatalog(c, func(cat *catalog.Catalog) error { return cat.RevokeAccessKey(t.Context(), key.ID) })
 		time.Sleep(20 * time.Second)
 		c.Must(c.Sim.AddLedgers())
-		if _, err := tryMigrate(t.Context(), c, migrate.Options{Backup: file}); !strings.Contains(fmt.Sprint(err), "still has its catalog") {
+		if _, err := tryMigrate(t.Context(), c, migrate.Options{Backup: file, AcceptLoss: true}); !strings.Contains(fmt.Sprint(err), "still has its catalog") {
 			t.Errorf("beside the groups a backup gets %v", err)
 		}
 		fixture.EraseMembers(c, "")
+		if _, err := tryMigrate(t.Context(), c, migrate.Options{Backup: file}); !strings.Contains(fmt.Sprint(err), "--accept-loss") {
+			t.Errorf("a backup is taken unasked, or gets %v", err)
+		}
 		whole, err := os.ReadFile(file)
 		c.Must(err)
 		whole[len(whole)/4] ^= 1
 		c.Must(os.WriteFile(file+"-damaged", whole, 0o600))
-		for name, why := range map[string]string{file + "-damaged": "damaged", "": "it is empty"} {
-			if _, err := tryMigrate(t.Context(), c, migrate.Options{Backup: name}); !strings.Contains(fmt.Sprint(err), why) && !strings.Contains(fmt.Sprint(err), "regrow restore") {
-				t.Errorf("%q gets %v", name, err)
+		for _, refused := range []struct{ file, why string }{{file + "-damaged", "damaged"}, {"", "it is empty"}} {
+			if _, err := tryMigrate(t.Context(), c, migrate.Options{Backup: refused.file, AcceptLoss: true}); !strings.Contains(fmt.Sprint(err), refused.why) {
+				t.Errorf("%q gets %v", refused.file, err)
 			}
 		}
-		r, err := tryMigrate(t.Context(), c, migrate.Options{Backup: file})
+		r, err := tryMigrate(t.Context(), c, migrate.Options{Backup: file, AcceptLoss: true})
 		if err != nil || int(r.Objects) != len(c.Stored) {
 			t.Fatalf("%+v, %v", r, err)
 		}
