@@ -122,11 +122,17 @@ func TestWhatEachReleaseStoredIsRead(t *testing.T) {
 		return
 	}
 	t.Parallel()
+	// A recording has its addresses, so each of these ends before the next lab starts on it.
+	for name, test := range map[string]func(*testing.T, string){"on ledgers": migrateRelease, "from its backup": migrateBackup} {
+		t.Run(name, func(t *testing.T) {
+			for _, version := range release.Published {
+				t.Run(version, func(t *testing.T) { test(t, releases+version+".tar.xz") })
+			}
+		})
+	}
 	for _, version := range release.Published {
 		file := releases + version + ".tar.xz"
 		t.Run(filepath.Base(file), func(t *testing.T) { readRelease(t, file) })
-		t.Run(filepath.Base(file)+" on ledgers", func(t *testing.T) { migrateRelease(t, file) })
-		t.Run(filepath.Base(file)+" from its backup", func(t *testing.T) { migrateBackup(t, file) })
 	}
 }
 
@@ -189,9 +195,12 @@ func openRelease(t *testing.T, file, catalog string) (c *labtest.Cluster, has co
 }
 
 func migrateRelease(t *testing.T, file string) {
-	c, has, check := openRelease(t, file, "ledger")
+	c, _, check := openRelease(t, file, "ledger")
 	check()
-	c.Await("the ledgers count every object", func(s *report.Status) bool { return s.Healthy && s.Metadata[1].Objects == int64(len(has.Objects)+1) })
+	listed, err := c.Clients[0].List(t.Context(), "")
+	if ledgers := c.Healed().Metadata[1]; err != nil || !ledgers.Ledgers || ledgers.Objects != int64(len(listed)+1) { // with the write-once one
+		t.Errorf("%d objects are listed (%v), and the status has %+v", len(listed), err, ledgers)
+	}
 	c.Lab("destroy", fixture.Metadata(c)...)
 	c.Lab("start", fixture.Metadata(c)...)
 	fixture.RestoreMetadata(c)

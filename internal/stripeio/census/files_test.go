@@ -1,0 +1,83 @@
+package census
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+)
+
+// Each story has a letter for each of a volume's twelve copies, three to a site: its node has the file (h), lacks it (-), is
+// silent (s), lacks it on a new disk (n), or says that it has every position (l).
+func TestHowMuchAListOfFilesIsWorth(t *testing.T) {
+	for story, want := range map[string]string{
+		"hhhhhhhhhhhh": "whole",
+		"ssshshhshhhh": "whole",
+		"hhhhhhhhhhh-": "whole",
+		"hhhhhhhhhh--": "sure",
+		"sssssshsshss": "sure",
+		"hhh---------": "listed",
+		"l-----------": "listed",
+		"------------": "absent",
+		"sssssssss---": "unknown",
+		"ssssssnnn---": "unknown",
+		"sssssssssshh": "unknown",
+	} {
+		c := &topology.Cluster{Profile: "local", PerSite: 10, CopiesUpTo: 1}
+		v := &volume.Volume{ID: 1, Shape: c.Shape(4).Copies()}
+		m := Layout{Volumes: map[volume.ID]*volume.Volume{1: v}, Next: 2, Disks: map[topology.NodeID]uint32{}}
+		for site := range topology.SiteID(4) {
+			c.Sites, v.Sites = append(c.Sites, &topology.Site{ID: site}), append(v.Sites, site)
+			for range 3 {
+				id := topology.NodeID(len(v.Nodes) + 1)
+				c.Sites[site].Nodes = append(c.Sites[site].Nodes, &topology.Process{Name: fmt.Sprint(id), ID: id, Site: site, Role: topology.Node})
+				v.Nodes, m.Disks[id] = append(v.Nodes, id), 7
+			}
+		}
+		c.Index()
+		file := []stripe.Entry{{ID: stripe.Blob{stripe.FirstLedgerByte}.Stripe(stripe.FirstVerdict), Length: 960}}
+		ask := func(_ context.Context, n *topology.Process) (*protocol.FilesOfNode, error) {
+			own, answer := code.Position(slices.Index(v.Nodes, n.ID)), &protocol.FilesOfNode{Disk: 7}
+			for p := range v.Everywhere().All() {
+				if story[own] == 'l' || story[own] == 'h' && p == own {
+					answer.Slots = append(answer.Slots, protocol.FilesOfSlot{Slot: v.Slot(p), Files: file})
+				}
+			}
+			if story[own] == 'n' {
+				answer.Disk++
+			} else if story[own] == 's' {
+				return nil, errors.New("silent")
+			}
+			return answer, nil
+		}
+		said := make(map[topology.SiteID]protocol.FilesOfSite)
+		for _, site := range c.Sites {
+			said[site.ID] = SiteFiles(t.Context(), site, m, ask)
+		}
+		got := "listed"
+		switch files, err := Files(c, m, said, 4); {
+		case err != nil:
+			got = "unknown"
+		case len(files) == 0:
+			got = "absent"
+		case files[0].Whole:
+			got = "whole"
+		case files[0].Sure:
+			got = "sure"
+		}
+		if got != want {
+			t.Errorf("%s: it is %s, want %s", story, got, want)
+		}
+		m.Volumes, m.Next = nil, 1
+		if _, err := Files(c, m, said, 4); want == "whole" && err == nil {
+			t.Errorf("%s: a map from before the volume is believed", story)
+		}
+	}
+}
