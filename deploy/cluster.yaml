@@ -16,6 +16,7 @@ profile: local           # the code for new writes; `regrow plan` compares them 
 fragments_per_site: 10   # of each stripe (default)
 local_parities: 2        # that profile local adds to those, and so the losses that a site repairs by itself (default)
 # fragments_per_word: 5  # with 5 or 2, a range of a lost site reads 15 or 6 disks, not 30, but any 8 or 6 may be lost, not 10 (default: all)
+placement: spread        # of a stripe over a site's racks, or "pairs": two fragments in each of six; `regrow plan` compares them (default)
 copies_up_to: 128KiB     # objects up to this size are kept as 12 or more whole copies; 0 codes them all (default)
 
 repair_share: 0.5        # of each link's rate, until `regrow repair limit --links` says otherwise (default)

@@ -48,6 +48,8 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [repair-protocol](repair-protocol.md) | A dead node, a restart, rot, a drain and rebalancing are all one kind of job. |
 | [healer-core](healer-core.md) | Every decision about repair is made by a state machine that does no I/O. |
 | [placement](placement.md) | One score chooses nodes for new volumes, for repair and for rebalancing. |
+| [pairs](pairs.md) | Two fragments in each of six racks is a setting, and spread the default. |
+| [machines](machines.md) | Within a rack, a volume is spread over the machines. |
 | [one-bad-stripe](one-bad-stripe.md) | A stripe that cannot be rebuilt is recorded, and the rest of its volume is repaired. |
 | [empty-witnesses](empty-witnesses.md) | A node's list of stripes says which disk it came from, so that a new, empty disk cannot outvote absent ones. |
 | [slow-writes-and-bad-entries](slow-writes-and-bad-entries.md) | Repair rebuilds the stripes of uploads that are still running, and survives malformed entries. |
@@ -65,13 +67,15 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [node-state](node-state.md) | One struct holds the facts about a node, from its disk to the status. Its one word is only for display. |
 | [busy-or-sick](busy-or-sick.md) | A node is judged beside its peers, so that overload is not taken for failure. |
 | [late-or-gone](late-or-gone.md) | The more bytes a call would have to send again, the longer it waits for a late peer. |
-| [weak-disk](weak-disk.md) | Repair spares a slow disk. It goes round it over the links only at a price that the operator sets. |
+| [order-of-jobs](order-of-jobs.md) | Jobs begin so that disks end together, and repair uses all of its memory. |
+| [weak-disk](weak-disk.md) | A slow disk is drained when it is found, and repair spares it meanwhile. It goes round it over the links only at a price that the operator sets. |
 
 ## A node's disk
 
 | entry | decision |
 |---|---|
 | [store](store.md) | Fragments are appended to a log, and the index can be rebuilt from it. |
+| [relays](relays.md) | The survivors take turns to add up a lost site's shares, so that nine links carry them and not three. |
 | [streaming](streaming.md) | Each slot has its own files, and repair reads them in long runs. |
 | [time-that-clients-leave](time-that-clients-leave.md) | Longer runs and reused buffers let repair use the disk time that clients leave. |
 | [slowest-reads](slowest-reads.md) | What the slowest reads wait for during a heal, and which of those waits were removed. |

@@ -42,6 +42,7 @@ var (
 		{"fragments_per_word", live, func(c *Cluster) any { return c.fragmentsPerWord() }},
 		{"fragments_per_site", live, func(c *Cluster) any { return c.PerSite }},
 		{"local_parities", live, func(c *Cluster) any { return code.UsualParities + c.Extra }},
+		{"placement", live, func(c *Cluster) any { return c.Placement }},
 		{"copies_up_to", live, func(c *Cluster) any { return size(c.CopiesUpTo) }},
 		{"repair_share", live, func(c *Cluster) any { return c.RepairShare }},
 		{"hour_worth", live, func(c *Cluster) any { return c.HourWorth }},
