@@ -26,6 +26,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/backup"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/control/clock"
+	"github.com/regrow-archive/regrow/internal/ledger/archive"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
@@ -33,6 +34,7 @@ import (
 // Cluster is how an operator reaches a cluster.
 type Cluster struct {
 	File    *topology.Cluster
+	Site    topology.SiteID // from which the map answers
 	Map     *clientv3.Client
 	Catalog *catalog.Catalog
 	Via     func(topology.SiteID) *wire.Client
@@ -41,6 +43,8 @@ type Cluster struct {
 	Wall   clock.Wall // optional: stands for this machine's clock
 
 	RootSecret backup.RootSecret
+	// Archive has the ledgers' log and checkpoints.
+	Archive func() (*archive.Archive, error)
 }
 
 // clock goes by the gateways' clocks if enough of them run, and otherwise by this machine's.
