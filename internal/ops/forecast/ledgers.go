@@ -8,7 +8,7 @@ import (
 // What an object takes on each ledger's SSD, as measured in journal/ledger-role.md and rounded up.
 const (
 	ledgerBytesWhole   = 170 // if it came in one PUT
-	ledgerBytesInParts = 400 // if it came in eight parts, as a large one is taken to have
+	ledgerBytesInParts = 280 // if it came in eight parts, as a large one is taken to have
 )
 
 // Ledgers is how the workload's objects fit the cluster's ledgers.
