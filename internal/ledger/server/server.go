@@ -9,7 +9,6 @@ package server
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"net"
 
@@ -39,7 +38,8 @@ type Config struct {
 	SetHealth func(check func() error)
 	Log       *slog.Logger
 
-	Export func(func() metrics.Ledger)
+	Export     func(func() metrics.Ledger)
+	ArchiveKey []byte
 }
 
 type server struct {
@@ -69,12 +69,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	}
 	defer s.etcd.Close()
 	s.etcd.Follow(c.Cluster)
-	if s.ledger, err = ledger.Open(s.ledgerConfig(cluster)); err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, s.ledger.Close()) }()
-	c.SetHealth(s.health)
-	return s.serve(ctx)
+	return s.keep(ctx, s.ledgerConfig(cluster))
 }
 
 func (s *server) ledgerConfig(c *topology.Cluster) ledger.Config {
@@ -83,9 +78,7 @@ func (s *server) ledgerConfig(c *topology.Cluster) ledger.Config {
 		Etcd: s.etcd.Raw(), KeyPrefix: c.Name + "/", SharedEtcd: len(c.LogGroup().Endpoints) > 0,
 		Store: kv.Options{CacheBytes: c.Ledgers.CacheBytes(), HistoryBytes: c.Ledgers.HistoryBytes()},
 	}
-	for _, p := range c.Ledgers.Members {
-		config.Voters = append(config.Voters, IDOf(p))
-	}
+	config.Voters = Voters(c)
 	for g := range stripe.Group(len(c.Groups) - 1) {
 		for _, prefix := range catalog.BusiestSpaces() {
 			config.Store.Resident = append(config.Store.Resident, meta.LedgerNamespace(g)+prefix)
@@ -110,5 +103,6 @@ func (s *server) serve(ctx context.Context) error {
 	jobs.Go(func() error { return calls.Serve(ctx, inside, s.Identity, s.Log) })
 	jobs.Go(func() error { return s.serveCatalog(ctx, clients) })
 	jobs.Go(func() error { return s.watchVitals(ctx) })
+	jobs.Go(func() error { return s.followVoters(ctx) })
 	return jobs.Wait()
 }
