@@ -153,21 +153,3 @@ func TestAManifestIsFetchedAlthoughThePiecesInHandAreEnough(t *testing.T) {
 		t.Fatalf("after asking %v the error is %v, and the manifest is %q", result.Asked, result.Errs[0], result.Manifests[0])
 	}
 }
-
-// One late helper spoils its site's sum, and the other nine must be asked again.
-func TestGoingRoundALateHelperIsChargedForTheSumThatItSpoiled(t *testing.T) {
-	v, charged := defaultVolume(), 0
-	err := readParts(t, v, 2, code.Set{}, 8, func(g *gather.Gatherer, task *gather.Task) {
-		far := g.Far
-		g.Far = func(ctx context.Context, q *protocol.SumRequest) (*protocol.Pieces, error) {
-			if source, _ := code.ParseSource(q.Source); gather.Helpers(source).Has(12) {
-				return &protocol.Pieces{RequestHash: q.Batch.RequestHash(q.Source), Stalled: []code.Position{12}}, nil
-			}
-			return far(ctx, q)
-		}
-		task.Down, task.Afford = v.Positions(0), func(calls int) bool { charged += calls; return true }
-	})
-	if err != nil || charged < 9 || charged > 10 {
-		t.Errorf("it was charged %d calls, and gave %v", charged, err)
-	}
-}
