@@ -97,8 +97,9 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [metadata-health](metadata-health.md) | The status sends a trial write to every group. |
 | [clocks](clocks.md) | The cluster goes by the median of the sites' clocks. |
 | [stamp](stamp.md) | Settings that may never change are recorded on the disks and in the cluster map. |
-| [ledger](ledger.md) | The catalog is to move to a full copy in each site, fed by a log that etcd only orders. The engine is built, and no role runs it yet. |
+| [ledger](ledger.md) | The catalog is to move to a full copy in each site, fed by a log that etcd only orders. It is a setting so far. |
 | [ledger-consensus](ledger-consensus.md) | A majority of the ledgers makes an entry stable, because etcd can go back without breaking a watch. |
+| [ledger-role](ledger-role.md) | Clients choose among the ledgers as among etcd's members, and ask for listings and totals by extra fields of etcd's requests. |
 | [ledger-store](ledger-store.md) | A ledger keeps only each key's current value on its disk, and bounds what one transaction may visit. |
 
 ## Losing nothing

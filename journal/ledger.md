@@ -1,6 +1,6 @@
 # A catalog for ten billion objects: the ledger
 
-**State: the engine is built and tested, and no role runs it yet.** The catalog is still in etcd groups.
+**State: a setting.** With `ledgers` in the cluster file they hold the catalog. By default it is still in etcd groups.
 
 ## The problem
 
@@ -32,7 +32,8 @@ Each package's comment is its specification. All are under `internal/ledger`.
 | `kv` | etcd's transactions on Pebble, as a function of the log. | [ledger-store](ledger-store.md) |
 | `wal`, `lsm` | The log on a ledger's own disk, and the opening of Pebble. | |
 | `ledger` | The queue, the watch and the messages. It drives the three above. | below |
-| `etcdapi` | Serves a ledger to etcd's client. | |
+| `etcdapi`, `client` | Serve a ledger to etcd's client, and add what that lacks. | |
+| `server` | The role: its ports, who may do what, its health and its room. | [ledger-role](ledger-role.md) |
 | `archive` | Encrypted segments and checkpoints, and the restore from them. | below |
 
 - **Admission counts calls until they are answered,** and not only while they queue. A slow etcd, disk or peer therefore fills the same bound, and the refusal comes before the log.
@@ -44,24 +45,14 @@ Each package's comment is its specification. All are under `internal/ledger`.
 
 ## What the next steps need to know
 
-**The role.**
-- It must supply `Peers`, which carries opaque bytes, and a connection to etcd that repeats no put. The group must serve only the ledgers: they compact it every ten seconds, and whoever may write `ledger.Key` may change everything.
-- `etcdapi` checks nobody's rights. The healers' limits must move before it. Listings and totals have no call on the wire yet: they are `Store.List` and `Store.Totals`.
-- Choose the voters. [ledger-consensus](ledger-consensus.md#what-majorities-cost) has the table.
-- **Something must call `Trust`,** or ledgers that all restart while one voter is away wait for it for ever. So do ledgers that restart amid a fork. The archive's newest segment is the natural evidence. The status must say what they wait for.
-- Set `Resident` to the catalog's `N`, `f`, `b`, `g` and `~`. A minute of the past takes about 2 GB of `HistoryBytes` at 20,000 commits a second (computed). The default holds 2 s of that, and a restart drops it all.
-- Pebble ends the process if it cannot write its log, and the ledger stops at any other disk error. So refuse growth well before the SSD is full, by `Store.DiskBytes`.
-- "Ledger" is also the name of a file in an etcd member's folder. Rename that one.
+**To make it the default,** change `lab.Options.Catalog`, the flag of `bench faults`, and `deploy/cluster.yaml`. `REGROW_TEST_STORE=ledger` shows what then fails: see [ledger-role](ledger-role.md#the-existing-simulations-on-ledgers).
 
-**The catalog.**
-- `group.repeat` should learn that `ErrBusy` means "not logged", as it knows of `ErrNoLeader`. A write that etcd loses in an election waits 10 s for `ErrUnknown`, so the copies are still needed.
-- **`Objects` would be wrong beyond 1,024 samples,** since a limited range is counted no further. It and `Tally` must move to weights. `kv.Weigh` can be called where the client adds checksums today.
-- A transaction may visit 131,072 keys. `BeginRestore` deletes a whole group in one, and `Prune` should be checked against that limit.
+**What only etcd needs** in `meta/catalog` is in `samples.go`, `count.go`, `tally.go`, `bundle.go` and `packing.go`, and behind each `ledger == nil`. `putListed` and `deleteListed` then become one operation each.
+A migration must still read bundles.
+
+- A write waits 5 s for the catalog, and that now includes its segment. Very slow nodes can use that up.
+- A write that etcd loses in an election waits 10 s for `ErrUnknown`, so `group.repeat` still sends copies.
+- A quota adds up its bucket's open uploads each second, in each gateway that writes to it. If that takes over 5 s, which should need some 300,000 uploads (computed), the bucket's writes fail.
+- `Prune` forgets 42 blobs in a call, eight at a time, or about 2,500 a second (computed). Steady deletes at a higher rate would outrun it.
 - A watch reaches back only as far as the history in memory. Events for webhooks need a cursor that outlives that, such as a row written with the change.
-
-**The archive.**
-- Nothing stores segments yet, so **a write is acknowledged once it is stable, and not once it is archived.** The wait belongs in `apply`, before `queue.applied`, which has each entry and its digest.
-- `Storage.List` must be answered by a quorum of nodes. Nothing reads pieces back, and checkpoints share the cold ones, so the nodes' scrub and repair must cover them.
-- A late segment from before a restore makes every later restore fail with `ErrDiverged`. Give the archive new names after each, or fence the old writers.
-- A ledger starts from any copy of a store: put it in the folder, and the log begins from there. That serves a restore, a ledger that `Status` calls stranded, and a migration. Nothing carries such a copy between machines yet.
-- A migration needs a way to load rows with their old revisions, which `kv` lacks. The digest is a sum over the rows, so it can be computed in any order.
+- Records are CBOR maps, so versions, tags and retention can be added as fields. The space `v` is free.

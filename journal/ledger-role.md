@@ -1,0 +1,81 @@
+# Running the ledger as a role
+
+The [engine](ledger.md) was built and nothing ran it. This entry is about what lies around it: the cluster file, the ports, how clients choose a ledger, and what the catalog does differently on one.
+
+## Decisions
+
+| question | chosen | instead of, and why |
+|---|---|---|
+| How clients reach it | As a group's members, by the router that etcd's clients have. A ledger answers etcd's probe | A second client would repeat the choice of site, the failover and the rule on when a write may be sent again. |
+| The catalog's groups | Each keeps its name, and becomes a range of keys. The first one's members order the log | Stripes name their group, and every disk has the list in its stamp. So a migration changes neither. |
+| The voters | All five, dealt like etcd's members | One in each site would outlast only one machine, and the promise is any two. |
+| A ledger's number | A byte of its name's hash | Its place in the list would change when another is removed. |
+| Reports between ledgers | One stream with no answers. An unsent one gives way to the next, and a repeat is empty | As calls, each would have had headers and an answer on a billed link, up to 1,000 times a second for each pair (not tried). |
+| Checksums on values | None | Pebble and the log have their own. They would add 8 bytes to an object. |
+| Listings and totals | Extra fields of etcd's range | A call of their own would need its own routing, guards and rules of access. Sent as the call's metadata, they would also have changed the reads that check a refused guard. |
+| Who weighs a row | The catalog's client | The ledger would have to know S3's records. A healer can weigh only its own keys. |
+| When it is full | When so many are past 90% that the rest are no majority | By the ledger in use, junk on one SSD would stop a site's writes. By the emptiest, the other four would fill and stop. |
+| Noticing a ledger that is held up | It waits for an entry of its own each second, and holds its answers to probes while that is late | Its status alone would go on saying "connected" while its disk hung, since that is published by the goroutine that hangs. |
+
+## Figures
+
+One run on a quiet 32-core machine, which held the whole lab and the four sites' clients: five ledgers with 4 GiB and 8 threads each, ten members of etcd, 48 nodes, TLS, and 30 ms between sites.
+Commits waited for their segments. **All files were in memory, so no sync or read met an SSD.** Each figure is the worst site's. The clients ran with `GOGC=400`.
+
+    regrow lab up --dir D --catalog ledger --nodes-per-site 12 --gateways-per-site 1 --node-capacity 30GiB --link 0 --dead-after 1h --audit-every 24h --ledger-memory 4GiB --ledger-capacity 1TB
+    regrow jobs pause check --dir D      # and backup, and restate
+    regrow bench catalog --dir D --images 15000000 --whole --fill
+    regrow bench catalog --dir D --images 15000000 --whole --site a --commits 2500 --lookups 0 --audited 0 --checked 0      # in each site
+
+| offered a second, by all sites | for | median, ms | 99th percentile | failed | between sites for each | cores: ledgers, clients, etcd |
+|---|---|---|---|---|---|---|
+| 10,000 commits | 20 s | 159 | 350 | none | 1,290 B | 10.6, 5.0, 2.9 |
+| 15,000 commits | 30 s | 220 | 409 | none | 1,190 B | 13.8, 5.7, 2.5 |
+| 20,000 commits | 90 s | 356 | 7,485 | **4.6%** | 1,080 B | 14.3, 7.3, 2.2 |
+| 50,000 lookups | 15 s | 83 | 234 | none | 38 B | 12.6, 7.7, 2.6 |
+| 100,000 lookups | 15 s | | 5,681 | **78%** | | 12.8, 10.5, 1.9 |
+| 2,000 commits | 30 s | 139 | 163 | none | see below | 8.1, 3.9, 2.7 |
+| and beside them 9,000 lookups | | 70 | 78 | none | | |
+| and pages of 1,000 keys | | 81 | 98 | none | | |
+| and pages of 1,000 folders | | 114 | 146 | none | | |
+
+| under that last load | the longest commit | the longest lookup | failed |
+|---|---|---|---|
+| the log's leader is killed | 1.9 s | 1.5 s | none |
+| a site's only ledger is killed | 1.0 s | 0.8 s | none |
+| a site with two ledgers is killed | 2.1 s | 0.1 s | none |
+
+- **Both goals for rates are missed:** 20,000 commits a second with a 99th percentile under 300 ms, and 100,000 lookups. The machine's processors were nearly all busy, so this does not show what five machines would do.
+  In a profile a lookup took 150 µs at its ledger, of which 30 were in the store and most of the rest in gRPC. Its client took as long.
+- **Bytes between sites depend on the load,** since an entry costs kilobytes however little it holds. At 2,000 commits and 9,000 lookups the runs had 1,700 to 3,400 B for each commit. One had 10,000, probably with the first checkpoint in it.
+  An idle cluster's links carry about 87 kB a second (in virtual time). A lookup that comes alone costs a whole entry.
+- **An object took 102 B** of a ledger's store at 15 million, and 103 at 17.5. With random keys it was [154](ledger-store.md#figures). An image in eight parts took 241 to 265 B (150,000, in one store), since each part has a reference. `regrow plan` takes 170 and 280.
+- A ledger's memory peaked at 1.5 GiB. The fill took 69,000 objects a second.
+- **Not measured:** 100 million objects, ten minutes at a steady rate, a real SSD, or separate machines.
+
+What each change of the catalog gains alone, in counts:
+
+| | in etcd | on ledgers |
+|---|---|---|
+| calls for a page of 1,000 folders, after its barrier | dozens, by samples | 1, which reads 1,001 rows |
+| round trips to delete 1,000 keys | 35 | 4.0 to 5.1, with the segment (virtual time, six seeds) |
+| a bucket's usage | seconds late, and recounted after a gap | exact |
+
+## What went wrong
+
+- **At first anyone with a certificate could fetch the log,** which has the S3 keys. The method was declared as a stream that flows in neither direction, and gRPC runs no interceptor before such a one. The first test of access showed it.
+- **A quota stopped counting open parts** once adding them up took over 250 ms, as with 1,000 uploads and a ledger in another site. A review showed it. The count now goes on, while writers use the one before.
+- **A page of large records could never be listed,** since it passed what one transaction may visit. It now ends at 16 MiB.
+- A wrong guess: lookups seemed to wait for others' segments, at 172 ms instead of 90, and a way round that was written. But only the benchmark's did. Gateways' reads do not wait for the archive.
+
+## The existing simulations on ledgers
+
+`REGROW_TEST_STORE=ledger` ran those of s3, gc, outage, overload, status, security and topology, without the ones that take over 40 s. 153 passed and 21 failed. Those of status, s3, topology and outage ran before the log was archived, with verdicts still on.
+
+| how many | why |
+|---|---|
+| 15 | They use verdicts, bundles, or the restore of a catalog group from its fragments. Several were judged only by their names and last lines. |
+| 5 | Their set-up assumes etcd: whom a gateway is barred from (now mended), which node is the fullest, how fast 290 rows are deleted, when a grace period began, and that a row can be deleted while no gateway runs. |
+| 1 | **With half of a site's nodes 5 s slow, the cluster is not healthy.** The likely cause is that a segment then takes longer than the 5 s that a write waits for the catalog, where a verdict has a minute. |
+
+`regrow bench faults --catalog ledger` found no breach with seeds 9 and 10.
