@@ -133,8 +133,7 @@ func TestClientsLeaveALedgerWhoseDiskHangs(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		c.Lab("resume", "ledger-3")
 		awaitAllLedgers(c)
-		// A write that it holds succeeds by the third copy, after 3.3 s, and may then lose a race and look back.
-		if failed := w.end(); len(failed) > 0 || w.longest > 5*time.Second {
+		if failed := w.end(); len(failed) > 0 || w.longest > longestPause {
 			t.Errorf("a request took %v, and these failed: %v", w.longest, failed)
 		}
 	})
