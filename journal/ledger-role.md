@@ -16,6 +16,7 @@ The [engine](ledger.md) was built and nothing ran it. This entry is about what l
 | Who weighs a row | The catalog's client | The ledger would have to know S3's records. A healer can weigh only its own keys. |
 | When it is full | When so many are past 90% that the rest are no majority | By the ledger in use, junk on one SSD would stop a site's writes. By the emptiest, the other four would fill and stop. |
 | Noticing a ledger that is held up | It waits for an entry of its own each second, and holds its answers to probes while that is late | Its status alone would go on saying "connected" while its disk hung, since that is published by the goroutine that hangs. |
+| A write at a ledger that is silent | Given up, and sent again, as soon as another is prompt | Waiting for the next copy, as with etcd. Beside a hung disk the longest request took 2.1 to 3.9 s that way, and takes 2.0 to 3.0 (virtual time, five seeds or more). |
 
 ## Figures
 
@@ -76,6 +77,6 @@ What each change of the catalog gains alone, in counts:
 |---|---|
 | 15 | They use verdicts, bundles, or the restore of a catalog group from its fragments. Several were judged only by their names and last lines. |
 | 5 | Their set-up assumes etcd: whom a gateway is barred from (now mended), which node is the fullest, how fast 290 rows are deleted, when a grace period began, and that a row can be deleted while no gateway runs. |
-| 1 | **With half of a site's nodes 5 s slow, the cluster is not healthy.** The likely cause is that a segment then takes longer than the 5 s that a write waits for the catalog, where a verdict has a minute. |
+| 1 | A bug, which is [open](bug-slow-site-fails-writes.md): writes fail while all of a site's nodes are 5 s late. |
 
 `regrow bench faults --catalog ledger` found no breach with seeds 9 and 10.

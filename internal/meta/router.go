@@ -237,7 +237,9 @@ func (r *router) learn(e *endpoint, h health, problem error) {
 	}
 	for _, other := range r.endpoints {
 		abandoned := other.health < leaderless && now.Sub(other.heard) >= abandonAfter
-		if abandoned {
+		// A ledger answers no probe while its own entries are late, so its writes are best sent again elsewhere.
+		passedOver := other.ledger && other.health == silent && r.current != nil && r.current.health == healthy
+		if abandoned || passedOver {
 			other.writes.end()
 		}
 		if other != r.current && (r.current != nil || abandoned) {

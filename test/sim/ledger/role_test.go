@@ -86,7 +86,6 @@ func TestEachRoleMayAskALedgerOnlyWhatItNeeds(t *testing.T) {
 	})
 }
 
-// The first batch may have to open connections between sites, at two round trips each.
 func TestDeletingAThousandKeysTakesSixRoundTrips(t *testing.T) {
 	const roundTrip, keys = 30 * time.Millisecond, 1000
 	labtest.Simulate(t, small, func(t *testing.T, c *labtest.Cluster) {
@@ -110,8 +109,9 @@ func TestDeletingAThousandKeysTakesSixRoundTrips(t *testing.T) {
 			c.Must(err)
 			result, _ := io.ReadAll(answer.Body)
 			answer.Body.Close()
-			trips = float64(time.Since(began)) / float64(roundTrip)
-			t.Logf("it took %.1f round trips", trips)
+			took := float64(time.Since(began)) / float64(roundTrip)
+			t.Logf("it took %.1f round trips", took)
+			trips = max(trips, took)
 			if deleted := bytes.Count(result, []byte("<Deleted>")); deleted != keys {
 				t.Fatalf("%d were deleted: %.500s", deleted, result)
 			}
