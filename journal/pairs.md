@@ -13,6 +13,8 @@ Both are built. **Projected** under `tidewater`, one run each, with [the new ord
 | one node, hours | 1.67 | 1.67 |
 | a rack with one disk at half speed, before it is [drained](weak-disk.md#drain-it-when-it-is-found) | 46.3 | 48.0 |
 
+With shared syncs and offloaded reads too, a rack takes 34.0 and 28.3 hours, and the last stripe lacks two for 21.9 and 28.3.
+
 **Spread stays the default.** Bytes between sites count first, and pairs never send fewer. A stripe that lacks two is also one death away from the links, and with pairs 80% of the stripes start so, and not 60%.
 
 ## One rule for new volumes, repair and rebalancing

@@ -59,7 +59,7 @@ type Cluster struct {
 	// back only at 18 bursts a year. Raise it if `regrow plan` recommends that for your losses. See journal/wider-shapes.md.
 	Extra int // local parities beyond two
 	// Placement (`placement: pairs`) heals a rack in a sixth less time (projected). It is off because the last stripe then lacks two
-	// fragments for a quarter longer, and half of two racks sends a quarter more between sites. Set it if the time to heal a whole
+	// fragments for 30% longer, and half of two racks sends a quarter more between sites. Set it if the time to heal a whole
 	// rack counts most. See journal/pairs.md.
 	Placement Placement
 
