@@ -1,6 +1,6 @@
 # Writes share syncs
 
-**Problem.** Each of an image's 48 fragments cost its disk a sync, which is 24 ms beside 10 ms for its bytes. With small objects and verdicts, syncs were 14 of the 31 points
+**Problem.** Each of an image's 48 fragments cost its disk a sync, which is 24 ms beside 10 ms for its bytes. With small objects and verdicts, syncs were 15 of the 31 points
 that `regrow plan` gave to clients. The projection also charged 5% for upkeep. Repair gets what those leave.
 
 Sharing had been [tried and left out](small-objects.md#the-same-for-images-tried-and-left-out), on a lab that gets four images a second. At full size 80 come, and only then is there anything to share.
