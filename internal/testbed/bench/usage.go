@@ -2,9 +2,13 @@ package bench
 
 import (
 	"runtime"
+	"slices"
 	"strings"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/testbed/lab"
 )
 
 // Usage is what one role's processes took of the machine.
@@ -47,11 +51,12 @@ func (c census) add(role string, pid int) {
 
 // since takes away the CPU time that had been used at an earlier census.
 func (c census) since(earlier census) census {
+	used := make(census, len(c))
 	for pid, u := range c {
 		u.CPUSeconds -= earlier[pid].CPUSeconds
-		c[pid] = u
+		used[pid] = u
 	}
-	return c
+	return used
 }
 
 func (c census) byRole() map[string]Usage {
@@ -66,6 +71,34 @@ func (c census) byRole() map[string]Usage {
 		roles[u.role] = sum
 	}
 	return roles
+}
+
+// Processor is the nodes' processor seconds for each GB rebuilt.
+type Processor struct {
+	// Nodes is all that they took from the loss on, in every site: for clients, the scrub and their modelled disks too.
+	Nodes float64 `json:"all_nodes"`
+	// Repair is what the damaged site's nodes took beyond as many of the others, which have the same clients and scrub. It includes
+	// the reads of lost fragments, and the model of the disks. It is absent if other sites helped, since they are then no yardstick.
+	Repair *float64 `json:"repair,omitempty"`
+	// Warm is Repair over the second half of the bytes. A lab's heal is short, and its first batches fill new memory.
+	Warm *float64 `json:"warm,omitempty"`
+}
+
+// perGB gives the seconds of all nodes, and those of some beyond as many others.
+func (c census) perGB(site []lab.Process, rebuilt int64) (nodes, beyond float64) {
+	var all, here Usage
+	for pid, u := range c {
+		if u.role != string(topology.Node) {
+			continue
+		}
+		all.Processes, all.CPUSeconds = all.Processes+1, all.CPUSeconds+u.CPUSeconds
+		if slices.ContainsFunc(site, func(p lab.Process) bool { return p.PID == pid }) {
+			here.Processes, here.CPUSeconds = here.Processes+1, here.CPUSeconds+u.CPUSeconds
+		}
+	}
+	gb := float64(max(rebuilt, 1)) / 1e9
+	other := (all.CPUSeconds - here.CPUSeconds) / float64(max(all.Processes-here.Processes, 1))
+	return all.CPUSeconds / gb, (here.CPUSeconds - other*float64(here.Processes)) / gb
 }
 
 // machineLoad is the last minute's load average for each core, or 0 if the system does not say.

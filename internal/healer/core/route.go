@@ -1,0 +1,50 @@
+package core
+
+import (
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+)
+
+// route is the way that a batch's pieces take from other sites.
+type route struct {
+	crossing int64             // into this site
+	senders  []topology.SiteID // of those bytes, each about as much
+	via      *code.Via         // if the one sender is a relay
+}
+
+// mayRelay says whether most of a volume's fragments in this site are lost. With fewer, disks set the pace, and the relay's
+// hop only holds the batch up. And a relay keeps nothing, so a job that waits for a helper would pay again at each try.
+func (c *Core) mayRelay(j *job, b *batch) bool {
+	return 2*b.unusable.Intersect(b.volume.Positions(c.site)).Len() > b.volume.Width() && j.postponed == 0
+}
+
+// routeOf chooses between a batch's own plan and its relays: the route whose slowest link is through first. With equal budgets
+// the relays so take turns, and one behind a narrow link gets as much as that can carry. Links without a cap need no relief.
+func (c *Core) routeOf(b *batch) route {
+	best, soonest := b.route, 0.0
+	for _, from := range b.senders {
+		soonest = max(soonest, c.seconds(from, c.site, c.inbound[from]+b.crossing/int64(len(b.senders))))
+	}
+	if b.relays == nil || soonest == 0 {
+		return best
+	}
+	for _, relay := range b.relays() {
+		site, bytes := b.volume.Sites[relay.Site], int64(relay.Carried.Len())*b.size
+		ends := c.seconds(site, c.site, c.inbound[site]+bytes)
+		for _, from := range relay.Plan.Senders {
+			ends = max(ends, c.seconds(b.volume.Sites[from], site, c.relayed[site]+bytes))
+		}
+		if ends <= soonest {
+			best, soonest = route{bytes, []topology.SiteID{site}, &relay.Via}, ends
+		}
+	}
+	return best
+}
+
+// seconds is how long a link's budget takes for so many bytes.
+func (c *Core) seconds(from, to topology.SiteID, bytes int64) float64 {
+	if budget := c.world.Budgets[[2]topology.SiteID{from, to}]; budget > 0 {
+		return float64(bytes) / float64(budget)
+	}
+	return 0
+}
