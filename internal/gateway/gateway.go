@@ -93,9 +93,7 @@ func New(c Config) *Gateway {
 		Now: g.clock.AtLeast, Log: c.Log, Standby: true, Seed: c.Seed.For("fence"),
 		Led: c.Groups.Led, Second: g.attestedElsewhere,
 	})
-	g.S3.Catalog.RequireToken(g.watcher.Current)
 	g.receipts = receipts.New(c.Dir, len(c.Groups)-1, c.Log)
-	g.S3.Catalog.KeepReceipts(g.receipts)
 	g.S3.Gate, g.S3.RoundTrip = admission.New(func() int { return leastAdmitted(c.Cluster()) }), g.clock.RoundTrip
 	g.S3.Counter, g.S3.Rations = new(s3.Counter), new(s3.Rations)
 	g.relay = relay.New(relay.Config{
@@ -111,8 +109,15 @@ func New(c Config) *Gateway {
 		})
 	}
 	g.archive = archiveFor(pace.Foreground)
-	g.S3.Catalog.RequireVerdicts(witness{g.archive})
+	if c.Groups[1].OnLedgers() {
+		g.S3.LogRoom = g.archive.AwaitRoom
+	} else {
+		g.S3.Catalog.RequireToken(g.watcher.Current)
+		g.S3.Catalog.KeepReceipts(g.receipts)
+		g.S3.Catalog.RequireVerdicts(witness{g.archive})
+	}
 	background := archiveFor(pace.Recode)
+	g.serveFiles(background)
 	g.recoder = g.newRecoder(background)
 	g.patrol = g.newPatrol()
 	g.doomed = check.NewDoomed(&g.patrol.Checker, g.archive.Labels, background)

@@ -69,6 +69,9 @@ func Renew(f Folder, c *topology.Cluster, window time.Duration) ([]Issued, error
 		}
 		authorities = append(authorities, a)
 	}
+	if err := f.initArchiveKey(c); err != nil {
+		return nil, err
+	}
 	issued := []Issued{}
 	var g errgroup.Group
 	g.SetLimit(parallelIssues)
