@@ -87,7 +87,11 @@ We gave each access of the modelled disk to the function that made it, during th
 | idle | 11.1 | 7.3 |
 
 So most of the projection's 2.2 hours is a correction, and only the index is a real gain. The scrub was not changed: the queue already holds it to a hundredth during a heal, and its two figures differ by chance.
-We did not pause it, since that hundredth is also what frees space. No index was flushed in the second run. Over a long heal that takes about 0.2%, and the model charges 2% in all.
+We did not pause it, since that hundredth is also what frees space. No index was flushed in the second run. By arithmetic that takes about 0.2% of a long heal. The model charges 2% in all.
+Two more runs, on another seed, gave 2.0% with large objects only and **3.5%** under the whole load. In that one the scrub took 2.2, probably in lulls of repair, which we did not check.
+
+In those three runs the projection took 1.11, 0.95 and 1.08 times as long as the real roles, where it took 0.99 before. Under the whole load it is now too gloomy for this lab: it charges a sync for each
+fragment of an image, which comes to 10 points where 7 were counted. That lab's nodes are too small to take turns, so **no real heal has checked what the projection charges for bursts**.
 
 What is left on the store's side of such a lab is 12 points of syncs. Its five stripes a second share next to none.
 
@@ -102,6 +106,22 @@ On a loop device, with Linux 7.3, the store installed ten runs of 36 MB. The dev
 | in six slices with Pebble's `SyncTo`, as 0.1.1 did | 12 | 6 |
 
 So a slice costs no sync.
+
+## Real processes
+
+On a quiet 32-core machine, three runs of each in turn. The first row is `bench serve --preset large --link 0 --rtt 0 --duration 4s --warmup 1s --data 3GB`, on the machine's own disk.
+The others are `bench heal --scenario rack --disk hdd --load tidewater --node-capacity 1TB --data 8GiB --quiet 1s`. No request failed.
+
+| | before (fa32514e) | after (ba9c7c68) |
+|---|---|---|
+| PUTs flat out, MB/s | 487, 883, 818 | 847, 761, 783 |
+| an image's median, quiet, ms | 951, 931, 844 | 954, 911, 898 |
+| a small PUT's median, quiet, ms | 406, 388, 392 | 393, 386, 387 |
+| read p99, quiet, ms | 95, 90, 81 | 94, 89, 117 |
+| clients' share of the disks | 20, 19, 18% | 21, 20, 21% |
+| rebuilt, MB/s a disk | 5.6, 5.9, 6.3 | **5.6, 5.4, 4.7** |
+
+So at five stripes a second, turns gain nothing and cost a little. These heals last six seconds, and their data was written in a few turns, so it probably lies on few volumes.
 
 ## What failed, and what it costs
 
