@@ -92,7 +92,7 @@ What a request costs a disk, and how fast repair streams in the time that is lef
 The time left in `status` counts work in its units, but [divides by a measured rate](time-left.md): a running cluster knows its clients better than any model.
 
 We could have had `plan` run the projection. That takes half a minute for each profile and loss, and there are 28. So `plan` spreads the work evenly, and multiplies by two factors for the busiest disk,
-1.3 for a node and 1.1 for a rack. **They are fitted** to the projection of this one cluster, 80% full and under its file's peak (`go test -tags projection ./test -run ThePlanAgrees -v`):
+1.3 for a node and 1.1 for a rack ([now 1.04](order-of-jobs.md#the-length-of-a-slice)). **They are fitted** to the projection of this one cluster, 80% full and under its file's peak (`go test -tags projection ./test -run ThePlanAgrees -v`):
 
 | | projected | `plan` ÷ projected |
 |---|---|---|

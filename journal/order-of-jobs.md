@@ -72,3 +72,16 @@ None of that grows with the heal, so we did not tune for it. What a lab loses fo
 
 In virtual time, with 32 GiB and one heal each, slices of 6, 3 and 2 MiB gave a read p99 of 92, 93 and 94 ms, where it was 72 to 78 before the loss. Seeking took 34%, 39% and 43% of the time.
 We had expected short slices to take 15 ms off. They did not, and we think that is because the slowest reads were those of lost fragments, which wait for other clients on ten disks.
+
+We tried again once writes shared their syncs and other sites decoded such reads. A lab shows little of either.
+
+| slice, MiB | read p99 in virtual time, quiet → healing, ms; one heal each | a rack, projected hours | until no stripe lacks two |
+|---|---|---|---|
+| **6** | 75 → 91 | 34.0 | 21.9 |
+| 3 | 75 → 88 | 34.4 | 22.6 |
+| 2 | 74 → 87 | | |
+
+**The slice stays at 6 MiB.** Three milliseconds are about the spread between runs, and no length reached the goal of 1.15 times the quiet p99. We did not compare them on real processes.
+Those three heals rebuilt 12.5, 10.5 and 12.1 MB/s a disk, where the goal is 16. They had 32 GiB. Clients still took 31 to 33% of the disks, and in the slowest heal the last 3 s of 12 were its tail.
+
+`regrow plan` took a rack to need 1.1 times the mean disk's work. It is now 1.04, which makes it 1.00 times the projection with no clients and 1.07 times under load.

@@ -19,7 +19,7 @@ const (
 	// The forecast spreads work evenly over the disks, and a heal waits for the busiest. These are fitted to the
 	// projection, which has no such factor: see journal/forecast.md.
 	nodeSlowdown = 1.3
-	rackSlowdown = 1.1
+	rackSlowdown = 1.04
 
 	cacheMisses = 1.2 // times those of the best possible cache: see journal/cache.md
 
