@@ -46,6 +46,7 @@ Commits waited for their segments. **All files were in memory, so no sync or rea
 | a site's only ledger is killed | 1.0 s | 0.8 s | none |
 | a site with two ledgers is killed | 2.1 s | 0.1 s | none |
 
+- A site that is cut off, and not killed, is worse: in virtual time the longest PUT at the other sites took 3.4 to 4.3 s (five seeds), with no errors. That includes storing its stripe.
 - **Both goals for rates are missed:** 20,000 commits a second with a 99th percentile under 300 ms, and 100,000 lookups. The machine's processors were nearly all busy, so this does not show what five machines would do.
   In a profile a lookup took 150 µs at its ledger, of which 30 were in the store and most of the rest in gRPC. Its client took as long.
 - **Bytes between sites depend on the load,** since an entry costs kilobytes however little it holds. At 2,000 commits and 9,000 lookups the runs had 1,700 to 3,400 B for each commit. One had 10,000, probably with the first checkpoint in it.

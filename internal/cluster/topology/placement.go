@@ -19,6 +19,9 @@ const (
 
 func (p Placement) String() string { return cmp.Or(string(p), "spread") }
 
+// MarshalText is String.
+func (p Placement) MarshalText() ([]byte, error) { return []byte(p.String()), nil }
+
 // UnmarshalText reads what String gives.
 func (p *Placement) UnmarshalText(text []byte) error {
 	for _, known := range []Placement{Spread, Pairs} {
