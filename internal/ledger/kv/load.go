@@ -7,8 +7,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
@@ -20,28 +24,49 @@ type Row struct {
 	Weight Weight
 }
 
-// Load writes rows into a store that has applied nothing and that nobody reads. Of two with one key the later stays.
+// Load adds rows to a store that has applied nothing and that nobody reads, and sorts them. Of two with one key the later stays.
 // Any number of calls may run at once. The store is of no use until Begin.
-func (s *Store) Load(rows []Row) error {
-	if err := s.db.Use(); err != nil {
+//
+// Each call makes one table. If no two cover the same keys, they go straight to the last level and are never written again.
+func (s *Store) Load(ctx context.Context, rows []Row) error {
+	if len(rows) == 0 {
+		return nil
+	} else if err := s.db.Use(); err != nil {
 		return err
 	}
 	defer s.db.Done()
-	to := s.db.NewBatch()
-	defer to.Close()
+	slices.SortStableFunc(rows, func(a, b Row) int { return bytes.Compare(a.Key, b.Key) })
+	path := s.fs.PathJoin(s.dir, fmt.Sprint("loading-", s.loads.Add(1)))
+	file, err := s.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	options := Options{}.pebble()
+	options.EnsureDefaults()
+	table := sstable.NewWriter(objstorageprovider.NewFileWritable(file), options.MakeWriterOptions(len(options.Levels)-1, s.db.TableFormat()))
+	if err := errors.Join(writeRows(table, rows), table.Close()); err != nil {
+		return err
+	}
+	return s.db.Ingest(ctx, []string{path})
+}
+
+func writeRows(table *sstable.Writer, rows []Row) error {
 	var key, stored []byte
 	r := new(row)
-	for _, given := range rows {
+	for i, given := range rows {
+		if i+1 < len(rows) && bytes.Equal(rows[i+1].Key, given.Key) {
+			continue
+		}
 		r.CreateRevision, r.ModRevision, r.Version, r.weight = given.CreateRevision, given.ModRevision, given.Version, given.Weight
 		if len(given.Key) == 0 || r.CreateRevision < 1 || r.ModRevision < r.CreateRevision || r.Version < 1 || !r.weight.fits(given.Key) {
 			return fmt.Errorf("the row of %q has impossible revisions, or an impossible weight", given.Key)
 		}
 		key, stored = append(append(key[:0], keySpace...), given.Key...), append(r.appendHead(stored[:0]), given.Value...)
-		if err := to.Set(key, stored, nil); err != nil {
+		if err := table.Set(key, stored); err != nil {
 			return err
 		}
 	}
-	return to.Commit(pebble.NoSync)
+	return nil
 }
 
 // Begin makes a store that has been loaded the result of a log's entry, whose hash follows from the rows. Its revision is the

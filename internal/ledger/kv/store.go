@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -70,6 +71,8 @@ func (s state) digest() uint64 { return s.Rows + uint64(s.Revision) }
 type Store struct {
 	db       *lsm.DB
 	fs       vfs.FS
+	dir      string
+	loads    atomic.Int64
 	log      *slog.Logger
 	unpacker *zstd.Decoder
 
@@ -91,7 +94,7 @@ func Open(fs vfs.FS, dir string, log *slog.Logger, options Options) (*Store, err
 		return nil, errors.Join(fmt.Errorf("open %s: %w", dir, err), db.Close())
 	}
 	past := history{oldest: v.Revision, room: cmp.Or(options.HistoryBytes, 64<<20)}
-	return &Store{db: db, fs: fs, log: log, unpacker: newUnpacker(), current: v, history: past}, nil
+	return &Store{db: db, fs: fs, dir: dir, log: log, unpacker: newUnpacker(), current: v, history: past}, nil
 }
 
 func (v *view) load(resident []string) error {

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -16,10 +17,11 @@ import (
 // This file gives the rows that ledgers begin with, from a catalog in etcd or from a backup of one. It is all that must go on knowing those.
 
 const (
-	rowsPerRange   = 10_000
-	bundlesPerCall = 500
-	samplesPerCut  = 32 // of level 1, so about 4,000 rows
-	rangesAtOnce   = 8
+	// Each page becomes one of the ledger's tables.
+	rowsPerRange   = 50_000
+	bundlesPerCall = 400
+	samplesPerCut  = 256 // of level 1, so about 33,000 rows
+	rangesAtOnce   = 16
 	rangeLimit     = time.Minute
 	rangeTries     = 3
 
@@ -57,14 +59,19 @@ func IsObject(key []byte) bool { return len(key) > 0 && key[0] == objectSpace[0]
 
 // Rows gives all that a ledger needs of the group, from several goroutines. A row that comes twice is right the second time.
 func (g OldGroup) Rows(ctx context.Context, take func([]*mvccpb.KeyValue) error) error {
-	err := g.pages(ctx, under(bundleSpace), bundlesPerCall, func(bundles []*mvccpb.KeyValue) error { return unbundled(bundles, take) })
-	if err != nil {
+	unpacking, unpackingCtx := errgroup.WithContext(ctx)
+	unpacking.SetLimit(rangesAtOnce)
+	err := g.pages(unpackingCtx, under(bundleSpace), bundlesPerCall, func(bundles []*mvccpb.KeyValue) error {
+		unpacking.Go(func() error { return unbundled(bundles, take) })
+		return nil
+	})
+	if err := cmp.Or(unpacking.Wait(), err); err != nil {
 		return err
 	}
 	// etcd walks the whole of a range whatever the limit, so the large spaces are cut where their samples lie.
 	spans, samples := []span{one(g.eraKey())}, 0
 	cuts := []string{objectSpace, refSpace, uploadSpace}
-	err = g.pages(ctx, under(firstSamples), 10*rowsPerRange, func(page []*mvccpb.KeyValue) error {
+	err = g.pages(ctx, under(firstSamples), rowsPerRange, func(page []*mvccpb.KeyValue) error {
 		for _, kv := range page {
 			if samples++; samples%samplesPerCut == 0 && slices.Contains(cuts[:3], string(kv.Key[1:min(2, len(kv.Key))])) {
 				cuts = append(cuts, string(kv.Key[1:]))

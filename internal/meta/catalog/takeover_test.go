@@ -37,7 +37,7 @@ func TestLedgersAreGivenEveryRowThatTheyNeed(t *testing.T) {
 	maps.DeleteFunc(want, func(key, _ string) bool { return !strings.HasPrefix(key, refSpace) })
 	w.must(age(w.Catalog))
 	var many []clientv3.Op
-	for i := range 3 * samplesPerCut << sampleBits { // so that the objects are read in several ranges
+	for i := range 2 * samplesPerCut << sampleBits { // so that the objects are read in several ranges
 		many = append(many, w.home().putListed(objectKey(bucket, fmt.Sprint(i)), encodeObject(new(Object)))...)
 	}
 	w.must(w.home().writeAll(ctx, many))

@@ -181,7 +181,7 @@ func build(ctx context.Context, c *topology.Cluster, from source, store *kv.Stor
 			r.Key = append([]byte(namespace), r.Key...)
 			rows[i] = kv.Row{KeyValue: r, Weight: weight}
 		}
-		err := store.Load(rows)
+		err := store.Load(ctx, rows)
 		mu.Lock()
 		defer mu.Unlock()
 		read += len(page)

@@ -18,7 +18,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/stripeio/census"
 )
 
-const rowsPerPage = 8192
+const rowsPerPage = 1 << 17
 
 // saved is a backup of a catalog in etcd. It gives the catalog as it was then.
 type saved struct {
