@@ -26,6 +26,7 @@ type news struct {
 	Archived uint64  `cbor:"1,keyasint,omitempty"`
 	Hash     [8]byte `cbor:"2,keyasint"` // the start of that entry's
 	Offers   bool    `cbor:"3,keyasint,omitempty"`
+	Untidy   bool    `cbor:"4,keyasint,omitempty"` // it has failed to tidy, so the next should try
 }
 
 // scribe knows how much of the log is in the archive, and decides when this ledger stores more. It does no I/O.
@@ -42,6 +43,7 @@ type scribe struct {
 	advanced chan struct{}                     // is closed when that moves
 	stalled  time.Time                         // since when it has been short of changed, and has not moved
 	failure  error                             // of the last segment, unless archived has moved since
+	untidy   bool
 
 	waiting  int
 	wanted   uint64
@@ -55,6 +57,8 @@ type scribePeer struct {
 	recovering bool
 	heard      time.Time
 }
+
+func (p *scribePeer) works() bool { return !p.recovering && time.Since(p.heard) < peerSilentAfter }
 
 func newScribe(self consensus.ID, applied, stored consensus.Position) *scribe {
 	return &scribe{
@@ -140,7 +144,7 @@ func (s *scribe) done(after, end consensus.Position, err error) {
 func (s *scribe) news() news {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return news{s.archived.Index, [8]byte(s.archived.Hash[:]), s.offers()}
+	return news{s.archived.Index, [8]byte(s.archived.Hash[:]), s.offers(), s.untidy}
 }
 
 func (s *scribe) offers() bool {
@@ -150,7 +154,7 @@ func (s *scribe) offers() bool {
 // lower counts the ledgers that come before this one and are at work, and those of them that offer to store.
 func (s *scribe) lower() (working, offering int) {
 	for id, p := range s.peers {
-		if id < s.self && !p.recovering && time.Since(p.heard) < peerSilentAfter {
+		if id < s.self && p.works() {
 			working++
 			if p.Offers {
 				offering++
@@ -160,12 +164,23 @@ func (s *scribe) lower() (working, offering int) {
 	return working, offering
 }
 
-// first says that the work which any one ledger can do falls to this one.
-func (s *scribe) first() bool {
+// tidies says that each lower ledger is away, or has failed to tidy.
+func (s *scribe) tidies() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	working, _ := s.lower()
-	return working == 0
+	for id, p := range s.peers {
+		if id < s.self && p.works() && !p.Untidy {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *scribe) setUntidy(untidy bool) (was bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	was, s.untidy = s.untidy, untidy
+	return was
 }
 
 // hears counts the ledgers that run, with this one, out of some.

@@ -147,7 +147,7 @@ func (r *router) survey(ctx context.Context) (g report.Group, led bool) {
 			g.Quota = quota
 		}
 	}
-	for _, names := range [][]string{g.Up, g.Down, g.Hung, g.Troubles} {
+	for _, names := range [][]string{g.Up, g.Down, g.Hung, g.Troubles, g.Untidy} {
 		slices.Sort(names)
 	}
 	return g, led

@@ -60,7 +60,11 @@ func (c *Conn) ExamineLog(ctx context.Context) report.Group {
 // noteLedger adds what only a ledger says. Each may have another quota, so the figures are those of the fullest.
 func noteLedger(g *report.Group, name string, state *pb.StatusResponse) {
 	for _, why := range state.Errors {
-		g.Troubles = append(g.Troubles, name+": "+why)
+		if state.Leader == 0 {
+			g.Troubles = append(g.Troubles, name+": "+why)
+		} else {
+			g.Untidy = append(g.Untidy, name+": "+why)
+		}
 	}
 	if quota := state.DbSizeQuota; quota > 0 && float64(state.DbSize)/float64(quota) >= float64(g.Used)/float64(max(g.Quota, 1)) {
 		g.Used, g.Quota, g.Fullest = state.DbSize, quota, name

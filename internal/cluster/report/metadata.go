@@ -30,6 +30,7 @@ type Group struct {
 	Ledgers  bool     `json:"ledgers,omitempty"`    // its members are, and its Objects are exact
 	Log      bool     `json:"orders_log,omitempty"` // it holds no objects, and only orders the ledgers' log
 	Troubles []string `json:"troubles,omitempty"`   // why each ledger that runs cannot commit
+	Untidy   []string `json:"untidy,omitempty"`     // why some cannot merge the log in the archive, or store a checkpoint
 	Fullest  string   `json:"fullest,omitempty"`    // the ledger that Used and Quota are of
 }
 
@@ -43,6 +44,7 @@ const (
 	MemberDown  Kind = "member-down"
 	MemberHung  Kind = "member-hung"
 	QuotaLow    Kind = "quota-low"
+	LogUntidy   Kind = "log-untidy"
 )
 
 // quotaWarning is the percentage of its quota from which a group is warned of.

@@ -141,7 +141,7 @@ func (a *auditor) run(ctx context.Context, sampled func(stripe.Blob) bool) (n in
 			a.holdFor(ref.ID)
 		}
 	}
-	if err == nil && through == listing.End {
+	if err == nil && through == listing.End && !a.Cluster().OnLedgers() { // no restore of ledgers reads a verdict
 		err = errors.Join(a.holdRestated(ctx), a.holdUnsaved(ctx))
 	}
 	return n, through, err

@@ -100,7 +100,7 @@ func (s *server) health() error {
 }
 
 // probed answers the clients' probes in etcd's terms. A ledger that cannot commit has no leader, and one that answers
-// nothing yet is a learner.
+// nothing yet is a learner. An error of one that can commit is about tidying.
 type probed struct {
 	pb.UnimplementedMaintenanceServer
 	*server
@@ -117,6 +117,8 @@ func (p probed) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResp
 	state := &pb.StatusResponse{Leader: 1, IsLearner: unready != nil}
 	if err := p.health(); err != nil {
 		state.Leader, state.Errors = 0, []string{err.Error()}
+	} else if err := p.ledger.Untidy(); err != nil {
+		state.Errors = []string{err.Error()}
 	}
 	state.DbSize, state.DbSizeQuota = p.own()
 	state.DbSizeInUse = state.DbSizeQuota * int64(p.ofMajority(p.Cluster().Ledgers.Members)) / 100 // which clients hold against the soft limit

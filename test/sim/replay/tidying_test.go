@@ -1,0 +1,55 @@
+package replay_test
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/ledger/server"
+	"github.com/regrow-archive/regrow/internal/ops/migrate"
+	"github.com/regrow-archive/regrow/test/fixture"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+func TestTheLogIsTidiedIfTheFirstLedgerReachesNoGateway(t *testing.T) {
+	labtest.Simulate(t, small, func(t *testing.T, c *labtest.Cluster) {
+		cluster := c.Sim.Topology()
+		first := slices.MinFunc(cluster.Ledgers.Members, func(a, b *topology.Process) int { return cmp.Compare(server.IDOf(a), server.IDOf(b)) })
+		c.Must(c.Sim.Bar([]string{first.Name}, gateways(c), false))
+		churn := fixture.StartChurn(t, c.At(cluster.Sites[(first.Site+1)%4].Name), 1, time.Second)
+		time.Sleep(4 * time.Minute)
+		churn.Stop()
+		byKind, _ := files(t, c)
+		if n := len(byKind[stripe.FirstLedgerByte]); int64(n) > churn.Acknowledged()/2 {
+			t.Errorf("after %d changes, %d segments are not merged", churn.Acknowledged(), n)
+		}
+		c.Await("a warning", func(s *report.Status) bool {
+			return slices.ContainsFunc(s.Problems, func(p report.Problem) bool { return p.Kind == report.LogUntidy })
+		})
+		c.Must(c.At(cluster.Sites[first.Site].Name)[0].Delete(t.Context(), "any"))
+	})
+}
+
+func TestTheVerdictsFromBeforeAMigrationAreFreed(t *testing.T) {
+	labtest.Simulate(t, fixture.FreesVerdictsSoon+" --catalog etcd", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(1e6, labtest.Mixed)
+		c.Must(c.Sim.AddLedgers())
+		_, err := tryMigrate(t.Context(), c, migrate.Options{})
+		c.Must(err)
+		serveFromLedgers(c)
+		c.Await("no verdicts", func(*report.Status) (gone bool) {
+			gone = true
+			fixture.FreeAsHealers(t, c, func(id stripe.ID, _ topology.SiteID, _ code.Position) bool {
+				gone = gone && (!id.Verdict() || id.Ledger())
+				return false
+			})
+			return gone
+		})
+		c.Verify(c.Clients)
+	})
+}
