@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/node/store"
@@ -21,11 +20,12 @@ func (n *node) files(context.Context, *wire.Empty) (*protocol.FilesOfNode, error
 		entries, _, err := n.inventory().ListArrivals(s.Slot, stripe.ID{stripe.FirstLedgerByte}, room)
 		if err != nil {
 			return nil, err
-		} else if room -= len(entries); room == 0 {
-			return nil, errors.New("this node has too many of the ledgers' files to list")
 		} else if len(entries) > 0 {
 			all = append(all, protocol.FilesOfSlot{Slot: s.Slot, Files: entries})
 		}
+		if room -= len(entries); room == 0 {
+			break
+		}
 	}
-	return &protocol.FilesOfNode{Slots: all, Disk: n.boot.Disk()}, nil
+	return &protocol.FilesOfNode{Slots: all, Disk: n.boot.Disk(), More: room == 0}, nil
 }

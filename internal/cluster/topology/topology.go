@@ -65,8 +65,8 @@ type Cluster struct {
 
 	Sites  []*Site
 	Groups []*Group // etcd: the cluster map first, then the catalog's groups
-	// Ledgers (`ledgers`) hold the catalog in place of etcd, and let it grow from 400 million objects to billions. They are off until
-	// they can be restored from the archive, and can take over an old catalog. Set them to try a new cluster. See journal/ledger.md.
+	// Ledgers (`ledgers`) hold the catalog in place of etcd, and let it grow from 400 million objects to billions. They are off
+	// because they are new. Set them for a new cluster, or add them and run `regrow migrate`. See journal/ledger.md.
 	Ledgers Ledgers
 	Links   [][]Link // by sending site, then receiving site; the diagonal prices traffic inside a site
 	Timing  Timing

@@ -38,7 +38,7 @@ func SiteFiles(
 		answer, err := ask(ctx, n)
 		mu.Lock()
 		defer mu.Unlock()
-		if disk, known := m.Disks[n.ID]; err != nil || known && disk != answer.Disk {
+		if disk, known := m.Disks[n.ID]; err != nil || answer.More || known && disk != answer.Disk {
 			said.Silent = append(said.Silent, n.ID)
 		}
 		if err != nil {

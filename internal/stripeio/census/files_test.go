@@ -50,7 +50,9 @@ func TestHowMuchAListOfFilesIsWorth(t *testing.T) {
 					answer.Slots = append(answer.Slots, protocol.FilesOfSlot{Slot: v.Slot(p), Files: file})
 				}
 			}
-			if story[own] == 'n' {
+			if story[own] == 'n' && own%2 == 0 { // or its list is cut short
+				answer.More = true
+			} else if story[own] == 'n' {
 				answer.Disk++
 			} else if story[own] == 's' {
 				return nil, errors.New("silent")
