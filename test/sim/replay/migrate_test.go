@@ -116,9 +116,9 @@ func TestAMigrationFromABackupWidensNoAccess(t *testing.T) {
 		}
 		serveFromLedgers(c)
 		c.Verify(c.Clients)
-		c.Must(c.Clients[0].Delete(t.Context(), c.Stored[1].Key))
 		if err := keyed.Get(t.Context(), c.Stored[0]); load.StatusOf(err) != 403 {
 			t.Errorf("a key that was revoked after the backup gets %v", err)
 		}
+		c.Must(c.Clients[0].Delete(t.Context(), c.Stored[0].Key))
 	})
 }
