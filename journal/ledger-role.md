@@ -52,6 +52,8 @@ Commits waited for their segments. **All files were in memory, so no sync or rea
 - **Bytes between sites depend on the load,** since an entry costs kilobytes however little it holds. At 2,000 commits and 9,000 lookups the runs had 1,700 to 3,400 B for each commit. One had 10,000, probably with the first checkpoint in it.
   An idle cluster's links carry about 87 kB a second (in virtual time). A lookup that comes alone costs a whole entry.
 - **An object took 102 B** of a ledger's store at 15 million, and 103 at 17.5. With random keys it was [154](ledger-store.md#figures). An image in eight parts took 241 to 265 B (150,000, in one store), since each part has a reference. `regrow plan` takes 170 and 280.
+- **Overload ends with its cause, but is refused late.** With one thread for each ledger, on a busy machine, 12,000 commits a second were offered for 15 s. A quarter succeeded, and the median call took 6 s.
+  Right after it, 500 a second took 155 ms and none failed. The bound of 8,192 calls suits a ledger that applies 20,000 a second, and is too large for a slower one.
 - A ledger's memory peaked at 1.5 GiB. The fill took 69,000 objects a second.
 - **Not measured:** 100 million objects, ten minutes at a steady rate, a real SSD, or separate machines.
 
@@ -80,4 +82,4 @@ What each change of the catalog gains alone, in counts:
 | 5 | Their set-up assumes etcd: whom a gateway is barred from (now mended), which node is the fullest, how fast 290 rows are deleted, when a grace period began, and that a row can be deleted while no gateway runs. |
 | 1 | A bug, which is [open](bug-slow-site-fails-writes.md): writes fail while all of a site's nodes are 5 s late. |
 
-`regrow bench faults --catalog ledger` found no breach with seeds 9 and 10.
+`regrow bench faults --catalog ledger` found no breach with seeds 9 and 10 before the log was archived, nor in three runs of seed 9 after.
