@@ -97,8 +97,9 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [metadata-health](metadata-health.md) | The status sends a trial write to every group. |
 | [clocks](clocks.md) | The cluster goes by the median of the sites' clocks. |
 | [stamp](stamp.md) | Settings that may never change are recorded on the disks and in the cluster map. |
-| [ledger](ledger.md) | The catalog is to move to a full copy in each site, fed by a log that etcd only orders. The engine is built, and no role runs it yet. |
+| [ledger](ledger.md) | The catalog is to move to a full copy in each site, fed by a log that etcd only orders. It is a setting so far. |
 | [ledger-consensus](ledger-consensus.md) | A majority of the ledgers makes an entry stable, because etcd can go back without breaking a watch. |
+| [ledger-role](ledger-role.md) | Clients choose among the ledgers as among etcd's members, and ask for listings and totals by extra fields of etcd's requests. |
 | [ledger-store](ledger-store.md) | A ledger keeps only each key's current value on its disk, and bounds what one transaction may visit. |
 
 ## Losing nothing
@@ -107,6 +108,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 |---|---|
 | [recovery](recovery.md) | A restore merges a backup of the records with what the fragments say about themselves. |
 | [rollback](rollback.md) | Nodes remember tokens from each etcd group, so a group that goes back in time is noticed and closed. |
+| [ledger-archive](ledger-archive.md) | Ledgers answer a change once their log is on the nodes, so a restore only replays it. |
 | [verdicts](verdicts.md) | No client hears of a decision until it is on the nodes, so that a restore gives back what clients were told. |
 | [backups-cover-verdicts](backups-cover-verdicts.md) | Backups are always on, no verdict is freed until they cover it, and a restore fetches one if it must. |
 | [out-of-trouble](out-of-trouble.md) | A restore works one group at a time and resumes, and a group can be re-formed from one member. |
@@ -316,6 +318,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [cut-off-site-believes-rollback](bug-cut-off-site-believes-rollback.md) | fixed | A site that was cut off for all the time that a rollback lost answered `NoSuchKey` for the lost writes. |
 | [merge-sets-aside-freed-object](bug-merge-sets-aside-freed-object.md) | **open** | After a rollback that nobody noticed, `regrow restore --group` can set aside a deleted object, which the status then reports as unreadable. Nothing is lost. |
 | [gap-outlasts-restore](bug-gap-outlasts-restore.md) | **open** | After a rollback and its restore, the status can report a deleted object's stripe as lost, until `dead_after` has passed or the healers restart. Nothing is lost. |
+| [slow-site-fails-writes](bug-slow-site-fails-writes.md) | **open** | On ledgers, writes fail with 503 while all of one site's nodes answer 5 s late. |
 
 ## With a stolen key or certificate
 
