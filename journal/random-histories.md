@@ -74,3 +74,18 @@ Both failures began in the second or two between a rollback and its fence. The l
   The likely cause: a gateway believes a group once its own site's nodes agree with it, and that site had been given none of the lost tokens. That was [one of two causes](bug-cut-off-site-believes-rollback.md).
 - **7405: a status that stayed unhealthy.** Every key was as its clients had been told, but one stripe counted as lacking 11 fragments until the test gave up. Two seconds after a rollback, a repair had recorded a gap.
   The likely cause: the old catalog called a half-freed stripe alive, and a gap is looked at again only after `dead_after`, which was an hour. The test [bears that out](bug-gap-outlasts-restore.md).
+
+## On ledgers
+
+`TestRandomHistoriesOnLedgers` has the same clients and the same judge. Its faults add ledgers that are paused, lose power, lose their disks or go back to old copies, any number at once, and a log group that is erased.
+Each round ends with every ledger on an empty or an old disk, and with the map, the log's group or both erased or rolled back.
+
+| seeds | code | passed |
+|---|---|---|
+| 1 to 16 | two drafts of the archive | all |
+| 101 to 112 | with the migration | all |
+
+With the wait for the segment taken out, so that a change is acknowledged as soon as it is stable, the judge refused nine keys' histories in seeds 101 to 103.
+
+**It missed both bugs that lost data.** The first draft erased stripes for a delete that was not in the archive, and acknowledged a segment that arrived after the other ledgers had gone on without it.
+Four seeds passed on that draft. Both were found by reading, and need a ledger that is cut off from only some processes, which these histories never do. Each now has a test of its own.
