@@ -52,9 +52,10 @@ type Workload struct {
 
 	Load      Load    // Ranges, if empty
 	LargeOnly bool    // of Tidewater: leave out the small objects, and the images that come in parts
-	ReadRate  float64 // of Ranges: 64 KiB to 1 MiB, Zipf 1.1
+	ReadRate  float64 // of Ranges: 64 KiB to 1 MiB
 	WriteRate float64
 	WriteSize int64
+	Zipf      *float64 // the skew of the keys read, if not the load's own: 1.1 for Ranges, and none for Tidewater
 
 	SlowShare float64 // of all nodes, from the end of loading on
 	SlowBy    time.Duration
@@ -65,6 +66,16 @@ type Workload struct {
 
 // mixes gives the traffic for a cluster that holds these objects.
 func (w Workload) mixes(nodes int, objects, small []load.Object) []load.Mix {
+	mixes := w.usualMixes(nodes, objects, small)
+	if w.Zipf != nil {
+		for i := range mixes {
+			mixes[i].Zipf = *w.Zipf
+		}
+	}
+	return mixes
+}
+
+func (w Workload) usualMixes(nodes int, objects, small []load.Object) []load.Mix {
 	switch {
 	case w.Load == Tidewater && w.LargeOnly:
 		return Mixes(disktime.Tidewater.LargeOnly(), nodes, w.Sizes.Thin, objects, nil)
