@@ -92,6 +92,9 @@ func Run(ctx context.Context, client *admin.Client, o Options) (report *Report, 
 		}
 		defer old.close()
 		if c.File.OnLedgers() {
+			if _, err := client.Resume(ctx); err != nil { // an earlier run may have died before it made the archive's key
+				return err
+			}
 			survey, err := c.Survey(ctx)
 			if err != nil {
 				return fmt.Errorf("%w; the nodes and a gateway must be running", err)
@@ -122,8 +125,7 @@ func Run(ctx context.Context, client *admin.Client, o Options) (report *Report, 
 
 func addLedgers(ctx context.Context, client *admin.Client, change admin.Change) error {
 	if client.Cluster().OnLedgers() {
-		_, err := client.Resume(ctx)
-		return err
+		return nil
 	}
 	change.Migrating = true
 	reviewed, err := client.Review(ctx, change)

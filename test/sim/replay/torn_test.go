@@ -1,6 +1,8 @@
 package replay_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -9,6 +11,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/ops/migrate"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -48,5 +51,19 @@ func TestASettingMadeAfterARestoreOfTheMapStays(t *testing.T) {
 		if got := c.Map().Budget(c.Sim.Topology(), clustermap.Link{From: 0, To: 1}); got != 50e6 {
 			t.Errorf("the budget is %d", got)
 		}
+	})
+}
+
+func TestAMigrationThatDiedBeforeItMadeTheKeyCanBeRunAgain(t *testing.T) {
+	labtest.Simulate(t, inEtcd, func(t *testing.T, c *labtest.Cluster) {
+		c.Must(c.Sim.AddLedgers())
+		keys := filepath.Join(c.Dir, "pki")
+		c.Must(os.Remove(pki.ArchiveKeyFile(pki.Folder(keys))))
+		for _, name := range ledgers(c) {
+			c.Must(os.RemoveAll(filepath.Join(keys, "identity", name)))
+		}
+		_, err := tryMigrate(t.Context(), c, migrate.Options{})
+		c.Must(err)
+		serveFromLedgers(c)
 	})
 }
