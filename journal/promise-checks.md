@@ -898,3 +898,26 @@ From seed 81005 on, the checker had these additions:
 Builds from `ddc913e` on, and `0bd4712`, have each block's MAC beside it. No scenario that is not in the table was run on this release, nor any other shape.
 
 Not checked: power cuts, stolen certificates, rot behind the page cache, the console, and the ledger, which no role runs.
+
+## The check of the faster heal and the ledgers (2027-01-08)
+
+By a tester who wrote none of the product. Nothing was excused, and these are all the runs. Load averages were 50 to 200 on 32 cores.
+
+The list gained P80 to P88. The checker gained the scenarios `blackout`, `relayed`, `spared` and `replayed`, and shapes for shorter words, pairs, large spinning disks and ledgers.
+The judge is unchanged. `replayed` tells it of no loss, so it allows nothing that a sound cluster may not answer.
+
+| build | what | seed | profile | faults | requests | acknowledged writes | outcome |
+|---|---|---:|---|---:|---:|---:|---|
+| `a710380` | `bench faults --catalog ledger --copies --rounds 2 --rate 50` | 82001 | msr | 27 | 5,312 | 1,058 | held |
+| `a710380` | `replayed` | 82002 | local | 9 | 7,604 | 1,119 | held |
+| `a710380` | `relayed` | 82003 | local | 7 | 7,461 | 1,242 | held |
+| `a710380` | `storm`, words of 2 in pairs | 82004 | local | 36 | 18,169 | 2,381 | held |
+| `a710380` | `blackout` | 82005 | rs | 2 | 304 | 99 | held: no byte of repair between sites |
+| `a710380` | `spared` | 82006 | local | 2 | 8,227 | 124 | held: 44 offloaded reads added 0.006 for each byte rebuilt |
+| `a710380` | `storm`, ledgers | 82007 | msr | 35 | 18,368 | 2,450 | held |
+| `a710380` | `storm`, large disks | 82008 | local | 54 | 19,060 | 2,639 | held |
+| `96bfb07` | `reopen` from 0.1.1 | 82009 | hybrid | 24 | 18,216 | 1,966 | held |
+
+No bug was planted to show that the four new scenarios can fail. `blackout` and `spared` take their bytes from the status, and not from the link meter, and `relayed` does not judge bytes at all.
+
+Not checked: power cuts, stolen certificates, `migrate`, a ledger's full disk, and any scenario that is not in the table.

@@ -1,0 +1,120 @@
+"""Scenarios for a blackout, a site that is rebuilt through relays, reads that spare a healing site, and the loss of every ledger."""
+
+from clients import MAIN, MIB, together
+from lab import ProvesNothing
+from scenarios import mend, repaired, restore, scenario
+from trial import HEAL, SERVICE, wait
+
+OFFLOAD_SHARE = .015
+
+
+def fill(t, each, size):
+    together(*(lambda g=g: [t.clients.put(g, MAIN, f"data/{g.name}/{n}", size) for n in range(each)] for g in t.lab.gateways))
+    t.heals()
+
+
+def totals(t):
+    return wait(SERVICE, lambda: repaired(t))
+
+
+def await_dead(t, names):
+    def dead():
+        return set(names) <= {n["name"] for s in t.status()["sites"] for n in s.get("nodes") or [] if n["state"] == "dead"}
+
+    if not wait(SERVICE, dead):
+        raise ProvesNothing(f"{names} were not called dead")
+
+
+@scenario("--dead-after", "30s", clients=False, eager=False)
+def blackout(t):
+    """A site loses power for longer than `dead_after`, and its racks return one by one. Repair must send nothing between sites."""
+    lab = t.lab
+    fill(t, 12, 3 * MIB)
+    site, before = t.rng.choice(lab.sites), totals(t)["cross_site_bytes"]
+    nodes = lab.names("node", site)
+    with t.span("apart", site=site):
+        lab.do("kill", *lab.names(site=site))
+        lab.do("start", *(name for name in lab.names(site=site) if name not in nodes))
+        await_dead(t, nodes)
+        for rack in t.rng.sample(range(1, 9), 8):
+            lab.do("start", *lab.names("node", rack=f"{site}-rack{rack}"))
+            t.sleep(6)
+        t.heals()
+    sent = totals(t)["cross_site_bytes"] - before
+    if sent > 0:
+        t.breach("needless", f"with every disk intact, repair sent {sent} bytes between sites")
+
+
+@scenario(eager=False, profiles=["local"])
+def relayed(t):
+    """An erased site is rebuilt on narrow links, so that the survivors relay. Meanwhile their gateways, helpers and links fail."""
+    lab, rng = t.lab, t.rng
+    fill(t, 12, 4 * MIB)
+    site, a, b, c = rng.sample(lab.sites, 4)
+    t.must("repair", "limit", "1MB", "--links")
+    with t.span("apart", site=None):
+        lab.do("destroy", *lab.names("node", site))
+        lab.do("start", *lab.names("node", site))
+        if not wait(SERVICE, lambda: any(link["to"] != site and link["repair_bytes"] > MIB for link in t.status().get("links") or [])):
+            raise ProvesNothing("no survivor relayed")
+        faults = [(("kill", rng.choice(lab.names("gateway", a))), None), (("cut", b, "--to", c), ("join", b, "--to", c)),
+                  (("pause", *(gateway := rng.sample(lab.names("gateway", b), 1))), ("resume", *gateway)),
+                  (("kill", *rng.sample(lab.names("node", c), 2)), None), (("kill", *rng.sample(lab.names("node", site), 4)), None)]
+        for fault, undo in rng.sample(faults, len(faults)):
+            lab.do(*fault)
+            t.sleep(3, 4)
+            mend(t, [lambda: undo and lab.do(*undo)])
+            t.sleep(2, 4)
+        if t.status()["healthy"]:
+            raise ProvesNothing("the site was rebuilt before the faults had ended")
+        t.must("repair", "limit", "0", "--links")
+        t.heals()
+
+
+@scenario("--disk", "hdd", "--gateways-per-site", "1", clients=False, eager=False, profiles=["local"])
+def spared(t):
+    """A rack of spinning disks is rebuilt slowly while ranges are read, so that other sites decode some. What that adds must keep to its share."""
+    lab = t.lab
+    t.stock()
+    fill(t, 24, 16 * MIB)
+    site = t.rng.choice(lab.sites)
+    t.must("repair", "limit", "1MB")
+    with t.span("apart", site=None):
+        lab.do("destroy", *lab.names("node", rack=f"{site}-rack1"))
+
+        def healed():
+            t.ranges(lab.sites, "while a rack is rebuilt", copies=False)
+            return t.status()["healthy"]
+
+        wait(HEAL, healed)
+        t.must("repair", "limit", "0")
+        t.heals()
+    done = totals(t)
+    text = f"{done['offloaded_reads']} offloaded reads added {done['offloaded_cross_site_bytes']} bytes, for {done['rebuilt_bytes']} rebuilt"
+    if not done["offloaded_reads"]:
+        t.history.event("doubt", text=text)
+    over = done["offloaded_cross_site_bytes"] > OFFLOAD_SHARE * done["rebuilt_bytes"]
+    t.breach("traffic", text) if over else t.history.event("figure", text=text)
+
+
+@scenario("--catalog", "ledger")
+def replayed(t):
+    """Every ledger goes back or is erased under load, with their log and then the map too. No answer is excused by the loss."""
+    lab, rng = t.lab, t.rng
+    catalog = lab.names("ledger") + [name for group in lab.groups if group != "map" for name in lab.members(group)]
+    for loss in rng.sample(["old copies", "erased", "all metadata"], 3):
+        t.sleep(6, 9)
+        with t.span("apart", site=None):
+            if loss == "old copies":
+                lab.save(*catalog)
+                t.sleep(6, 9)
+                lab.roll_back(*catalog)
+            else:
+                lab.do("destroy", *catalog, *(lab.members("map") if loss == "all metadata" else []))
+            if rng.random() < .5:  # so that none remembers what it has acknowledged
+                lab.do("destroy", *lab.names("gateway"), *lab.names("healer"))
+            t.start_all()
+            t.sleep(5)
+            restore(t, ["restore"])
+            t.serves(lab.sites, f"after a restore ({loss})")
+            t.heals()
