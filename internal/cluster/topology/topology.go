@@ -59,14 +59,14 @@ type Cluster struct {
 	// back only at 18 bursts a year. Raise it if `regrow plan` recommends that for your losses. See journal/wider-shapes.md.
 	Extra int // local parities beyond two
 	// Placement (`placement: pairs`) heals a rack in a sixth less time (projected). It is off because the last stripe then lacks two
-	// fragments for a quarter longer, and half of two racks sends a quarter more between sites. Set it if the time to heal a whole
+	// fragments for 30% longer, and half of two racks sends a quarter more between sites. Set it if the time to heal a whole
 	// rack counts most. See journal/pairs.md.
 	Placement Placement
 
 	Sites  []*Site
 	Groups []*Group // etcd: the cluster map first, then the catalog's groups
-	// Ledgers (`ledgers`) hold the catalog in place of etcd, and let it grow from 400 million objects to billions. They are off until
-	// they can be restored from the archive, and can take over an old catalog. Set them to try a new cluster. See journal/ledger.md.
+	// Ledgers (`ledgers`) hold the catalog in place of etcd, and let it grow from 400 million objects to billions. They are off
+	// because they are new. Set them for a new cluster, or add them and run `regrow migrate`. See journal/ledger.md.
 	Ledgers Ledgers
 	Links   [][]Link // by sending site, then receiving site; the diagonal prices traffic inside a site
 	Timing  Timing
