@@ -76,6 +76,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | entry | decision |
 |---|---|
 | [store](store.md) | Fragments are appended to a log, and the index can be rebuilt from it. |
+| [repair-processor](repair-processor.md) | Half of repair's processor time is TLS and sockets, and no small change made it less. |
 | [relays](relays.md) | The survivors take turns to add up a lost site's shares, so that nine links carry them and not three. |
 | [streaming](streaming.md) | Each slot has its own files, and repair reads them in long runs. |
 | [time-that-clients-leave](time-that-clients-leave.md) | Longer runs and reused buffers let repair use the disk time that clients leave. |

@@ -77,6 +77,6 @@ but three times as much gave 77%. The limit was those 40 disks, which in a heal 
 
   Keeping the sums at the relay would help only a retry by the same gateway, and 150 MB of them are nothing beside the 30 GB that are under way at full size.
 - Relays have their own shares of a gateway's memory, so that they hold up no site's own repair and wait in no circle. That makes every other share 9% smaller.
-- Clients' reads between the survivors now share their links with repair. With reads that take about 40% of a 40 Mbit/s link, the median went up by 16% and p99 by 32 to 49%, in virtual time.
+- Clients' reads between the survivors now share their links with repair. With reads that take about 40% of a 40 Mbit/s link, the median went up by 16 to 35% on five seeds, in virtual time, and p99 by 32% on the first.
 - If the links between survivors cost more than those into the site, there is no relay, whatever `hour_worth` says.
 - The same reviewer found that a node could make its gateway allocate any amount, by asking a relay with a slack. That is refused.
