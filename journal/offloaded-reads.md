@@ -42,6 +42,7 @@ old and new in turn, with an allowance of 0.01. The lab kept all the processors 
 | 4, with two nodes slow | 10.0 → 9.3 | 36 → 35 | 103, 137 → 126, 183 | 0.005 |
 
 Those differences are within the noise. In the last new run the machine was short of processors from the start. In virtual time, one pair of runs gave 12.0 → 11.5 MB/s, and a p99 of 78, 92 → 76, 88 ms.
+Another pair had reads alone, one node of another site slow by 500 ms, and no limit on the allowance. It gave 14.3 → 15.6 MB/s, and a p99 of 60, 81 → 60, 78 ms. That heal took 6 s, and offloaded 40 reads.
 
 **Wrong guesses.** That 0.01 would be plenty, since the whole heal needs no more. Lost data is rebuilt before lost parity, so the reads come early and the allowance is earned late.
 And that waiting for the slowest of 30 disks would raise p99: the ten of a healing site are each in a slice of repair, and are no quicker.
