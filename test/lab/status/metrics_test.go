@@ -100,7 +100,14 @@ func wantAnswers(t *testing.T, c *labtest.Cluster, input []series, queries []str
 }
 
 func TestTheDashboardAndAlertsAskForWhatIsExported(t *testing.T) {
-	c := labtest.Start(t, "--metrics", "--profile", "mbr")
+	t.Parallel()
+	// Each kind of catalog has metrics that the other lacks.
+	t.Run("etcd", func(t *testing.T) { askForWhatIsExported(t, "etcd", "regrow_ledger_") })
+	t.Run("ledger", func(t *testing.T) { askForWhatIsExported(t, "ledger", "regrow_backup_age_seconds") })
+}
+
+func askForWhatIsExported(t *testing.T, catalog, lacking string) {
+	c := labtest.Start(t, "--metrics", "--profile", "mbr", "--catalog", catalog)
 	c.Fill(50e6, labtest.Mixed)
 	// A port on the lab's own loopback address, which nothing else on this machine uses.
 	host, _, err := net.SplitHostPort(c.Processes("gateway", "")[0].Addr)
@@ -152,5 +159,5 @@ func TestTheDashboardAndAlertsAskForWhatIsExported(t *testing.T) {
 	for _, rule := range expressions(c, "alerts.yml") {
 		queries = append(queries, selector.FindAllString(rule, -1)...)
 	}
-	wantAnswers(t, c, input, queries)
+	wantAnswers(t, c, input, slices.DeleteFunc(queries, func(q string) bool { return strings.Contains(q, lacking) }))
 }
