@@ -177,7 +177,8 @@ groups:
           runbook: docs/runbook.md#regrowledgerfilling
 
       - alert: RegrowNoRecentBackup
-        expr: regrow_cluster_up == 1 unless on (cluster) regrow_backup_age_seconds < 2 * 86400
+        # Ledgers keep their log in the archive, and take no backups.
+        expr: regrow_cluster_up == 1 unless on (cluster) (regrow_backup_age_seconds < 2 * 86400 or regrow_metadata_members{group="ledgers"})
         for: 3h
         labels: {severity: ticket}
         annotations:

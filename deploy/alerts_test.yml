@@ -242,6 +242,8 @@ tests:
       - {series: 'regrow_cluster_up{cluster="old"}', values: 1x240}
       - {series: 'regrow_cluster_up{cluster="never"}', values: 1x240}
       - {series: 'regrow_cluster_up{cluster="recent"}', values: 1x240}
+      - {series: 'regrow_cluster_up{cluster="on ledgers"}', values: 1x240}
+      - {series: 'regrow_metadata_members{cluster="on ledgers", group="ledgers"}', values: 5x240}
       - {series: 'regrow_backup_age_seconds{cluster="old"}', values: 172800+60x240}
       - {series: 'regrow_backup_age_seconds{cluster="recent"}', values: 86400+60x240}
     alert_rule_test:

@@ -102,7 +102,7 @@ func wantAnswers(t *testing.T, c *labtest.Cluster, input []series, queries []str
 func TestTheDashboardAndAlertsAskForWhatIsExported(t *testing.T) {
 	t.Parallel()
 	// Each kind of catalog has metrics that the other lacks.
-	t.Run("etcd", func(t *testing.T) { askForWhatIsExported(t, "etcd", "regrow_ledger_") })
+	t.Run("etcd", func(t *testing.T) { askForWhatIsExported(t, "etcd", "ledger") })
 	t.Run("ledger", func(t *testing.T) { askForWhatIsExported(t, "ledger", "regrow_backup_age_seconds") })
 }
 
