@@ -28,7 +28,7 @@ func (r *router) Invoke(ctx context.Context, method string, req, reply any, opts
 		attempt, cancel := context.WithCancel(ctx)
 		stop := context.AfterFunc(until, cancel)
 		var reached peer.Peer
-		err = e.conn.Invoke(attempt, method, req, reply, append(opts, grpc.Peer(&reached))...)
+		err = r.call(attempt, e, method, req, reply, append(opts, grpc.Peer(&reached))...)
 		stop()
 		cancel()
 		if status.Code(err) == codes.Canceled && ctx.Err() == nil && until.Err() != nil {

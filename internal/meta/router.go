@@ -18,6 +18,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/meta/access"
 )
 
 // Lateness moves new calls to another member at once, but fails none for a long time: the client may be the
@@ -60,6 +61,9 @@ type endpoint struct {
 	garbled time.Time // when it last gave a bad checksum
 	writes  scope     // ends when the writes sent to it are given up
 	reads   scope     // the same, and when another member is chosen
+
+	notArchiving bool  // a ledger's last segment has failed
+	held         scope // ends when the calls that it has applied should no longer expect an answer
 }
 
 var (
@@ -147,10 +151,10 @@ func (r *router) ask(ctx context.Context, e *endpoint, tardy bool) (health, erro
 	ctx, cancel := context.WithTimeout(ctx, outageAfter)
 	defer cancel()
 	var state *pb.StatusResponse
+	var header metadata.MD
 	answered := make(chan error, 1)
 	go func() {
 		var err error
-		var header metadata.MD
 		if state, err = pb.NewMaintenanceClient(e.conn).Status(ctx, &pb.StatusRequest{}, grpc.Header(&header)); err == nil {
 			err = r.checkFormats(e, header)
 		}
@@ -181,7 +185,7 @@ func (r *router) ask(ctx context.Context, e *endpoint, tardy bool) (health, erro
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	e.alarm, e.crowded = alarmOf(state), crowded(state)
+	e.alarm, e.crowded, e.notArchiving = alarmOf(state), crowded(state), access.NotArchiving(header)
 	return h, nil
 }
 
@@ -244,6 +248,9 @@ func (r *router) learn(e *endpoint, h health, problem error) {
 		}
 		if other != r.current && (r.current != nil || abandoned) {
 			other.reads.end()
+		}
+		if !other.archives() {
+			other.held.end()
 		}
 	}
 }

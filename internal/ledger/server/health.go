@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/meta/access"
 	"github.com/regrow-archive/regrow/internal/ops/metrics"
 )
 
@@ -112,6 +113,9 @@ func (p probed) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResp
 		if err := pace.Sleep(ctx, recheck); err != nil {
 			return nil, err
 		}
+	}
+	if _, failure := p.ledger.Archiving(); failure != nil {
+		access.SayNotArchiving(ctx)
 	}
 	_, unready := p.ledger.Local()
 	state := &pb.StatusResponse{Leader: 1, IsLearner: unready != nil}

@@ -72,7 +72,7 @@ import (
 )
 
 // Catalog is safe for concurrent use. No call waits more than about five seconds for a group that
-// does not answer.
+// does not answer. One that the ledgers have applied may wait a minute more for the archive.
 type Catalog struct {
 	groups       []*group
 	accessKeys   *lru.Cache[string, cached[*AccessKey]]
@@ -130,5 +130,5 @@ func (c *Catalog) eachGroup(f func(*group) error) error {
 
 // bound limits an operation of several calls to the patience of one.
 func (c *Catalog) bound(ctx context.Context) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(ctx, c.home().patience)
+	return c.home().within(ctx, c.home().patience)
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/ledger/client"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
+	"github.com/regrow-archive/regrow/internal/meta/access"
 	"github.com/regrow-archive/regrow/internal/meta/fence"
 )
 
@@ -151,6 +152,14 @@ func (g *group) send(ctx context.Context, t txn) (r *clientv3.TxnResponse, lost 
 	return inner, lost, nil
 }
 
+// within limits calls to the group. The time for which a ledger holds an answer back for the archive comes on top.
+func (g *group) within(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
+	if g.ledger != nil {
+		return access.WithTimeout(ctx, limit)
+	}
+	return context.WithTimeout(ctx, limit)
+}
+
 type answer struct {
 	*clientv3.TxnResponse
 	err error
@@ -161,9 +170,9 @@ type answer struct {
 func (g *group) repeat(ctx context.Context, t txn) (_ *clientv3.TxnResponse, lost bool, err error) {
 	var copies sync.WaitGroup
 	defer copies.Wait()
-	ctx, cancel := context.WithTimeout(ctx, g.patience)
+	ctx, cancel := g.within(ctx, g.patience)
 	defer cancel()
-	late := 2 * g.patience // which is never: etcd does not lose a read
+	late := 2*g.patience + access.ArchiveLimit // which is never: etcd does not lose a read
 	if slices.ContainsFunc(slices.Concat(t.then, t.otherwise), func(op clientv3.Op) bool { return !op.IsGet() }) {
 		late = g.patience / mostCopies
 	}

@@ -136,7 +136,7 @@ func (c *Catalog) survey(ctx context.Context, how consistency, bucket string) *s
 
 func (c *Catalog) take(ctx context.Context, s *survey, how consistency, bucket string, limit time.Duration) {
 	defer close(s.done)
-	ctx, cancel := context.WithTimeout(ctx, limit)
+	ctx, cancel := c.home().within(ctx, limit)
 	defer cancel()
 	s.err = c.eachGroup(func(g *group) error { return g.measure(ctx, how, bucket, &s.groups[g.id]) })
 }

@@ -1,0 +1,93 @@
+package ledger_test
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/test/fixture"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+func TestASiteWhoseNodesAreAllVeryLateOnlyDelaysAWrite(t *testing.T) {
+	labtest.Simulate(t, fixture.IdlesCheaply+" --dead-after 1h --catalog ledger", func(t *testing.T, c *labtest.Cluster) {
+		slowSite(c)
+		began := time.Now()
+		err := put(t.Context(), c.Clients[0], "k", "text", nil)
+		t.Logf("it took %v", time.Since(began))
+		c.Must(err)
+	})
+}
+
+func slowSite(c *labtest.Cluster) {
+	for _, by := range []string{"2s", "5s"} {
+		c.Lab("slow", append(c.Nodes("b"), "--by", by)...)
+		time.Sleep(20 * time.Second)
+	}
+}
+
+// Now a change waits for others' segments too, and so does each step of one that takes several.
+func TestEveryKindOfChangeOutwaitsAVeryLateSite(t *testing.T) {
+	labtest.Simulate(t, fixture.IdlesCheaply+" --dead-after 1h --catalog ledger", func(t *testing.T, c *labtest.Cluster) {
+		slowSite(c)
+		ctx := t.Context()
+		var clients sync.WaitGroup
+		for i, via := range c.Clients {
+			clients.Go(func() {
+				time.Sleep(time.Duration(i) * time.Second)
+				key := fmt.Sprint("k", i)
+				err := cmp.Or(put(ctx, via, key, "first", nil), put(ctx, via, key, "second", nil), via.Delete(ctx, key))
+				if err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		for _, r := range []load.Request{{Method: http.MethodDelete, Query: url.Values{"cors": {""}}}, {Method: http.MethodPost, Key: "big", Query: url.Values{"uploads": {""}}}} {
+			began := time.Now()
+			answer, err := c.Clients[0].Do(ctx, r)
+			if t.Logf("%s %v took %v", r.Method, r.Query, time.Since(began)); err != nil {
+				t.Error(err)
+				break
+			}
+			answer.Body.Close()
+		}
+		clients.Wait()
+	})
+}
+
+// The delete is applied at once, and its segment is on its way to the late site when the outage begins.
+func TestAChangeThatWaitsForTheArchiveIsRefusedInTimeIfAnOutageBegins(t *testing.T) {
+	ledgers := func(c *labtest.Cluster) []string { return labtest.Names(c.Processes("ledger", "")) }
+	for name, harm := range map[string]func(*labtest.Cluster){
+		"the ledgers are paused": func(c *labtest.Cluster) { c.Lab("pause", ledgers(c)...) },
+		"the site is cut off":    func(c *labtest.Cluster) { c.Lab("cut", "a") },
+		"the nodes are killed":   func(c *labtest.Cluster) { c.Lab("kill", slices.Concat(c.Nodes("b"), c.Nodes("c"), c.Nodes("d"))...) },
+		"the nodes are paused":   func(c *labtest.Cluster) { c.Lab("pause", slices.Concat(c.Nodes("b"), c.Nodes("c"), c.Nodes("d"))...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, fixture.IdlesCheaply+" --dead-after 1h --catalog ledger", func(t *testing.T, c *labtest.Cluster) {
+				via := c.At("a")[0]
+				c.Must(put(t.Context(), via, "k", "text", nil))
+				slowSite(c)
+				var client sync.WaitGroup
+				client.Go(func() {
+					began := time.Now()
+					err := via.Delete(t.Context(), "k")
+					took := time.Since(began)
+					if t.Log(took, err); load.StatusOf(err) != http.StatusServiceUnavailable || took > 5500*time.Millisecond {
+						t.Errorf("after %v: %v", took, err)
+					}
+				})
+				time.Sleep(time.Second)
+				harm(c)
+				client.Wait()
+			})
+		})
+	}
+}
