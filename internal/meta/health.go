@@ -18,6 +18,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/meta/access"
 )
 
 const trialLimit = 5 * time.Second // longer than an election
@@ -174,15 +175,21 @@ func (r *router) askAll(ctx context.Context) (states []*pb.StatusResponse, hung 
 }
 
 // tryWrite sends a put under a condition that never holds. It passes the quota, the alarms and a quorum's logs
-// as any write does, and changes nothing.
+// as any write does, and changes nothing. One that ledgers have applied counts while its segment is only late.
 func (c *Conn) tryWrite(ctx context.Context) error {
 	const key = "trial"
+	withTimeout := context.WithTimeout
+	if c.OnLedgers() {
+		withTimeout = access.WithTimeout
+	}
 	for {
-		attempt, cancel := context.WithTimeout(ctx, trialLimit*2/3) // the first may be lost with a leader
+		attempt, cancel := withTimeout(ctx, trialLimit*2/3) // the first may be lost with a leader
 		_, err := c.Txn(attempt).If(clientv3.Compare(clientv3.Version(key), "<", 0)).Then(clientv3.OpPut(key, "")).Commit()
 		cancel()
 		if err == nil || errors.Is(err, rpctypes.ErrNoSpace) || errors.Is(err, rpctypes.ErrCorrupt) {
 			return err
+		} else if access.EndedHeld(attempt) {
+			return nil
 		}
 		if pace.Sleep(ctx, retryPause) != nil {
 			return fmt.Errorf("a trial write failed: %w", err)

@@ -47,6 +47,7 @@ type patience struct {
 	timer    *time.Timer
 	deadline time.Time
 	held     int
+	cutShort bool // it ended while it was held
 }
 
 // WithTimeout is context.WithTimeout, but leaves out the waits for the archive that Hold marks, up to ArchiveLimit in all.
@@ -88,6 +89,17 @@ func (p *patience) check() {
 // has ended in an answer, so that one in vain delays no refusal beyond its own end.
 func Hold(ctx context.Context) (release func(answered bool)) { return patienceOf(ctx).hold() }
 
+// EndedHeld says that a context of WithTimeout's ended while a call was applied, and might yet have been answered.
+func EndedHeld(ctx context.Context) bool {
+	p := patienceOf(ctx)
+	if p == nil {
+		return false
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.cutShort
+}
+
 func (p *patience) hold() (release func(answered bool)) {
 	if p == nil {
 		return func(bool) {}
@@ -101,7 +113,7 @@ func (p *patience) hold() (release func(answered bool)) {
 		releaseOuter(answered)
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.held--
+		p.held, p.cutShort = p.held-1, p.cutShort || p.Err() != nil
 		if answered && left > time.Until(p.deadline) { // waits that overlap count once
 			p.deadline = time.Now().Add(left)
 			p.timer.Reset(left)

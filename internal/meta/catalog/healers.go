@@ -11,10 +11,15 @@ import (
 // HealerRules are what a site's healer may do in a catalog group. It reads no S3 key, and changes nothing that says that a
 // stripe is in use, so it cannot have the other sites erase one.
 func HealerRules(site topology.SiteID) []access.Rule {
-	rules := append(FenceOf(nil).HealerRules(site), access.Rule{May: access.Put, On: access.Prefix(markSpace), Follows: tombstoneGrows})
+	return append(FenceOf(nil).HealerRules(site), HealerRulesOnLedgers()...)
+}
+
+// HealerRulesOnLedgers let it only read the history. There it has no tokens to write, and no restore would lift its fence.
+func HealerRulesOnLedgers() []access.Rule {
+	rules := []access.Rule{{May: access.Put, On: access.Prefix(markSpace), Follows: tombstoneGrows}}
 	for _, space := range []string{
 		objectSpace, refSpace, bundleSpace, uploadSpace, partSpace, markSpace, floorSpace, logSpace,
-		copySpace, bucketSpace, tallyKey, stampKey,
+		copySpace, bucketSpace, tallyKey, stampKey, statePrefix, historyPrefix,
 	} {
 		rules = append(rules, access.Rule{May: access.Read, On: access.Prefix(space)})
 	}

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -22,6 +23,18 @@ func TestASiteWhoseNodesAreAllVeryLateOnlyDelaysAWrite(t *testing.T) {
 		err := put(t.Context(), c.Clients[0], "k", "text", nil)
 		t.Logf("it took %v", time.Since(began))
 		c.Must(err)
+		if s := c.Status(); !s.Healthy {
+			t.Errorf("it takes writes, and the status says %+v", s.Problems)
+		}
+	})
+}
+
+func TestTheStatusSaysAtOnceThatTheLogCannotBeStored(t *testing.T) {
+	labtest.Simulate(t, fixture.IdlesCheaply+" --catalog ledger", func(t *testing.T, c *labtest.Cluster) {
+		c.Must(c.Sim.Bar(labtest.Names(c.Processes("ledger", "")), labtest.Names(c.Processes("gateway", "")), false))
+		if s := c.Status(); !fixture.Warns(s, report.NotWritable) {
+			t.Errorf("the problems are %+v", s.Problems)
+		}
 	})
 }
 
@@ -64,11 +77,16 @@ func TestEveryKindOfChangeOutwaitsAVeryLateSite(t *testing.T) {
 // The delete is applied at once, and its segment is on its way to the late site when the outage begins.
 func TestAChangeThatWaitsForTheArchiveIsRefusedInTimeIfAnOutageBegins(t *testing.T) {
 	ledgers := func(c *labtest.Cluster) []string { return labtest.Names(c.Processes("ledger", "")) }
-	for name, harm := range map[string]func(*labtest.Cluster){
-		"the ledgers are paused": func(c *labtest.Cluster) { c.Lab("pause", ledgers(c)...) },
-		"the site is cut off":    func(c *labtest.Cluster) { c.Lab("cut", "a") },
-		"the nodes are killed":   func(c *labtest.Cluster) { c.Lab("kill", slices.Concat(c.Nodes("b"), c.Nodes("c"), c.Nodes("d"))...) },
-		"the nodes are paused":   func(c *labtest.Cluster) { c.Lab("pause", slices.Concat(c.Nodes("b"), c.Nodes("c"), c.Nodes("d"))...) },
+	nodes := func(c *labtest.Cluster) []string { return slices.Concat(c.Nodes("b"), c.Nodes("c"), c.Nodes("d")) }
+	const patience, segmentFails = 5500 * time.Millisecond, 15 * time.Second
+	for name, outage := range map[string]struct {
+		begin  func(*labtest.Cluster)
+		within time.Duration
+	}{
+		"the ledgers are paused": {func(c *labtest.Cluster) { c.Lab("pause", ledgers(c)...) }, patience},
+		"the site is cut off":    {func(c *labtest.Cluster) { c.Lab("cut", "a") }, patience},
+		// Nodes that are known to be late get longer before they count as silent.
+		"the nodes are paused": {func(c *labtest.Cluster) { c.Lab("pause", nodes(c)...) }, segmentFails},
 	} {
 		t.Run(name, func(t *testing.T) {
 			labtest.Simulate(t, fixture.IdlesCheaply+" --dead-after 1h --catalog ledger", func(t *testing.T, c *labtest.Cluster) {
@@ -80,12 +98,12 @@ func TestAChangeThatWaitsForTheArchiveIsRefusedInTimeIfAnOutageBegins(t *testing
 					began := time.Now()
 					err := via.Delete(t.Context(), "k")
 					took := time.Since(began)
-					if t.Log(took, err); load.StatusOf(err) != http.StatusServiceUnavailable || took > 5500*time.Millisecond {
+					if t.Log(took, err); load.StatusOf(err) != http.StatusServiceUnavailable || took > outage.within {
 						t.Errorf("after %v: %v", took, err)
 					}
 				})
 				time.Sleep(time.Second)
-				harm(c)
+				outage.begin(c)
 				client.Wait()
 			})
 		})

@@ -1,0 +1,21 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/testbed/bug"
+	"github.com/regrow-archive/regrow/test/fixture"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+func TestTheWarningsRemedyBringsLostObjectsBackOnLedgers(t *testing.T) {
+	bug.Known(t, "lost_records_stay_lost")
+	labtest.Simulate(t, fixture.Eager+" --grace-period 10m --catalog ledger", func(t *testing.T, c *labtest.Cluster) {
+		c.Stored = fixture.PutEach(t, c, "lost/", 2)
+		fixture.LoseRecords(t, c, "lost/", false)
+		fixture.AwaitProblem(t, c, report.UnreferencedObjects, "")
+		fixture.RestoreMetadata(c, "--no-backup", "--group", logGroup)
+		c.Verify(c.Clients)
+	})
+}
