@@ -79,8 +79,8 @@ func layoutOf(m *clustermap.Snapshot) census.Layout {
 }
 
 func (g *Gateway) siteFiles(ctx context.Context, m *clustermap.Snapshot) protocol.FilesOfSite {
-	ask := func(ctx context.Context, n *topology.Process) (*protocol.FilesOfNode, error) {
-		return protocol.NodeFiles.Call(ctx, g.client, wire.Control, n, new(wire.Empty))
+	ask := func(ctx context.Context, n *topology.Process, after protocol.FilesAfter) (*protocol.FilesOfNode, error) {
+		return protocol.NodeFiles.Call(ctx, g.client, wire.Control, n, &after)
 	}
 	return census.SiteFiles(ctx, g.Cluster().Sites[g.Self.Site], layoutOf(m), ask)
 }

@@ -2,6 +2,7 @@ package census
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -28,21 +29,47 @@ type fileKey struct {
 	entry  stripe.Entry
 }
 
+// mostPages bound what a node can make a gateway hold. The cluster's whole list must fit one message, which has room for little more.
+const mostPages = 10
+
+// AskFiles gets a page of a node's list.
+type AskFiles func(context.Context, *topology.Process, protocol.FilesAfter) (*protocol.FilesOfNode, error)
+
+// all joins a node's pages. With More or an error the list is cut short, and serves only to delete what is needless.
+func (ask AskFiles) all(ctx context.Context, n *topology.Process) (list protocol.FilesOfNode, _ error) {
+	var after protocol.FilesAfter
+	for i := range mostPages {
+		limited, cancel := context.WithTimeout(ctx, pollLimit)
+		page, err := ask(limited, n, after)
+		cancel()
+		if err != nil {
+			return list, err
+		} else if i > 0 && page.Disk != list.Disk {
+			return list, errors.New("its disk was replaced meanwhile")
+		}
+		list = protocol.FilesOfNode{Slots: append(list.Slots, page.Slots...), Disk: page.Disk, More: page.More}
+		if !page.More || len(page.Slots) == 0 {
+			break
+		}
+		last := page.Slots[len(page.Slots)-1]
+		if len(last.Files) == 0 {
+			break
+		}
+		after = protocol.FilesAfter{Slot: last.Slot, File: last.Files[len(last.Files)-1].ID}
+	}
+	return list, nil
+}
+
 // SiteFiles asks a site's nodes for the ledgers' files. A node counts only for the slots that the map gives it.
-func SiteFiles(
-	ctx context.Context, site *topology.Site, m Layout, ask func(context.Context, *topology.Process) (*protocol.FilesOfNode, error),
-) (said protocol.FilesOfSite) {
+func SiteFiles(ctx context.Context, site *topology.Site, m Layout, ask AskFiles) (said protocol.FilesOfSite) {
 	var mu sync.Mutex
 	held := make(map[fileKey]code.Set)
-	each(ctx, []*topology.Site{site}, func(ctx context.Context, n *topology.Process) {
-		answer, err := ask(ctx, n)
+	each(ctx, []*topology.Site{site}, func(_ context.Context, n *topology.Process) { // each page has a limit of its own
+		answer, err := ask.all(ctx, n)
 		mu.Lock()
 		defer mu.Unlock()
 		if disk, known := m.Disks[n.ID]; err != nil || answer.More || known && disk != answer.Disk {
 			said.Silent = append(said.Silent, n.ID)
-		}
-		if err != nil {
-			return
 		}
 		for _, s := range answer.Slots {
 			var by code.Set

@@ -43,7 +43,7 @@ func TestHowMuchAListOfFilesIsWorth(t *testing.T) {
 		}
 		c.Index()
 		file := []stripe.Entry{{ID: stripe.Blob{stripe.FirstLedgerByte}.Stripe(stripe.FirstVerdict), Length: 960}}
-		ask := func(_ context.Context, n *topology.Process) (*protocol.FilesOfNode, error) {
+		ask := func(_ context.Context, n *topology.Process, _ protocol.FilesAfter) (*protocol.FilesOfNode, error) {
 			own, answer := code.Position(slices.Index(v.Nodes, n.ID)), &protocol.FilesOfNode{Disk: 7}
 			for p := range v.Everywhere().All() {
 				if story[own] == 'l' || story[own] == 'h' && p == own {
@@ -80,6 +80,36 @@ func TestHowMuchAListOfFilesIsWorth(t *testing.T) {
 		m.Volumes, m.Next = nil, 1
 		if _, err := Files(c, m, said, 4); want == "whole" && err == nil {
 			t.Errorf("%s: a map from before the volume is believed", story)
+		}
+	}
+}
+
+// The node has one file to a page.
+func TestANodeCountsOnlyIfAllItsPagesAreHad(t *testing.T) {
+	for name, c := range map[string]struct {
+		pages, failsAt, newDiskAt, listed int
+		silent                            bool
+	}{
+		"several":            {pages: 3, listed: 3},
+		"the most":           {pages: mostPages, listed: mostPages},
+		"too many":           {pages: mostPages + 1, listed: mostPages, silent: true},
+		"one fails":          {pages: 3, failsAt: 3, listed: 2, silent: true},
+		"a new disk between": {pages: 3, newDiskAt: 2, listed: 1, silent: true},
+	} {
+		ask := func(_ context.Context, _ *topology.Process, after protocol.FilesAfter) (*protocol.FilesOfNode, error) {
+			number := int(after.File[1]) + 1
+			file := stripe.Entry{ID: stripe.Blob{stripe.FirstLedgerByte, byte(number)}.Stripe(stripe.FirstVerdict)}
+			page := &protocol.FilesOfNode{Slots: []protocol.FilesOfSlot{{Files: []stripe.Entry{file}}}, More: number < c.pages}
+			if number == c.failsAt {
+				return nil, errors.New("silent")
+			} else if number == c.newDiskAt {
+				page.Disk++
+			}
+			return page, nil
+		}
+		said := SiteFiles(t.Context(), &topology.Site{Nodes: []*topology.Process{{ID: 1}}}, Layout{}, ask)
+		if len(said.Held) != c.listed || (len(said.Silent) > 0) != c.silent {
+			t.Errorf("%s: %d files are listed, and the silent are %v", name, len(said.Held), said.Silent)
 		}
 	}
 }
