@@ -319,7 +319,9 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [cut-off-site-believes-rollback](bug-cut-off-site-believes-rollback.md) | fixed | A site that was cut off for all the time that a rollback lost answered `NoSuchKey` for the lost writes. |
 | [merge-sets-aside-freed-object](bug-merge-sets-aside-freed-object.md) | **open** | After a rollback that nobody noticed, `regrow restore --group` can set aside a deleted object, which the status then reports as unreadable. Nothing is lost. |
 | [gap-outlasts-restore](bug-gap-outlasts-restore.md) | **open** | After a rollback and its restore, the status can report a deleted object's stripe as lost, until `dead_after` has passed or the healers restart. Nothing is lost. |
-| [slow-site-fails-writes](bug-slow-site-fails-writes.md) | **open** | On ledgers, writes fail with 503 while all of one site's nodes answer 5 s late. |
+| [slow-site-fails-writes](bug-slow-site-fails-writes.md) | fixed | On ledgers, writes failed with 503 while all of one site's nodes answered 5 s late. |
+| [healer-fences-ledgers](bug-healer-fences-ledgers.md) | fixed | A healer's certificate could close the ledgers' catalog for good. |
+| [lost-records-stay-lost](bug-lost-records-stay-lost.md) | **open** | On ledgers, an object whose record was lost or forged is named, but nothing brings it back. |
 
 ## With a stolen key or certificate
 

@@ -38,8 +38,8 @@ A restore has been run only on small labs.
 
 ## Not done
 
-- **A node lists at most 100,000 files.** One that has more counts as silent until tidying has thinned them. If segments are stored while no ledger can tidy, many nodes of a busy cluster may get there in about an hour.
-  The census then fails for good, and with it tidying and restores. The status warns (`log-untidy`), but the list needs pages.
+- **About a million files can be listed.** A node gives ten pages of 100,000, and the cluster's list must fit a message of 65 MiB. If segments are stored while no ledger can tidy, a busy cluster may get there in about ten hours (computed; with one page it was one).
+  The census then fails for good, and with it tidying and restores. The status warns (`log-untidy`), but ledgers should refuse changes before that. No list of that size has been tried.
 - Nothing accepts a gap in the log, so a loss beyond the tolerances that takes a segment keeps new ledgers closed.
 - A store is never copied from a peer. The pieces of checkpoints that keep failing stay until two later ones are whole.
 - A migration cannot be called off once it has applied the topology. It has not been tried on an etcd of your own.

@@ -76,10 +76,32 @@ What each change of the catalog gains alone, in counts:
 
 `REGROW_TEST_STORE=ledger` ran those of s3, gc, outage, overload, status, security and topology, without the ones that take over 40 s. 153 passed and 21 failed. Those of status, s3, topology and outage ran before the log was archived, with verdicts still on.
 
-| how many | why |
-|---|---|
-| 15 | They use verdicts, bundles, or the restore of a catalog group from its fragments. Several were judged only by their names and last lines. |
-| 5 | Their set-up assumes etcd: whom a gateway is barred from (now mended), which node is the fullest, how fast 290 rows are deleted, when a grace period began, and that a row can be deleted while no gateway runs. |
-| 1 | A bug, which is [open](bug-slow-site-fails-writes.md): writes fail while all of a site's nodes are 5 s late. |
+Each was then read with its failure, and run again on one seed, as was one more that had failed since. **Adapted** means that it passed with only the change in the last column, made for that run alone.
+In those runs, to erase the catalog was to erase all ledgers too. It showed three faults: two are fixed ([late nodes](bug-slow-site-fails-writes.md), [a healer's fence](bug-healer-fences-ledgers.md)), and one is [open](bug-lost-records-stay-lost.md).
+
+| test | what it demands for a client | do ledgers keep that? | when the old code goes |
+|---|---|---|---|
+| `TestAFewLostObjectsAreNamedAndBroughtBack` | Objects whose records are lost are named, and come back. | **No.** They are named, and the remedy is refused. | Keep. It needs the open bug fixed. |
+| `TestAHealerNeitherErasesNorHidesLostObjects` | A healer's forgeries neither erase nor hide them, and they come back. | **In part:** all but the last. | The same. |
+| `TestAnUnusualAmountStopsTheErasing` | Many lost records stop the erasing until an operator acts, and they come back. | **In part:** all but the last (adapted, without the restore). | The same. |
+| `TestAWriteOnceKeyThatIsPointedAtOtherBytesRaisesAWarning` | A forged write-once record raises a warning, whose remedy saves the true object. | **In part:** the warning only. | The same. |
+| `TestAProcessThatFallsSilentAmongLateOnesIsNotCalledHealthy` | Late nodes are healthy, and a silent one among them is not. | Yes, since the fix. The status said that no write was taken. | Keep as it is. |
+| `TestBackdatedTokensHaveNoRestoreRepeatAnOldDelete` | A healer's forged fence and dates undo no write. | Yes, since the fix: it can write neither. | Drop, for `TestAHealerCannotFenceTheLedgers`. |
+| `TestATokenWithAForgedDateUndoesNoDeleteInARestore` | A forged token and a rollback undo no delete. | Yes. There are no tokens. It waited for a fence that ledgers do not need. | Drop, for that and `TestARollbackOfAllTheMetadataAtOnceIsUndone`. |
+| `TestAForgedCodeErasesNoLostObject` | A forged volume record erases no lost object. | Yes (adapted). | Keep. Start the gateways before it deletes rows, since no change is archived without one. |
+| `TestOrdinaryGarbageInAWriteOnceBucketGoesWithNoWarning` | Garbage there raises no alarm, and goes after its grace period. | Yes. It went 119 to 124 s after the abort, and the period is 120. The test's count began 4 s late. | Keep. Count from the abort. |
+| `TestASlowPutOutlastsTheRepairOfItsStripes` | A slow PUT succeeds although its stripe is repaired meanwhile. | Yes (adapted). Segments were rebuilt too: 52 fragments, not 4. | Keep. Wait for the stripe's bytes, and not for a count. |
+| `TestDisksThatFailAreRebuilt` | Failed disks are noticed and rebuilt, with no client at work. | Yes. It passed here. The log of its failure shows that a write met the disks, and that their slots had moved within the 4 s. That was probably a segment. | Keep. Accept "healthy" once the slots have left the node. |
+| `TestForgedFragmentsStopNoRestore` | A node's junk stops no restore. | Yes (adapted). | Keep, without the count of objects from fragments. |
+| `TestARestoreBringsBackNoPutThatWasToldToSlowDown` | A refused PUT never appears. | Yes (adapted). | Keep. Name no backup file. |
+| `TestCopiesThatMissedADeleteAreSetAsideByARestore` | A deleted object stays deleted, although some copies missed that. | Yes (adapted). | Keep, and demand that nothing is set aside. |
+| `TestARestoreKeepsAWriteWhoseVerdictWasFreedBeforeAnEarlierOne` | The later of two overlapping PUTs wins after a restore, with skewed clocks. | Yes (adapted). | Keep, without the wait for verdicts. |
+| `TestTheLongestKeysAndHeadersAreCopiedAndRestored` | As its name says. | Yes. It passes now. | Keep. Erase the ledgers too. |
+| `TestAFailedOrReplacedPartLeavesItsSiblingsAlone` | Parts that share a stripe stay whole, also through a restore. | Yes. It passes now. | The same. |
+| `TestTheStatusNamesALittleUsedGatewayThatReachesNoMember` | As its name says. | Yes. It passes now that the gateway is barred from the ledgers too. | Keep as it is. |
+| `TestAnImageWhosePartsComeTogetherKeeps550Bytes` | An image costs the catalog little. | Not as it counts: 10 rows and 1,311 bytes, with no bundles. On the SSD it is [under 270](#figures). | Replace with a bound on the store's bytes. |
+| `TestAVerdictOutlastsAnOlderOrphan` | An orphan does not undo a later delete in a restore. | By design, since a replay reads no orphan. Not run. It counts verdicts. | Replace: orphan, delete, erase, restore, and demand 404. |
+| `TestTheAuditFindsAMissingCopyOfAVerdict` | What a restore needs does not dwindle unseen. | **Not shown.** It finds no verdict to spoil. | Replace with the same for a segment or a checkpoint's piece. |
+| `TestTheStatusSaysWhenVerdictsPileUp` | Records that pile up on the nodes raise a warning. | Yes. It passes now, and the log has `log-untidy`. | Keep while a migrated cluster has verdicts to free. |
 
 `regrow bench faults --catalog ledger` found no breach with seeds 9 and 10 before the log was archived, nor in three runs of seed 9 after.

@@ -50,7 +50,7 @@ Each package's comment is its specification. All are under `internal/ledger`.
 **What only etcd needs** in `meta/catalog` is in `samples.go`, `count.go`, `tally.go`, `bundle.go` and `packing.go`, and behind each `ledger == nil`. `putListed` and `deleteListed` then become one operation each.
 A migration must still read bundles.
 
-- A write waits 5 s for the catalog, and that now includes its segment. Mend [that](bug-slow-site-fails-writes.md) first.
+- Nothing [brings back an object whose record was lost or forged](bug-lost-records-stay-lost.md). Mend that first.
 - A write that etcd loses in an election waits 10 s for `ErrUnknown`, so `group.repeat` still sends copies.
 - A quota adds up its bucket's open uploads each second, in each gateway that writes to it. If that takes over 5 s, which should need some 300,000 uploads (computed), the bucket's writes fail.
 - `Prune` forgets 42 blobs in a call, eight at a time, or about 2,500 a second (computed). Steady deletes at a higher rate would outrun it.
