@@ -320,6 +320,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [merge-sets-aside-freed-object](bug-merge-sets-aside-freed-object.md) | **open** | After a rollback that nobody noticed, `regrow restore --group` can set aside a deleted object, which the status then reports as unreadable. Nothing is lost. |
 | [gap-outlasts-restore](bug-gap-outlasts-restore.md) | **open** | After a rollback and its restore, the status can report a deleted object's stripe as lost, until `dead_after` has passed or the healers restart. Nothing is lost. |
 | [slow-site-fails-writes](bug-slow-site-fails-writes.md) | fixed | On ledgers, writes failed with 503 while all of one site's nodes answered 5 s late. |
+| [wrong-archive-key](bug-wrong-archive-key.md) | fixed | One ledger with a wrong archive key could make the whole log on the nodes unreadable. |
 | [healer-fences-ledgers](bug-healer-fences-ledgers.md) | fixed | A healer's certificate could close the ledgers' catalog for good. |
 | [lost-records-stay-lost](bug-lost-records-stay-lost.md) | **open** | On ledgers, an object whose record was lost or forged is named, but nothing brings it back. |
 

@@ -354,7 +354,7 @@ func TestMessagesMustBeWholeAndFromWhomTheySay(t *testing.T) {
 		l, ids := c.machines[0].ledger(), c.machines[0].config.Voters
 		sound := format.EncodeFile(message{Report: consensus.Report{From: ids[1], To: ids[0]}})
 		must(t, l.Receive(t.Context(), ids[1], sound))
-		_, misdirected := l.Supply(format.EncodeFile(consensus.Fetch{To: ids[1]}))
+		_, misdirected := l.Supply(format.EncodeFile(fetchRequest{Fetch: consensus.Fetch{To: ids[1]}}))
 		_, garbled := l.Supply(sound[1:])
 		for i, err := range []error{l.Receive(t.Context(), ids[2], sound), l.Receive(t.Context(), ids[1], sound[1:]), misdirected, garbled} {
 			if err == nil {

@@ -101,7 +101,7 @@ func othersServe(ctx context.Context, c Config) bool {
 		}
 		asking.Go(func() {
 			var supply consensus.Supply
-			answer, err := c.Peers.Fetch(ctx, id, format.EncodeFile(consensus.Fetch{To: id}))
+			answer, err := c.Peers.Fetch(ctx, id, format.EncodeFile(fetchRequest{consensus.Fetch{To: id}, c.keyID()}))
 			if err == nil && format.DecodeFile(answer, &supply) == nil && !supply.State.Recovering {
 				serving.Add(1)
 			}

@@ -82,6 +82,7 @@ type Archive struct {
 	storage Storage
 	cipher  cipher.AEAD
 	macKey  []byte
+	keyID   uint32
 }
 
 // New takes a random secret, without which nothing can be restored.
@@ -95,8 +96,13 @@ func New(storage Storage, secret []byte) (*Archive, error) {
 	}
 	// Its nonces are long enough to be random for any number of segments. GCM's would last two months.
 	aead, err := chacha20poly1305.NewX(keys[:keyBytes])
-	return &Archive{storage, aead, keys[keyBytes:]}, err
+	a := &Archive{storage: storage, cipher: aead, macKey: keys[keyBytes:]}
+	a.keyID = binary.BigEndian.Uint32(a.mac("key", nil))
+	return a, err
 }
+
+// KeyID tells one secret from another that was given by mistake.
+func (a *Archive) KeyID() uint32 { return a.keyID }
 
 type kind uint8
 
