@@ -76,6 +76,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | entry | decision |
 |---|---|
 | [store](store.md) | Fragments are appended to a log, and the index can be rebuilt from it. |
+| [rack-verdict](rack-verdict.md) | With all of 0.2.0's changes, the projected heals meet their goals, and the lab's rate and read p99 do not. |
 | [repair-processor](repair-processor.md) | Half of repair's processor time is TLS and sockets, and no small change made it less. |
 | [relays](relays.md) | The survivors take turns to add up a lost site's shares, so that nine links carry them and not three. |
 | [streaming](streaming.md) | Each slot has its own files, and repair reads them in long runs. |

@@ -1,6 +1,6 @@
 # Earlier figures
 
-All but the last section are from before small objects became whole copies. They stood in [docs/performance.md](../docs/performance.md) at 0a91c9d. They were taken on the same machine, with a kinder model of a disk, and small objects were still coded.
+All but the last two sections are from before small objects became whole copies. They stood in [docs/performance.md](../docs/performance.md) at 0a91c9d. They were taken on the same machine, with a kinder model of a disk, and small objects were still coded.
 † marks runs in which the machine's cores waited for its host a second or more for each second of the run, or nearly so.
 
 ## The goals of that time
@@ -303,3 +303,115 @@ Read p99 went from 96 to 144 ms, and that of small PUTs from 316 to 565. It read
 
 A lone small PUT had medians of 148 and 135 ms at 6a66def, against 170 and 139 at ec40539. They ran in turn on a busy machine, with
 `regrow bench serve --preset mix --disk hdd --read-rate 0 --write-rate 2 --data 10MB --duration 15s --warmup 5s`.
+
+## Before 0.2.0
+
+These stood in docs/performance.md at 344cb13a. 53c3d42† is commit 53c3d42 without the change of its parent, 3b6a964. [rack-verdict](rack-verdict.md) has the figures and goals that followed.
+
+### With twice the data
+
+    regrow bench heal --scenario rack --disk hdd --load tidewater --data 128GiB --quiet 3s --seed N
+
+**Modelled**, at 578cdc0, an earlier build. At full size, these rates would heal a rack in 55 to 59 hours.
+
+| | seed 1 | seed 2 | seed 3 |
+|---|---|---|---|
+| MB/s rebuilt for each disk | **11.0** | **11.6** | **10.8** |
+| the heal, s | 45 | 43 | 46 |
+| until no stripe lacks two fragments, s | 27 | 27 | 28 |
+| read p99, quiet → healing, ms | 98 → 144 | 86 → 267 | 87 → 287 |
+| small PUT p99, quiet → healing, s | 0.32 → 0.47 | 0.29 → 0.41 | 0.29 → 0.57 |
+| image uploads while healing: finished, begun | 188, 184 | 166, 169 | 219, 220 |
+| clients' share of the disks' time, quiet → healing | 21 → 35% | 22 → 33% | 24 → 38% |
+| memory of the largest node, MB | 1,563 | 1,495 | 1,465 |
+| the machine's load average for each core | 2.0 | 1.6 | 2.2 |
+
+No request failed, every run read everything back at the end, and no repair byte crossed between sites. Clients use more of a healing site's disks because a read of a lost fragment goes to ten of them.
+The disks were idle for 11 or 12% of the heal.
+
+**One machine is too small for this lab, and the slowest reads show it.** The benchmark reports p99 in steps of 3 s. In the second run it was 100 to 160 ms in every step but one, where it was 572. In the third, six steps in a row were over 200.
+In all seven of those steps the machine's own disk was slow: a probe of it took 42 to 105 ms, against 36 at most otherwise. Two early steps of the third run were over 200 with no such cause.
+In [virtual time](../docs/testing.md#clusters-in-virtual-time), where computing takes no time, the same code heals at 12.0 and 12.4 MB/s, with a read p99 of 91 ms against 77 when quiet. [The journal](slowest-reads.md) has what the slowest reads wait for.
+
+### Other losses and conditions
+
+**Modelled**, one run each, at 53c3d42†. The command is `regrow bench heal --disk hdd --seed 1` with the flags shown.
+Only the runs marked ‡ read everything back at the end, and those had an [earlier rule](node-memory.md#buffers) for keeping buffers.
+
+| case | flags | MB/s a disk | heal, s | until none lacks two, s | read p99, ms | small PUT p99, ms |
+|---|---|---|---|---|---|---|
+| one node | `--scenario node --load tidewater` | 7.9 | 14 | | 103 → 125 | 313 → 443 |
+| one disk at half speed ‡ | `--scenario rack --load tidewater --half-speed-disks 1` | 11.2 | 22 | 16 | 96 → 138 | 337 → 451 |
+| little memory ‡ | `--scenario rack --load tidewater --node-memory 512MB --data 16GiB` | 5.5 | 11 | 6 | 94 → 136 | 290 → 471 |
+| no clients | `--scenario rack --load none --data 128GiB` | 20.4 | 24 | 14 | | |
+| no clients, one disk at half speed ‡ | `--scenario rack --load none --half-speed-disks 1` | 20.1 | 12 | 8 | | |
+| no clients; an aged store, uploads in parts and slow nodes | `--scenario rack --load none --aged --parts-share 1 --slow-share 0.02` | 19.0, then 22.2 | 15 for the second | 11 | | |
+
+One node heals at a lower rate than a rack, because each byte rebuilt makes eleven disks pass over a byte. It moves less over the network: 5.65 bytes for each one rebuilt, where a rack moves 7.
+The aged store heals twice. Its second heal had fewer bytes to move for each one rebuilt, so the first is the fairer figure. [The journal](time-that-clients-leave.md) has what was tried.
+
+In a site of 14 nodes, a disk at half speed does hold the heal up. With [`--hour-worth 1000000`](../docs/promises.md#no-byte-crosses-a-link-for-impatience), repair read from other sites in its place. That sent 0.16 bytes between sites for each one rebuilt, and took 6.8 s and not 9.0.
+It was one pair of runs at 6a66def, on a busy machine, with `--scenario rack --load none --half-speed-disks 1 --nodes-per-site 14 --racks-per-site 7 --node-memory 1GB --data 16GiB`.
+
+With each node capped at 25 MB/s on the machine's own disk ‡, a rack took 9.4 and 10.3 s, where the cap allows 7.7 and 7.8. That was **measured** with seeds 1 and 2, by
+`regrow bench heal --scenario rack --link 0 --node-rate 25MB --read-rate 100`.
+
+### On separate machines
+
+**Measured** with each of the 64 nodes on a virtual machine of its own, whose kernel caps its disk at 150 operations and 180 MB a second. Caches are cold.
+No single command repeats these runs: [the journal](real-machines.md#under-the-whole-load) has the set-up.
+
+| a rack | build | MB/s a disk | heal, s | read p99, healing ÷ quiet | small PUT p99 while healing, ms |
+|---|---|---|---|---|---|
+| under the whole load, three runs of the release | c8742d8 | **13.0, 13.1, 13.9** | 91, 101, 105 | 1.45, 1.37, **1.78** | 550, 555, 767 |
+| an earlier build on the same machines | fc6bd8d | 13.5, 14.0 | 85, 93 | 1.85, 1.57 | 965, 621 |
+| under the whole load, on other machines | 73850f0 | 15.5 | 75 | 1.52 | 1,897 |
+| the same, three runs | fc6bd8d | 15.5, 15.6, 14.1 | 74, 76, 84 | 1.22, 1.40, 1.25 | 480, 582, 399 |
+| with one disk capped at half | 73850f0 | 11.5 | 102 | 1.15 | 356 |
+| no clients | fc6bd8d | 18.8 | 60 | | |
+
+In [the release's runs](real-machines.md#the-release), one request of 281,501 failed, none was wrong, and no repair byte crossed between sites. The access log cost nothing that could be measured.
+In the first run of 73850f0, two disks of another site stalled by themselves for about 10 s, which caused the 1,897 ms. A healing node used 0.44 of a core.
+
+These caps are kinder than a spinning disk: reads and writes each get the whole allowance, and a seek costs nothing extra. So do not turn these rates into hours.
+
+### The goals
+
+These are the project's own goals. Unless a row says otherwise, they are for spinning disks under the whole load, and the results come from the sections above.
+
+| what | goal | result | kind | verdict |
+|---|---|---|---|---|
+| a rack's heal | 11.7 MB/s a disk, or 55 h; better, 13.4 | 10.8 to 11.6, or 55 to 59 h | modelled | **missed** by 1 to 7% |
+| | | 12.0 and 12.4 where computing takes no time | modelled, in virtual time | met |
+| | | 13.0 to 13.9 on disks that charge no seeks | measured | met |
+| the same, with one disk at half speed | the same | 11.2; on separate machines 11.5 | modelled; measured | **missed** |
+| read p99 while a rack heals | 1.5× its quiet value, with PUTs keeping up | 1.47×, 3.1×, 3.3×; PUTs keep up | modelled | **missed** in two runs of three |
+| | | 1.17× and 1.20× where computing takes no time | modelled, in virtual time | met |
+| | | 1.37× to 1.78× on separate machines | measured | **missed** in one run of three |
+| a small PUT's p99 | 400 ms | 293 to 324 quiet, 411 to 566 healing | modelled | **missed** while healing |
+| a small PUT with no other load | no slower than [when small objects were coded](earlier-figures.md#the-old-store-beside-the-new-under-the-whole-load) | medians of 148 and 135 ms, against 170 and 139 | modelled | met, on a busy machine |
+| clients' share of a healthy disk's time | 20% | 21 to 24% | modelled | **missed** |
+| the heal of one node of 15 TB | 2 h | 1.7 h | projected | met |
+| its download for each byte rebuilt | 6.5 | 5.65 | modelled | met |
+| a rack's heal with no clients | 22 MB/s a disk | 20.4; 20.1 with a disk at half speed | modelled | **missed** |
+| the same, with an aged store, parts and 2% slow nodes | 21 | 19.0, and 22.2 in a second heal | modelled | **missed** |
+| accesses for a small GET; for 1 MB of an image in parts | 1.5; 1.7 | 1.05; 1.52 | modelled | met |
+| syncs for a small PUT | 1 | 1.09, counting the idle cluster's own | modelled | **missed** |
+| syncs for an image: as one PUT; in parts | 48; 60 | 50; 67 | modelled | **missed** |
+| a rack's heal with nodes capped at 25 MB/s | 1.25× the least that the cap allows | 1.21×, 1.32× | measured | **missed** in one run of two |
+| a node's memory | within `node_memory` | 2.1 GB of 3 GB; 299 of 512 MB | measured | met, but no lab has a full disk's index |
+| storage | 1.6×, within 0.5% | 1.606× | [arithmetic](small-objects.md) | met |
+| sixteen gateways during a heal | take 5 GB/s of writes | [the test machines' network could not carry it](real-machines.md#5-gb-a-second-was-not-reached) | | not shown |
+
+The goals below were last **measured** on older code, and have not been repeated. [The journal](earlier-figures.md) has their commands, commits and runs.
+
+| goal | result | verdict |
+|---|---|---|
+| Among 1,200 nodes, one restarts in 5 s and a rack returns in a minute | 2.7 s; 29 s | met, but no real index was opened |
+| On fast disks, a rack heals at 3× the best rate of a tuned Ceph | 1.7× to 2.1× | **missed** |
+| On fast disks, read p99 stays within 1.5× its quiet value meanwhile | 1.0× to 4.5× | **missed** |
+| An idle node stays under 50 MB | 65 MB | **missed** |
+| Twice the machines heal 1.7× as fast | 1.83× | met |
+| PUT at 80% of the disk's rate, GET at 2 GB/s | 89% or more; 2.9 GB/s | met |
+| A read's first byte in 2.5 round trips between sites, and a small PUT in 3.5 | medians of 2.2 and 3.5 | met |
+| With a cache, under 0.25 bytes between sites for each byte read | 0.247 with 287 images; 0.36 with 36 | met, given enough objects |

@@ -41,4 +41,4 @@ Under a mixed load, sizes take turns, and each pushed the others out. In one run
 
 The last two rows also have longer slices and runs, and rebuilt a fifth faster. Near its limit a process drops buffers as before.
 
-The rates above are of the build on which this was decided. [The merged code measured less](../docs/performance.md#a-rack-under-the-whole-load).
+The rates above are of the build on which this was decided. [The merged code measured less](earlier-figures.md#before-020).

@@ -54,4 +54,4 @@ and the one that really was weak was named in only a third of the answers. Three
 
 This has unit tests, and has not been run on those machines again. A rationed disk that is the only one at its cap can still be called weak.
 
-The rates above are of the build on which this was decided. [The merged code measured less](../docs/performance.md#a-rack-under-the-whole-load).
+The rates above are of the build on which this was decided. [The merged code measured less](earlier-figures.md#before-020).
