@@ -30,7 +30,7 @@ The uniform lab ran three times, and the projected rack on three seeds. **Everyt
 | read p99 over quiet, in the lab | 1.15 | **missed**: 1.30, 2.22, 1.45 | **missed**: 2.26 | **missed**: 1.91, 1.56 | **missed**: 1.61 |
 | the same where processors are no limit | 1.15 | **missed**: [1.21](order-of-jobs.md#the-length-of-a-slice), not repeated | not measured | not measured | not measured |
 | read p99 when quiet, ms | 0.1.1's 100 to 107 | **met** within the spread: 119, 87, 97 | 95 | 97 | 115 |
-| clients' share of healthy disks, by `plan` | 18% | **met**: [17.8%](shared-syncs.md#what-each-change-gains-alone). The lab counts 18 to 27% | lab: 23% | lab: 23% | lab: 31% |
+| clients' share of healthy disks, by `plan` | 18% | **met**: 17.6%. The lab counts 18 to 27% | lab: 23% | lab: 23% | lab: 31% |
 | processor-seconds a GB, beyond the other sites' nodes | 20 | **missed**: 24.9, 24.9, 25.7 | **missed**: 34.3 | **missed**: 27.6, 24.0 | **missed**: 25.7 |
 | projected time over real, in virtual time | within a tenth | **met**: 1.01; 0.95 with large objects only, 0.96 with no clients | not measured | not measured | not measured |
 
@@ -73,3 +73,15 @@ The first pair was disturbed by the host, 0.1.1 far more, so the 17% is from the
 - The machine's load was 2 or more for each core in every run. So the slowest reads also wait for processors. We did not separate that from the disks.
 
 With no clients the lab healed 20.6 MB/s a disk, where an [earlier build](earlier-figures.md#before-020) had 20.4 with twice the data.
+
+## What a request costs in a small lab
+
+`regrow bench costs --node-capacity 64GiB --seed 1`, one run of each build on a busy machine. These nodes are too small to take turns.
+
+| | 53c3d42† | 63c0ecd9 |
+|---|---|---|
+| accesses: a small GET; 1 MB of an image; of one in parts | 1.05; 1.41; 1.52 | 0.98; 1.42; 1.47 |
+| syncs for a small PUT | 1.09 | 1.06 |
+| syncs for an image: one PUT; parts together; parts one at a time | 50; 67; 408 | **65; 92**; 429 |
+
+So an image costs such a lab about a third more syncs than in that old build. We did not find out why, nor when it began.
