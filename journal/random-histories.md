@@ -84,8 +84,9 @@ Each round ends with every ledger on an empty or an old disk, and with the map, 
 |---|---|---|
 | 1 to 16 | two drafts of the archive | all |
 | 101 to 112 | with the migration | all |
+| 201 to 204 | 63c0ecd9, with the last fixes | all |
 
 With the wait for the segment taken out, so that a change is acknowledged as soon as it is stable, the judge refused nine keys' histories in seeds 101 to 103.
 
-**It missed both bugs that lost data.** The first draft erased stripes for a delete that was not in the archive, and acknowledged a segment that arrived after the other ledgers had gone on without it.
-Four seeds passed on that draft. Both were found by reading, and need a ledger that is cut off from only some processes, which these histories never do. Each now has a test of its own.
+**It missed the bugs that lost data.** The first draft erased stripes for a delete that was not in the archive, and acknowledged a segment that arrived after the other ledgers had gone on without it.
+Four seeds passed on that draft. Both were found by reading, and need a ledger that is cut off from only some processes, which these histories never do. Nor do they give a ledger [a wrong archive key](ledger-archive.md), which was the third. Each now has a test of its own.
