@@ -901,10 +901,10 @@ Not checked: power cuts, stolen certificates, rot behind the page cache, the con
 
 ## The check of the faster heal and the ledgers (2027-01-08)
 
-By a tester who wrote none of the product. Nothing was excused, and these are all the runs. Load averages were 50 to 200 on 32 cores.
+By a tester who wrote none of the product. Nothing was excused, and these are all the runs. Load averages were 30 to 200 on 32 cores.
 
 The list gained P80 to P88. The checker gained the scenarios `blackout`, `relayed`, `spared` and `replayed`, and shapes for shorter words, pairs, large spinning disks and ledgers.
-The judge is unchanged. `replayed` tells it of no loss, so it allows nothing that a sound cluster may not answer.
+The judge's checks are unchanged, and a second person read the changes. `replayed` tells it of no loss, so it allows nothing that a sound cluster may not answer.
 
 | build | what | seed | profile | faults | requests | acknowledged writes | outcome |
 |---|---|---:|---|---:|---:|---:|---|
@@ -917,6 +917,20 @@ The judge is unchanged. `replayed` tells it of no loss, so it allows nothing tha
 | `a710380` | `storm`, ledgers | 82007 | msr | 35 | 18,368 | 2,450 | held |
 | `a710380` | `storm`, large disks | 82008 | local | 54 | 19,060 | 2,639 | held |
 | `96bfb07` | `reopen` from 0.1.1 | 82009 | hybrid | 24 | 18,216 | 1,966 | held |
+| `5a3032a` | `storm` | 82010 | local | 61 | 22,776 | 2,969 | held |
+| `5a3032a` | `replayed` | 82011 | local | 6 | 8,579 | 1,368 | held |
+| `0d8faec` | `replayed` | 82012 | local | 8 | 7,997 | 1,201 | held |
+| `0d8faec` | `storm`, ledgers | 82013 | rs | 61 | 16,178 | 2,129 | held |
+| `63c0ecd` | `bench faults --catalog ledger --copies --rounds 2 --rate 50` | 82014 | local | 29 | 5,088 | 996 | held |
+| `63c0ecd` | `replayed` | 82015 | msr | 6 | 7,356 | 1,093 | held |
+| `63c0ecd` | `bench faults --copies --rounds 2 --rate 50` | 82016 | local | 25 | 4,183 | 898 | held |
+| `63c0ecd` | `relayed` | 82017 | local | 7 | 7,127 | 1,175 | held |
+
+`63c0ecd` is the final product code, and differs from `0d8faec` only in an alert and tests.
+
+**Gateways that keep dying make a relayed rebuild dearer than promise 5 allows.** This is from one seed in virtual time, at `5a3032a`, with 4+2 fragments, a plan of 2 and a margin of 2. For each byte rebuilt the link meter
+read 2.31 with no fault, 2.51 with a survivor's gateway killed every 10 s, and 2.99 with one every 3 s. Before relays the last was 2.51. The first figure's excess over the plan was not traced, so only the differences count.
+The status shows less, since a gateway that restarts loses its last counts. No data is at risk.
 
 No bug was planted to show that the four new scenarios can fail. `blackout` and `spared` take their bytes from the status, and not from the link meter, and `relayed` does not judge bytes at all.
 
