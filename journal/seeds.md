@@ -33,3 +33,5 @@ A sixth lab at once would about close the gap. We did not try it, since starved 
 ## The first soak
 
 `REGROW_TEST_SEED=2391132891 ./test/run --soak` passed: every simulation, 20 random histories and the eight fault runs. It took 19 minutes, beside two other labs.
+
+With seed 215066369, at 63c0ecd9, one case of one simulation failed: [restarting-targets-raise-the-bill](bug-restarting-targets-raise-the-bill.md). The same seed then passed four times, so a seed does not fix the order of goroutines.

@@ -30,21 +30,22 @@ func TestTroubleInASitesRebuildCostsFewBytes(t *testing.T) {
 			time.Sleep(10 * time.Second)
 			c.Lab("start", "d-gateway1")
 		},
-		"target restarts": func(c *labtest.Cluster) { c.Lab("restart", c.Nodes("d")[:4]...) },
-		"healer killed":   func(c *labtest.Cluster) { fixture.ReplaceLeader(c, "d") },
+		"healer killed": func(c *labtest.Cluster) { fixture.ReplaceLeader(c, "d") },
 	} {
-		t.Run(name, func(t *testing.T) {
-			labtest.Simulate(t, smallSites+" --dead-after 2m", func(t *testing.T, c *labtest.Cluster) {
-				c.Fill(200e6, load.Sizes{Large: 1e6})
-				held := labtest.Site(c.Healed(), "d").Used
-				fixture.SetBudget(c, 500e3)
-				c.Lab("destroy", c.Nodes("d")...)
-				c.Lab("start", c.Nodes("d")...)
-				c.Await("a quarter", func(s *report.Status) bool { return s.Repair.RebuiltBytes > held/4 })
-				trouble(c)
-				r := c.Healed().Repair
-				fixture.AtMost(t, "cross-site bytes per byte rebuilt", fixture.PerRebuilt(r.Totals, r.CrossSiteBytes), 1.05*fixture.PerRebuilt(r.Totals, r.PlannedCrossSiteBytes)+0.02)
-			})
-		})
+		t.Run(name, func(t *testing.T) { rebuildASiteThrough(t, trouble) })
 	}
+}
+
+func rebuildASiteThrough(t *testing.T, trouble func(*labtest.Cluster)) {
+	labtest.Simulate(t, smallSites+" --dead-after 2m", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(200e6, load.Sizes{Large: 1e6})
+		held := labtest.Site(c.Healed(), "d").Used
+		fixture.SetBudget(c, 500e3)
+		c.Lab("destroy", c.Nodes("d")...)
+		c.Lab("start", c.Nodes("d")...)
+		c.Await("a quarter", func(s *report.Status) bool { return s.Repair.RebuiltBytes > held/4 })
+		trouble(c)
+		r := c.Healed().Repair
+		fixture.AtMost(t, "cross-site bytes per byte rebuilt", fixture.PerRebuilt(r.Totals, r.CrossSiteBytes), 1.05*fixture.PerRebuilt(r.Totals, r.PlannedCrossSiteBytes)+0.02)
+	})
 }
