@@ -44,3 +44,8 @@ A restore has been run only on small labs.
 - A store is never copied from a peer. The pieces of checkpoints that keep failing stay until two later ones are whole.
 - A migration cannot be called off once it has applied the topology. It has not been tried on an etcd of your own.
 - Deleting the verdicts must keep the reserved ids (`ID.Verdict` is true of these files too), the volumes that take them, and the readers of backups and bundles, which a migration needs.
+
+## A lone write that waited for two segments
+
+Its test failed in 7 of 161 runs under the race detector. A ledger answered a call before it told the scribe that the entry was applied. The caller then asked for a segment, which was sometimes begun with only the empty
+entries before its own. With the scribe told first, none of 161 failed. The test's limits are unchanged, and its second half is now `TestABusyLogIsStoredOnce`.

@@ -193,7 +193,7 @@ func TestNoChangeIsAcknowledgedWhileTheArchiveTakesNone(t *testing.T) {
 	})
 }
 
-func TestALoneWriteWaitsForOneSegmentAndABusyLogIsStoredOnce(t *testing.T) {
+func TestALoneWriteWaitsForOneSegment(t *testing.T) {
 	simulateVault(t, func(t *testing.T, v *vault) {
 		time.Sleep(30 * time.Second)
 		for _, m := range v.machines {
@@ -206,6 +206,9 @@ func TestALoneWriteWaitsForOneSegmentAndABusyLogIsStoredOnce(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestABusyLogIsStoredOnce(t *testing.T) {
 	simulateVault(t, func(t *testing.T, v *vault) {
 		stop := v.load(time.Millisecond)
 		time.Sleep(2 * time.Second)
