@@ -30,7 +30,7 @@ type benchFaultsCmd struct {
 	Rest time.Duration `help:"Calm after each round. With 30s, the next round meets recoding." placeholder:"DURATION"`
 	// Beyond is for changes to the fence and to reads that must fail. It cannot demand that nothing is lost. See journal/rollback.md.
 	Beyond  bool   `help:"Go past the tolerances, where an answer must be right or an error."`
-	Catalog string `default:"etcd" enum:"etcd,ledger" env:"REGROW_TEST_STORE" help:"As for lab up."`
+	Catalog string `default:"ledger" enum:"etcd,ledger" help:"As for lab up."`
 	// Tiny is for changes to repair's pages and batches: see lab.Options.TinySteps.
 	Tiny bool   `name:"tiny-steps" help:"As for lab up."`
 	Dir  string `help:"An empty folder for the lab, its logs and the record (default: kept only on failure)." placeholder:"D" type:"path"`
