@@ -20,9 +20,6 @@ import (
 // Format is that of the cluster files which this program reads.
 const Format = 1
 
-// MaxSites is the most sites that a cluster may have.
-const MaxSites = code.MaxSites
-
 const (
 	maxProcesses = 20_000
 	maxGroups    = 256
@@ -233,9 +230,9 @@ func (c *Cluster) usualScrubRate() int64 {
 }
 
 func (p *parser) site(v value) {
-	v = v.only("name", "proxy", "racks", "gateways", "healers")
+	v = v.only("name", "state", "proxy", "racks", "gateways", "healers")
 	name := v.need("name", "east")
-	s := &Site{ID: SiteID(len(p.cluster.Sites)), Name: name.name()}
+	s := &Site{ID: SiteID(len(p.cluster.Sites)), Name: name.name(), State: v.get("state").siteState()}
 	if p.cluster.Site(s.Name) != nil {
 		name.errorf("there are two sites named %q; rename one", s.Name)
 	}

@@ -51,7 +51,7 @@ func (c *Cluster) CheckPlacement() error {
 		for _, n := range s.Nodes {
 			racks[n.Rack] = true
 		}
-		if err := CanPair(c.Shape(len(c.Sites)), len(racks)); c.Placement == Pairs && err != nil {
+		if err := CanPair(c.Shape(c.Width()), len(racks)); c.Placement == Pairs && err != nil {
 			return fmt.Errorf("placement pairs does not suit site %s: %w; use spread", s.Name, err)
 		}
 	}

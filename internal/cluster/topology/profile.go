@@ -30,7 +30,7 @@ func (c *Cluster) SetFragmentsPerWord(n int) {
 // checkProfile makes sure that every site can hold, serve and heal its share of a stripe.
 func (p *parser) checkProfile(profile value, sites []value) {
 	c := &p.cluster
-	shape := c.Shape(len(c.Sites))
+	shape := c.Shape(c.Width())
 	if shape.Whole() {
 		profile.errorf("profile %s is only for small objects; choose one of %s", c.Profile, strings.Join(code.Profiles(), ", "))
 		return

@@ -66,6 +66,7 @@ var (
 		{"workload", live, func(c *Cluster) any { return c.Workload }},
 	}
 	siteSettings = []setting[*Site]{
+		{"state", live, func(s *Site) any { return s.State }},
 		{"proxy", restart(Gateway, Healer, Meta, Ledger), func(s *Site) any { return s.Proxy }},
 	}
 	linkSettings = []setting[Link]{

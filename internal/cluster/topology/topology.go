@@ -138,8 +138,9 @@ const (
 
 // Site is one data centre.
 type Site struct {
-	ID   SiteID
-	Name string
+	ID    SiteID
+	Name  string
+	State SiteState
 	// Proxy (`proxy`) is off because sites usually reach each other directly. Set it if this one cannot. No gain was measured. It came
 	// with the lab, which meters its links that way: see journal/lab-links.md.
 	Proxy    string // if set, the HTTP CONNECT proxy by which this site reaches the others
