@@ -185,11 +185,12 @@ sites:
       - name: rack8
         nodes: [{name: "delta-node{281..300}", addr: "10.4.8.{1..20}:7400", capacity: 15TB}]
 
-# The metadata. A group of five members, with fewer than half in any site, survives the loss of
+# etcd keeps the cluster map, and puts the catalog's changes in order.
+# A group of five members, with fewer than half in any site, survives the loss of
 # a site or of any two members. To use your own etcd, give a group endpoints and no members:
 #   endpoints: ["https://etcd1.example.org:2379", "https://etcd2.example.org:2379"]
 etcd:
-  quota: 8GiB            # of each member's database, from its next start; new objects are refused at 90% (default)
+  quota: 8GiB            # of each member's database, from its next start (default)
 
   # Which nodes hold which volumes.
   map:
@@ -200,25 +201,23 @@ etcd:
       - {name: map-4, site: delta, addr: "10.4.0.31:2379", peer: "10.4.0.31:2380"}
       - {name: map-5, site: harbor, addr: "10.1.0.32:2379", peer: "10.1.0.32:2380"}
 
-  # Which stripes make up each object. Keys are hashed over these groups, so the list cannot change
-  # later. Allow one group for every 10 million objects. With a range in a group's name,
-  # each member entry gives one member to each group.
+  # Orders the ledgers' log. A new cluster needs one group here, and the list cannot change later.
   catalog:
-    - name: "catalog{01..32}"
+    - name: log
       members:
-        - {name: "catalog{01..32}-1", site: harbor, addr: "10.1.20.{1..32}:2379", peer: "10.1.20.{1..32}:2380"}
-        - {name: "catalog{01..32}-2", site: mesa, addr: "10.2.20.{1..32}:2379", peer: "10.2.20.{1..32}:2380"}
-        - {name: "catalog{01..32}-3", site: summit, addr: "10.3.20.{1..32}:2379", peer: "10.3.20.{1..32}:2380"}
-        - {name: "catalog{01..32}-4", site: delta, addr: "10.4.20.{1..32}:2379", peer: "10.4.20.{1..32}:2380"}
-        - {name: "catalog{01..32}-5", site: mesa, addr: "10.2.21.{1..32}:2379", peer: "10.2.21.{1..32}:2380"}
+        - {name: log-1, site: harbor, addr: "10.1.0.33:2379", peer: "10.1.0.33:2380"}
+        - {name: log-2, site: mesa, addr: "10.2.0.33:2379", peer: "10.2.0.33:2380"}
+        - {name: log-3, site: summit, addr: "10.3.0.33:2379", peer: "10.3.0.33:2380"}
+        - {name: log-4, site: delta, addr: "10.4.0.33:2379", peer: "10.4.0.33:2380"}
+        - {name: log-5, site: mesa, addr: "10.2.0.34:2379", peer: "10.2.0.34:2380"}
 
-# For more than a few hundred million objects, let five ledgers hold the catalog, each on an SSD. Keep only one group
-# under `catalog` then, which orders their log. See docs/ledgers.md.
-# ledgers:
-#   capacity: 4TB        # of each one's SSD; new objects are refused at 90%
-#   memory: 32GiB        # what each may use, from its next start (default)
-#   members:
-#     - {name: "harbor-ledger{1..2}", site: harbor, addr: "10.1.0.{41..42}:7400", catalog: "10.1.0.{41..42}:7401"}
-#     - {name: mesa-ledger1, site: mesa, addr: "10.2.0.41:7400", catalog: "10.2.0.41:7401"}
-#     - {name: summit-ledger1, site: summit, addr: "10.3.0.41:7400", catalog: "10.3.0.41:7401"}
-#     - {name: delta-ledger1, site: delta, addr: "10.4.0.41:7400", catalog: "10.4.0.41:7401"}
+# The catalog, which says what stripes make up each object. Each ledger keeps all of it on an SSD.
+# List five, with fewer than half in any site. See docs/metadata.md.
+ledgers:
+  capacity: 4TB        # of each one's SSD; new objects are refused at 90%
+  memory: 32GiB        # what each may use, from its next start (default)
+  members:
+    - {name: "harbor-ledger{1..2}", site: harbor, addr: "10.1.0.{41..42}:7400", catalog: "10.1.0.{41..42}:7401"}
+    - {name: mesa-ledger1, site: mesa, addr: "10.2.0.41:7400", catalog: "10.2.0.41:7401"}
+    - {name: summit-ledger1, site: summit, addr: "10.3.0.41:7400", catalog: "10.3.0.41:7401"}
+    - {name: delta-ledger1, site: delta, addr: "10.4.0.41:7400", catalog: "10.4.0.41:7401"}

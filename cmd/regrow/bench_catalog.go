@@ -37,8 +37,8 @@ type benchCatalogCmd struct {
 }
 
 func (*benchCatalogCmd) Help() string {
-	return "It writes records of data that does not exist, so the cluster must be named lab or bench. Only the catalog's members " +
-		"need to run. The default load is one site's quarter of Tidewater's peak: run one in each site.\n\n" +
+	return "It writes records of data that does not exist, so the cluster must be named lab or bench. " +
+		"The default load is one site's quarter of Tidewater's peak: run one in each site.\n\n" +
 		example("regrow bench catalog --dir /tmp/lab --fill",
 			"regrow bench catalog --cluster bench/cluster.yaml --site mesa --images 10000000 --duration 10m")
 }
@@ -73,10 +73,7 @@ func (c *benchCatalogCmd) Run(ctx context.Context) error {
 	images := keys.Catalog{Catalog: catalog.New(groups), Images: c.Images, Whole: c.Whole}
 	if c.Fill {
 		var b bars
-		stockers := 32
-		if cluster.OnLedgers() {
-			stockers = 256
-		}
+		const stockers = 256
 		if err := images.Fill(ctx, stockers, b.count); err != nil {
 			b.abandon()
 			return err

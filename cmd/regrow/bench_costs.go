@@ -19,7 +19,7 @@ type benchCostsCmd struct {
 
 func (*benchCostsCmd) Help() string {
 	return "Starts a lab with modelled disks, sends one kind of request at a time, and reads the disks' counters.\n\n" +
-		example("regrow bench costs --node-capacity 64GiB --gateways-per-site 4 --catalog-groups 32")
+		example("regrow bench costs --node-capacity 64GiB --gateways-per-site 4")
 }
 
 func (c *benchCostsCmd) Validate() error {

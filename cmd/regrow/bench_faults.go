@@ -29,8 +29,7 @@ type benchFaultsCmd struct {
 	// Rest is for changes to recoding, which runs only in calm.
 	Rest time.Duration `help:"Calm after each round. With 30s, the next round meets recoding." placeholder:"DURATION"`
 	// Beyond is for changes to the fence and to reads that must fail. It cannot demand that nothing is lost. See journal/rollback.md.
-	Beyond  bool   `help:"Go past the tolerances, where an answer must be right or an error."`
-	Catalog string `default:"ledger" enum:"etcd,ledger" help:"As for lab up."`
+	Beyond bool `help:"Go past the tolerances, where an answer must be right or an error."`
 	// Tiny is for changes to repair's pages and batches: see lab.Options.TinySteps.
 	Tiny bool   `name:"tiny-steps" help:"As for lab up."`
 	Dir  string `help:"An empty folder for the lab, its logs and the record (default: kept only on failure)." placeholder:"D" type:"path"`
@@ -60,7 +59,7 @@ func (c *benchFaultsCmd) Validate() error {
 func (c *benchFaultsCmd) Run(ctx context.Context) (err error) {
 	var b bars
 	o := faults.Options{
-		Seed: c.seed(), Profile: c.Profile, Rounds: c.Rounds, Rate: c.Rate, Rest: c.Rest, Beyond: c.Beyond, Dir: c.Dir, TinySteps: c.Tiny, Catalog: c.Catalog,
+		Seed: c.seed(), Profile: c.Profile, Rounds: c.Rounds, Rate: c.Rate, Rest: c.Rest, Beyond: c.Beyond, Dir: c.Dir, TinySteps: c.Tiny,
 		Partial: c.Partial, Copies: c.Copies, Merge: c.Merge,
 	}
 	o.Extra, o.Ailing = c.LocalParities-code.UsualParities, c.Rounds/3

@@ -79,23 +79,20 @@ func (c *bucketListCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		stale := cat.StaleUsage(ctx)
 		usage, err := cat.Usage(ctx)
-		if err != nil { // the rest is still worth showing while a group is down
-			stale = err.Error()
+		if err != nil {
+			return err
 		}
 		infos := make([]bucketInfo, len(buckets))
 		for i, b := range buckets {
 			public := slices.ContainsFunc(keys, func(k *catalog.AccessKey) bool { return k.ID == catalog.PublicKey(b.Name) && !k.Unconfirmed })
 			infos[i] = bucketInfo{b.Name, b.Created, usage[b.Name].Objects, usage[b.Name].Bytes, b.Settings.Quota, public, b.WriteOnce, b.Unconfirmed}
 		}
-		return c.print(map[string]any{"buckets": infos, "stale_usage": stale}, func(w io.Writer) {
+		// Usage is exact. Scripts for earlier releases may still look for the reason why it is not.
+		return c.print(map[string]any{"buckets": infos, "stale_usage": ""}, func(w io.Writer) {
 			fmt.Fprintln(w, "BUCKET\tCREATED\tOBJECTS\tSIZE\tQUOTA\tREADERS\tOVERWRITES AND DELETES")
 			for _, b := range infos {
 				fmt.Fprintln(w, strings.Join(b.cells(), "\t"))
-			}
-			if stale != "" {
-				fmt.Fprintf(w, "The objects and sizes are out of date: %s.\n", stale)
 			}
 		})
 	})

@@ -11,8 +11,7 @@ import (
 )
 
 func TestTheStarterFilesLedgersHoldTenBillionObjects(t *testing.T) {
-	rest, commented, _ := strings.Cut(string(deploy.ClusterFile), "\n# ledgers:")
-	text := strings.Replace(rest, "small_objects: 140000000", "small_objects: 10000000000", 1) + "\nledgers:" + strings.ReplaceAll(commented, "\n# ", "\n")
+	text := strings.Replace(string(deploy.ClusterFile), "small_objects: 140000000", "small_objects: 10000000000", 1)
 	for capacity, fits := range map[string]bool{"4TB": true, "2TB": false} {
 		c, err := topology.Parse("cluster.yaml", []byte(strings.Replace(text, "capacity: 4TB", "capacity: "+capacity, 1)))
 		if err != nil {
@@ -23,7 +22,7 @@ func TestTheStarterFilesLedgersHoldTenBillionObjects(t *testing.T) {
 			t.Fatal(err)
 		}
 		warned := slices.ContainsFunc(f.Warnings, func(w string) bool { return strings.Contains(w, "ledger's capacity") })
-		if l := f.Ledgers; warned == fits || f.Catalog != nil || l.Count != 5 || l.Objects < 10e9 || fits && l.MostObjects < 2*10e9 {
+		if l := f.Ledgers; warned == fits || l.Count != 5 || l.Objects < 10e9 || fits && l.MostObjects < 2*10e9 {
 			t.Errorf("with %s: %+v, and %q", capacity, l, f.Warnings)
 		}
 	}

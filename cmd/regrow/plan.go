@@ -214,14 +214,6 @@ func printAdvice(w io.Writer, f *forecast.Forecast) {
 		facts = append(facts, fmt.Sprintf("The small objects take %s of the disks, which the figures below include.", units.Bytes(p.SmallBytes)))
 	}
 	printList(w, "With "+p.Name, facts)
-	if k := f.Catalog; k != nil {
-		printList(w, "The catalog", []string{
-			fmt.Sprintf("%s objects in %d groups take %s of memory in each member, and %s over all %d.",
-				units.Count(k.Objects), k.Groups, units.Bytes(k.MemberMemory), units.Bytes(k.MemberMemory*float64(k.Members)), k.Members),
-			fmt.Sprintf("Each member's database is %s. Leave as much for the page cache, and twice that on an SSD.", units.Bytes(k.MemberBytes)),
-			fmt.Sprintf("With this quota it holds about %s at most. The number of groups cannot change later.", units.Count(k.MostObjects)),
-		})
-	}
 	if l := f.Ledgers; l != nil {
 		printList(w, "The catalog", []string{
 			fmt.Sprintf("%s objects take %s of the %s on each of the %d ledgers' SSDs.", units.Count(l.Objects), units.Bytes(l.Bytes), units.Bytes(l.Capacity), l.Count),

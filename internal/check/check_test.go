@@ -20,6 +20,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/jobs"
+	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/meta/metatest"
@@ -48,7 +49,6 @@ type world struct {
 }
 
 func start(t *testing.T) *world {
-	etcd := metatest.Start(t)
 	w := &world{t: t, cluster: &topology.Cluster{PerSite: shape.PerSite}, asked: map[topology.SiteID]int{}}
 	w.cluster.Timing.AuditEvery = time.Hour
 	w.volume = &volume.Volume{ID: 1, Shape: shape}
@@ -62,8 +62,8 @@ func start(t *testing.T) *world {
 		}
 	}
 	w.cluster.Index()
-	w.Checker = &Checker{Cluster: func() *topology.Cluster { return w.cluster }, Catalog: catalog.New([]*clientv3.Client{etcd}), Map: w, Inspect: w.inspect}
-	w.register = Register{clustermap.New(etcd, slog.Default()).Records()}
+	w.Checker = &Checker{Cluster: func() *topology.Cluster { return w.cluster }, Catalog: catalog.New([]*clientv3.Client{ledgertest.Start(t)}), Map: w, Inspect: w.inspect}
+	w.register = Register{clustermap.New(metatest.Start(t), slog.Default()).Records()}
 	w.lose()
 	w.must(w.Catalog.Format(t.Context(), 0))
 	w.must(w.Catalog.CreateBucket(t.Context(), bucket, false))

@@ -109,13 +109,7 @@ func New(c Config) *Gateway {
 		})
 	}
 	g.archive = archiveFor(pace.Foreground)
-	if c.Groups[1].OnLedgers() {
-		g.S3.LogRoom = g.archive.AwaitRoom
-	} else {
-		g.S3.Catalog.RequireToken(g.watcher.Current)
-		g.S3.Catalog.KeepReceipts(g.receipts)
-		g.S3.Catalog.RequireVerdicts(witness{g.archive})
-	}
+	g.S3.LogRoom = g.archive.AwaitRoom
 	background := archiveFor(pace.Recode)
 	g.serveFiles(background)
 	g.recoder = g.newRecoder(background)
@@ -212,9 +206,6 @@ func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
 	wg.Go(func() { g.doomed.Run(ctx) })
 	wg.Go(func() { g.runJobs(ctx) })
 	wg.Go(func() { g.disputes.Run(ctx, g.patrol.Inspect, g.Log) })
-	for group := range stripe.Group(len(g.Groups) - 1) {
-		wg.Go(func() { g.tally(ctx, group) })
-	}
 	servers.Go(func() error { return g.server.Serve(rest, inside, g.Identity, g.Log) })
 	servers.Go(func() error {
 		defer stopRest()

@@ -33,7 +33,6 @@ func (g *Gateway) newJobs() *jobs.Runner {
 	fixed := func(r jobs.Rate) func() jobs.Rate { return func() jobs.Rate { return r } }
 	founded := func() bool { return g.Map.Snapshot().Founded() }
 	inEtcd := func() bool { return founded() && !g.Cluster().OnLedgers() }
-	onLedgers := func() bool { return founded() && g.Groups[1].OnLedgers() }
 	pruneRate := jobs.Rate{Least: retryPruneAfter, Most: pruneEvery, BetweenPasses: pruneEvery}
 	return &jobs.Runner{
 		Self: g.Self.Name, Answers: g.relay.Answers, Records: g.Map.Records(), Now: g.clock.Now, Log: g.Log,
@@ -43,7 +42,7 @@ func (g *Gateway) newJobs() *jobs.Runner {
 			{Name: check.JobName, Shards: perSite(g.patrol.Step), Rate: fixed(check.Rate), Ready: founded},
 			{Name: "prune", Shards: perSite(g.prune), Rate: fixed(pruneRate), Ready: founded},
 			{Name: "recode", Shards: g.recodeShards, Rate: g.recoder.Rate, Ready: g.recoder.Calm},
-			{Name: "settings", Shards: once(g.mirrorSettings), Rate: fixed(jobs.Every(mirrorEvery)), Ready: onLedgers},
+			{Name: "settings", Shards: once(g.mirrorSettings), Rate: fixed(jobs.Every(mirrorEvery)), Ready: founded},
 			{Name: "restate", Shards: once(g.restate), Rate: fixed(jobs.Every(restateEvery)), Ready: inEtcd},
 		},
 	}

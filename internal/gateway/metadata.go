@@ -25,9 +25,6 @@ func (g *Gateway) metadata() backup.Source {
 
 // examineGroups tries the map's group and each of the catalog's. Ledgers make one entry for all of those, and their log's group another.
 func (g *Gateway) examineGroups(ctx context.Context) []report.Group {
-	if !g.Groups[1].OnLedgers() {
-		return g.examineEach(ctx, len(g.Groups))
-	}
 	var log report.Group
 	var wg sync.WaitGroup
 	wg.Go(func() { log = g.Groups[1].ExamineLog(ctx) })
@@ -92,5 +89,4 @@ func (g *Gateway) addRecords(ctx context.Context, s *report.Status) {
 			Text: fmt.Sprintf("The list of unreadable objects cannot be had: %v.", err), Action: "Run `regrow status` again.",
 		})
 	}
-	g.reportUsage(ctx, s)
 }

@@ -32,7 +32,7 @@ type callers struct {
 // admit is for Door.
 func (p *clientPort) admit(ctx context.Context, caller *topology.Process, request any) error {
 	c := p.callers.latest()
-	if c.OnLedgers() && p.callers.group.Name != topology.MapGroup {
+	if p.callers.group.Name != topology.MapGroup {
 		return AdmitToLog(caller, request)
 	}
 	switch caller.Role {
@@ -46,7 +46,7 @@ func (p *clientPort) admit(ctx context.Context, caller *topology.Process, reques
 	return status.Errorf(codes.PermissionDenied, "the certificate of a %s does not open etcd", caller.Role)
 }
 
-// AdmitToLog is the rule of a catalog group's members once ledgers hold the catalog. Whoever may write their log may change
+// AdmitToLog is the rule of a catalog group's members. Whoever may write their log may change
 // every record. An operator, who has the authority's key anyway, moves the old rows.
 func AdmitToLog(caller *topology.Process, request any) error {
 	_, probe := request.(*pb.StatusRequest)

@@ -59,10 +59,10 @@ func Dial(
 // values by "<" and ">", so these are exact only where neither value is a prefix of the other, or the
 // stored one is the longer.
 //
-// If ledgers hold the catalog, they stand for the members of each of its groups. Their values need no checksum, and a write
+// The ledgers stand for the members of each of the catalog's groups. Their values need no checksum, and a write
 // leaves a silent one as soon as another is prompt.
 func Connect(c *topology.Cluster, g *topology.Group, from topology.SiteID, id *pki.Identity, log *slog.Logger) (*Conn, error) {
-	if c.OnLedgers() && g.Name != topology.MapGroup {
+	if g.Name != topology.MapGroup {
 		return connectLedgers(c, g, from, id, log)
 	}
 	return ConnectEtcd(c, g, from, id, log)

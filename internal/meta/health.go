@@ -30,6 +30,8 @@ func (c *Conn) Ready() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	switch {
+	case len(r.endpoints) == 0:
+		return topology.ErrUnmigrated
 	case time.Since(r.led) >= outageAfter:
 		return fmt.Errorf("metadata group %s has no quorum that can be reached", r.group)
 	case r.current != nil && r.current.alarm != nil:
@@ -49,15 +51,11 @@ func (c *Conn) Led() bool {
 // Led is that of one group, by its place in the cluster file.
 func (all Conns) Led(group int) bool { return all[group].Led() }
 
-// Crowded says whether the member in use has passed its soft limit, or is full. It goes by the probes too.
-//
-// An old etcd does not stop the catalog when it is full: its quota overlooks the puts in nested transactions. And before
-// version 3.6 it tells no quota, so its alarm is all there is to go by.
+// Crowded says whether the ledger in use takes nothing new. It goes by the probes too.
 func (c *Conn) Crowded() bool {
 	c.router.mu.Lock()
 	defer c.router.mu.Unlock()
-	e := c.router.current
-	return e != nil && (e.crowded || errors.Is(e.alarm, rpctypes.ErrNoSpace))
+	return c.router.current != nil && c.router.current.crowded
 }
 
 func crowded(state *pb.StatusResponse) bool {
@@ -120,7 +118,7 @@ func (c *Conn) Examine(ctx context.Context) report.Group {
 
 // survey reports what the members say of themselves, and whether any has a leader.
 func (r *router) survey(ctx context.Context) (g report.Group, led bool) {
-	g = report.Group{Name: r.group, Members: len(r.endpoints), Ledgers: r.endpoints[0].ledger}
+	g = report.Group{Name: r.group, Members: len(r.endpoints), Ledgers: r.ofLedgers()}
 	var term uint64
 	states, hung := r.askAll(ctx)
 	for i, state := range states {
@@ -179,7 +177,7 @@ func (r *router) askAll(ctx context.Context) (states []*pb.StatusResponse, hung 
 func (c *Conn) tryWrite(ctx context.Context) error {
 	const key = "trial"
 	withTimeout := context.WithTimeout
-	if c.OnLedgers() {
+	if c.router.ofLedgers() {
 		withTimeout = access.WithTimeout
 	}
 	for {

@@ -52,7 +52,8 @@ func (r *router) Invoke(ctx context.Context, method string, req, reply any, opts
 	}
 }
 
-func (r *router) checksums() bool { return !r.endpoints[0].ledger }
+func (r *router) ofLedgers() bool { return len(r.endpoints) == 0 || r.endpoints[0].ledger }
+func (r *router) checksums() bool { return !r.ofLedgers() }
 
 // shun turns away from a member that gave a bad checksum, and gives the probes a moment to find another.
 func (r *router) shun(ctx context.Context, e *endpoint, until context.Context) {

@@ -22,7 +22,8 @@ import (
 // LedgerNamespace comes before all of a catalog group's keys in the ledgers' store.
 func LedgerNamespace(g stripe.Group) string { return string([]byte{1 + byte(g)}) }
 
-// connectLedgers treats the ledgers as a group's members. One that cannot commit says that it has no leader.
+// connectLedgers treats the ledgers as a group's members. One that cannot commit says that it has no leader. A cluster
+// of an earlier release has none until it is migrated, and every call then fails.
 func connectLedgers(c *topology.Cluster, g *topology.Group, from topology.SiteID, id *pki.Identity, log *slog.Logger) (*Conn, error) {
 	var endpoints []*endpoint
 	for _, p := range c.Ledgers.Members {
@@ -46,9 +47,6 @@ func connectLedgers(c *topology.Cluster, g *topology.Group, from topology.SiteID
 	}
 	return conn, nil
 }
-
-// OnLedgers says what this reaches. The topology may have changed since.
-func (c *Conn) OnLedgers() bool { return c.log != nil }
 
 // ExamineLog is Examine for the group that orders the ledgers' log, in which only they may try a write.
 func (c *Conn) ExamineLog(ctx context.Context) report.Group {

@@ -315,6 +315,9 @@ func (r *router) pick(ctx context.Context, k kind) (*endpoint, context.Context, 
 }
 
 func (r *router) outage() error {
+	if len(r.endpoints) == 0 {
+		return status.Error(codes.Unavailable, topology.ErrUnmigrated.Error())
+	}
 	example := r.endpoints[0]
 	for _, e := range r.endpoints {
 		if e.local {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -22,6 +23,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/ledger/client"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
@@ -67,12 +69,20 @@ func (g *group) flipModRevision(i int, keyEnd string) {
 	}
 }
 
+// catalogAt is only a source of conditional transactions. etcd ignores what it adds for ledgers.
+func (g *group) catalogAt(site topology.SiteID) *catalog.Catalog {
+	own := g.cluster.Groups[0]
+	conn := must(Connect(g.cluster, own, site, g.admin(), slog.New(slog.DiscardHandler)))
+	g.t.Cleanup(func() { conn.Close() })
+	return catalog.New([]*clientv3.Client{{KV: client.NewKV(pb.NewKVClient(conn.Raw()), conn.Client, namespaceOf(g.cluster, own))}})
+}
+
 // The checksum covers a record's key and value, but not its revision, which is what transactions compare.
 func TestAFlippedRevisionInOneMemberLosesNoAcknowledgedWrite(t *testing.T) {
 	t.Parallel()
 	const rotten, bucket, key = 1, "images", "an object whose record rots"
 	g, ctx := startGroup(t, 0), t.Context()
-	near, far := catalog.New([]*clientv3.Client{g.dial(g.members[rotten].Site)}), catalog.New([]*clientv3.Client{g.dial(2)})
+	near, far := g.catalogAt(g.members[rotten].Site), g.catalogAt(2)
 	g.await("there is a bucket", func() bool {
 		return far.Format(ctx, 1) == nil && errors.Is(far.CreateBucket(ctx, bucket, false), catalog.ErrBucketExists)
 	})
@@ -134,10 +144,7 @@ func TestARottenRevisionInOneMemberLosesNoAcknowledgedCommit(t *testing.T) {
 	g, l := busyGroup(t)
 	ctx := t.Context()
 	rotten := 1 + g.leader()%3 // a follower, and its site's only member
-	catalogAt := func(site int) *catalog.Catalog {
-		return catalog.New([]*clientv3.Client{g.dial(topology.SiteID(site))})
-	}
-	near, far := catalogAt(rotten), catalogAt(0)
+	near, far := g.catalogAt(topology.SiteID(rotten)), g.catalogAt(0)
 	must(0, far.Format(ctx, 0))
 	must(0, far.CreateBucket(ctx, bucket, false))
 	commit := func(key string) error {

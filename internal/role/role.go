@@ -137,7 +137,7 @@ func (p *Process) inMapGroup() bool {
 
 // fenceReformed closes this etcd member's group, which is being re-formed from it.
 func (p *Process) fenceReformed(ctx context.Context, kv clientv3.KV) error {
-	group := catalog.FenceOf(kv)
+	group := catalog.FenceOf(kv) // which only a migration heeds
 	if p.inMapGroup() {
 		group = clustermap.FenceOf(kv)
 	}
@@ -153,7 +153,7 @@ func (p *Process) HealerRules(site topology.SiteID) []access.Rule {
 	if p.inMapGroup() {
 		return clustermap.HealerRules(p.Cluster(), site)
 	}
-	return catalog.HealerRules(site)
+	return nil
 }
 
 func (p *Process) node(ctx context.Context) error {

@@ -1,6 +1,6 @@
 // Package races forces the interleavings of writes, repair and reclaim, one by one.
 //
-// Each test runs real nodes, relays, archives, healers, a catalog and etcd in its own process. The
+// Each test runs real nodes, relays, archives, healers, a ledger's store and etcd in its own process. The
 // product has no hooks for this: every process stands behind a proxy, which can hold, count or change
 // any call, and every etcd client can have a transaction held. The cluster has a single volume, and
 // timers so long that nothing happens, and no mistake is mended, unless the test asks for it.
@@ -27,6 +27,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer"
+	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/meta/metatest"
@@ -62,6 +63,7 @@ type cluster struct {
 	dir     string
 	full    *topology.Cluster // with the nodes that have left the file
 	etcd    *clientv3.Client
+	ledger  *clientv3.Client
 	catalog *catalog.Catalog
 	admin   *wire.Client // goes round the proxies
 	sites   []*gateway
@@ -85,7 +87,7 @@ func start(t *testing.T, o options) *cluster {
 		o.shape = code.Shape{Profile: "mbr", Sites: 4, PerSite: 3}
 	}
 	c := &cluster{
-		t: t, ctx: t.Context(), dir: t.TempDir(), etcd: metatest.Start(t), full: layOut(o),
+		t: t, ctx: t.Context(), dir: t.TempDir(), etcd: metatest.Start(t), ledger: ledgertest.Start(t), full: layOut(o),
 		want: map[string][]byte{}, running: map[string]func(){},
 	}
 	_, err := pki.Init(pki.Beside(filepath.Join(c.dir, "cluster.yaml")), c.full, false)

@@ -11,11 +11,11 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.etcd.io/etcd/client/v3/namespace"
 	"google.golang.org/grpc"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/ledger/client"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
@@ -109,9 +109,8 @@ func (c *cluster) etcdOf(name string) *clientv3.Client {
 }
 
 func (c *cluster) catalogOf(name string) *catalog.Catalog {
-	client := c.etcdOf(name)
-	client.KV = namespace.NewKV(client.KV, "catalog/")
-	return catalog.New([]*clientv3.Client{client})
+	held := kv{clientv3.RetryKVClient(c.ledger), c, &topology.Process{Name: name}}
+	return catalog.New([]*clientv3.Client{{KV: client.NewKV(held, nil, "catalog/"), Lease: c.ledger.Lease}})
 }
 
 func puts(q *etcdserverpb.TxnRequest) (all []*etcdserverpb.PutRequest) {

@@ -47,7 +47,7 @@ func status(c *topology.Cluster, states map[string]string) *report.Status {
 		}
 		s.Sites = append(s.Sites, r)
 	}
-	for _, g := range c.Groups {
+	for _, g := range c.Quorums() {
 		r := report.Group{Name: g.Name, Members: len(g.Members)}
 		for _, m := range g.Members {
 			if states[m.Name] != "" {

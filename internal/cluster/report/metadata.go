@@ -36,7 +36,6 @@ type Group struct {
 
 // The kinds of problem that a group can have.
 const (
-	StaleUsage  Kind = "stale-usage"
 	NoQuorum    Kind = "no-quorum"
 	QuotaFull   Kind = "quota-full"
 	NotWritable Kind = "not-writable"

@@ -1,11 +1,12 @@
 package topology
 
 import (
+	"errors"
 	"hash/crc32"
 	"slices"
 )
 
-// Ledgers are the processes that each keep the whole catalog. With them, a catalog group is only a range of their keys,
+// Ledgers are the processes that each keep the whole catalog. A catalog group is only a range of their keys,
 // and the first group's etcd members only put their log in order.
 type Ledgers struct {
 	Members  []*Process
@@ -23,7 +24,10 @@ const (
 // OnLedgersSetting names the Difference between a cluster with ledgers and one without.
 const OnLedgersSetting = "catalog on ledgers"
 
-// OnLedgers says that ledgers hold the catalog, and not etcd.
+// ErrUnmigrated is the answer to any use of a catalog that is not OnLedgers.
+var ErrUnmigrated = errors.New("the catalog is still in etcd, as an earlier release left it; add `ledgers` to the cluster file, and run `regrow migrate`")
+
+// OnLedgers is false for the topology of a release before 0.2.0. Its processes run only so that it can be migrated.
 func (c *Cluster) OnLedgers() bool { return len(c.Ledgers.Members) > 0 }
 
 // LogGroup is the etcd group that orders the ledgers' log.
@@ -53,8 +57,12 @@ func (l Ledgers) HistoryBytes() int64 { return l.Memory / 16 }
 // LogBytes is the part of its SSD that keeps the log for ledgers which were away.
 func (l Ledgers) LogBytes() int64 { return min(l.Capacity/16, 16<<30) }
 
-func (p *parser) ledgers(v value) {
+func (p *parser) ledgers(v, etcd value) {
 	if v = v.only("memory", "capacity", "members"); !v.present() {
+		if etcd.present() { // or that is the mistake to name
+			etcd.slipf("the file has no `ledgers`, which hold the catalog; add them as docs/metadata.md shows. " +
+				"If the cluster has run 0.1.0 or 0.1.1, then run `regrow migrate`")
+		}
 		return
 	}
 	l := &p.cluster.Ledgers

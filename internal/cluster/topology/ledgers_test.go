@@ -6,15 +6,6 @@ import (
 	"testing"
 )
 
-var withLedgers = small + `
-ledgers:
-  capacity: 4TB
-  members:
-    - {name: a-ledger, site: a, addr: "10.1.9.1:1", catalog: "10.1.9.1:2"}
-    - {name: b-ledger, site: b, addr: "10.2.9.1:1", catalog: "10.2.9.1:2"}
-    - {name: c-ledger, site: c, addr: "10.3.9.1:1", catalog: "10.3.9.1:2"}
-`
-
 func TestMistakesInTheLedgersAreNamed(t *testing.T) {
 	for want, change := range map[string][2]string{
 		"2 of the 3 ledgers are in site a": {"b-ledger, site: b", "b-ledger, site: a"},
@@ -24,7 +15,7 @@ func TestMistakesInTheLedgersAreNamed(t *testing.T) {
 		"use 256MiB or more":               {"capacity: 4TB", "capacity: 4TB\n  memory: 32MB"},
 		"give the same number":             {`a-ledger, site: a, addr: "10.1.9.1:1", catalog: "10.1.9.1:2"`, `"a-ledger{1..257}", site: a, addr: "h:{1..257}", catalog: "i:{1..257}"`},
 	} {
-		if _, err := Parse("c.yaml", []byte(strings.Replace(withLedgers, change[0], change[1], 1))); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := Parse("c.yaml", []byte(strings.Replace(small, change[0], change[1], 1))); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q gives %v, want %q", change[1], err, want)
 		}
 	}
@@ -32,7 +23,15 @@ func TestMistakesInTheLedgersAreNamed(t *testing.T) {
 
 // New ledgers would show an empty catalog, and every stripe would look like garbage.
 func TestARunningClusterCannotGainOrLoseItsLedgers(t *testing.T) {
-	in, on := mustParse(t, small), mustParse(t, withLedgers)
+	old, _, _ := strings.Cut(small, "ledgers:")
+	if _, err := Parse("c.yaml", []byte(old)); err == nil || !strings.Contains(err.Error(), "regrow migrate") {
+		t.Errorf("a file without them gives %v", err)
+	}
+	in, err := Edition{}.Next(old).Parse() // as an earlier release signed it
+	if err != nil {
+		t.Fatal(err)
+	}
+	on := mustParse(t, small)
 	for _, d := range [][]Difference{Compare(in, on), Compare(on, in)} {
 		if !slices.ContainsFunc(d, func(d Difference) bool { return d.Fixed }) {
 			t.Errorf("%+v", d)

@@ -196,7 +196,7 @@ func (p *parser) file(v value) {
 	c.ScrubRate = v.get("scrub_rate").speed(c.usualScrubRate())
 	p.domains(v.get("domains"))
 	p.links(v.get("links"))
-	p.ledgers(v.get("ledgers"))
+	p.ledgers(v.get("ledgers"), v.get("etcd"))
 	p.etcd(v.need("etcd", "{map: ..., catalog: [...]}"))
 	if !v.doc.failed() {
 		p.checkProfile(v.get("profile"), sites)

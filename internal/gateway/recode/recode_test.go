@@ -24,8 +24,8 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
-	"github.com/regrow-archive/regrow/internal/meta/metatest"
 )
 
 const (
@@ -50,7 +50,7 @@ type world struct {
 
 func newWorld(t *testing.T, writeOnce bool) *world {
 	w := &world{
-		T: t, Catalog: catalog.New([]*clientv3.Client{metatest.Start(t)}), target: four,
+		T: t, Catalog: catalog.New([]*clientv3.Client{ledgertest.Start(t)}), target: four,
 		stripes: make(map[stripe.ID][]byte), labels: make(map[stripe.ID]stripe.Label),
 	}
 	w.must(errors.Join(w.Format(t.Context(), 0), w.CreateBucket(t.Context(), bucket, writeOnce)))

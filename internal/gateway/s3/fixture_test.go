@@ -26,8 +26,8 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/gateway/admission"
+	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
-	"github.com/regrow-archive/regrow/internal/meta/metatest"
 )
 
 const (
@@ -123,7 +123,7 @@ func start(t testing.TB, configure ...func(*Options)) *fixture {
 		c(&o)
 	}
 	if o.Catalog == nil {
-		o.Catalog = catalog.New([]*clientv3.Client{metatest.Start(t)})
+		o.Catalog = catalog.New([]*clientv3.Client{ledgertest.Start(t)})
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	served := make(chan error)

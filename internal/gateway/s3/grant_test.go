@@ -14,8 +14,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
-	"github.com/regrow-archive/regrow/internal/meta/metatest"
 )
 
 // answers demands a status for each request, written as "METHOD path [header value]...", made with a key.
@@ -159,7 +159,7 @@ func (c stoppedClock) Now() time.Time            { return c.Time }
 func (stoppedClock) Await(context.Context) error { return nil }
 
 func TestABucketThatIsMadeAgainIsPrivateAtEveryGatewayAtOnce(t *testing.T) {
-	groups := []*clientv3.Client{metatest.Start(t)}
+	groups := []*clientv3.Client{ledgertest.Start(t)}
 	elsewhere := catalog.New(groups)
 	f := start(t, func(o *Options) { o.Catalog = catalog.New(groups).WithClock(stoppedClock{time.Now()}) })
 	for _, c := range []struct {
@@ -223,7 +223,7 @@ func TestCORS(t *testing.T) {
 func TestABucketThatIsMadeAgainHasNoCORSRulesAtAnyGateway(t *testing.T) {
 	const rules = "<CORSConfiguration><CORSRule><AllowedOrigin>*</AllowedOrigin><AllowedMethod>GET</AllowedMethod></CORSRule></CORSConfiguration>"
 	const preflight = "OPTIONS /k Origin https://maps.example.org Access-Control-Request-Method GET"
-	groups := []*clientv3.Client{metatest.Start(t)}
+	groups := []*clientv3.Client{ledgertest.Start(t)}
 	elsewhere := catalog.New(groups)
 	f := start(t, func(o *Options) { o.Catalog = catalog.New(groups).WithClock(stoppedClock{time.Now()}) })
 	f.want(200, "PUT", "?cors", []byte(rules))
@@ -236,7 +236,7 @@ func TestABucketThatIsMadeAgainHasNoCORSRulesAtAnyGateway(t *testing.T) {
 func TestAPageIsShownAnswersOnlyByTheRulesOfTheBucketThatExists(t *testing.T) {
 	const rules = "<CORSConfiguration><CORSRule><AllowedOrigin>*</AllowedOrigin><AllowedMethod>GET</AllowedMethod>" +
 		"<ExposeHeader>%s</ExposeHeader></CORSRule></CORSConfiguration>"
-	groups := []*clientv3.Client{metatest.Start(t)}
+	groups := []*clientv3.Client{ledgertest.Start(t)}
 	elsewhere := catalog.New(groups)
 	f := start(t, func(o *Options) { o.Catalog = catalog.New(groups).WithClock(stoppedClock{time.Now()}) })
 	shown := func(want string) {

@@ -18,8 +18,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
-	"github.com/regrow-archive/regrow/internal/meta/metatest"
 )
 
 // slowNodes store no verdict, and so end no change, until the test says how that has gone.
@@ -56,7 +56,7 @@ func startSlow(t *testing.T, headers ...string) (*fixture, *slowNodes, map[strin
 	t.Parallel()
 	n := &slowNodes{ended: make(chan struct{})}
 	f := start(t, func(o *Options) {
-		o.Catalog = catalog.New([]*clientv3.Client{metatest.Start(t)})
+		o.Catalog = catalog.New([]*clientv3.Client{ledgertest.Start(t)})
 		o.Catalog.RequireVerdicts(n)
 		o.Observe = func(_ string, status int, _ time.Duration) { n.status.Store(int64(status)) }
 	})

@@ -19,8 +19,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
-	"github.com/regrow-archive/regrow/internal/meta/metatest"
 )
 
 type testUpload struct {
@@ -264,7 +264,7 @@ func (w *witness) AwaitRoom(context.Context, bool) error {
 func TestARepeatedCompletionThatIsOvertakenIsToldThatTheUploadHasEnded(t *testing.T) {
 	w := new(witness)
 	f := start(t, func(o *Options) {
-		o.Catalog = catalog.New([]*clientv3.Client{metatest.Start(t)})
+		o.Catalog = catalog.New([]*clientv3.Client{ledgertest.Start(t)})
 		o.Catalog.RequireVerdicts(w)
 	})
 	u := f.createUpload("k", "", "")

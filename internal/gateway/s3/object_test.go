@@ -17,11 +17,14 @@ import (
 
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/ledger/client"
+	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
-	"github.com/regrow-archive/regrow/internal/meta/metatest"
 )
 
 func etagOf(data []byte) string { return fmt.Sprintf(`"%x"`, md5.Sum(data)) }
@@ -265,50 +268,40 @@ func TestAReadUnderWayFollowsARecodedObject(t *testing.T) {
 	}
 }
 
-// laggard is an etcd member whose own copy has stopped at a revision, and whose linearizable reads can be held up.
+// hooked is a ledger that first shows each call to a function.
+type hooked struct {
+	pb.KVClient
+	before func(*pb.TxnRequest)
+}
+
+func (h hooked) Txn(ctx context.Context, q *pb.TxnRequest, options ...grpc.CallOption) (*pb.TxnResponse, error) {
+	h.before(q)
+	return h.KVClient.Txn(ctx, q, options...)
+}
+
+func hookedCatalog(ledger *clientv3.Client, before func(*pb.TxnRequest)) *catalog.Catalog {
+	return catalog.New([]*clientv3.Client{{KV: client.NewKV(hooked{clientv3.RetryKVClient(ledger), before}, ledger, "")}})
+}
+
+// laggard has a ledger's own copy stop at a revision, and can hold up its linearizable reads.
 type laggard struct {
-	clientv3.KV
 	revision atomic.Int64
 	hold     atomic.Pointer[chan struct{}]
 }
 
-func (l *laggard) Txn(ctx context.Context) clientv3.Txn { return &lagTxn{Txn: l.KV.Txn(ctx), l: l} }
-
-type lagTxn struct {
-	clientv3.Txn
-	l *laggard
-}
-
-func (t *lagTxn) Then(ops ...clientv3.Op) clientv3.Txn {
-	for i := range ops {
-		ops[i] = t.l.lag(ops[i])
+func (l *laggard) lag(q *pb.TxnRequest) {
+	for _, op := range q.Success {
+		if read := op.GetRequestRange(); read.GetSerializable() {
+			read.Revision = l.revision.Load()
+		} else if hold := l.hold.Load(); hold != nil {
+			<-*hold
+		}
 	}
-	return t.Txn.Then(ops...)
-}
-
-func (l *laggard) Get(ctx context.Context, key string, opts ...clientv3.OpOption) (*clientv3.GetResponse, error) {
-	r, err := l.Do(ctx, clientv3.OpGet(key, opts...))
-	return r.Get(), err
-}
-
-func (l *laggard) Do(ctx context.Context, op clientv3.Op) (clientv3.OpResponse, error) {
-	return l.KV.Do(ctx, l.lag(op))
-}
-
-func (l *laggard) lag(op clientv3.Op) clientv3.Op {
-	if op.IsSerializable() {
-		clientv3.WithRev(l.revision.Load())(&op)
-	} else if hold := l.hold.Load(); hold != nil {
-		<-*hold
-	}
-	return op
 }
 
 func TestAReadFetchesEarlyAndNeverServesItsGuess(t *testing.T) {
-	etcd := metatest.Start(t)
-	member := &laggard{KV: etcd.KV}
-	etcd.KV = member
-	f := start(t, func(o *Options) { o.Catalog = catalog.New([]*clientv3.Client{etcd}) })
+	ledger, member := ledgertest.Start(t), new(laggard)
+	f := start(t, func(o *Options) { o.Catalog = hookedCatalog(ledger, member.lag) })
 	for _, change := range []struct {
 		method string
 		status int
@@ -316,7 +309,7 @@ func TestAReadFetchesEarlyAndNeverServesItsGuess(t *testing.T) {
 	}{{"PUT", 200, "newer"}, {"DELETE", 404, ""}} {
 		member.revision.Store(0)
 		f.want(200, "PUT", "/k", []byte("old"))
-		now, err := etcd.Get(t.Context(), "anything")
+		now, err := ledger.Get(t.Context(), "anything")
 		f.must(err)
 		f.send(f.request(change.method, "/k", []byte(change.body)))
 		member.revision.Store(now.Header.Revision)

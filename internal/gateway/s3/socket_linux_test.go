@@ -17,25 +17,15 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sys/unix"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
-	"github.com/regrow-archive/regrow/internal/meta/metatest"
 )
-
-// hookedKV calls a function before each call to etcd.
-type hookedKV struct {
-	clientv3.KV
-	before func()
-}
-
-func (kv hookedKV) Txn(ctx context.Context) clientv3.Txn {
-	kv.before()
-	return kv.KV.Txn(ctx)
-}
 
 // hangUp closes a connection for sending, and returns once the other end's kernel has acknowledged that.
 func (f *fixture) hangUp(c *net.TCPConn) {
@@ -52,7 +42,7 @@ func (f *fixture) hangUp(c *net.TCPConn) {
 // The gateway stalls, before it has looked at a request or in the middle of it, and the client closes meanwhile.
 func TestNoChangeIsMadeOnceItsClientHasClosed(t *testing.T) {
 	for _, scheme := range []string{"http", "https"} {
-		etcd, answered := metatest.Start(t), make(chan int, 100)
+		ledger, answered := ledgertest.Start(t), make(chan int, 100)
 		var stallAt atomic.Value
 		stalled, resume := make(chan struct{}), make(chan struct{})
 		reach := func(place string) {
@@ -62,7 +52,7 @@ func TestNoChangeIsMadeOnceItsClientHasClosed(t *testing.T) {
 			}
 		}
 		f := start(t, func(o *Options) {
-			o.Catalog = catalog.New([]*clientv3.Client{{KV: hookedKV{etcd.KV, func() { reach("the catalog") }}}})
+			o.Catalog = hookedCatalog(ledger, func(*pb.TxnRequest) { reach("the catalog") })
 			o.Cluster = func() *topology.Cluster { reach("the start"); return new(topology.Cluster) }
 			o.Observe = func(_ string, status int, _ time.Duration) { answered <- status }
 			if scheme == "https" {
@@ -88,7 +78,7 @@ func TestNoChangeIsMadeOnceItsClientHasClosed(t *testing.T) {
 		}
 		records := func() (all string) {
 			for _, space := range []string{"o", "u", "p", "B"} {
-				r, err := etcd.Get(t.Context(), space, clientv3.WithPrefix())
+				r, err := ledger.Get(t.Context(), space, clientv3.WithPrefix())
 				f.must(err)
 				all += fmt.Sprint(r.Kvs)
 			}
@@ -169,7 +159,7 @@ func TestBytesThatHaveArrivedAreNeverLate(t *testing.T) {
 func TestAChangeInDoubtIsNotRefusedForItsClientsClose(t *testing.T) {
 	w := &failingWitness{begun: make(chan struct{}), fail: make(chan struct{})}
 	f := start(t, func(o *Options) {
-		o.Catalog = catalog.New([]*clientv3.Client{metatest.Start(t)})
+		o.Catalog = catalog.New([]*clientv3.Client{ledgertest.Start(t)})
 		o.Catalog.RequireVerdicts(w)
 	})
 	w.armed.Store(true)
@@ -220,7 +210,7 @@ func TestAWriteThatTheNodesMayHaveIsRefusedOnlyAfterItsVerdict(t *testing.T) {
 	for _, cause := range []error{nil, stripe.ErrNoSpace} {
 		w, sent := &failingWitness{begun: make(chan struct{}), fail: make(chan struct{})}, make(chan struct{})
 		f := start(t, func(o *Options) {
-			o.Catalog, o.Archive = catalog.New([]*clientv3.Client{metatest.Start(t)}), brokenOff{o.Archive, cause, sent}
+			o.Catalog, o.Archive = catalog.New([]*clientv3.Client{ledgertest.Start(t)}), brokenOff{o.Archive, cause, sent}
 			o.Catalog.RequireVerdicts(w)
 		})
 		w.armed.Store(true)

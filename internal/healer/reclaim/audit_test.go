@@ -12,7 +12,6 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.etcd.io/etcd/client/v3/namespace"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
@@ -21,6 +20,8 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/control/clock"
+	"github.com/regrow-archive/regrow/internal/ledger/client"
+	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/meta/metatest"
@@ -65,8 +66,8 @@ func (s *site) must(err error) {
 // of every 1,000th, which is not committed.
 func newSite(tb testing.TB, objects, volumes int) (s *site, uncommitted []stripe.Ref) {
 	ctx, etcd, log := tb.Context(), metatest.Start(tb), slog.New(slog.DiscardHandler)
-	s = &site{KVClient: clientv3.RetryKVClient(etcd), tb: tb, lists: make(map[volume.ID][]stripe.ID)}
-	cat := catalog.New([]*clientv3.Client{{KV: namespace.NewKV(clientv3.NewKVFromKVClient(s, nil), "catalog/")}})
+	s = &site{KVClient: clientv3.RetryKVClient(ledgertest.Start(tb)), tb: tb, lists: make(map[volume.ID][]stripe.ID)}
+	cat := catalog.New([]*clientv3.Client{{KV: client.NewKV(s, nil, "catalog/")}})
 	s.must(cat.Format(ctx, 0))
 	s.must(cat.CreateBucket(ctx, "bucket", false))
 	var commits errgroup.Group

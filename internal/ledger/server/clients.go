@@ -68,7 +68,7 @@ func (s *server) admitHealer(ctx context.Context, healer *topology.Process, requ
 		return access.ErrDenied
 	}
 	gate := access.Gate{
-		Caller: healer.Name, Rules: catalog.HealerRulesOnLedgers(),
+		Caller: healer.Name, Rules: catalog.HealerRules(),
 		Unwrap: func(_, stored []byte) ([]byte, bool) { return stored, true },
 		Get:    func(key []byte, applied int64) (*mvccpb.KeyValue, error) { return s.get(ctx, key, applied) },
 	}

@@ -10,7 +10,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/regrow-archive/regrow/internal/meta/metatest"
+	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 )
 
 // keyInEachGroup returns keys that between them touch every group.
@@ -112,7 +112,7 @@ func (w *world) agree(bucket string) {
 
 func TestAGatewayMayDieAtAnyStep(t *testing.T) {
 	t.Parallel()
-	etcd := metatest.Start(t)
+	etcd := ledgertest.Start(t)
 	for bucket, f := range map[string]func(context.Context, *Catalog) error{
 		"create": func(ctx context.Context, c *Catalog) error { return c.CreateBucket(ctx, "create", false) },
 		"delete": func(ctx context.Context, c *Catalog) error { return c.DeleteBucket(ctx, "delete") },

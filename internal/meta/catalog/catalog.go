@@ -1,6 +1,6 @@
-// Package catalog maps buckets and keys to stripes, in etcd or in the ledgers.
+// Package catalog maps buckets and keys to stripes, in the ledgers.
 //
-// Keys are hashed over groups, each a separate etcd cluster or a range of the ledgers' keys. An object, its multipart uploads and
+// Keys are hashed over groups, each a range of the ledgers' keys. An object, its multipart uploads and
 // the fate of its stripes all live in one group, so that one transaction decides each of them.
 // Group 0 is also the home of buckets and access keys.
 //
@@ -10,7 +10,6 @@
 //
 //	o name               the object's record
 //	r blob offset        a reference: who committed this blob, at this offset
-//	R blob               a bundle: the references of some blobs up to this one, once they are behind the floor
 //	u name 0 id          a multipart upload in progress
 //	p id number          one of its parts; a large object keeps them as its table of extents
 //	m blob               a tombstone: the blob's dead stripes
@@ -18,13 +17,10 @@
 //	m blob r             the receipt of a change that brought no stripes
 //	f blob               the floor: no change with a blob at or below it is accepted, but for the slow writes that it lists
 //	l blob               the log of released stripes, by time
-//	1 key, 2 key         one in 128 and one in 16,384 of the o, r and u keys, to narrow reads
 //	b bucket             this group's copy of the bucket's record
 //	B bucket             the bucket's record (group 0)
 //	k id                 an access key (group 0)
-//	M                    the operators' settings of the cluster map (group 0, on ledgers)
-//	n bucket             its objects and bytes in this group
-//	N                    the tally: how far those totals have come
+//	M                    the operators' settings of the cluster map (group 0)
 //	N filling            a restore has begun to fill the group, so the next may throw away what it holds
 //	N restated           the time from which verdicts cover every bucket, every open upload, and each version that is set aside
 //	N last               which change with a verdict was the last, so that each verdict can name the one before it
@@ -33,7 +29,7 @@
 //	g                    the stamp: which group of how many this is
 //	~                    package fence's
 //
-// Ledgers have no R, 1, 2, n or N. They need no bundles and no samples, and add up the sizes of o and p themselves (see Weight).
+// The ledgers add up the sizes of o and p themselves (see Weight).
 //
 // # Invariants
 //
@@ -46,8 +42,7 @@
 //     commit, the reference), and requires that there is none yet. A restore writes references too, so a commit
 //     takes one for its own only if the record that was written with it is the one that it sent.
 //   - A version is not dated in an earlier second than any that its key has had, unless that one's date is in the future.
-//   - Tombstones and receipts are forgotten only behind the floor. Only there is a reference moved into a bundle,
-//     in one transaction, and it counts there as it did before.
+//   - Tombstones and receipts are forgotten only behind the floor.
 //   - A group takes writes for a bucket only while its copy says that the bucket is open.
 //   - A group without its stamp answers nothing. An erased one would call every stripe dead.
 //   - Nor does a group that is fenced, because it has gone back in time.
@@ -87,19 +82,16 @@ type Catalog struct {
 	full         func(stripe.Group) bool     // optional
 }
 
-// New returns the catalog kept in these etcd groups. Their number and order must never change.
+// New returns the catalog kept in these groups. Each KV must be a client.KV, and their number and order must never change.
 func New(groups []*clientv3.Client) *Catalog {
 	c := &Catalog{now: time.Now, draw: rand.Uint64, bulk: make(chan struct{}, bulkAtOnce)}
 	for i, store := range groups {
 		stamp := encode(stampRecord{Group: i, Of: len(groups)})
-		f := FenceOf(store.KV)
+		f, ledger := FenceOf(store.KV), store.KV.(client.KV)
 		g := &group{
-			id: stripe.Group(i), kv: store.KV, leases: store.Lease, watcher: store.Watcher, stamp: stamp, patience: patience,
+			id: stripe.Group(i), kv: ledger.Weighing(Weight), ledger: ledger, leases: store.Lease, stamp: stamp, patience: patience,
 			fence: f, memory: new(memory), floor: new(atomic.Int64),
 			usable: []clientv3.Cmp{clientv3.Compare(clientv3.Value(stampKey), "=", stamp), f.Open()},
-		}
-		if ledger, is := store.KV.(client.KV); is {
-			g.ledger, g.kv = &ledger, ledger.Weighing(Weight)
 		}
 		c.groups = append(c.groups, g)
 	}

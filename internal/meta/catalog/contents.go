@@ -122,19 +122,9 @@ func (s Contents) Commits(ctx context.Context, since time.Time, visit func(Name,
 			visit(Name{Bucket: owner.Bucket, Key: owner.Key}, blobOf(key).Time())
 		}
 	}
-	err = s.group.walkLatest(ctx, span{from: timeKey(refSpace, since), to: beyond(refSpace)}, func(kv *keyValue) error {
+	return s.group.walkLatest(ctx, span{from: timeKey(refSpace, since), to: beyond(refSpace)}, func(kv *keyValue) error {
 		if h.Fence == "" || kv.CreateRevision < h.FencedAt { // as in Decided
 			note(kv.Key, kv.Value)
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	return s.group.walkLatest(ctx, span{from: timeKey(bundleSpace, since), to: beyond(bundleSpace)}, func(kv *keyValue) error {
-		refs, _ := decodeBundle(kv) // in doubt, an object comes back
-		for _, r := range refs {
-			note(r.Key, r.Value)
 		}
 		return nil
 	})
@@ -160,18 +150,17 @@ func (s Contents) Decided(ctx context.Context, firsts []stripe.Extent) (decided 
 	for some := range slices.Chunk(firsts, maxOps/2) {
 		var spans []span
 		for _, x := range some {
-			spans = append(spans, one(refKey(x)), bundleOf(x.Stripe.Blob()))
+			spans = append(spans, one(refKey(x)))
 		}
 		seen, err := s.group.readSince(ctx, h.FencedAt, spans...)
 		if err != nil {
 			return nil, err
 		}
-		for i, x := range some {
+		for i := range some {
 			// A later one was written by a restore that failed, perhaps before it wrote the object. Nothing is bundled meanwhile.
-			ref := seen.first(2 * i)
+			ref := seen.first(i)
 			loose := ref != nil && (h.Fence == "" || ref.CreateRevision < h.FencedAt)
-			others, _ := decodeBundle(seen.first(2*i + 1)) // in doubt, an object comes back
-			decided = append(decided, loose || slices.ContainsFunc(others, func(r bundled) bool { return string(r.Key) == refKey(x) }))
+			decided = append(decided, loose)
 		}
 	}
 	return decided, nil

@@ -10,7 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/meta/metatest"
+	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 )
 
 // shareClock gives gateways one clock, which stands half way through a second until it is moved.
@@ -99,7 +99,7 @@ func TestAVersionIsNotDatedBeforeOneThatWasDeleted(t *testing.T) {
 // Each try is held up while the key is written and deleted, by a gateway whose clock may be ahead.
 func TestAKeyThatKeepsComingAndGoingStarvesNoWriterAndKeepsItsDates(t *testing.T) {
 	t.Parallel()
-	etcd := metatest.Start(t)
+	etcd := ledgertest.Start(t)
 	for _, cond := range []Condition{{}, {IfAbsent: true}} {
 		for _, ahead := range []time.Duration{0, clocksDiffer / 2} {
 			for _, stalls := range [][]time.Duration{{}, {0, time.Second}, {time.Second, time.Minute, time.Second}} {

@@ -73,8 +73,7 @@ func (c *Catalog) Fates(ctx context.Context, ids []stripe.ID, renewedAfter time.
 	return fates, err
 }
 
-// etcd counts the whole of a range whatever the limit, so a range spans few blobs, although each may have many references.
-const blobsPerRange, refsPerPage, bundlesPerPage = 1024, 4096, 128
+const blobsPerRange, refsPerPage = 1024, 4096
 
 // Unclaimed gives those of the stripes, which must ascend, whose blob has no reference. It reads all the references
 // from the first blob to the last as a range, so it is cheap only if few other blobs lie between them.
@@ -95,42 +94,24 @@ func (c *Catalog) Unclaimed(ctx context.Context, ids []stripe.ID) ([]stripe.ID, 
 	return append(unclaimed, ownerless...), err
 }
 
-// unclaimed reads in the direction in which references move, so that none is missed on its way.
-func (g *group) unclaimed(ctx context.Context, blobs []stripe.Blob) ([]stripe.Blob, error) {
+func (g *group) unclaimed(ctx context.Context, blobs []stripe.Blob) (unclaimed []stripe.Blob, _ error) {
 	var since int64
-	for _, space := range []string{refSpace, bundleSpace} {
-		var unclaimed []stripe.Blob
-		passTo := func(claimed stripe.Blob) {
+	for from, more := "", true; more && len(blobs) > 0; {
+		keys := span{from: max(from, blobKey(refSpace, blobs[0])), to: beyond(blobKey(refSpace, blobs[len(blobs)-1])), limit: refsPerPage}
+		seen, err := g.readSince(ctx, since, keys)
+		if err != nil {
+			return nil, err
+		}
+		for _, kv := range seen.all(0) {
+			claimed := blobOf(kv.Key)
 			for ; len(blobs) > 0 && string(blobs[0][:]) <= string(claimed[:]); blobs = blobs[1:] {
 				if blobs[0] != claimed {
 					unclaimed = append(unclaimed, blobs[0])
 				}
 			}
+			from = after(string(kv.Key))
 		}
-		for from, more := "", true; more && len(blobs) > 0; {
-			last := blobs[len(blobs)-1]
-			keys := span{from: max(from, blobKey(space, blobs[0])), to: beyond(blobKey(space, last)), limit: refsPerPage}
-			if space == bundleSpace {
-				keys.to, keys.limit = bundleOf(last).to, bundlesPerPage
-			}
-			seen, err := g.readSince(ctx, since, keys)
-			if err != nil {
-				return nil, err
-			}
-			for _, kv := range seen.all(0) {
-				from = after(string(kv.Key))
-				if space == refSpace {
-					passTo(blobOf(kv.Key))
-				} else if len(blobs) > 0 {
-					refs, _ := decodeBundle(kv) // Fates will say that they may be alive
-					for _, r := range refs {
-						passTo(r.blob())
-					}
-				}
-			}
-			since, more = seen.revision, seen.more(0)
-		}
-		blobs = append(unclaimed, blobs...)
+		since, more = seen.revision, seen.more(0)
 	}
-	return blobs, nil
+	return append(unclaimed, blobs...), nil
 }

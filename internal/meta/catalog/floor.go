@@ -35,7 +35,7 @@ func passes(floors []*keyValue, b stripe.Blob) bool {
 }
 
 // passFloors lets a change through the floors that spare it, once. To write them anew stops late copies of the change,
-// and the burials that have not seen it, as when a floor is raised: its reference may be bundled at once.
+// and the burials that have not seen it, as when a floor is raised.
 func passFloors(floors []*keyValue, b stripe.Blob) (t txn) {
 	var latest int64
 	for _, floor := range floors {

@@ -34,14 +34,13 @@ const (
 
 type keyValue = mvccpb.KeyValue
 
-// group is one etcd cluster, or one range of the ledgers' keys. All of the package's I/O goes through it.
+// group is one range of the ledgers' keys. All of the package's I/O goes through it.
 type group struct {
 	id       stripe.Group
 	kv       clientv3.KV
-	ledger   *client.KV  // nil in etcd
+	ledger   client.KV
 	via      clientv3.KV // optional; see through
 	leases   clientv3.Lease
-	watcher  clientv3.Watcher
 	stamp    string // what the group must say that it is
 	patience time.Duration
 	fence    *fence.Group
@@ -71,7 +70,7 @@ func under(prefix string) span { return span{from: prefix, to: beyond(prefix)} }
 type consistency bool
 
 const (
-	local        consistency = false // serializable: whatever this site's member has applied
+	local        consistency = false // serializable: whatever this site's ledger has applied
 	linearizable consistency = true
 )
 
@@ -126,6 +125,16 @@ type txn struct {
 	wanted          func() error // optional; no copy is sent after it has given an error
 }
 
+// putListed writes a key, and has the answer give what it replaced.
+func (g *group) putListed(key, value string) []clientv3.Op {
+	return []clientv3.Op{clientv3.OpPut(key, value, clientv3.WithPrevKV())}
+}
+
+// deleteListed deletes a key, and has the answer give what it held.
+func (g *group) deleteListed(key string) []clientv3.Op {
+	return []clientv3.Op{clientv3.OpDelete(key, clientv3.WithPrevKV())}
+}
+
 // unchanged holds while key is as it was read. kv is nil if it was absent.
 func unchanged(key string, kv *keyValue) clientv3.Cmp {
 	return clientv3.Compare(clientv3.ModRevision(key), "=", kv.GetModRevision())
@@ -154,10 +163,7 @@ func (g *group) send(ctx context.Context, t txn) (r *clientv3.TxnResponse, lost 
 
 // within limits calls to the group. The time for which a ledger holds an answer back for the archive comes on top.
 func (g *group) within(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
-	if g.ledger != nil {
-		return access.WithTimeout(ctx, limit)
-	}
-	return context.WithTimeout(ctx, limit)
+	return access.WithTimeout(ctx, limit)
 }
 
 type answer struct {
@@ -172,7 +178,7 @@ func (g *group) repeat(ctx context.Context, t txn) (_ *clientv3.TxnResponse, los
 	defer copies.Wait()
 	ctx, cancel := g.within(ctx, g.patience)
 	defer cancel()
-	late := 2*g.patience + access.ArchiveLimit // which is never: etcd does not lose a read
+	late := 2*g.patience + access.ArchiveLimit // which is never: a ledger does not lose a read
 	if slices.ContainsFunc(slices.Concat(t.then, t.otherwise), func(op clientv3.Op) bool { return !op.IsGet() }) {
 		late = g.patience / mostCopies
 	}
@@ -261,7 +267,7 @@ func (g *group) read(ctx context.Context, how consistency, spans ...span) (snaps
 	return snapshotOf(r, linearizable), nil
 }
 
-// readSince sees at least what revision saw. It crosses a link only if this site's member lags.
+// readSince sees at least what revision saw. It crosses a link only if this site's ledger lags.
 func (g *group) readSince(ctx context.Context, revision int64, spans ...span) (snapshot, error) {
 	s, err := g.read(ctx, local, spans...)
 	if err == nil && s.revision < revision {

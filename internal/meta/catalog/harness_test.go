@@ -13,13 +13,12 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"go.etcd.io/etcd/client/v3/namespace"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/ledger/client"
-	"github.com/regrow-archive/regrow/internal/meta/metatest"
+	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 )
 
 const bucket = "images"
@@ -30,7 +29,7 @@ var (
 	worlds  atomic.Int64
 )
 
-// world is a catalog with one bucket, whose groups are prefixes on a real etcd.
+// world is a catalog with one bucket, whose groups are prefixes in a ledger's store.
 type world struct {
 	*Catalog // undisturbed
 	t        testing.TB
@@ -38,7 +37,7 @@ type world struct {
 	prefix   string
 }
 
-func start(t testing.TB, groups int) *world { return newWorld(t, metatest.Start(t), groups) }
+func start(t testing.TB, groups int) *world { return newWorld(t, ledgertest.Start(t), groups) }
 
 func newWorld(t testing.TB, etcd *clientv3.Client, groups int) *world {
 	w := &world{t: t, etcd: etcd, prefix: fmt.Sprintf("%d/", worlds.Add(1))}
@@ -48,7 +47,7 @@ func newWorld(t testing.TB, etcd *clientv3.Client, groups int) *world {
 	return w
 }
 
-// call is one request on its way to etcd.
+// call is one request on its way to the ledger.
 type call struct {
 	*pb.TxnRequest
 	to      pb.KVClient
@@ -83,7 +82,7 @@ func (c *call) sendAt(revision int64) (*pb.TxnResponse, error) {
 	return r, err
 }
 
-// network stands between a gateway and etcd, and holds it to etcd's default limits.
+// network stands between a gateway and the ledger, and holds it to etcd's default limits.
 type network struct {
 	pb.KVClient
 	deliver func(*call) (*pb.TxnResponse, error)
@@ -110,11 +109,7 @@ func (w *world) open(groups int, deliver func(*call) (*pb.TxnResponse, error)) *
 	var clients []*clientv3.Client
 	for i := range groups {
 		raw, prefix := network{pb.NewKVClient(w.etcd.ActiveConnection()), deliver}, fmt.Sprintf("%s%d/", w.prefix, i)
-		kv := namespace.NewKV(clientv3.NewKVFromKVClient(raw, w.etcd), prefix)
-		if _, onLedger := w.etcd.KV.(client.KV); onLedger {
-			kv = client.NewKV(raw, w.etcd, prefix)
-		}
-		clients = append(clients, &clientv3.Client{KV: kv, Lease: w.etcd, Watcher: namespace.NewWatcher(w.etcd, prefix)})
+		clients = append(clients, &clientv3.Client{KV: client.NewKV(raw, w.etcd, prefix), Lease: w.etcd})
 	}
 	return New(clients).waiting(time.Minute)
 }

@@ -2,29 +2,19 @@ package catalog
 
 import (
 	"slices"
-	"strconv"
 
-	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/access"
 )
 
-// HealerRules are what a site's healer may do in a catalog group. It reads no S3 key, and changes nothing that says that a
+// HealerRules are what a healer may do in a catalog group. It reads no S3 key, and changes nothing that says that a
 // stripe is in use, so it cannot have the other sites erase one.
-func HealerRules(site topology.SiteID) []access.Rule {
-	return append(FenceOf(nil).HealerRules(site), HealerRulesOnLedgers()...)
-}
-
-// HealerRulesOnLedgers let it only read the history. There it has no tokens to write, and no restore would lift its fence.
-func HealerRulesOnLedgers() []access.Rule {
+func HealerRules() []access.Rule {
 	rules := []access.Rule{{May: access.Put, On: access.Prefix(markSpace), Follows: tombstoneGrows}}
 	for _, space := range []string{
-		objectSpace, refSpace, bundleSpace, uploadSpace, partSpace, markSpace, floorSpace, logSpace,
-		copySpace, bucketSpace, tallyKey, stampKey, statePrefix, historyPrefix,
+		objectSpace, refSpace, uploadSpace, partSpace, markSpace, floorSpace, logSpace,
+		copySpace, bucketSpace, groupSpace, stampKey, statePrefix, historyPrefix,
 	} {
 		rules = append(rules, access.Rule{May: access.Read, On: access.Prefix(space)})
-	}
-	for level := 1; level <= sampleLevels; level++ {
-		rules = append(rules, access.Rule{May: access.Read, On: access.Prefix(strconv.Itoa(level))})
 	}
 	return rules
 }

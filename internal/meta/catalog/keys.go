@@ -15,7 +15,6 @@ import (
 const (
 	objectSpace = "o"
 	refSpace    = "r"
-	bundleSpace = "R"
 	uploadSpace = "u"
 	partSpace   = "p"
 	markSpace   = "m"
@@ -24,11 +23,9 @@ const (
 	copySpace   = "b"
 	bucketSpace = "B"
 	accessSpace = "k"
-	usageSpace  = "n"
 	stampKey    = "g"
 
 	groupSpace  = "N" // what a group records of itself, and of no one bucket or object
-	tallyKey    = groupSpace
 	fillingKey  = groupSpace + "filling"
 	restatedKey = groupSpace + "restated"
 	lastKey     = groupSpace + "last"
@@ -59,7 +56,7 @@ func blobKey(space string, b stripe.Blob) string { return space + string(b[:]) }
 // cellOf is written by each delete of this key, which would otherwise leave no trace. Keys share a group's 65,536 cells,
 // so that those need no pruning.
 func cellOf(bucket, key string) string {
-	const seed = sampleSeed + 1 // independent of the group and of the samples
+	const seed = 2 // independent of the group
 	return string(binary.BigEndian.AppendUint16([]byte(cellSpace), uint16(xxh3.HashStringSeed(name(bucket, key), seed))))
 }
 

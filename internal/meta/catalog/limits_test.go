@@ -12,7 +12,7 @@ import (
 // The site's ledger is down, so each call crosses a link. A count that is cut short must not pass for the usage.
 func TestOpenPartsCountAgainstAQuotaHoweverManyUploadsAreOpen(t *testing.T) {
 	t.Parallel()
-	w := startOnLedger(t, 1)
+	w := start(t, 1)
 	for i := range 1000 {
 		w.upload(fmt.Sprintf("idle/%04d", i))
 	}
@@ -30,7 +30,7 @@ func TestOpenPartsCountAgainstAQuotaHoweverManyUploadsAreOpen(t *testing.T) {
 // A record of 10,000 parts of uneven sizes takes 100 kB, and 1,000 of those are more than a ledger reads in one call.
 func TestAPageOfLargeRecordsIsListed(t *testing.T) {
 	t.Parallel()
-	w := startOnLedger(t, 1)
+	w := start(t, 1)
 	o := &Object{Upload: w.upload("any").ID}
 	for n := range 10_000 {
 		o.Parts = append(o.Parts, PartSize{Number: n + 1, Size: 5<<20 + int64(n)})

@@ -150,7 +150,7 @@ func TestListUploads(t *testing.T) {
 	}
 }
 
-// Folders of every size, with samples that are out of date, as they may be between two reads.
+// Folders of every size, of which some are emptied.
 func TestManyFoldersTakeFewCalls(t *testing.T) {
 	t.Parallel()
 	w, r := start(t, 2), rand.New(rand.NewPCG(3, 4))
@@ -173,7 +173,7 @@ func TestManyFoldersTakeFewCalls(t *testing.T) {
 
 	ops := make([][]clientv3.Op, len(w.groups))
 	keys = slices.DeleteFunc(keys, func(key string) bool {
-		gone := key < "020" || len(w.home().samplesOf(objectKey(bucket, key))) > 0 && r.IntN(2) == 0
+		gone := key < "020" || r.IntN(256) == 0
 		if g := w.Group(bucket, key); gone {
 			ops[g] = append(ops[g], clientv3.OpDelete(objectKey(bucket, key)))
 		}

@@ -8,12 +8,12 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/meta/metatest"
+	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 )
 
 func TestCompleteKeepsOnlyTheChosenParts(t *testing.T) {
 	t.Parallel()
-	etcd := metatest.Start(t)
+	etcd := ledgertest.Start(t)
 	for _, stripes := range []int{2, maxInline} {
 		w := newWorld(t, etcd, 2)
 		u := w.upload(key)

@@ -30,7 +30,7 @@ func (c *Catalog) WithReclaimAfter(wait time.Duration) *Catalog {
 	return &patient
 }
 
-// Prune ends abandoned uploads, trims the log, forgets old tombstones, renewals and receipts, and bundles old references.
+// Prune ends abandoned uploads, trims the log, and forgets old tombstones, renewals and receipts.
 // Any number of gateways may call it at any time.
 func (c *Catalog) Prune(ctx context.Context) error {
 	now := c.now()
@@ -154,7 +154,7 @@ func (g *group) unusedParts(ctx context.Context, since int64, upload string) (bo
 	return found, nil
 }
 
-// raiseFloor forgets a page of old marks, and bundles the references behind them. The floor rises only to the last
+// raiseFloor forgets a page of old marks, and the spent references of their blobs. The floor rises only to the last
 // blob forgotten, never to the time on this clock, so a clock that is years ahead fails just the writes under way.
 func (g *group) raiseFloor(ctx context.Context, now time.Time) (more bool, err error) {
 	old := span{from: markSpace, to: timeKey(markSpace, now.Add(-keepMarks)), limit: prunePage}
@@ -164,8 +164,7 @@ func (g *group) raiseFloor(ctx context.Context, now time.Time) (more bool, err e
 	}
 	page := sortMarks(seen.all(0), seen.more(0), seen.all(1), now)
 	if len(page.forgotten) == 0 {
-		_, err := g.bundle(ctx, seen.revision) // what a restore wrote, or the last call left
-		return false, err
+		return false, nil
 	}
 	last, raised := page.forgotten[len(page.forgotten)-1], seen.revision
 	if raise := page.floor(seen.all(1)); len(raise) > 0 { // burials must look again after each
@@ -195,12 +194,6 @@ func (g *group) raiseFloor(ctx context.Context, now time.Time) (more bool, err e
 // forget deletes those references of some blobs that keep nothing alive. The floor had passed the blobs by the revision since.
 // It is not done if another process has changed some of them meanwhile.
 func (g *group) forget(ctx context.Context, since int64, blobs []stripe.Blob, now time.Time) (done bool, err error) {
-	if g.ledger == nil {
-		if since, err = g.bundle(ctx, since); err == nil {
-			since, err = g.unbundle(ctx, since, blobs, now)
-		}
-		return err == nil && since > 0, err
-	}
 	var contested atomic.Bool
 	var all errgroup.Group
 	all.SetLimit(settlingAtOnce)

@@ -148,9 +148,7 @@ func TestAWriteThatTheFloorHasPassed(t *testing.T) {
 				return c.send()
 			}).Commit(ctx, bucket, slow, Condition{}))
 			w.must(w.later(day).Delete(ctx, bucket, slow.Key, Condition{}))
-			_, err := w.home().bundle(ctx, 0)
-			w.must(err)
-			_, err = echo.send()
+			_, err := echo.send()
 			w.must(err)
 			_, err = w.Lookup(ctx, bucket, slow.Key)
 			w.want(err, ErrNoSuchKey)
@@ -158,8 +156,6 @@ func TestAWriteThatTheFloorHasPassed(t *testing.T) {
 		"wins against a burial that has not seen it": func(w *world, slow, _ *Object) {
 			commit := sync.OnceFunc(func() {
 				w.must(w.Commit(ctx, bucket, slow, Condition{}))
-				_, err := w.home().bundle(ctx, 0)
-				w.must(err)
 			})
 			healer := w.gateway(func(c *call) (*pb.TxnResponse, error) {
 				if c.writes() {

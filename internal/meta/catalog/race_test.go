@@ -12,7 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/meta/metatest"
+	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 )
 
 // scene is one key, maybe an upload to it, and writes that are ready to be committed.
@@ -254,7 +254,7 @@ func (s *scene) echoIntoTheFuture(echoes []*call) {
 
 func TestEveryInterleavingOfTwoOperations(t *testing.T) {
 	t.Parallel()
-	etcd := metatest.Start(t)
+	etcd := ledgertest.Start(t)
 	names := slices.Sorted(maps.Keys(steps))
 	for i, a := range names {
 		for _, b := range names[i:] {
@@ -271,7 +271,7 @@ func TestEveryInterleavingOfTwoOperations(t *testing.T) {
 
 func TestDeleteBucketRacesWrites(t *testing.T) {
 	t.Parallel()
-	etcd := metatest.Start(t)
+	etcd := ledgertest.Start(t)
 	for _, other := range []string{"put", "putEmpty", "complete", "deleteBucket"} {
 		t.Run(other, func(t *testing.T) {
 			t.Parallel()
@@ -282,7 +282,7 @@ func TestDeleteBucketRacesWrites(t *testing.T) {
 
 func TestAnUnansweredWriteAppliesOnceAtMost(t *testing.T) {
 	t.Parallel()
-	etcd := metatest.Start(t)
+	etcd := ledgertest.Start(t)
 	for _, pair := range [][2]string{
 		{"put", "delete"}, {"create", "create"}, {"create", "createEmpty"},
 		{"create", "delete"}, {"replace", "deleteOld"}, {"putEmpty", "delete"},

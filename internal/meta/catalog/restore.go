@@ -116,15 +116,13 @@ type Restore struct {
 	own    *Catalog // the same groups, the claimed ones usable by this restore alone
 	claims []*fence.Claim
 	empty  []bool
-	packed map[stripe.Group]*packing // of the empty ones, until Flush
-	born   map[string]uint64         // of the buckets
+	born   map[string]uint64 // of the buckets
 }
 
 // BeginRestore takes over these groups, which must be Lost or fenced. An earlier restore that is still running
 // fails from then on.
 func (c *Catalog) BeginRestore(ctx context.Context, groups []bool) (_ *Restore, err error) {
 	r := &Restore{public: c, own: &Catalog{now: c.now}, born: make(map[string]uint64), Nonces: make(map[lineage.Restriction]uint64)}
-	r.packed = make(map[stripe.Group]*packing)
 	r.claims, r.empty = make([]*fence.Claim, len(groups)), make([]bool, len(groups))
 	for _, g := range c.groups {
 		own := *g
@@ -472,26 +470,12 @@ func (r *Restore) operations(ctx context.Context, edit Edit) (g stripe.Group, op
 	return g, unique, nil
 }
 
-// refer writes a reference of an empty group as pruning would have left it. Nobody sees it before Finish.
 func (r *Restore) refer(g stripe.Group, ref bundled) []clientv3.Op {
-	if to := r.own.groups[g]; to.ledger != nil || r.own.now().Sub(ref.blob().Time()) < keepMarks {
-		return to.putLoose(ref)
-	}
-	if r.packed[g] == nil {
-		r.packed[g] = new(packing)
-	}
-	r.packed[g].add(ref)
-	return nil
+	return r.own.groups[g].putLoose(ref)
 }
 
 // Flush writes what Apply has kept in memory. A group takes no more edits afterwards.
 func (r *Restore) Flush(ctx context.Context) error {
-	for g, refs := range r.packed {
-		if err := refs.write(ctx, r.own.groups[g]); err != nil {
-			return fmt.Errorf("restoring group %d: %w", g, err)
-		}
-		delete(r.packed, g)
-	}
 	return nil
 }
 
@@ -562,7 +546,6 @@ func (r *Restore) Finish(ctx context.Context) error {
 		}
 		era := max(r.Era, h.Head.Era+1)
 		ops := append(r.claims[g.id].Lift(era), clientv3.OpPut(timeKey(floorSpace, r.own.now()), ""), clientv3.OpPut(stampKey, g.stamp))
-		ops = append(ops, clientv3.OpDelete(tallyKey)) // which may have followed the history that was lost
 		ops = append(ops, clientv3.OpDelete(fillingKey))
 		for kind, nonce := range r.Nonces {
 			if g.id == 0 {

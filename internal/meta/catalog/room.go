@@ -6,7 +6,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 
-// A group that reaches its quota takes no write at all, and a delete is a write too. So what would add to a group
+// A ledger whose disk is full stops, and a delete is a write too. So what would add to the catalog
 // is refused well before that: objects, uploads, parts, buckets and CORS rules. What would change nothing is
 // answered with no write. All else goes on, and so does a write that was admitted.
 
@@ -22,8 +22,6 @@ func (c *Catalog) Room(bucket, key string) error { return c.room(c.Group(bucket,
 func (c *Catalog) room(g stripe.Group) error {
 	if c.full == nil || !c.full(g) {
 		return nil
-	} else if c.home().ledger != nil {
-		return fmt.Errorf("%w: delete objects, or have the operator give its ledgers more room", ErrFull)
 	}
-	return fmt.Errorf("%w (group %d): delete objects, or have the operator raise its quota", ErrFull, g)
+	return fmt.Errorf("%w: delete objects, or have the operator give its ledgers more room", ErrFull)
 }

@@ -16,15 +16,13 @@ const minBatch, maxBatch = 16, 1024
 type scanner struct {
 	groups []*group
 	since  []int64 // by group; zero until it is known
-	// entry gives the keys that count as one with this one. It may be shown a sample, which has no value.
+	// entry gives the keys that count as one with this one.
 	entry func(*keyValue) span
 	// folders is optional. Each must be one entry, whatever its keys hold, for a ledger gives only the first.
 	folders folders
 	unread  span
 	want    int // about how many more entries will be taken
 	ready   []found
-
-	sampler
 }
 
 // folders are the keys that agree up to the first delimiter after so many bytes.
@@ -33,11 +31,10 @@ type folders struct {
 	delimiter string
 }
 
-// found is the first key of an entry. A sample's is the key that it stands for.
+// found is the first key of an entry.
 type found struct {
 	kv    *keyValue
 	entry span
-	group int // in the scanner's list
 }
 
 func alone(kv *keyValue) span { return span{from: string(kv.Key), to: after(string(kv.Key))} }
@@ -52,50 +49,41 @@ func (s *scanner) revision() int64 { return s.since[0] }
 
 // next returns nil at the end.
 func (s *scanner) next(ctx context.Context) (*keyValue, error) {
-	f, err := s.take(ctx)
-	return f.kv, err
-}
-
-func (s *scanner) take(ctx context.Context) (f found, _ error) {
-	fill := s.fill
-	if s.groups[0].ledger == nil {
-		fill = s.fillBySamples
-	}
 	for len(s.ready) == 0 {
 		if s.unread.from >= s.unread.to {
-			return f, nil
+			return nil, nil
 		}
-		if err := fill(ctx); err != nil {
-			return f, err
+		if err := s.fill(ctx); err != nil {
+			return nil, err
 		}
 	}
-	f, s.ready = s.ready[0], s.ready[1:]
-	return f, nil
+	kv := s.ready[0].kv
+	s.ready = s.ready[1:]
+	return kv, nil
 }
 
 // fill reads on, with one call to each group.
 func (s *scanner) fill(ctx context.Context) error {
-	_, err := s.merge(func(group int) (all []found, stop string, _ error) {
+	return s.merge(func(group int) (all []found, stop string, _ error) {
 		keys := span{from: s.unread.from, to: s.unread.to, limit: s.batch()}
 		seen, err := s.ask(ctx, group, s.groups[group].ledger.Folding(s.folders.after, s.folders.delimiter), keys)
 		if err != nil {
 			return nil, "", err
 		}
 		for _, kv := range seen.all(0) {
-			all = append(all, found{kv, s.entry(kv), group})
+			all = append(all, found{kv, s.entry(kv)})
 		}
 		if seen.more(0) {
 			return all, min(all[len(all)-1].entry.to, keys.to), nil
 		}
 		return all, keys.to, nil
 	})
-	return err
 }
 
 func (s *scanner) batch() int { return min(max(s.want, minBatch), maxBatch) }
 
-// merge reads all groups at once. Each gives its entries, and says up to where it has missed none. So does merge.
-func (s *scanner) merge(read func(group int) (_ []found, stop string, _ error)) (stop string, _ error) {
+// merge reads all groups at once. Each gives its entries, and says up to where it has missed none.
+func (s *scanner) merge(read func(group int) (_ []found, stop string, _ error)) error {
 	all, stops := make([][]found, len(s.groups)), make([]string, len(s.groups))
 	var reads errgroup.Group
 	for i := range s.groups {
@@ -105,7 +93,7 @@ func (s *scanner) merge(read func(group int) (_ []found, stop string, _ error)) 
 		})
 	}
 	if err := reads.Wait(); err != nil {
-		return "", err
+		return err
 	}
 	stop, merged := slices.Min(stops), slices.Concat(all...)
 	slices.SortFunc(merged, func(a, b found) int { return bytes.Compare(a.kv.Key, b.kv.Key) })
@@ -115,7 +103,7 @@ func (s *scanner) merge(read func(group int) (_ []found, stop string, _ error)) 
 		}
 	}
 	s.unread.from = max(s.unread.from, stop)
-	return stop, nil
+	return nil
 }
 
 func (s *scanner) ask(ctx context.Context, group int, via clientv3.KV, spans ...span) (seen snapshot, err error) {

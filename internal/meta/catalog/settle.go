@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	blobsPerCall   = maxOps / 3 // each takes three spans to read, and a nested transaction to bury
+	blobsPerCall   = maxOps / 3 // each takes two spans to read, and a nested transaction to bury
 	ownersPerCall  = maxOps / 3
 	settlingAtOnce = 8
 	settleRounds   = 16 // each one lost is another healer's or a writer's progress
@@ -142,7 +142,7 @@ type history struct {
 	buried  []uint16
 	renewed time.Time
 	claims  []claim
-	garbled bool // its tombstone or its bundle cannot be read
+	garbled bool // its tombstone cannot be read
 }
 
 // claim is a reference, and the stripes of its blob that the owner still lists.
@@ -151,8 +151,7 @@ type claim struct {
 	blob    stripe.Blob
 	owner   reference
 	live    []uint16
-	written int64     // the revision of its own key
-	bundle  *keyValue // nil if it has a key of its own
+	written int64 // the revision of its key
 
 	orphan  bool // it is of a part whose key has outlived both its upload and its object
 	garbled bool // it, or its owner's record, cannot be read
@@ -172,8 +171,8 @@ func (h *history) judge(asked []uint16, spareRenewedAfter time.Time) (buried, do
 	return buried, doomed
 }
 
-// bury adds to the blob's tombstone, unless a commit, a renewal or a burial came after revision. The reference of such a
-// commit may have gone into a bundle since, but only after a floor had been raised past it.
+// bury adds to the blob's tombstone, unless a commit, a renewal or a burial came after revision. Those may have been
+// forgotten since, but only after a floor had been raised past the blob.
 func (h *history) bury(doomed []uint16, revision int64) clientv3.Op {
 	marks := blobKey(markSpace, h.blob)
 	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(h.buried, doomed))))
@@ -235,7 +234,7 @@ func (g *group) settle(
 func (g *group) histories(ctx context.Context, since int64, blobs []stripe.Blob) ([]*history, int64, error) {
 	var spans []span
 	for _, b := range blobs {
-		spans = append(spans, under(blobKey(markSpace, b)), under(blobKey(refSpace, b)), bundleOf(b))
+		spans = append(spans, under(blobKey(markSpace, b)), under(blobKey(refSpace, b)))
 	}
 	seen, err := g.readSince(ctx, since, spans...)
 	if err != nil {
@@ -244,7 +243,7 @@ func (g *group) histories(ctx context.Context, since int64, blobs []stripe.Blob)
 	histories := make([]*history, len(blobs))
 	var claims []*claim
 	for i, b := range blobs {
-		histories[i] = decodeHistory(b, seen.all(3*i), seen.all(3*i+1), seen.first(3*i+2))
+		histories[i] = decodeHistory(b, seen.all(2*i), seen.all(2*i+1))
 		for j := range histories[i].claims {
 			claims = append(claims, &histories[i].claims[j])
 		}
@@ -265,7 +264,7 @@ func decodeTombstone(kv *keyValue) ([]uint16, error) {
 	return decode[[]uint16](kv.Value)
 }
 
-func decodeHistory(b stripe.Blob, marks, refs []*keyValue, bundle *keyValue) *history {
+func decodeHistory(b stripe.Blob, marks, refs []*keyValue) *history {
 	h := &history{blob: b}
 	for _, kv := range marks {
 		switch strings.TrimPrefix(string(kv.Key), blobKey(markSpace, b)) {
@@ -280,19 +279,9 @@ func decodeHistory(b stripe.Blob, marks, refs []*keyValue, bundle *keyValue) *hi
 			h.renewed = fromMillis(at)
 		}
 	}
-	add := func(key, value []byte, written int64, in *keyValue) {
-		owner, err := decode[reference](value)
-		h.claims = append(h.claims, claim{key: string(key), blob: b, owner: owner, written: written, bundle: in, garbled: err != nil})
-	}
 	for _, kv := range refs {
-		add(kv.Key, kv.Value, kv.ModRevision, nil)
-	}
-	others, err := decodeBundle(bundle)
-	h.garbled = h.garbled || err != nil
-	for _, r := range others {
-		if r.blob() == b {
-			add(r.Key, r.Value, 0, bundle)
-		}
+		owner, err := decode[reference](kv.Value)
+		h.claims = append(h.claims, claim{key: string(kv.Key), blob: b, owner: owner, written: kv.ModRevision, garbled: err != nil})
 	}
 	return h
 }

@@ -41,9 +41,6 @@ func (g *group) totals() *group { return g.through(g.ledger.Totalling()) }
 
 // eachUsage visits each bucket that has objects in the group, as of revision or later.
 func (g *group) eachUsage(ctx context.Context, revision int64, visit func(bucket string, _ Usage)) error {
-	if g.ledger == nil {
-		return g.eachTallied(ctx, revision, visit)
-	}
 	return g.totals().walk(ctx, revision, under(objectSpace), func(total *keyValue) error {
 		u, err := usageIn(total)
 		visit(nameOf(total.Key).Bucket, u)
@@ -53,20 +50,13 @@ func (g *group) eachUsage(ctx context.Context, revision int64, visit func(bucket
 
 // Objects counts a group's objects, as this site has them.
 func (c *Catalog) Objects(ctx context.Context, group stripe.Group) (n int64, _ error) {
-	g := c.groups[group]
-	if g.ledger == nil {
-		return g.estimateObjects(ctx)
-	}
-	err := g.eachUsage(ctx, 0, func(_ string, u Usage) { n += u.Objects })
+	err := c.groups[group].eachUsage(ctx, 0, func(_ string, u Usage) { n += u.Objects })
 	return n, err
 }
 
 // measure fills in a bucket's usage in the group. The objects come before the open uploads, so one that is
 // completed meanwhile may be missed, but does not count twice.
 func (g *group) measure(ctx context.Context, how consistency, bucket string, into *usageRecord) error {
-	if g.ledger == nil {
-		return g.readTallied(ctx, how, bucket, into)
-	}
 	seen, err := g.totals().read(ctx, how, one(objectKey(bucket, "")))
 	if err != nil {
 		return err

@@ -16,14 +16,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 )
-
-func startOnLedger(t *testing.T, groups int) *world { return newWorld(t, ledgertest.Start(t), groups) }
 
 func TestALedgersTotalsAreExactAtOnce(t *testing.T) {
 	t.Parallel()
-	w := startOnLedger(t, 2)
+	w := start(t, 2)
 	const buckets = 1100 // more than a page of totals, and some names begin with others
 	var all sync.WaitGroup
 	for writer := range 8 {
@@ -57,17 +54,14 @@ func TestALedgersTotalsAreExactAtOnce(t *testing.T) {
 			t.Errorf("group %d has %d objects and counts %d, %v", g.id, objects, got, err)
 		}
 	}
-	if got, err := w.Usage(ctx); !maps.Equal(got, want) || got[bucket] != (Usage{2, 60e6}) || w.StaleUsage(ctx) != "" {
+	if got, err := w.Usage(ctx); !maps.Equal(got, want) || got[bucket] != (Usage{2, 60e6}) {
 		t.Errorf("got %v, %v, want %v", got, err, want)
-	}
-	if n := w.count("1", "2", usageSpace, bundleSpace); n > 0 {
-		t.Errorf("it has %d rows that only etcd needs", n)
 	}
 }
 
 func TestALedgerCountsOpenPartsAgainstAQuotaAndCompletedOnesOnce(t *testing.T) {
 	t.Parallel()
-	w := startOnLedger(t, 2)
+	w := start(t, 2)
 	holds := func(objects, parts int64) {
 		t.Helper()
 		c := w.gateway((*call).send) // which has no reading yet
@@ -95,7 +89,7 @@ func TestALedgerCountsOpenPartsAgainstAQuotaAndCompletedOnesOnce(t *testing.T) {
 // This site's ledger has not heard that the bucket was emptied.
 func TestOnlyALedgerThatIsUpToDateSaysThatABucketIsFull(t *testing.T) {
 	t.Parallel()
-	w := startOnLedger(t, 1)
+	w := start(t, 1)
 	w.put("k", "")
 	var old []*pb.TxnResponse
 	w.want(w.gateway(func(c *call) (*pb.TxnResponse, error) {
@@ -125,7 +119,7 @@ func TestOnlyALedgerThatIsUpToDateSaysThatABucketIsFull(t *testing.T) {
 
 func TestALedgerGivesAPageOfFoldersInOneCall(t *testing.T) {
 	t.Parallel()
-	w := startOnLedger(t, 1)
+	w := start(t, 1)
 	var keys, want []string
 	for folder := range 1200 {
 		want = append(want, fmt.Sprintf("t/%04d/", folder))
@@ -153,7 +147,7 @@ func TestALedgerGivesAPageOfFoldersInOneCall(t *testing.T) {
 // Nothing was logged, so the client can be told that nothing has changed.
 func TestAWriteThatIsRefusedAsOverloadIsKnownToHaveFailed(t *testing.T) {
 	t.Parallel()
-	w := startOnLedger(t, 1)
+	w := start(t, 1)
 	var tries atomic.Int32
 	busy := w.gateway(func(c *call) (*pb.TxnResponse, error) {
 		if !c.writes() {

@@ -12,15 +12,15 @@ import (
 
 // Usage is what a bucket holds, in the sizes that clients see. Uploads count once they are completed.
 type Usage struct {
-	Objects int64 `cbor:"1,keyasint"`
-	Bytes   int64 `cbor:"2,keyasint"`
+	Objects int64
+	Bytes   int64
 }
 
 // usageRecord is a bucket's in one group.
 type usageRecord struct {
-	Objects int64 `cbor:"1,keyasint"`
-	Bytes   int64 `cbor:"2,keyasint"`
-	Parts   int64 `cbor:"3,keyasint,omitempty"` // the bytes of its open uploads, if it has a quota
+	Objects int64
+	Bytes   int64
+	Parts   int64 // the bytes of its open uploads
 }
 
 func (u Usage) plus(v Usage) Usage { return Usage{u.Objects + v.Objects, u.Bytes + v.Bytes} }
@@ -57,7 +57,7 @@ type survey struct {
 }
 
 // Fits gives ErrQuota if so many more bytes would put a bucket over its quota. Without one it costs nothing.
-// With one, this site's members are asked once a second. As with Admit, they can say yes, but only quorums say no.
+// With one, this site's ledger is asked once a second. As with Admit, they can say yes, but only quorums say no.
 func (c *Catalog) Fits(ctx context.Context, bucket string, quota, bytes int64) error {
 	return c.fits(ctx, bucket, quota, bytes, true)
 }
@@ -71,8 +71,7 @@ func (c *Catalog) fits(ctx context.Context, bucket string, quota, bytes int64, w
 	if quota == 0 {
 		return nil
 	}
-	// One slow etcd group must not stop the writes to the others.
-	if guess := c.survey(ctx, local, bucket); guess.fits(quota, bytes, withParts) == nil && (guess.err == nil || c.home().ledger == nil) {
+	if guess := c.survey(ctx, local, bucket); guess.fits(quota, bytes, withParts) == nil && guess.err == nil {
 		return nil
 	}
 	s := c.survey(ctx, linearizable, bucket)
@@ -107,9 +106,6 @@ func (c *Catalog) survey(ctx context.Context, how consistency, bucket string) *s
 	last, limit, now := &m.quorum, c.home().patience, c.now()
 	if how == local {
 		last = &m.guess
-	}
-	if how == local && c.home().ledger == nil {
-		limit = peekFor
 	}
 	m.mu.Lock()
 	if last.value == nil || last.value.ended() && !last.fresh(now) {

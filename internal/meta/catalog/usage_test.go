@@ -48,25 +48,3 @@ func TestAQuotaIsNotJudgedByAnOldFigure(t *testing.T) {
 		}
 	})
 }
-
-// This site's member has not heard that the bucket was emptied.
-func TestOnlyAQuorumSaysThatABucketIsFull(t *testing.T) {
-	t.Parallel()
-	w := start(t, 1)
-	setUsage := func(bytes int64) {
-		w.must(w.home().writeAll(ctx, []clientv3.Op{clientv3.OpPut(usageSpace+bucket, encode(usageRecord{Bytes: bytes}))}))
-	}
-	setUsage(1000)
-	full, err := w.home().read(ctx, linearizable, one("any"))
-	w.must(err)
-	setUsage(0)
-	behind := w.gateway(func(c *call) (*pb.TxnResponse, error) { return c.sendAt(full.revision) })
-	w.must(behind.Fits(ctx, bucket, 1000, 1))
-	cut := w.gateway(func(c *call) (*pb.TxnResponse, error) {
-		if !c.local() {
-			return nil, errLost
-		}
-		return c.sendAt(full.revision)
-	}).waiting(time.Second)
-	w.want(cut.Fits(ctx, bucket, 1000, 1), ErrUnavailable)
-}

@@ -3,26 +3,17 @@ package metatest
 
 import (
 	"net/url"
-	"os"
 	"testing"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.uber.org/zap"
-
-	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 )
-
-// OnLedger says that REGROW_TEST_STORE=ledger is set. Start then gives a ledger's store in etcd's place.
-func OnLedger() bool { return os.Getenv("REGROW_TEST_STORE") == "ledger" }
 
 // Start runs an empty member until the test ends, and returns a client of it.
 func Start(t testing.TB, changes ...func(*embed.Config)) *clientv3.Client {
 	t.Helper()
-	if OnLedger() {
-		return ledgertest.Start(t)
-	}
 	anyPort := []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
 	cfg := embed.NewConfig()
 	cfg.Dir = t.TempDir()

@@ -30,7 +30,8 @@ func file() string {
 		}
 		return list
 	}
-	return text + "etcd:\n  map: {members: [" + members("map") + "]}\n  catalog: [{name: cat, members: [" + members("cat") + "]}]\n"
+	return text + "etcd:\n  map: {members: [" + members("map") + "]}\n  catalog: [{name: cat, members: [" + members("cat") + "]}]\n" +
+		"ledgers: {capacity: 1TB, members: [" + strings.ReplaceAll(members("ledger"), "peer:", "catalog:") + "]}\n"
 }
 
 func node(site rune, rack int, which rune) string {

@@ -36,8 +36,7 @@ type Forecast struct {
 	Cheapest    string   `json:"cheapest"`
 	Reason      string   `json:"reason"`
 	Warnings    []string `json:"warnings"`
-	Catalog     *Catalog `json:"catalog,omitempty"` // if the file lists its groups
-	Ledgers     *Ledgers `json:"ledgers,omitempty"` // in its place, if the file has them
+	Ledgers     *Ledgers `json:"ledgers,omitempty"` // if the file has them
 
 	// Shapes are those of profile local, named as in 10+2. Among the profiles it has two parities.
 	Shapes           []Profile `json:"shapes"`
@@ -161,7 +160,7 @@ func Make(c *topology.Cluster) (*Forecast, error) {
 	m := newModel(c)
 	f := &Forecast{
 		Cluster: m.describe(), RackNodes: m.rackNodes, StoredBytes: float64(m.load.StoredBytes),
-		Assumptions: m.assumptions, Shapes: m.shapes(), Words: m.words(), Peak: m.peak(), model: m, Catalog: sizeCatalog(c, m.load),
+		Assumptions: m.assumptions, Shapes: m.shapes(), Words: m.words(), Peak: m.peak(), model: m,
 		Ledgers:    sizeLedgers(c, m.load),
 		Placements: m.placements(c.Shape(len(c.Sites))),
 	}
@@ -182,7 +181,7 @@ func Make(c *topology.Cluster) (*Forecast, error) {
 	}
 	f.recommend()
 	f.recommendShape()
-	f.Warnings = slices.Concat(m.warnings(f.Profile(f.Recommended), f.Catalog, f.Ledgers), placement.MachineWarnings(c), unfit)
+	f.Warnings = slices.Concat(m.warnings(f.Profile(f.Recommended), f.Ledgers), placement.MachineWarnings(c), unfit)
 	if f.Warnings == nil {
 		f.Warnings = []string{}
 	}

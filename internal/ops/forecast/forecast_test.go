@@ -298,17 +298,3 @@ func TestThePictureInTheDocsIsCurrent(t *testing.T) {
 		t.Errorf("run `regrow plan --plot docs/codes.svg` (%v)", err)
 	}
 }
-
-func TestACatalogThatWouldFillIsWarnedOf(t *testing.T) {
-	const text = "of each catalog group's quota"
-	if f := asItIs(); warns(f, text) || f.Catalog.Objects != 300e6 || f.Catalog.Members != 160 {
-		t.Errorf("%+v, with %q", f.Catalog, f.Warnings)
-	}
-	half := func(c *topology.Cluster) { c.Groups = c.Groups[:17] }
-	if f := tidewater(half); !warns(f, text) || f.Catalog.MostObjects > 300e6 {
-		t.Errorf("%+v, with %q", f.Catalog, f.Warnings)
-	}
-	if f := tidewater(func(c *topology.Cluster) { half(c); c.Quota *= 2 }); warns(f, text) {
-		t.Errorf("with twice the quota: %q", f.Warnings)
-	}
-}

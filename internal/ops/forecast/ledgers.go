@@ -1,6 +1,8 @@
 package forecast
 
 import (
+	"math"
+
 	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
@@ -10,6 +12,8 @@ const (
 	ledgerBytesWhole   = 170 // if it came in one PUT
 	ledgerBytesInParts = 280 // if it came in eight parts, as a large one is taken to have
 )
+
+const catalogFill = 0.8 // of the capacity, from which the status warns
 
 // Ledgers is how the workload's objects fit the cluster's ledgers.
 type Ledgers struct {
@@ -28,7 +32,7 @@ func sizeLedgers(c *topology.Cluster, load topology.Workload) *Ledgers {
 	large, log := float64(load.StoredBytes)/float64(load.ObjectSize), float64(c.Ledgers.LogBytes())
 	rows := large*ledgerBytesInParts + load.SmallObjects*ledgerBytesWhole
 	l := &Ledgers{
-		Objects: objectsOf(load), Count: len(c.Ledgers.Members), Bytes: rows + log,
+		Objects: math.Round(large + load.SmallObjects), Count: len(c.Ledgers.Members), Bytes: rows + log,
 		Capacity: float64(c.Ledgers.Capacity), Memory: float64(c.Ledgers.Memory),
 	}
 	each := float64(ledgerBytesWhole)
@@ -44,4 +48,10 @@ func (l *Ledgers) check(warn func(string, ...any)) {
 		warn("%s objects would take %s of each ledger's capacity, and new ones are refused at 90%%. Give each an SSD of %s or more.",
 			units.Count(l.Objects), units.Percent(l.Bytes/l.Capacity), units.Bytes(l.Bytes/catalogFill))
 	}
+}
+
+// twoDigits are all that is known of a limit.
+func twoDigits(n float64) float64 {
+	unit := math.Pow(10, math.Floor(math.Log10(n))-1)
+	return math.Round(n/unit) * unit
 }

@@ -10,12 +10,11 @@ import (
 )
 
 // warnings lists the ways in which the workload does not fit the cluster, even with profile p.
-func (m *model) warnings(p *Profile, catalog *Catalog, ledgers *Ledgers) []string {
+func (m *model) warnings(p *Profile, ledgers *Ledgers) []string {
 	var all []string
 	warn := func(format string, args ...any) { all = append(all, fmt.Sprintf(format, args...)) }
 	m.checkLoad(p, warn)
 	m.checkSpace(p, warn)
-	catalog.check(warn)
 	ledgers.check(warn)
 	for _, goal := range []struct {
 		what   string

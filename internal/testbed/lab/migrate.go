@@ -25,9 +25,9 @@ func (o Options) AddLedgers(c *topology.Cluster) error {
 	return ports.err
 }
 
-// beginMigration stops a lab whose catalog is in etcd, and adds the ledgers, if those are asked for.
+// beginMigration stops a lab whose catalog is in etcd, and adds the ledgers.
 func (s *session) beginMigration(o Options) error {
-	if o.Catalog != "ledger" || s.cluster.OnLedgers() {
+	if s.cluster.OnLedgers() {
 		return nil
 	}
 	if err := errors.Join(s.stopAll(downGrace), o.AddLedgers(s.cluster)); err != nil {

@@ -27,7 +27,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 }
 
 func TestPromisesHoldUnderFaultsOfLedgers(t *testing.T) {
-	runFaults(t, "--rate=50 --seed=9 --profile=local --rounds=2 --catalog=ledger")
+	runFaults(t, "--rate=50 --seed=9 --profile=local --rounds=2")
 }
 
 // Two cores cannot serve 50 requests a second and heal as well.

@@ -23,7 +23,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
-	"github.com/regrow-archive/regrow/internal/testbed/lab"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -145,9 +144,7 @@ func startOn(t *testing.T, file string, flags ...string) (c *labtest.Cluster, wa
 			t.Fatal(err)
 		}
 		was = cluster.Edition.Version
-		if err := lab.WriteCluster(filepath.Join(dir, "cluster.yaml"), cluster); err != nil { // with new certificates, which have not expired
-			t.Fatal(err)
-		}
+		certify(t, dir, cluster)
 		marks, _ := filepath.Glob(filepath.Join(dir, "data", "*", "authority-*"))
 		for _, mark := range marks { // as an operator does who replaces the authorities
 			if err := os.Remove(mark); err != nil {
@@ -158,9 +155,20 @@ func startOn(t *testing.T, file string, flags ...string) (c *labtest.Cluster, wa
 	return c, was
 }
 
+// certify gives a recording new certificates, which have not expired, and signs its topology again.
+func certify(t *testing.T, dir string, cluster *topology.Cluster) {
+	file, text := filepath.Join(dir, "cluster.yaml"), cluster.Edition.File()
+	keys := pki.Beside(file)
+	_, err := pki.Init(keys, cluster, false)
+	next, unsigned := edition.Sign(keys, cluster.Edition.Next(text))
+	if err := errors.Join(err, unsigned, edition.Save(keys, next), os.WriteFile(file, []byte(text), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // openRelease starts a lab on a recording. check demands all that the recording holds.
-func openRelease(t *testing.T, file, catalog string) (c *labtest.Cluster, has contents, check func()) {
-	c, version := startOn(t, file, "--catalog", catalog)
+func openRelease(t *testing.T, file string) (c *labtest.Cluster, has contents, check func()) {
+	c, version := startOn(t, file)
 	text, _ := os.ReadFile(filepath.Join(c.Dir, "contents.json"))
 	if err := json.Unmarshal(text, &has); err != nil || version != has.Topology {
 		t.Fatalf("its topology is not version %d: %v", has.Topology, err)
@@ -195,7 +203,7 @@ func openRelease(t *testing.T, file, catalog string) (c *labtest.Cluster, has co
 }
 
 func migrateRelease(t *testing.T, file string) {
-	c, _, check := openRelease(t, file, "ledger")
+	c, _, check := openRelease(t, file)
 	check()
 	listed, err := c.Clients[0].List(t.Context(), "")
 	if ledgers := c.Healed().Metadata[1]; err != nil || !ledgers.Ledgers || ledgers.Objects != int64(len(listed)+1) { // with the write-once one
@@ -208,7 +216,7 @@ func migrateRelease(t *testing.T, file string) {
 }
 
 func migrateBackup(t *testing.T, file string) {
-	c, _, check := openRelease(t, file, "etcd")
+	c, _, check := openRelease(t, file)
 	c.Lab("destroy", fixture.Metadata(c)...)
 	c.Lab("down")
 	if _, err := c.Try("lab", "up", "--catalog", "ledger"); err == nil {
@@ -220,7 +228,7 @@ func migrateBackup(t *testing.T, file string) {
 }
 
 func readRelease(t *testing.T, file string) {
-	c, has, check := openRelease(t, file, "etcd")
+	c, has, check := openRelease(t, file)
 	check()
 	// Repair would hide a disk that could not be read. But the healers compare the disks while the deleted object and old verdicts are
 	// being freed and the probes written, and may rightly rebuild one of those. No coded object that is stored has fragments as small.

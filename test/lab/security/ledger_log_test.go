@@ -15,7 +15,7 @@ import (
 
 // The log has every change, the S3 keys among them, and each ledger applies whatever is put there.
 func TestNoGatewayOrHealerOpensTheLedgersLog(t *testing.T) {
-	c := labtest.Start(t, "--catalog=ledger", "--nodes-per-site=12", "--gateways-per-site=1", "--dead-after=1h")
+	c := labtest.Start(t, "--nodes-per-site=12", "--gateways-per-site=1", "--dead-after=1h")
 	key := []byte("lab/log")
 	for caller, allowed := range map[string]bool{"a-gateway1": false, "a-healer1": false, "map-1": false, "ledger-1": true} {
 		identity, file := fixture.Stolen(c, caller)

@@ -97,7 +97,7 @@ def spared(t):
     t.breach("traffic", text) if over else t.history.event("figure", text=text)
 
 
-@scenario("--catalog", "ledger")
+@scenario()
 def replayed(t):
     """Every ledger goes back or is erased under load, with their log and then the map too. No answer is excused by the loss."""
     lab, rng = t.lab, t.rng

@@ -11,7 +11,7 @@ import (
 
 func TestTheWarningsRemedyBringsLostObjectsBackOnLedgers(t *testing.T) {
 	bug.Known(t, "lost_records_stay_lost")
-	labtest.Simulate(t, fixture.Eager+" --grace-period 10m --catalog ledger", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, fixture.Eager+" --grace-period 10m", func(t *testing.T, c *labtest.Cluster) {
 		c.Stored = fixture.PutEach(t, c, "lost/", 2)
 		fixture.LoseRecords(t, c, "lost/", false)
 		fixture.AwaitProblem(t, c, report.UnreferencedObjects, "")

@@ -19,7 +19,7 @@ import (
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
-const small = "--catalog ledger --nodes-per-site 12 --gateways-per-site 1 --dead-after 1h --scrub-rate 10kB"
+const small = "--nodes-per-site 12 --gateways-per-site 1 --dead-after 1h --scrub-rate 10kB"
 
 func put(ctx context.Context, via *load.Client, key, text string, header http.Header) error {
 	answer, err := via.Do(ctx, load.Request{Method: http.MethodPut, Key: key, Header: header, Body: strings.NewReader(text), Size: int64(len(text))})

@@ -10,7 +10,7 @@ import (
 
 // No restore would open it again.
 func TestAHealerCannotFenceTheLedgers(t *testing.T) {
-	labtest.Simulate(t, fixture.TinySites+" --catalog ledger", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, fixture.TinySites, func(t *testing.T, c *labtest.Cluster) {
 		c.Stored = fixture.PutEach(t, c, "kept/", 1)
 		healer := fixture.DialAs(c, "a-healer1", 1)
 		defer healer.Close()

@@ -17,7 +17,7 @@ import (
 )
 
 func TestASiteWhoseNodesAreAllVeryLateOnlyDelaysAWrite(t *testing.T) {
-	labtest.Simulate(t, fixture.IdlesCheaply+" --dead-after 1h --catalog ledger", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, fixture.IdlesCheaply+" --dead-after 1h", func(t *testing.T, c *labtest.Cluster) {
 		slowSite(c)
 		began := time.Now()
 		err := put(t.Context(), c.Clients[0], "k", "text", nil)
@@ -30,7 +30,7 @@ func TestASiteWhoseNodesAreAllVeryLateOnlyDelaysAWrite(t *testing.T) {
 }
 
 func TestTheStatusSaysAtOnceThatTheLogCannotBeStored(t *testing.T) {
-	labtest.Simulate(t, fixture.IdlesCheaply+" --catalog ledger", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, fixture.IdlesCheaply, func(t *testing.T, c *labtest.Cluster) {
 		c.Must(c.Sim.Bar(labtest.Names(c.Processes("ledger", "")), labtest.Names(c.Processes("gateway", "")), false))
 		if s := c.Status(); !fixture.Warns(s, report.NotWritable) {
 			t.Errorf("the problems are %+v", s.Problems)
@@ -47,7 +47,7 @@ func slowSite(c *labtest.Cluster) {
 
 // Now a change waits for others' segments too, and so does each step of one that takes several.
 func TestEveryKindOfChangeOutwaitsAVeryLateSite(t *testing.T) {
-	labtest.Simulate(t, fixture.IdlesCheaply+" --dead-after 1h --catalog ledger", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, fixture.IdlesCheaply+" --dead-after 1h", func(t *testing.T, c *labtest.Cluster) {
 		slowSite(c)
 		ctx := t.Context()
 		var clients sync.WaitGroup
@@ -89,7 +89,7 @@ func TestAChangeThatWaitsForTheArchiveIsRefusedInTimeIfAnOutageBegins(t *testing
 		"the nodes are paused": {func(c *labtest.Cluster) { c.Lab("pause", nodes(c)...) }, segmentFails},
 	} {
 		t.Run(name, func(t *testing.T) {
-			labtest.Simulate(t, fixture.IdlesCheaply+" --dead-after 1h --catalog ledger", func(t *testing.T, c *labtest.Cluster) {
+			labtest.Simulate(t, fixture.IdlesCheaply+" --dead-after 1h", func(t *testing.T, c *labtest.Cluster) {
 				via := c.At("a")[0]
 				c.Must(put(t.Context(), via, "k", "text", nil))
 				slowSite(c)

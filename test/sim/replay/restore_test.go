@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	onLedgers = "--catalog ledger --gateways-per-site 1 --in-memory"
+	onLedgers = "--gateways-per-site 1 --in-memory"
 	small     = onLedgers + " --nodes-per-site 8 --fragments-per-site 4"
 )
 

@@ -6,12 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/ledger/server"
-	"github.com/regrow-archive/regrow/internal/ops/migrate"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -32,24 +30,5 @@ func TestTheLogIsTidiedIfTheFirstLedgerReachesNoGateway(t *testing.T) {
 			return slices.ContainsFunc(s.Problems, func(p report.Problem) bool { return p.Kind == report.LogUntidy })
 		})
 		c.Must(c.At(cluster.Sites[first.Site].Name)[0].Delete(t.Context(), "any"))
-	})
-}
-
-func TestTheVerdictsFromBeforeAMigrationAreFreed(t *testing.T) {
-	labtest.Simulate(t, fixture.FreesVerdictsSoon+" --catalog etcd", func(t *testing.T, c *labtest.Cluster) {
-		c.Fill(1e6, labtest.Mixed)
-		c.Must(c.Sim.AddLedgers())
-		_, err := tryMigrate(t.Context(), c, migrate.Options{})
-		c.Must(err)
-		serveFromLedgers(c)
-		c.Await("no verdicts", func(*report.Status) (gone bool) {
-			gone = true
-			fixture.FreeAsHealers(t, c, func(id stripe.ID, _ topology.SiteID, _ code.Position) bool {
-				gone = gone && (!id.Verdict() || id.Ledger())
-				return false
-			})
-			return gone
-		})
-		c.Verify(c.Clients)
 	})
 }

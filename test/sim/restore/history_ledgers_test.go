@@ -175,7 +175,7 @@ func TestRandomHistoriesOnLedgers(t *testing.T) {
 	t.Parallel()
 	for seed := first; seed <= last; seed++ {
 		r := rand.New(rand.NewPCG(seed, 0))
-		flags := fmt.Sprint("--catalog ledger --nodes-per-site 7 --racks-per-site 7 --fragments-per-site 4 --in-memory",
+		flags := fmt.Sprint("--nodes-per-site 7 --racks-per-site 7 --fragments-per-site 4 --in-memory",
 			" --profile ", oneOf(r, "mbr", "mbr", "local", "msr", "rs", "mbr --sites 3"),
 			" --gateways-per-site ", oneOf(r, 1, 2), " --dead-after ", oneOf(r, "5s", "1h"),
 			oneOf(r, " --reclaim-after 5s --abandon-after 20s --audit-every 3s --grace-period 30s", ""))

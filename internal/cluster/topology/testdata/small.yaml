@@ -34,3 +34,9 @@ etcd:
         - {name: "cat{1..2}-a", site: a, addr: "10.1.2.{1..2}:2379", peer: "10.1.2.{1..2}:2380"}
         - {name: "cat{1..2}-b", site: b, addr: "10.2.2.{1..2}:2379", peer: "10.2.2.{1..2}:2380"}
         - {name: "cat{1..2}-c", site: c, addr: "10.3.2.{1..2}:2379", peer: "10.3.2.{1..2}:2380"}
+ledgers:
+  capacity: 4TB
+  members:
+    - {name: a-ledger, site: a, addr: "10.1.9.1:1", catalog: "10.1.9.1:2"}
+    - {name: b-ledger, site: b, addr: "10.2.9.1:1", catalog: "10.2.9.1:2"}
+    - {name: c-ledger, site: c, addr: "10.3.9.1:1", catalog: "10.3.9.1:2"}

@@ -46,9 +46,7 @@ func (r *run) rollBackGroups(ctx context.Context) error {
 		})
 	}
 	err := r.play(ctx, []fault{old, dead}, 0, func() {})
-	if r.admin.Cluster().OnLedgers() { // which go on by themselves when their log's group has gone back
-		groups = slices.DeleteFunc(groups, func(g string) bool { return g == catalog })
-	}
+	groups = slices.DeleteFunc(groups, func(g string) bool { return g == catalog }) // ledgers go on by themselves
 	if err == nil && len(groups) > 0 {
 		err = r.awaitFence(ctx, groups)
 	}

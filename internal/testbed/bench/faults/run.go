@@ -66,8 +66,7 @@ type Options struct {
 	Rate      float64       // requests a second
 	Rest      time.Duration // between healing and the next round
 	Beyond    bool
-	TinySteps bool   // as in lab.Options
-	Catalog   string // likewise; empty for its default
+	TinySteps bool // as in lab.Options
 	Dir       string
 	Step      func(name string) // is told of each step as it begins
 }
@@ -140,7 +139,7 @@ func Run(ctx context.Context, o Options) (_ *Report, err error) {
 func (o Options) lab() lab.Options {
 	l := lab.Defaults()
 	l.Dir, l.Profile, l.NodeCapacity = o.Dir, o.Profile, nodeCapacity
-	l.TinySteps, l.Catalog = o.TinySteps, cmp.Or(o.Catalog, l.Catalog)
+	l.TinySteps = o.TinySteps
 	l.LocalParities, l.NodesPerSite = l.LocalParities+o.Extra, l.NodesPerSite+o.Extra // so that as many may be lost
 	l.Metrics = true                                                                  // which gives each node a line of its own in the cluster file
 	l.GracePeriod = 2 * time.Second

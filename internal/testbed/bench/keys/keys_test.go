@@ -7,12 +7,12 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
-	"github.com/regrow-archive/regrow/internal/meta/metatest"
 )
 
 func TestARunChecksEveryAnswerThatItTimes(t *testing.T) {
-	groups := []*clientv3.Client{metatest.Start(t), metatest.Start(t)}
+	groups := []*clientv3.Client{ledgertest.Start(t), ledgertest.Start(t)}
 	c := Catalog{Catalog: catalog.New(groups), Images: 5000}
 	if err := c.Fill(t.Context(), 32, func(string, int, int) {}); err != nil {
 		t.Fatal(err)

@@ -12,7 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/meta/metatest"
+	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 )
 
 // age has all that was written so far fall behind the floor, as it does some hours later.
@@ -46,33 +46,8 @@ func (w *world) image(key string) *Object {
 	return o
 }
 
-func TestAnImageKeepsLittleMoreThanOneKey(t *testing.T) {
-	t.Parallel()
-	const images = 100
-	w := start(t, 1)
-	var stripes []stripe.ID
-	for i := range images {
-		o := w.image(fmt.Sprintf("scenes/2026/%x/band-%d.tif", rand.Uint64(), i))
-		stripes = append(stripes, ids(o.Extents[:1], o.Trace)...)
-		got, err := w.Lookup(ctx, bucket, o.Key)
-		if err != nil || !slices.Equal(got.Extents, o.Extents) {
-			t.Fatalf("%+v came back as %+v, error %v", o, got, err)
-		}
-	}
-	w.must(age(w.Catalog))
-	var keys, size int
-	w.must(w.home().walk(ctx, 0, span{from: "\x00", to: fenceSpace}, func(kv *keyValue) error {
-		keys, size = keys+1, size+len(kv.Key)+len(kv.Value)
-		return nil
-	}))
-	if keys > images*5/4 || size > images*500 {
-		t.Errorf("%d images take %d keys and %d bytes", images, keys, size)
-	}
-	w.wantDead(w.Catalog, stripes, nil)
-}
-
-// References arrive in any order, as from restores, among bundles that fill, split and empty.
-func TestBundlesAgreeWithAListOfWhatLives(t *testing.T) {
+// References arrive in any order, among others that are pruned.
+func TestReferencesAgreeWithAListOfWhatLives(t *testing.T) {
 	t.Parallel()
 	w, random := start(t, 1), rand.New(rand.NewPCG(1, 2))
 	began, live := time.Now().Add(-100*time.Hour), make(map[string]*Object)
@@ -84,7 +59,10 @@ func TestBundlesAgreeWithAListOfWhatLives(t *testing.T) {
 			x := stripe.Extent{Stripe: stripe.NewBlob(0, began.Add(time.Duration(random.Int64N(int64(within))))).Stripe(0), Length: 1}
 			if all = append(all, x); i%10 > 0 { // the others are never committed
 				o := &Object{Key: fmt.Sprintf("%d/%0100d", round, i), Size: 1, Extents: []stripe.Extent{x}}
-				live[o.Key], ops = o, append(ops, Entry{Bucket: bucket, Object: o}.puts(w.home(), 0)...)
+				live[o.Key] = o
+				for _, row := range (Entry{Bucket: bucket, Object: o}).Rows() {
+					ops = append(ops, clientv3.OpPut(string(row.Key), string(row.Value)))
+				}
 			}
 		}
 		w.must(w.home().writeAll(ctx, ops))
@@ -107,30 +85,22 @@ func TestBundlesAgreeWithAListOfWhatLives(t *testing.T) {
 		})
 		w.wantDead(w.Catalog, ids(all), dead)
 		w.must(age(w.Catalog))
-		loose := 0
-		if metatest.OnLedger() { // which makes no bundles
-			loose = len(live)
-		}
-		if n := w.count(refSpace, "1"+refSpace, markSpace); n != loose {
-			t.Fatalf("round %d left %d keys loose, want %d", round, n, loose)
+		if n := w.count(refSpace, markSpace); n != len(live) {
+			t.Fatalf("round %d left %d keys, want %d", round, n, len(live))
 		}
 		unclaimed, err := w.Unclaimed(ctx, ids(all))
 		w.must(err)
 		if slices.SortFunc(unclaimed, stripe.ID.Compare); !slices.Equal(unclaimed, dead) {
 			t.Fatalf("%d stripes are unclaimed, want %d, or other ones", len(unclaimed), len(dead))
 		}
-		decided, err := w.ContentsBehindFence(0).Decided(ctx, append(alive, all[0]))
-		if err != nil || slices.Index(decided, false) != len(alive) {
-			t.Fatalf("write %d of %d is the first that is undecided; error %v", slices.Index(decided, false), len(alive), err)
-		}
 		w.wantDead(w.Catalog, ids(all), dead)
 	}
 }
 
-// A burial that was decided before a commit must lose to it, although the reference is no longer where it looked.
-func TestSettleRacesACommitThatIsBundled(t *testing.T) {
+// A burial that was decided before a commit must lose to it, although the floor has passed both.
+func TestSettleRacesACommitThatTheFloorPasses(t *testing.T) {
 	t.Parallel()
-	etcd := metatest.Start(t)
+	etcd := ledgertest.Start(t)
 	putAndAge := func(s *scene, c *Catalog, me int) error { return errors.Join(steps["put"](s, c, me), age(c)) }
 	for path, more := new(choices), true; more; more = path.next() {
 		s := newScene(t, etcd, true)
@@ -144,7 +114,7 @@ func TestSettleRacesACommitThatIsBundled(t *testing.T) {
 
 func TestTwoPrunersLoseNoReferenceAndLeaveNone(t *testing.T) {
 	t.Parallel()
-	etcd := metatest.Start(t)
+	etcd := ledgertest.Start(t)
 	prune := func(_ *scene, c *Catalog, _ int) error { return age(c) }
 	for path, more := new(choices), true; more; more = path.next() {
 		s := newScene(t, etcd, true)
@@ -157,21 +127,5 @@ func TestTwoPrunersLoseNoReferenceAndLeaveNone(t *testing.T) {
 			t.Fatalf("choices %v left the old version's reference; error %v", path.made, err)
 		}
 		s.outcome(errs)
-	}
-}
-
-func TestAnUnreadableBundleKeepsItsStripesAndStopsNothing(t *testing.T) {
-	t.Parallel()
-	w := start(t, 1)
-	first, second := w.put("first", ""), w.put("second", "")
-	spoiled := first.Extents[0].Stripe.Blob()
-	copy(spoiled[periodLen:], "\xff\xff\xff")
-	w.must(w.home().writeAll(ctx, []clientv3.Op{
-		clientv3.OpPut(blobKey(bundleSpace, spoiled), "rubbish"), clientv3.OpDelete(refKey(first.Extents[0])),
-	}))
-	w.must(age(w.Catalog))
-	w.wantDead(w.Catalog, ids(first.Extents, second.Extents), nil)
-	if n := w.count(markSpace); n > 0 {
-		t.Fatalf("%d marks were not pruned", n)
 	}
 }
