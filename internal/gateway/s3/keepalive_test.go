@@ -70,18 +70,18 @@ func startSlow(t *testing.T, headers ...string) (*fixture, *slowNodes, map[strin
 	return f, n, map[string]*http.Request{
 		"CopyObjectResult": f.request("PUT", "/copy", nil, copying...),
 		"CopyPartResult":   f.request("PUT", upload+"&partNumber=1", nil, copying...),
-		"DeleteResult":     f.request("POST", "?delete", longBatch(), headers...),
+		"DeleteResult":     f.request("POST", "?delete", batchOf(longBatch), headers...),
 		"CompleteMultipartUploadResult": f.request("POST", upload,
 			[]byte("<C><Part><PartNumber>1</PartNumber><ETag>"+tag+"</ETag></Part></C>"), headers...),
 	}
 }
 
-const deletesAtOnce = 100 // in etcd; see catalog.InBulk
+// longBatch has an answer of more than keptBytes.
+const longBatch = 101
 
-// longBatch has more keys than are deleted at once, and an answer of more than keptBytes.
-func longBatch() []byte {
+func batchOf(keys int) []byte {
 	batch := []byte("<Delete>")
-	for i := range deletesAtOnce + 1 {
+	for i := range keys {
 		batch = fmt.Appendf(batch, "<Object><Key>%0200d</Key></Object>", i)
 	}
 	return append(batch, "</Delete>"...)
@@ -118,9 +118,9 @@ func TestALongAnswerIsKeptAliveAndThenTellsTheOutcome(t *testing.T) {
 				right := doc.XMLName.Local == result && nodes.status.Load() == 200
 				switch {
 				case failure == nil:
-					right = right && (doc.ETag != "" || len(doc.Deleted) == deletesAtOnce+1)
+					right = right && (doc.ETag != "" || len(doc.Deleted) == longBatch)
 				case result == "DeleteResult":
-					right = right && len(doc.Error) == deletesAtOnce+1
+					right = right && len(doc.Error) == longBatch
 				default:
 					right = doc.XMLName.Local == "Error" && doc.Code == "ServiceUnavailable" && nodes.status.Load() == 503
 				}
@@ -147,7 +147,9 @@ func TestABatchThatFailsAsAWholeAfterItsAnswerHasBegunBreaksTheConnection(t *tes
 	nodes.slow.Store(false)
 	f.answers(root, 200, "PUT -new")
 	nodes.slow.Store(true)
-	answer := f.awaitSpaces(f.Options().HTTPClient.Do(f.request("POST", "-new?delete", longBatch(), fromSDK...)))
+	// This takes most places in catalog.InBulk, so some of the next batch's keys have to wait.
+	defer f.awaitSpaces(f.Options().HTTPClient.Do(f.request("POST", "?delete", batchOf(1000), fromSDK...))).Body.Close()
+	answer := f.awaitSpaces(f.Options().HTTPClient.Do(f.request("POST", "-new?delete", batchOf(longBatch), fromSDK...)))
 	var deleting sync.WaitGroup
 	defer deleting.Wait()
 	deleting.Go(func() { f.answers(root, 204, "DELETE -new") }) // whose verdict waits behind the batch's

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"encoding/binary"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/ledger/client"
 )
 
 // No write has reached a gateway for an hour, and then several come together.
@@ -17,15 +20,18 @@ func TestAQuotaIsNotJudgedByAnOldFigure(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var used, delay atomic.Int64
-		member := network{deliver: func(*call) (*pb.TxnResponse, error) {
-			time.Sleep(time.Duration(delay.Load()))
-			found := &pb.RangeResponse{Kvs: []*keyValue{{Value: []byte(encode(usageRecord{Bytes: used.Load()}))}}}
+		ledger := network{deliver: func(c *call) (*pb.TxnResponse, error) {
+			found := new(pb.RangeResponse)
+			if IsObject(c.Success[0].GetRequestRange().Key) {
+				time.Sleep(time.Duration(delay.Load()))
+				found.Kvs = []*keyValue{{Value: binary.AppendUvarint([]byte{1}, uint64(used.Load()))}} // the total of one object
+			}
 			return &pb.TxnResponse{
 				Header: new(pb.ResponseHeader), Succeeded: true,
 				Responses: []*pb.ResponseOp{{Response: &pb.ResponseOp_ResponseRange{ResponseRange: found}}},
 			}, nil
 		}}
-		c := New([]*clientv3.Client{{KV: clientv3.NewKVFromKVClient(member, nil)}})
+		c := New([]*clientv3.Client{{KV: client.NewKV(ledger, nil, "")}})
 		for _, step := range []struct {
 			used  int64
 			delay time.Duration

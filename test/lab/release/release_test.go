@@ -219,7 +219,7 @@ func migrateBackup(t *testing.T, file string) {
 	c, _, check := openRelease(t, file)
 	c.Lab("destroy", fixture.Metadata(c)...)
 	c.Lab("down")
-	if _, err := c.Try("lab", "up", "--catalog", "ledger"); err == nil {
+	if _, err := c.Try("lab", "up"); err == nil {
 		t.Fatal("a lab with no catalog has come up")
 	}
 	c.Run("migrate", filepath.Join(c.Dir, "backup"), "--accept-loss")

@@ -100,14 +100,7 @@ func wantAnswers(t *testing.T, c *labtest.Cluster, input []series, queries []str
 }
 
 func TestTheDashboardAndAlertsAskForWhatIsExported(t *testing.T) {
-	t.Parallel()
-	// Each kind of catalog has metrics that the other lacks.
-	t.Run("etcd", func(t *testing.T) { askForWhatIsExported(t, "etcd", "ledger") })
-	t.Run("ledger", func(t *testing.T) { askForWhatIsExported(t, "ledger", "regrow_backup_age_seconds") })
-}
-
-func askForWhatIsExported(t *testing.T, catalog, lacking string) {
-	c := labtest.Start(t, "--metrics", "--profile", "mbr", "--catalog", catalog)
+	c := labtest.Start(t, "--metrics", "--profile", "mbr")
 	c.Fill(50e6, labtest.Mixed)
 	// A port on the lab's own loopback address, which nothing else on this machine uses.
 	host, _, err := net.SplitHostPort(c.Processes("gateway", "")[0].Addr)
@@ -131,8 +124,7 @@ func askForWhatIsExported(t *testing.T, catalog, lacking string) {
 		return all
 	})
 
-	// Give every panel something to show: a backup, a repair, reads, and a write that fails.
-	c.Run("backup", filepath.Join(t.TempDir(), "backup"))
+	// Give every panel something to show: a repair, reads, and a write that fails.
 	victim := c.Processes("node", c.Sites[0])[0]
 	c.Lab("destroy", victim.Name)
 	c.AwaitState("dead", victim.Name)
@@ -159,5 +151,5 @@ func askForWhatIsExported(t *testing.T, catalog, lacking string) {
 	for _, rule := range expressions(c, "alerts.yml") {
 		queries = append(queries, selector.FindAllString(rule, -1)...)
 	}
-	wantAnswers(t, c, input, slices.DeleteFunc(queries, func(q string) bool { return strings.Contains(q, lacking) }))
+	wantAnswers(t, c, input, queries)
 }

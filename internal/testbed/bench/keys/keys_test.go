@@ -22,7 +22,7 @@ func TestARunChecksEveryAnswerThatItTimes(t *testing.T) {
 	if err != nil || r.Failure != "" || len(r.Timeline) != 2 || r.Timings[0].Calls != 10 {
 		t.Fatalf("%+v, error %v", r, err)
 	}
-	if _, err := groups[1].Delete(t.Context(), "R", clientv3.WithPrefix()); err != nil {
+	if _, err := groups[1].Delete(t.Context(), "r", clientv3.WithPrefix()); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := c.Run(t.Context(), l, time.Second, time.Second); !errors.Is(err, errWrong) {
