@@ -25,6 +25,7 @@ func TestARunChecksEveryAnswerThatItTimes(t *testing.T) {
 	if _, err := groups[1].Delete(t.Context(), "r", clientv3.WithPrefix()); err != nil {
 		t.Fatal(err)
 	}
+	c.Catalog = catalog.New(groups) // as another run would
 	if _, err := c.Run(t.Context(), l, time.Second, time.Second); !errors.Is(err, errWrong) {
 		t.Fatalf("without the references: %v", err)
 	}
