@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/meta/access"
@@ -30,7 +31,10 @@ func (h *leader) foundOrWait(ctx context.Context, m *clustermap.Snapshot) bool {
 	err := h.checkNew(ctx, m)
 	if err != nil && !h.Map.Snapshot().Founded() { // or else another site was quicker
 		h.Log.Info("waiting to open the first volumes", "reason", err)
-		pace.Sleep(ctx, census.RetryAfter(err, h.Cluster().Sites[h.site]))
+		// The data that the census found may be the first segment, in a volume that this copy of the map is about to show.
+		until := time.Now().Add(census.RetryAfter(err, h.Cluster().Sites[h.site]))
+		for time.Now().Before(until) && !h.Map.Snapshot().Founded() && pace.Sleep(ctx, 100*time.Millisecond) == nil {
+		}
 	}
 	return err == nil
 }

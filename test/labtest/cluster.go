@@ -60,19 +60,25 @@ type Process struct {
 // Start makes the test parallel and runs `regrow lab up` with these flags. The lab has one empty bucket.
 func Start(t *testing.T, flags ...string) *Cluster {
 	t.Helper()
-	return StartIn(t, func(string) {}, flags...)
+	c := Prepare(t)
+	c.Up(flags...)
+	return c
 }
 
-// StartIn is Start on a folder that prepare has filled.
-func StartIn(t *testing.T, prepare func(dir string), flags ...string) *Cluster {
+// Prepare is the first half of Start. It gives an empty folder.
+func Prepare(t *testing.T) *Cluster {
 	t.Helper()
 	Reserve(t)
 	c := newCluster(t)
-	prepare(c.Dir)
 	t.Cleanup(c.stop)
+	return c
+}
+
+// Up is the second half.
+func (c *Cluster) Up(flags ...string) {
+	c.t.Helper()
 	c.Lab("up", flags...)
 	c.connect()
-	return c
 }
 
 func newCluster(t *testing.T) *Cluster {

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"encoding/xml"
 	"strings"
 
@@ -39,7 +40,7 @@ func (s *server) createBucket(r *request) error {
 			return s3err.GetInvalidLocationConstraintErr(c)
 		}
 	}
-	if err := s.ration(r, ""); err != nil { // which bounds its deletes too
+	if err := cmp.Or(s.ration(r, ""), s.ration(r, "")); err != nil { // the second is for its delete, which is never refused
 		return err
 	}
 	if err := s.Catalog.CreateBucket(r.commit, r.bucket, false); err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/regrow-archive/regrow/internal/check"
+	"github.com/regrow-archive/regrow/internal/meta/access"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/ops/explain"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
@@ -15,6 +16,7 @@ const readUpTo = 1 << 30
 
 // Explain describes the current version of an object, as the nodes have it.
 func (c *Client) Explain(ctx context.Context, bucket, key string) (explained *explain.Object, err error) {
+	ctx = access.Unarchived(ctx) // as for a GET, so that it answers while too few nodes can store the log
 	var facts explain.Facts
 	if facts.Status, err = c.Status(ctx, true); err != nil {
 		return nil, err

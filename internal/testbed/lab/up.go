@@ -70,10 +70,7 @@ func Up(ctx context.Context, o Options) (*Lab, error) {
 		return err
 	})
 	if err == nil {
-		err = l.awaitService(ctx, info, isNew, o.Progress)
-	}
-	if err == nil {
-		err = l.finishMigration(ctx, o)
+		err = l.awaitService(ctx, info, isNew, o)
 	}
 	if err == nil && isNew && o.FullSize {
 		fmt.Fprintln(o.Progress, "Adding the phantom volumes")
@@ -142,7 +139,7 @@ func WriteCluster(file string, c *topology.Cluster) error {
 	return errors.Join(edition.Save(keys, c.Edition), atomicfile.Write(file, text, 0o644))
 }
 
-func (l *Lab) awaitService(ctx context.Context, info Info, isNew bool, progress io.Writer) error {
+func (l *Lab) awaitService(ctx context.Context, info Info, isNew bool, o Options) error {
 	links, err := l.Links()
 	if err != nil {
 		return err
@@ -178,8 +175,11 @@ func (l *Lab) awaitService(ctx context.Context, info Info, isNew bool, progress 
 	} else if err != nil || isNew {
 		return err
 	}
+	if err := l.finishMigration(ctx, o); err != nil {
+		return err
+	}
 	if late, err = waitFor("/healthz", writableTimeout); late != nil {
-		fmt.Fprintf(progress, "%s reads but takes no writes; `regrow status --dir %s` says why\n", late.Name, l.Dir)
+		fmt.Fprintf(o.Progress, "%s reads but takes no writes; `regrow status --dir %s` says why\n", late.Name, l.Dir)
 	}
 	return err
 }

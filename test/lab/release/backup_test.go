@@ -2,10 +2,8 @@ package release_test
 
 import (
 	"net/http"
-	"path/filepath"
 	"testing"
 
-	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 )
@@ -13,10 +11,10 @@ import (
 // 0.1.0 kept an object's checksum and date only in the catalog. In this recording it took a backup, and was then sent the
 // nine digits 123456789 twice, with a checksum of each kind.
 func TestAnObjectOfAnEarlierReleaseIsRestoredWithItsChecksum(t *testing.T) {
-	c, _ := startOn(t, "testdata/checksums-0.1.0.tar.xz")
-	c.Await("the upgrade's backup", func(s *report.Status) bool { return s.Backup != nil && s.Backup.By != "admin" })
+	c, _ := unpack(t, "testdata/checksums-0.1.0.tar.xz")
+	c.Up()
 	fixture.EraseMembers(c, "")
-	fixture.RestoreMetadata(c, filepath.Join(c.Dir, "backup"))
+	fixture.RestoreMetadata(c)
 	for algorithm, want := range map[string]string{ // as 0.1.0 answered
 		"CRC32":  "y/Q5Jg== Fri, 08 Jan 2027 09:54:35 GMT",
 		"SHA256": "FeKw08M4keuw8e9gnsQZQgwg4yDOlMZfvIwzEkSOsiU= Fri, 08 Jan 2027 09:54:37 GMT",

@@ -23,6 +23,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/internal/testbed/lab"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -122,62 +123,73 @@ func TestWhatEachReleaseStoredIsRead(t *testing.T) {
 	}
 	t.Parallel()
 	// A recording has its addresses, so each of these ends before the next lab starts on it.
-	for name, test := range map[string]func(*testing.T, string){"on ledgers": migrateRelease, "from its backup": migrateBackup} {
+	for name, test := range map[string]func(*testing.T, string){"from its groups": readRelease, "from its backup": migrateBackup} {
 		t.Run(name, func(t *testing.T) {
 			for _, version := range release.Published {
 				t.Run(version, func(t *testing.T) { test(t, releases+version+".tar.xz") })
 			}
 		})
 	}
-	for _, version := range release.Published {
-		file := releases + version + ".tar.xz"
-		t.Run(filepath.Base(file), func(t *testing.T) { readRelease(t, file) })
+}
+
+// unpack gives the lab of a recording, which is down, with the topology that it ran.
+func unpack(t *testing.T, recording string) (*labtest.Cluster, *topology.Cluster) {
+	c := labtest.Prepare(t)
+	run(t, "tar", "--extract", "--no-same-owner", "--file", recording, "--directory", c.Dir)
+	cluster, err := edition.Read(pki.Folder(filepath.Join(c.Dir, "public")))
+	c.Must(err)
+	_, err = pki.Init(c.PKI(), cluster, false) // new certificates, which have not expired
+	c.Must(err)
+	text := cluster.Edition.File()
+	signed, err := edition.Sign(c.PKI(), cluster.Edition.Next(text))
+	c.Must(errors.Join(err, edition.Save(c.PKI(), signed), os.WriteFile(filepath.Join(c.Dir, "cluster.yaml"), []byte(text), 0o600)))
+	marks, _ := filepath.Glob(filepath.Join(c.Dir, "data", "*", "authority-*"))
+	for _, mark := range marks { // as an operator does who replaces the authorities
+		c.Must(os.Remove(mark))
 	}
+	return c, cluster
 }
 
-// startOn starts a lab of this release on the disks in a recording, and gives the version of the topology that those ran.
-func startOn(t *testing.T, file string, flags ...string) (c *labtest.Cluster, was topology.Version) {
-	c = labtest.StartIn(t, func(dir string) {
-		run(t, "tar", "--extract", "--no-same-owner", "--file", file, "--directory", dir)
-		cluster, err := edition.Read(pki.Folder(filepath.Join(dir, "public")))
-		if err != nil {
-			t.Fatal(err)
-		}
-		was = cluster.Edition.Version
-		certify(t, dir, cluster)
-		marks, _ := filepath.Glob(filepath.Join(dir, "data", "*", "authority-*"))
-		for _, mark := range marks { // as an operator does who replaces the authorities
-			if err := os.Remove(mark); err != nil {
-				t.Fatal(err)
-			}
-		}
-	}, flags...)
-	return c, was
-}
-
-// certify gives a recording new certificates, which have not expired, and signs its topology again.
-func certify(t *testing.T, dir string, cluster *topology.Cluster) {
-	file, text := filepath.Join(dir, "cluster.yaml"), cluster.Edition.File()
-	keys := pki.Beside(file)
-	_, err := pki.Init(keys, cluster, false)
-	next, unsigned := edition.Sign(keys, cluster.Edition.Next(text))
-	if err := errors.Join(err, unsigned, edition.Save(keys, next), os.WriteFile(file, []byte(text), 0o600)); err != nil {
-		t.Fatal(err)
-	}
-}
-
-// openRelease starts a lab on a recording. check demands all that the recording holds.
-func openRelease(t *testing.T, file string) (c *labtest.Cluster, has contents, check func()) {
-	c, version := startOn(t, file)
+func contentsOf(c *labtest.Cluster) (has contents) {
 	text, _ := os.ReadFile(filepath.Join(c.Dir, "contents.json"))
-	if err := json.Unmarshal(text, &has); err != nil || version != has.Topology {
-		t.Fatalf("its topology is not version %d: %v", has.Topology, err)
-	}
+	c.Must(json.Unmarshal(text, &has))
 	c.Stored = has.Objects
+	return has
+}
+
+// startAsItIs starts the processes of a topology. Unlike `lab up` it migrates nothing.
+func startAsItIs(c *labtest.Cluster, cluster *topology.Cluster) {
+	names := []string{lab.Link}
+	for _, p := range cluster.Processes() {
+		names = append(names, p.Name)
+	}
+	c.Lab("start", names...)
+	awaitGroups(c)
+}
+
+// awaitGroups waits until every etcd group answers.
+func awaitGroups(c *labtest.Cluster) {
+	operator, err := c.Admin()
+	c.Must(err)
+	defer operator.Close()
+	for _, g := range operator.Cluster().Groups {
+		etcd, err := operator.DialEtcd(g, 0)
+		c.Must(err)
+		defer etcd.Close()
+		c.Eventually("", func() error {
+			_, err := etcd.Get(etcd.Ctx(), "any")
+			return err
+		})
+	}
+}
+
+// checkOf gives a function that demands all that a release's recording holds.
+func checkOf(t *testing.T, c *labtest.Cluster) func() {
+	has := contentsOf(c)
 	keyed := fixture.ClientOf(c, labtest.Bucket, load.Credentials{AccessKey: has.Key.ID, SecretKey: has.Key.Secret})
 	once := fixture.ClientOf(c, writeOnceBucket, load.Credentials{})
 	t.Cleanup(load.Clients{keyed, once}.Close)
-	return c, has, func() {
+	return func() {
 		t.Helper()
 		fixture.AwaitWrites(t, c)
 		c.Verify(c.Clients)
@@ -202,34 +214,34 @@ func openRelease(t *testing.T, file string) (c *labtest.Cluster, has contents, c
 	}
 }
 
-func migrateRelease(t *testing.T, file string) {
-	c, _, check := openRelease(t, file)
+func migrateBackup(t *testing.T, file string) {
+	c, cluster := unpack(t, file)
+	for _, g := range cluster.Groups {
+		for _, m := range g.Members {
+			c.Must(os.RemoveAll(filepath.Join(c.Dir, "data", m.Name)))
+		}
+	}
+	if _, err := c.Try("lab", "up"); err == nil {
+		t.Fatal("a lab with no catalog has come up")
+	}
+	awaitGroups(c)
+	c.Run("migrate", filepath.Join(c.Dir, "backup"), "--accept-loss")
+	c.Up()
+	checkOf(t, c)()
+}
+
+func readRelease(t *testing.T, file string) {
+	c, cluster := unpack(t, file)
+	if want := contentsOf(c).Topology; cluster.Edition.Version != want {
+		t.Fatalf("its topology is version %d, want %d", cluster.Edition.Version, want)
+	}
+	c.Up()
+	check := checkOf(t, c)
 	check()
 	listed, err := c.Clients[0].List(t.Context(), "")
 	if ledgers := c.Healed().Metadata[1]; err != nil || !ledgers.Ledgers || ledgers.Objects != int64(len(listed)+1) { // with the write-once one
 		t.Errorf("%d objects are listed (%v), and the status has %+v", len(listed), err, ledgers)
 	}
-	c.Lab("destroy", fixture.Metadata(c)...)
-	c.Lab("start", fixture.Metadata(c)...)
-	fixture.RestoreMetadata(c)
-	check()
-}
-
-func migrateBackup(t *testing.T, file string) {
-	c, _, check := openRelease(t, file)
-	c.Lab("destroy", fixture.Metadata(c)...)
-	c.Lab("down")
-	if _, err := c.Try("lab", "up"); err == nil {
-		t.Fatal("a lab with no catalog has come up")
-	}
-	c.Run("migrate", filepath.Join(c.Dir, "backup"), "--accept-loss")
-	c.Lab("up")
-	check()
-}
-
-func readRelease(t *testing.T, file string) {
-	c, has, check := openRelease(t, file)
-	check()
 	// Repair would hide a disk that could not be read. But the healers compare the disks while the deleted object and old verdicts are
 	// being freed and the probes written, and may rightly rebuild one of those. No coded object that is stored has fragments as small.
 	const garbageFragment = 256
@@ -242,9 +254,7 @@ func readRelease(t *testing.T, file string) {
 	}
 
 	fixture.EraseMembers(c, "")
-	if r := fixture.RestoreMetadata(c, filepath.Join(c.Dir, "backup"), "--trust-backup"); int(r.FromBackup) != len(has.Objects)+1 {
-		t.Errorf("%+v", r)
-	}
+	fixture.RestoreMetadata(c)
 	check()
 	c.VerifyAtTolerance(c.Sites[0]) // the parities too are as they were
 }

@@ -139,7 +139,7 @@ func allRefused(t *testing.T, requests map[string]func() error) {
 }
 
 func TestAnErasedSiteIsRebuiltWithinTheBudget(t *testing.T) {
-	const budget = 8e6
+	const budget = 5e6 // at which the rebuild outlasts the 5 s that are judged
 	labtest.Simulate(t, "", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(250e6, labtest.Mixed)
 		site := c.Sites[3]
