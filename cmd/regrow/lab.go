@@ -39,6 +39,7 @@ type labCmd struct {
 	Disks      labDisksCmd      `cmd:"" help:"Show the work that each node's disk has done."`
 
 	AddNode    labAddNodeCmd    `cmd:"" help:"Add nodes or a rack to a running lab."`
+	AddSite    labAddSiteCmd    `cmd:"" help:"Add a site to a running lab."`
 	RemoveNode labRemoveNodeCmd `cmd:"" help:"Take nodes out of a lab for good."`
 }
 

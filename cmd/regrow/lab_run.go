@@ -72,17 +72,23 @@ func (c *labRunCmd) link(ctx context.Context, board *link.Board) error {
 		return err
 	}
 	proxy.Cluster = held.Cluster
-	// It has no certificate to check in with. If the file cannot be read, the links stay as they were.
-	go pace.Every(ctx, 200*time.Millisecond, func() { _ = held.Reread() })
+	ctx, stop := context.WithCancel(ctx)
 	var sites sync.WaitGroup
-	for _, site := range proxy.Cluster().Sites {
-		l, err := c.listen(site.Proxy)
-		if err != nil {
-			return err
-		}
-		sites.Go(func() { proxy.Serve(ctx, site.ID, l) })
-	}
+	defer sites.Wait()
+	defer stop()
 	proxy.Log.Info("serving", "rtt", c.RTT)
-	sites.Wait()
-	return nil
+	for served := 0; ; {
+		for _, site := range held.Cluster().Sites[served:] {
+			l, err := c.listen(site.Proxy)
+			if err != nil {
+				return err
+			}
+			sites.Go(func() { proxy.Serve(ctx, site.ID, l) })
+			served++
+		}
+		if pace.Sleep(ctx, 200*time.Millisecond) != nil {
+			return nil
+		}
+		_ = held.Reread() // it has no certificate to check in with. If the file cannot be read, the links stay as they were
+	}
 }

@@ -88,7 +88,7 @@ func (g *Gateway) sitesReached() (n int) {
 // knownDown knows of nothing while this gateway does not reach most sites, since the fault is then likely its own.
 func (g *Gateway) knownDown(v *volume.Volume) code.Set {
 	c := g.Cluster()
-	if 2*g.sitesReached() <= len(c.Sites) {
+	if 2*g.sitesReached() <= len(c.LiveSites()) {
 		return code.Set{}
 	}
 	down, _ := g.relay.Health().Trouble(v)

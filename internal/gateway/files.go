@@ -130,7 +130,7 @@ func (g *Gateway) askForFiles(ctx context.Context, site *topology.Site, m *clust
 func (g *Gateway) deleteFiles(ctx context.Context, refs *[]stripe.Ref) (*wire.Empty, error) {
 	ctx, cancel := context.WithTimeout(ctx, siteListLimit)
 	defer cancel()
-	sites := g.Cluster().Sites
+	sites := g.Cluster().LiveSites()
 	failures := make([]error, len(sites))
 	var asking sync.WaitGroup
 	for i, site := range sites {

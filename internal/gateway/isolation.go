@@ -11,7 +11,7 @@ import (
 // connected is nil unless this gateway is on the losing side of a partition. It takes two signs: a catalog without a leader may
 // only be electing one, which is worth waiting for, and with a leader some reads need no other site's gateway.
 func (g *Gateway) connected() error {
-	sites, health, reached := g.Cluster().Sites, g.relay.Health(), 0
+	sites, health, reached := g.Cluster().LiveSites(), g.relay.Health(), 0
 	for _, site := range sites {
 		if health.Reaches(site.ID) {
 			reached++

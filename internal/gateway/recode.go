@@ -19,8 +19,9 @@ func (g *Gateway) newRecoder(archive recode.Archive) *recode.Recoder {
 		Narrow: g.narrow, Timing: func() topology.Timing { return g.Cluster().Timing }, Log: g.Log,
 		SitesIn: func() bool { return g.relay.Health().Sites() >= placement.FullWidth(g.Cluster()) },
 		Work: func(ctx context.Context) bool {
-			sites := &survey{reports: g.askSites(ctx, protocol.StatusRequest{ExtraWait: g.extraWait()})}
-			return compose(g.Cluster(), g.Map.Snapshot(), sites).ThreeSiteBytes > 0
+			c := g.Cluster()
+			sites := &survey{cluster: c, reports: g.askSites(ctx, c, protocol.StatusRequest{ExtraWait: g.extraWait()})}
+			return compose(g.Map.Snapshot(), sites).ThreeSiteBytes > 0
 		},
 	}
 }

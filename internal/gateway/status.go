@@ -24,8 +24,8 @@ func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*repor
 	examined.Go(func() { groups = g.examineGroups(ctx) })
 	look := func(q protocol.StatusRequest) *report.Status {
 		sites := g.survey(ctx, q)
-		c := g.Cluster()
-		s := compose(c, g.Map.Snapshot(), sites)
+		c := sites.cluster
+		s := compose(g.Map.Snapshot(), sites)
 		now := g.clock.Now()
 		s.Time = now.UnixMilli()
 		g.Map.Snapshot().Maintenance.Open(now).Report(c, s)
@@ -74,8 +74,8 @@ func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*repor
 
 // addHalfSites names the sites that have lost their gateways or their healers, but not both.
 func addHalfSites(s *report.Status, sites *survey) {
-	for id, site := range s.Sites {
-		switch reached := sites.reached(topology.SiteID(id)); {
+	for _, site := range s.Sites {
+		switch reached := sites.reached(sites.cluster.Site(site.Name).ID); {
 		case site.Reachable && (site.Gateways == 0 || !reached):
 			s.Add(report.Problem{
 				Kind: "no-gateway", Severity: report.Error, Subject: site.Name,
@@ -93,13 +93,13 @@ func addHalfSites(s *report.Status, sites *survey) {
 }
 
 // compose makes one status of the sites' reports. A site without one, or without a gateway, counts as having lost everything.
-func compose(c *topology.Cluster, m *clustermap.Snapshot, sites *survey) *report.Status {
-	reports := sites.reports
+func compose(m *clustermap.Snapshot, sites *survey) *report.Status {
+	c, reports := sites.cluster, sites.reports
 	out := make([]bool, len(reports))
 	for id, r := range reports {
 		out[id] = r == nil || r.Site.Gateways == 0 || !sites.reached(topology.SiteID(id))
 	}
-	s := &report.Status{Profile: c.Profile, Healthy: !slices.Contains(out, true), Problems: []report.Problem{}, SeenFrom: c.Sites[sites.from].Name}
+	s := &report.Status{Profile: c.Profile, Healthy: true, Problems: []report.Problem{}, SeenFrom: c.Sites[sites.from].Name}
 	shape := c.Shape(placement.FullWidth(c))
 	if cd, err := code.New(shape); err == nil {
 		s.ToleratedFailures = cd.Tolerance()
@@ -113,13 +113,19 @@ func compose(c *topology.Cluster, m *clustermap.Snapshot, sites *survey) *report
 		if r == nil {
 			r = &protocol.SiteReport{Site: report.Site{Name: c.Sites[id].Name}, Repair: report.Repair{Totals: m.Totals[from]}}
 		}
+		addRepair(&s.Repair, &r.Repair)
+		if c.Sites[id].State == topology.Retired { // only its totals stay
+			continue
+		}
+		s.Healthy = s.Healthy && !out[id]
+		r.Site.Draining, r.Site.Volumes = c.Sites[id].State == topology.Draining, volume.CountIn(m.Volumes, from)
+		s.Add(r.Site.DrainProblems()...)
 		s.Add(crowdedRacks(c.Sites[id], m, r.Volumes)...)
 		r.Site.NodeCount, r.Site.WritesRefused = len(c.Sites[id].Nodes), sites.refusal(from)
 		s.Sites = append(s.Sites, r.Site)
 		s.Add(r.Problems...)
-		addRepair(&s.Repair, &r.Repair)
 		linkWait = max(linkWait, r.LinkWait)
-		for _, to := range c.Sites {
+		for _, to := range c.LiveSites() {
 			l := report.Link{
 				From: r.Site.Name, To: to.Name, Rate: c.Links[from][to.ID].Rate, PricePerGB: c.Links[from][to.ID].PricePerGB,
 				RepairBudget: m.Budget(c, clustermap.Link{From: from, To: to.ID}), State: sites.link(from, to.ID),
@@ -207,7 +213,7 @@ func countStripes(s *report.Status, m *clustermap.Snapshot, reports []*protocol.
 			continue
 		}
 		for _, site := range v.Sites {
-			if out[site] {
+			if int(site) >= len(out) || out[site] { // it may have been added since the survey
 				t.missing = t.missing.Union(v.Positions(site))
 			}
 		}

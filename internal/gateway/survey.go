@@ -27,6 +27,7 @@ func within(limit time.Duration) time.Duration { return limit * 2 / 3 }
 
 // A survey is what the sites have said when they were asked for the status.
 type survey struct {
+	cluster *topology.Cluster // whose sites were asked
 	from    topology.SiteID
 	reports []*protocol.SiteReport                 // by site; nil if no healer there leads and answers
 	reach   map[*topology.Process]protocol.Reached // by gateway, of those that have said
@@ -113,12 +114,12 @@ func (s *survey) cutOff(out []bool) (all [][]topology.SiteID) {
 func (g *Gateway) survey(ctx context.Context, q protocol.StatusRequest) *survey {
 	c := g.Cluster()
 	q.ExtraWait = g.extraWait()
-	s := &survey{from: g.Self.Site}
+	s := &survey{cluster: c, from: g.Self.Site}
 	var own protocol.Reached
 	var wg sync.WaitGroup
 	wg.Go(func() { own = g.reach(ctx, reportLimit+q.ExtraWait) })
 	wg.Go(func() { s.reach = g.askReach(ctx, reportLimit+q.ExtraWait, c.Sites...) })
-	wg.Go(func() { s.reports = g.askSites(ctx, q) })
+	wg.Go(func() { s.reports = g.askSites(ctx, c, q) })
 	wg.Wait()
 	s.reach[g.Self] = own
 	relayed := make([]protocol.SiteAnswers, len(c.Sites))
@@ -141,11 +142,10 @@ func (g *Gateway) extraWait() time.Duration {
 }
 
 // askSites gives each site's report.
-func (g *Gateway) askSites(ctx context.Context, q protocol.StatusRequest) []*protocol.SiteReport {
-	sites := g.Cluster().Sites
-	reports := make([]*protocol.SiteReport, len(sites))
+func (g *Gateway) askSites(ctx context.Context, c *topology.Cluster, q protocol.StatusRequest) []*protocol.SiteReport {
+	reports := make([]*protocol.SiteReport, len(c.Sites))
 	var wg sync.WaitGroup
-	for _, site := range sites {
+	for _, site := range c.LiveSites() {
 		wg.Go(func() { reports[site.ID] = g.ask(ctx, site, &q) })
 	}
 	wg.Wait()

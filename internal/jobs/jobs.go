@@ -69,7 +69,7 @@ func Gateways(sites ...*topology.Site) (names []string) {
 
 // PerSite gives each site a shard of its name, which only its own gateways work.
 func PerSite(c *topology.Cluster, step Step) (shards []Shard) {
-	for _, site := range c.Sites {
+	for _, site := range c.LiveSites() {
 		shards = append(shards, Shard{Name: site.Name, Candidates: Gateways(site), Step: step})
 	}
 	return shards

@@ -29,9 +29,8 @@ const pingEvery = 10 * time.Second
 // Conn is a client of a group that can also tell how the group is.
 type Conn struct {
 	*clientv3.Client
-	router   *router
-	external bool
-	log      *router // of the ledgers' log group, if the client is theirs. It only examines, and so probes nothing
+	router *router
+	log    *router // of the ledgers' log group, if the client is theirs. It only examines, and so probes nothing
 }
 
 // Dial is Connect for a caller that only uses the keys.
@@ -75,7 +74,7 @@ func ConnectEtcd(c *topology.Cluster, g *topology.Group, from topology.SiteID, i
 		return nil, fmt.Errorf("connect to etcd group %s: %w", g.Name, err)
 	}
 	conn := newConn(g.Name, namespaceOf(c, g), endpoints, log)
-	conn.external = len(g.Endpoints) > 0
+	conn.router.roster = etcdRoster(g, from, id)
 	return conn, nil
 }
 
@@ -88,12 +87,10 @@ func newConn(group, prefix string, endpoints []*endpoint, log *slog.Logger) *Con
 	return &Conn{Client: client, router: conn}
 }
 
-// Follow has the client take a member for down once the latest topology lacks it, whatever it says.
+// Follow has the client use the members of the latest topology, and no others, whatever those say.
 func (c *Conn) Follow(latest func() *topology.Cluster) {
-	if !c.external {
-		c.router.latest.Store(&latest)
-	}
-	if c.log != nil && c.log.endpoints[0].member {
+	c.router.latest.Store(&latest)
+	if c.log != nil {
 		c.log.latest.Store(&latest)
 	}
 }

@@ -104,7 +104,6 @@ func (c *Conn) Examine(ctx context.Context) report.Group {
 	go func() { written <- c.tryWrite(ctx) }()
 
 	g, led := c.router.survey(ctx)
-	g.External = c.external
 	if !led && c.Ready() != nil {
 		cancel() // an outage that is known already is not waited out again
 	}
@@ -120,11 +119,12 @@ func (c *Conn) Examine(ctx context.Context) report.Group {
 
 // survey reports what the members say of themselves, and whether any has a leader.
 func (r *router) survey(ctx context.Context) (g report.Group, led bool) {
-	g = report.Group{Name: r.group, Members: len(r.endpoints), Ledgers: r.endpoints[0].ledger}
+	endpoints := r.follow()
+	g = report.Group{Name: r.group, Members: len(endpoints), Ledgers: r.ledgers, External: !endpoints[0].member}
 	var term uint64
-	states, hung := r.askAll(ctx)
+	states, hung := askAll(ctx, endpoints)
 	for i, state := range states {
-		name := r.endpoints[i].name
+		name := endpoints[i].name
 		if hung[i] && state == nil {
 			g.Hung = append(g.Hung, name)
 		}
@@ -155,15 +155,12 @@ func (r *router) survey(ctx context.Context) (g report.Group, led bool) {
 }
 
 // askAll gives each member's state, or nil, and whether it said that its disk hangs.
-func (r *router) askAll(ctx context.Context) (states []*pb.StatusResponse, hung []bool) {
+func askAll(ctx context.Context, endpoints []*endpoint) (states []*pb.StatusResponse, hung []bool) {
 	ctx, cancel := pace.WithRunningLimit(ctx, askTimeout)
 	defer cancel()
-	states, hung = make([]*pb.StatusResponse, len(r.endpoints)), make([]bool, len(r.endpoints))
+	states, hung = make([]*pb.StatusResponse, len(endpoints)), make([]bool, len(endpoints))
 	var wg sync.WaitGroup
-	for i, e := range r.endpoints {
-		if r.removed(e) {
-			continue
-		}
+	for i, e := range endpoints {
 		wg.Go(func() {
 			var header metadata.MD
 			states[i], _ = pb.NewMaintenanceClient(e.conn).Status(ctx, &pb.StatusRequest{}, grpc.Header(&header))

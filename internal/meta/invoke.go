@@ -52,7 +52,7 @@ func (r *router) Invoke(ctx context.Context, method string, req, reply any, opts
 	}
 }
 
-func (r *router) checksums() bool { return !r.endpoints[0].ledger }
+func (r *router) checksums() bool { return !r.ledgers }
 
 // shun turns away from a member that gave a bad checksum, and gives the probes a moment to find another.
 func (r *router) shun(ctx context.Context, e *endpoint, until context.Context) {

@@ -24,13 +24,10 @@ func LedgerNamespace(g stripe.Group) string { return string([]byte{1 + byte(g)})
 
 // connectLedgers treats the ledgers as a group's members. One that cannot commit says that it has no leader.
 func connectLedgers(c *topology.Cluster, g *topology.Group, from topology.SiteID, id *pki.Identity, log *slog.Logger) (*Conn, error) {
-	var endpoints []*endpoint
-	for _, p := range c.Ledgers.Members {
-		conn, err := DialLedger(func() *topology.Cluster { return c }, from, id, p.Name)
-		if err != nil {
-			return nil, fmt.Errorf("connect to ledger %s: %w", p.Name, err)
-		}
-		endpoints = append(endpoints, &endpoint{name: p.Name, member: true, ledger: true, local: p.Site == from, conn: conn})
+	ledgers := ledgerRoster(from, id)
+	endpoints, err := ledgers(c)
+	if err != nil {
+		return nil, err
 	}
 	members, err := endpointsOf(c, c.LogGroup(), from, id)
 	if err != nil {
@@ -38,11 +35,16 @@ func connectLedgers(c *topology.Cluster, g *topology.Group, from topology.SiteID
 	}
 	index := slices.IndexFunc(c.Groups, func(o *topology.Group) bool { return o.Name == g.Name })
 	prefix := LedgerNamespace(stripe.Group(index - 1))
-	conn := newConn(topology.LedgersGroup, prefix, shuffled(endpoints), log)
+	conn := newConn(topology.LedgersGroup, prefix, endpoints, log)
+	conn.router.roster = ledgers
 	conn.KV = client.NewKV(pb.NewKVClient(conn.router), conn.Client, prefix)
-	conn.log = &router{group: c.LogGroup().Name, endpoints: members}
+	conn.log = &router{group: c.LogGroup().Name, endpoints: members, roster: etcdRoster(c.LogGroup(), from, id)}
+	conn.log.adopt = func(e *endpoint) {
+		e.drop = func() { e.conn.Close() }
+		context.AfterFunc(conn.Ctx(), e.drop)
+	}
 	for _, e := range members {
-		context.AfterFunc(conn.Ctx(), func() { e.conn.Close() })
+		conn.log.adopt(e)
 	}
 	return conn, nil
 }
@@ -53,7 +55,7 @@ func (c *Conn) OnLedgers() bool { return c.log != nil }
 // ExamineLog is Examine for the group that orders the ledgers' log, in which only they may try a write.
 func (c *Conn) ExamineLog(ctx context.Context) report.Group {
 	g, led := c.log.survey(ctx)
-	g.Log, g.External, g.Quorum = true, !c.log.endpoints[0].member, led && 2*g.MembersUp > g.Members
+	g.Log, g.Quorum = true, led && 2*g.MembersUp > g.Members
 	return g
 }
 

@@ -173,7 +173,7 @@ func (m *member) open() (err error) {
 		return fmt.Errorf("%s belongs to %s of group %s in cluster %s; give %s of group %s its own folder",
 			m.Dir, l.Member, l.Group, l.Stamp.Cluster, m.Self.Name, m.group.Name)
 	}
-	if err := m.memberState.Stamp.Check(m.Cluster); err != nil {
+	if err := m.memberState.Stamp.Agrees(m.Cluster); err != nil {
 		return fmt.Errorf("the folder %s: %w", m.Dir, err)
 	}
 	m.memberState.Stamp, m.memberState.Group, m.memberState.Member = m.Cluster.Stamp(), m.group.Name, m.Self.Name

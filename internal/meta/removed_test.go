@@ -86,7 +86,7 @@ func TestClientsLeaveARemovedMember(t *testing.T) {
 	g.await("the client uses its own site", func() bool { return servedBy(t.Context(), conn.Client) == id })
 	latest.Store(g.withSuccessor(removed))
 	g.await("the client uses another member", func() bool { by := servedBy(t.Context(), conn.Client); return by != 0 && by != id })
-	if state := conn.Examine(t.Context()); !slices.Contains(state.Down, g.members[removed].Name) {
+	if state := conn.Examine(t.Context()); slices.Contains(state.Up, g.members[removed].Name) || len(state.Down) == 0 {
 		t.Errorf("the members that are up are %q", state.Up)
 	}
 }

@@ -53,6 +53,7 @@ type endpoint struct {
 	local  bool
 	conn   *grpc.ClientConn
 
+	drop    func() // ends its probes and its connection
 	health  health
 	problem error
 	alarm   error     // with which it would refuse a write
@@ -98,23 +99,32 @@ func (s *scope) end() {
 // router sends each call to one member of a group. etcd's own balancer takes members in turn, across
 // links, and goes on using a paused one for 10 s or more.
 type router struct {
-	group     string
-	endpoints []*endpoint
-	log       *slog.Logger
+	group   string
+	ledgers bool
+	log     *slog.Logger
+	adopt   func(*endpoint) // looks after its connection
 
-	mu      sync.Mutex
-	current *endpoint
-	news    scope     // ends when any endpoint's health changes
-	led     time.Time // when current was last known to have a leader
-	stalled time.Time // see noteStall
+	mu        sync.Mutex
+	endpoints []*endpoint // replaced, and never changed
+	current   *endpoint
+	news      scope     // ends when any endpoint's health changes
+	led       time.Time // when current was last known to have a leader
+	stalled   time.Time // see noteStall
 
-	latest atomic.Pointer[func() *topology.Cluster] // see Conn.Follow
+	latest   atomic.Pointer[func() *topology.Cluster] // see Conn.Follow
+	roster   roster
+	followed *topology.Cluster // whose members the endpoints are
 }
 
 func newRouter(ctx context.Context, group string, endpoints []*endpoint, log *slog.Logger) *router {
-	r := &router{group: group, endpoints: endpoints, log: log, led: time.Now()}
-	for _, e := range endpoints {
+	r := &router{group: group, ledgers: endpoints[0].ledger, endpoints: endpoints, log: log, led: time.Now()}
+	r.adopt = func(e *endpoint) {
+		ctx, drop := context.WithCancel(ctx)
+		e.drop = drop
 		go r.probe(ctx, e)
+	}
+	for _, e := range endpoints {
+		r.adopt(e)
 	}
 	return r
 }
@@ -124,6 +134,7 @@ func (r *router) probe(ctx context.Context, e *endpoint) {
 	defer e.conn.Close()
 	tardy := false // its last answer came late
 	for ctx.Err() == nil {
+		r.follow()
 		if wanted, news := r.wants(e); !wanted {
 			tardy = false
 			select {
@@ -145,9 +156,6 @@ func (r *router) probe(ctx context.Context, e *endpoint) {
 // ask makes one probe. After probeTimeout the member counts as silent, so that calls move on, but its answer
 // is still awaited: when all members are starved of processor time, a slow one is better than none.
 func (r *router) ask(ctx context.Context, e *endpoint, tardy bool) (health, error) {
-	if r.removed(e) {
-		return silent, errRemoved
-	}
 	ctx, cancel := context.WithTimeout(ctx, outageAfter)
 	defer cancel()
 	var state *pb.StatusResponse
@@ -187,11 +195,6 @@ func (r *router) ask(ctx context.Context, e *endpoint, tardy bool) (health, erro
 	defer r.mu.Unlock()
 	e.alarm, e.crowded, e.notArchiving = alarmOf(state), crowded(state), access.NotArchiving(header)
 	return h, nil
-}
-
-func (r *router) removed(e *endpoint) bool {
-	latest := r.latest.Load()
-	return latest != nil && (*latest)().Process(e.name) == nil
 }
 
 // wants says whether to probe e. Other sites' members are left alone while this site's will do.

@@ -53,7 +53,7 @@ func checkStamp(c Config) (diskStamp, error) {
 		}
 		return fresh, nil
 	}
-	if err = was.Check(cluster); err == nil && was.Site != site {
+	if err = was.Agrees(cluster); err == nil && was.Site != site {
 		err = fmt.Errorf("%w: %s was in site %s, and the file has it in %s; put it back, or add it under a new name on an empty disk",
 			topology.ErrStamp, c.Self.Name, was.Site, site)
 	}

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"strings"
 	"testing"
 
@@ -29,12 +30,17 @@ func TestADiskKeepsToItsStamp(t *testing.T) {
 			t.Fatal(err)
 		}
 		files = files.CrashClone(vfs.CrashCloneCfg{})
+		if err := start(func(c *topology.Cluster, _ *topology.Process) { c.Sites = append(c.Sites, &topology.Site{Name: "d"}) }); err != nil {
+			t.Fatal(err)
+		}
 		for what, change := range map[string]func(*topology.Cluster, *topology.Process){
 			"other sites reordered": func(c *topology.Cluster, _ *topology.Process) { c.Sites[1], c.Sites[2] = c.Sites[2], c.Sites[1] },
-			"a site added":          func(c *topology.Cluster, _ *topology.Process) { c.Sites = append(c.Sites, &topology.Site{Name: "d"}) },
-			"groups reordered":      func(c *topology.Cluster, _ *topology.Process) { c.Groups[1], c.Groups[2] = c.Groups[2], c.Groups[1] },
-			"a group removed":       func(c *topology.Cluster, _ *topology.Process) { c.Groups = c.Groups[:2] },
-			"the node moved":        func(_ *topology.Cluster, p *topology.Process) { p.Site = 1 },
+			"a site inserted": func(c *topology.Cluster, _ *topology.Process) {
+				c.Sites = slices.Insert(c.Sites, 2, &topology.Site{Name: "d"})
+			},
+			"groups reordered": func(c *topology.Cluster, _ *topology.Process) { c.Groups[1], c.Groups[2] = c.Groups[2], c.Groups[1] },
+			"a group removed":  func(c *topology.Cluster, _ *topology.Process) { c.Groups = c.Groups[:2] },
+			"the node moved":   func(_ *topology.Cluster, p *topology.Process) { p.Site = 1 },
 		} {
 			if err := start(change); !errors.Is(err, topology.ErrStamp) {
 				t.Errorf("with %s: %v", what, err)

@@ -196,7 +196,7 @@ func (p *Process) gateway(ctx context.Context) error {
 	p.Metrics.SetHealth(g.Ready)
 	p.Metrics.Unlogged(g.Unlogged)
 	p.Metrics.Admission(g.S3.Gate.State)
-	p.Metrics.Links(p.Cluster().Sites, p.Self.Site, g.Sent)
+	p.Metrics.Links(p.Cluster, p.Self.Site, g.Sent)
 	return g.Run(ctx, inside, outside)
 }
 
@@ -258,7 +258,7 @@ func (p *Process) metadata() (groups meta.Conns, _ *clustermap.Map, _ *catalog.C
 		groups, clients = append(groups, conn), append(clients, conn.Client)
 	}
 	clusterMap := clustermap.New(clients[0], p.Log)
-	clusterMap.RequireStamp(p.Cluster(), p.stop)
+	clusterMap.RequireStamp(p.Cluster, p.stop)
 	clusterMap.OnEdition(p.takeEdition)
 	return groups, clusterMap, catalog.New(clients[1:]).WithSeed(p.Seed.For("blobs")), nil
 }

@@ -168,6 +168,8 @@ func (c *Cluster) simulateLab(line commands) error {
 		return s.Slow(l.By, l.Names...)
 	case "add-node":
 		return s.AddNodes(l.Names[0], l.Rack, l.Count)
+	case "add-site":
+		return s.AddSite(l.Names[0])
 	case "cut":
 		s.Network.Isolate(s.Topology().Site(l.Names[0]).ID)
 	case "join":

@@ -66,7 +66,7 @@ func (w Windows) Report(c *topology.Cluster, s *report.Status) {
 		})
 	}
 	away := w.Nodes(c)
-	for i, site := range c.Sites {
+	for i, site := range c.LiveSites() {
 		rest := slices.DeleteFunc(slices.Clone(site.Nodes), func(n *topology.Process) bool { return away[n.ID] })
 		s.Sites[i].Maintenance = 1 - float64(len(rest))/float64(len(site.Nodes))
 	}

@@ -37,7 +37,7 @@ type Outlook struct {
 	readdressed map[string]bool
 	oldMembers  map[string]bool
 	away        map[string]bool
-	serves      []bool // by site
+	serves      [topology.MaxSiteIDs]bool
 }
 
 // New sorts the facts.
@@ -59,7 +59,7 @@ func New(f Facts) *Outlook {
 		o.away[p.Name] = slices.ContainsFunc(f.Away, func(part topology.Part) bool { return part.Takes(p) })
 	}
 	for _, site := range f.Cluster.Sites {
-		o.serves = append(o.serves, o.keepsServers(site))
+		o.serves[site.ID] = o.keepsServers(site)
 	}
 	return o
 }
@@ -81,19 +81,9 @@ func (o *Outlook) Lost(v *volume.Volume) code.Set {
 	})
 }
 
-// site is a site's report, which is empty if it has none.
-func (o *Outlook) site(site *topology.Site) report.Site {
-	for _, s := range o.Status.Sites {
-		if s.Name == site.Name {
-			return s
-		}
-	}
-	return report.Site{}
-}
-
 // Runs says that a gateway or a healer is known to run, and stays.
 func (o *Outlook) Runs(p *topology.Process) bool {
-	now := o.site(o.Cluster.Sites[p.Site])
+	now := o.Status.Site(o.Cluster.Sites[p.Site].Name)
 	return o.Stays(p.Name) && (now.Healer == p.Name || now.Hears(p.Name))
 }
 
@@ -102,7 +92,7 @@ func (o *Outlook) Serves(site topology.SiteID) bool { return o.serves[site] }
 
 // keepsServers says that a site keeps a gateway and a healer. Its nodes are of no use without them.
 func (o *Outlook) keepsServers(site *topology.Site) bool {
-	now := o.site(site)
+	now := o.Status.Site(site.Name)
 	gateways := now.Gateways // the status does not say which answer, so any that goes and still runs may be among them
 	for _, g := range site.Gateways {
 		if !o.Stays(g.Name) && now.Hears(g.Name) {

@@ -157,6 +157,8 @@ type Site struct {
 	Detour     *Detour        `json:"detour,omitempty"`
 	Requests   Requests       `json:"requests"`
 	Scrub      Scrub          `json:"scrub"`
+	Volumes    int            `json:"volumes"` // in which it has a share, or is getting one
+	Draining   bool           `json:"draining,omitempty"`
 	// WritesRefused is why none of its gateways can place a write, if so.
 	WritesRefused string `json:"writes_refused,omitempty"`
 	// What an operator has set. The limit is in bytes rebuilt or moved a second.

@@ -186,12 +186,8 @@ func (p *parser) file(v value) {
 	c.Workload = workload(v.get("workload"))
 
 	sites := v.get("sites").list()
-	if len(sites) < 3 || len(sites) > MaxSites {
-		v.get("sites").errorf("there are %d sites; list from 3 to %d under sites", len(sites), MaxSites)
+	if !p.sites(v.get("sites"), sites) {
 		return
-	}
-	for _, s := range sites {
-		p.site(s)
 	}
 	c.ScrubRate = v.get("scrub_rate").speed(c.usualScrubRate())
 	p.domains(v.get("domains"))
@@ -233,12 +229,17 @@ func (p *parser) site(v value) {
 	v = v.only("name", "state", "proxy", "racks", "gateways", "healers")
 	name := v.need("name", "east")
 	s := &Site{ID: SiteID(len(p.cluster.Sites)), Name: name.name(), State: v.get("state").siteState()}
-	if p.cluster.Site(s.Name) != nil {
+	if other := p.cluster.Site(s.Name); other != nil && other.State == Retired {
+		name.errorf("a retired site has the name %q, and keeps it; choose another", s.Name)
+	} else if other != nil {
 		name.errorf("there are two sites named %q; rename one", s.Name)
 	}
 	p.cluster.Sites = append(p.cluster.Sites, s)
 	if proxy := v.get("proxy"); proxy.present() {
 		s.Proxy = proxy.checkAddr(proxy.text(""))
+	}
+	if s.State == Retired { // whatever its entry still lists
+		return
 	}
 	racks := map[string]bool{}
 	for _, r := range v.get("racks").list() {
@@ -294,6 +295,9 @@ func (p *parser) processes(v value, role Role, site SiteID) []*Process {
 		peer = v.need("peer", "10.1.0.1:2380").pattern()
 	case Ledger:
 		catalog = v.need("catalog", "10.1.0.1:7401").pattern()
+	}
+	if s := p.cluster.Sites[site]; s.State == Retired && !v.doc.failed() {
+		v.errorf("%s is in site %s, which is retired; first replace it by a member of a new name in another site, and apply that", name.at(0), s.Name)
 	}
 	n := together(name, addr, metrics, s3, peer, catalog)
 	if len(p.names)+n > maxProcesses {
@@ -364,7 +368,7 @@ func (p *parser) siteOf(v value) SiteID {
 		return s.ID
 	}
 	if v.present() {
-		v.errorf("there is no site named %q; use a name from sites, such as %s", v.text(""), p.cluster.Sites[0].Name)
+		v.errorf("there is no site named %q; use a name from sites, such as %s", v.text(""), p.cluster.ActiveSites()[0].Name)
 	}
 	return 0
 }
@@ -372,10 +376,18 @@ func (p *parser) siteOf(v value) SiteID {
 func (v value) name() string { return v.checkName(v.text("")) }
 
 func (v value) checkName(name string) string {
-	if v.present() && !nameSyntax.MatchString(name) {
-		v.errorf("%q cannot be a name; use up to 63 small letters, digits and hyphens, starting with a letter", name)
+	if err := CheckName(name); v.present() && err != nil {
+		v.errorf("%v", err)
 	}
 	return name
+}
+
+// CheckName refuses what cannot name a site, a rack or a process.
+func CheckName(name string) error {
+	if !nameSyntax.MatchString(name) {
+		return fmt.Errorf("%q cannot be a name; use up to 63 small letters, digits and hyphens, starting with a letter", name)
+	}
+	return nil
 }
 
 func (v value) checkAddr(addr string) string {

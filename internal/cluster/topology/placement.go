@@ -46,7 +46,7 @@ func CanPair(shape code.Shape, racks int) error {
 
 // CheckPlacement says why some site cannot place new writes as the cluster file asks, or is nil.
 func (c *Cluster) CheckPlacement() error {
-	for _, s := range c.Sites {
+	for _, s := range c.ActiveSites() {
 		racks := make(map[string]bool)
 		for _, n := range s.Nodes {
 			racks[n.Rack] = true

@@ -41,7 +41,10 @@ func (p *parser) checkProfile(profile value, sites []value) {
 	}
 	width := shape.Width()
 	for i, s := range c.Sites {
-		if len(s.Nodes) < width {
+		if s.State == Retired {
+			continue
+		}
+		if len(s.Nodes) < width && s.State == Active {
 			sites[i].errorf("site %s has %d nodes, and profile %s puts %d fragments of a stripe in each site; "+
 				"add nodes, or lower fragments_per_site", s.Name, len(s.Nodes), c.Profile, width)
 		}

@@ -20,7 +20,7 @@ var live, fixed, ownRestart = Effect{}, Effect{Fixed: true}, Effect{Own: true}
 
 func restart(roles ...Role) Effect { return Effect{Restart: roles} }
 
-// etcdClients connect to the members that they know when they start.
+// etcdClients connect to the endpoints that they know when they start.
 var etcdClients = restart(Gateway, Healer, Ledger)
 
 // A setting is read from a T as a value that can be compared, and that prints well.
@@ -34,7 +34,6 @@ type setting[T any] struct {
 var (
 	clusterSettings = []setting[*Cluster]{
 		{"name", fixed, func(c *Cluster) any { return c.Name }},
-		{"sites", fixed, func(c *Cluster) any { return strings.Join(c.Stamp().Sites, ", ") }},
 		{"etcd groups", fixed, func(c *Cluster) any { return strings.Join(c.Stamp().Groups, ", ") }},
 		{"region", restart(Gateway), func(c *Cluster) any { return c.Region }},
 		{"domains", live, func(c *Cluster) any { return strings.Join(c.Domains, ", ") }},
@@ -53,7 +52,7 @@ var (
 		{"node_memory", restart(Node), func(c *Cluster) any { return size(c.NodeMemory) }},
 		{"quota", restart(Meta), func(c *Cluster) any { return size(c.Quota) }},
 		{OnLedgersSetting, fixed, func(c *Cluster) any { return c.OnLedgers() }},
-		{"ledgers", restart(Gateway, Healer), func(c *Cluster) any { return sortedNames(c.Ledgers.Members) }},
+		{"ledgers", live, func(c *Cluster) any { return sortedNames(c.Ledgers.Members) }},
 		{"ledgers' memory", restart(Ledger), func(c *Cluster) any { return size(c.Ledgers.Memory) }},
 		{"ledgers' capacity", live, func(c *Cluster) any { return size(c.Ledgers.Capacity) }},
 		{"dead_after", live, func(c *Cluster) any { return c.Timing.DeadAfter }},
@@ -75,7 +74,7 @@ var (
 	}
 	groupSettings = []setting[*Group]{
 		{"number of members", fixed, func(g *Group) any { return len(g.Members) }},
-		{"members", etcdClients, func(g *Group) any { return sortedNames(g.Members) }},
+		{"members", live, func(g *Group) any { return sortedNames(g.Members) }},
 		{"endpoints", etcdClients, func(g *Group) any { return strings.Join(g.Endpoints, ", ") }},
 	}
 	processSettings = []setting[placed]{
@@ -138,6 +137,9 @@ func (p placed) String() string {
 	return fmt.Sprintf("%s in site %s", p.Role, p.site) + only(p.Role == Node, ", rack "+p.Rack) + only(p.Role == Meta, ", group "+p.group)
 }
 
+// SitesSetting names the Difference between two lists of sites. It is fixed unless the later list only adds to the earlier.
+const SitesSetting = "sites"
+
 // Difference is one setting that two topologies disagree on. The setting "process" is one that only one of them has.
 type Difference struct {
 	Setting string   `json:"setting"`
@@ -169,12 +171,18 @@ func compare[T any](all *differences, table []setting[T], was, is T, of ...strin
 // and processes out, since those cannot be paired.
 func Compare(was, is *Cluster) []Difference {
 	var all differences
-	if compare(&all, clusterSettings, was, is); was.Stamp().Check(is) != nil {
+	compare(&all, clusterSettings, was, is)
+	if before, after := was.Stamp(), is.Stamp(); !slices.Equal(before.Sites, after.Sites) {
+		effect := Effect{Fixed: before.checkSites(after.Sites) != nil}
+		all.add(Difference{Setting: SitesSetting, Was: strings.Join(before.Sites, ", "), Is: strings.Join(after.Sites, ", "), Effect: effect})
+	}
+	if was.Stamp().Check(is) != nil {
 		return all
 	}
-	for i, from := range is.Sites {
+	common := is.Sites[:len(was.Sites)]
+	for i, from := range common {
 		compare(&all, siteSettings, was.Sites[i], from, from.Name)
-		for j, to := range is.Sites {
+		for j, to := range common {
 			compare(&all, linkSettings, was.Links[i][j], is.Links[i][j], from.Name+"→"+to.Name)
 		}
 	}

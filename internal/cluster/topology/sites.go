@@ -49,3 +49,23 @@ func (v value) siteState() SiteState {
 	}
 	return SiteState(max(state, 0))
 }
+
+// sites reads the list, and says whether the rest of the file can be read against it.
+func (p *parser) sites(v value, entries []value) bool {
+	if len(entries) > MaxSiteIDs {
+		v.errorf("there are %d sites; list up to %d under sites, or %d with those that are retired", len(entries), MaxSites, MaxSiteIDs)
+		return false
+	}
+	for _, e := range entries {
+		p.site(e)
+	}
+	switch live, active := len(p.cluster.LiveSites()), len(p.cluster.ActiveSites()); {
+	case live < LeastSites || live > MaxSites:
+		v.errorf("there are %d sites; list from %d to %d under sites, besides any that are retired", live, LeastSites, MaxSites)
+	case active < LeastSites:
+		v.errorf("only %d sites would be active, and a stripe needs %d; add a site before you drain one", active, LeastSites)
+	default:
+		return true
+	}
+	return false
+}

@@ -1,7 +1,7 @@
 // Package topology describes a cluster: its sites, racks, processes, links and prices.
 //
-// A Cluster is immutable once parsed. Sites are numbered in the order of the cluster file and
-// never reordered. A node's id follows from its name, so adding nodes renumbers nothing.
+// A Cluster is immutable once parsed. Sites are numbered in the order of the cluster file. That list only grows at its
+// end, and keeps the sites that have retired. A node's id follows from its name, so adding nodes renumbers nothing.
 //
 // The cluster file is YAML, and deploy/cluster.yaml shows every setting. Names and addresses
 // may hold ranges, as in node{001..300}; the ranges of one entry advance together. Every error

@@ -150,8 +150,10 @@ func (c *Clock) read(ctx context.Context, g *topology.Process) (origin time.Time
 func (c *Clock) RoundTrip() (longest time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, took := range c.quickest {
-		longest = max(longest, took)
+	for _, site := range c.Cluster().Sites {
+		if site.State != topology.Retired {
+			longest = max(longest, c.quickest[site.ID])
+		}
 	}
 	return longest
 }

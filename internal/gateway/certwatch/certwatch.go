@@ -122,7 +122,7 @@ func (w Watch) notAfter(ctx context.Context, port *topology.Process) (time.Time,
 
 // Report adds what the sites have recorded to a status.
 func (w Watch) Report(ctx context.Context, s *report.Status) error {
-	for _, site := range w.Cluster().Sites {
+	for _, site := range w.Cluster().LiveSites() {
 		var ending []certificate
 		if err := w.Records.Read(ctx, key(site.ID), &ending); err != nil {
 			return err

@@ -82,7 +82,7 @@ func (r *Relay) spend(ctx context.Context, q *protocol.SpendRequest) error {
 }
 
 func (r *Relay) serveSpend(ctx context.Context, q *protocol.SpendRequest) (*wire.Empty, error) {
-	if int(q.To) >= len(r.links) {
+	if int(q.To) >= len(r.Cluster().Sites) {
 		return nil, errors.New("the cluster file has no such site")
 	}
 	if err := r.AwaitSettled(ctx); err != nil {

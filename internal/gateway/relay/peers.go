@@ -32,6 +32,7 @@ type peer struct {
 	view   placement.View
 	missed *[]string // of this site's gateways, if it has said
 	calls  int       // under way
+	forget context.CancelFunc
 }
 
 // Run watches the other gateways and the budgets until ctx ends.
@@ -46,11 +47,18 @@ func (r *Relay) Run(ctx context.Context) {
 		for _, site := range r.Cluster().Sites {
 			for _, g := range site.Gateways {
 				if g.Name != r.Name && r.peers[g.Name] == nil {
-					p := &peer{Process: g}
+					ctx, forget := context.WithCancel(ctx)
+					p := &peer{Process: g, forget: forget}
 					r.peers[g.Name] = p
 					wg.Go(func() { pace.Every(ctx, probeEvery, func() { r.probe(ctx, p) }) })
 					wg.Go(func() { pace.Every(ctx, probeEvery, func() { r.askMissed(ctx, p) }) })
 				}
+			}
+		}
+		for name, p := range r.peers {
+			if r.Cluster().Sites[p.Site].State == topology.Retired && p.calls == 0 { // a call ends by its peer's failing probes
+				p.forget()
+				delete(r.peers, name)
 			}
 		}
 		r.mu.Unlock()
@@ -156,7 +164,7 @@ func (r *Relay) refresh() map[topology.SiteID]placement.View {
 	}
 	r.earn(c, views)
 	sharers, r.hearing = max(sharers, 1), r.hear(c)
-	for to, l := range r.links {
+	for to, l := range r.links[:len(c.Sites)] {
 		l.spare.SetRate((c.Links[r.Site][to].Rate + sharers - 1) / sharers)
 		l.budget.SetRate(r.hearing.share(r.budget(topology.SiteID(to)), topology.SiteID(to)))
 	}
@@ -210,7 +218,7 @@ func (r *Relay) pick(site topology.SiteID, tried map[*peer]bool) (best *peer) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	gateways := r.Cluster().Sites[site].Gateways
-	for i, first := 0, r.random.IntN(len(gateways)); i < len(gateways); i++ {
+	for i, first := 0, r.random.IntN(max(len(gateways), 1)); i < len(gateways); i++ {
 		p := r.peers[gateways[(first+i)%len(gateways)].Name]
 		if p == nil || tried[p] || !r.Answers(p.Name) && (best != nil || len(tried) > 0) {
 			continue

@@ -92,7 +92,7 @@ func (s *server) health() error {
 		return errStranded
 	case !now.Connected:
 		return errCutOff
-	case unready != nil:
+	case unready != nil || !s.votes():
 		return errCatchingUp
 	case s.waited() > stuckAfter:
 		return errStuck
@@ -101,7 +101,7 @@ func (s *server) health() error {
 }
 
 // probed answers the clients' probes in etcd's terms. A ledger that cannot commit has no leader, and one that answers
-// nothing yet is a learner. An error of one that can commit is about tidying.
+// nothing yet, or has no vote yet, is a learner. An error of one that can commit is about tidying.
 type probed struct {
 	pb.UnimplementedMaintenanceServer
 	*server
@@ -118,7 +118,7 @@ func (p probed) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResp
 		access.SayNotArchiving(ctx)
 	}
 	_, unready := p.ledger.Local()
-	state := &pb.StatusResponse{Leader: 1, IsLearner: unready != nil}
+	state := &pb.StatusResponse{Leader: 1, IsLearner: unready != nil || !p.votes()}
 	if err := p.health(); err != nil {
 		state.Leader, state.Errors = 0, []string{err.Error()}
 	} else if err := p.ledger.Untidy(); err != nil {

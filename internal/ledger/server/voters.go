@@ -29,3 +29,7 @@ func (s *server) followVoters(ctx context.Context) error {
 	})
 	return nil
 }
+
+// votes says that the log has made this ledger a voter. Until then it must not count as up, or an operator
+// could remove the next one too, and leave the voters no majority.
+func (s *server) votes() bool { return slices.Contains(s.ledger.Status().Members.Voters, IDOf(s.Self)) }

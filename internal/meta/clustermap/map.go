@@ -49,7 +49,7 @@ type Map struct {
 	required func(context.Context) (lineage.Token, error)
 	latest   func() *topology.Cluster // nil if any name may lead
 
-	file   *topology.Cluster // as it was at the start; nil if nothing is required
+	file   func() *topology.Cluster // nil if nothing is required
 	refuse func(error)
 	take   func(topology.Edition) bool
 
@@ -81,6 +81,9 @@ func (m *Map) publish(s *Snapshot) {
 		return
 	}
 	if m.take != nil && !s.Edition.Same(m.Snapshot().Edition) && !m.take(s.Edition) {
+		return
+	}
+	if m.spoilt(m.checkVolumes(s)) { // only now, since they may lie in a site that the edition adds
 		return
 	}
 	m.mu.Lock()

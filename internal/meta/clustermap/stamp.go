@@ -25,7 +25,9 @@ func (s *Snapshot) Cluster() topology.ClusterID { return lineage.ClusterOf(s.id,
 
 // RequireStamp has the map publish nothing that the process's cluster file does not fit, and call refuse instead. It also
 // gives the stamp for a map that this process founds. It must come before Follow.
-func (m *Map) RequireStamp(c *topology.Cluster, refuse func(error)) { m.file, m.refuse = c, refuse }
+func (m *Map) RequireStamp(c func() *topology.Cluster, refuse func(error)) {
+	m.file, m.refuse = c, refuse
+}
 
 // admits checks the nodes' sites only at the start. Later the file may have changed, and it guards those itself.
 //
@@ -36,27 +38,36 @@ func (m *Map) admits(s *Snapshot) bool {
 		return true
 	}
 	last := m.Snapshot()
-	err := s.Stamp.Check(m.file)
+	err := s.Stamp.Agrees(m.file())
 	if err == nil && last.Revision == 0 {
-		err = s.checkSites(m.file)
+		err = s.checkSites(m.file())
 	}
 	if err != nil && last.revisions[stampKey] == 0 {
 		m.refuse(fmt.Errorf("the cluster map: %w", err))
 		return false
 	}
+	return !m.spoilt(err)
+}
+
+func (m *Map) checkVolumes(s *Snapshot) error {
+	last := m.Snapshot()
 	for id, v := range s.Volumes {
 		switch {
-		case err != nil || v == last.Volumes[id]:
-		case int(slices.Max(v.Sites)) >= len(m.file.Sites):
-			err = fmt.Errorf("volume %d has a site that the cluster has not", id)
+		case m.file == nil || v == last.Volumes[id]:
+		case int(slices.Max(v.Sites)) >= len(m.file().Sites):
+			return fmt.Errorf("volume %d has a site that the cluster has not", id)
 		case v.Doubled(): // repair would gather its fragments on one disk, and then drop them from the others
-			err = fmt.Errorf("volume %d gives one node two positions", id)
+			return fmt.Errorf("volume %d gives one node two positions", id)
 		}
 	}
-	if err != nil {
-		m.log.Error("the cluster map is spoilt, and is not followed", "error", err)
+	return nil
+}
+
+func (m *Map) spoilt(flaw error) bool {
+	if flaw != nil {
+		m.log.Error("the cluster map is spoilt, and is not followed", "error", flaw)
 	}
-	return err == nil
+	return flaw != nil
 }
 
 // checkSites refuses a file that has a node in another site than its slots.
@@ -78,7 +89,7 @@ func (m *Map) stamping(from *Snapshot) ([]clientv3.Cmp, []clientv3.Op) {
 	if m.file == nil || from.revisions[stampKey] != 0 {
 		return nil, nil
 	}
-	stamp := stampRecord{m.file.Stamp(), cmp.Or(from.Cluster(), topology.NewClusterID())}
+	stamp := stampRecord{m.file().Stamp(), cmp.Or(from.Cluster(), topology.NewClusterID())}
 	return []clientv3.Cmp{unchanged(stampKey, 0)}, []clientv3.Op{put(stampKey, stamp)}
 }
 
@@ -92,7 +103,7 @@ func CheckStamp(ctx context.Context, etcd *clientv3.Client, c *topology.Cluster)
 	}
 	var stamp topology.Stamp
 	err = format.Decode(got.Kvs[0].Value, &stamp)
-	return errors.Join(err, stamp.Check(c))
+	return errors.Join(err, stamp.Agrees(c))
 }
 
 // Cluster is the id in the latest snapshot.

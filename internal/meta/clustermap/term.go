@@ -65,7 +65,7 @@ func (m *Map) Unled(ctx context.Context, c *topology.Cluster) (unled []topology.
 	for _, kv := range got.Kvs {
 		led[string(kv.Key)] = true
 	}
-	for _, site := range c.Sites {
+	for _, site := range c.LiveSites() {
 		if !led[fmt.Sprint(leaderKeys, site.ID)] {
 			unled = append(unled, site.ID)
 		}

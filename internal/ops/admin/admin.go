@@ -57,8 +57,8 @@ func OpenAs(keys pki.Folder, role topology.Role) (*Client, error) {
 	if c.identity, err = pki.Load(keys, string(role)); err != nil {
 		return nil, err
 	}
-	for _, site := range c.Cluster().Sites {
-		c.clients = append(c.clients, wire.NewClient(c.Cluster, site.ID, c.identity))
+	for site := range topology.SiteID(topology.MaxSiteIDs) { // a later edition may have more
+		c.clients = append(c.clients, wire.NewClient(c.Cluster, site, c.identity))
 	}
 	return c, nil
 }
@@ -162,7 +162,7 @@ func (c *Client) NodeState(ctx context.Context, node string) (*protocol.NodeStat
 
 // withMap runs an idempotent f from each site in turn until it works, since one may be cut off.
 func (c *Client) withMap(ctx context.Context, f func(topology.SiteID, *clientv3.Client) error) (err error) {
-	for _, site := range c.Cluster().Sites {
+	for _, site := range c.Cluster().LiveSites() {
 		var etcd *clientv3.Client
 		if etcd, err = c.dial(c.Cluster().Groups[0], site.ID); err != nil {
 			return err

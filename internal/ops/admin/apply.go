@@ -182,7 +182,7 @@ func (c *Client) running(ctx context.Context, was, is *topology.Cluster) []strin
 	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
 }
 
-func (c *Client) most(sites int) bool { return 2*sites > len(c.Cluster().Sites) }
+func (c *Client) most(sites int) bool { return 2*sites > len(c.Cluster().LiveSites()) }
 
 // loadMap also takes the map's edition, if that is later.
 func (c *Client) loadMap(ctx context.Context) (seen *clustermap.Snapshot, _ error) {

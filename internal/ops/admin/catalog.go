@@ -21,11 +21,11 @@ import (
 // WithCatalog runs f, which must be safe to repeat, from each site in turn until the catalog answers.
 func (c *Client) WithCatalog(f func(*catalog.Catalog) error) (err error) {
 	had := c.Cluster()
-	for _, site := range had.Sites {
+	for i, site := range had.LiveSites() {
 		err = c.catalogFrom(site.ID, f)
 		if !errors.Is(err, catalog.ErrUnavailable) && !errors.Is(err, catalog.ErrUnknown) {
 			return err
-		} else if site != had.Sites[0] {
+		} else if i > 0 {
 			continue
 		}
 		if latest, _ := c.askAround(context.Background()); latest != nil && latest != had { // the members may have been replaced

@@ -28,7 +28,7 @@ func (c *Client) LogCommand(ctx context.Context, e logbook.Entry) error {
 	for _, text := range []*string{&e.Who, &e.Op, &e.Result} {
 		*text = strings.ToValidUTF8(*text, "\uFFFD") // or gateways would refuse the call
 	}
-	sites := c.Cluster().Sites
+	sites := c.Cluster().LiveSites()
 	answers := make(chan error, len(sites))
 	for _, site := range sites {
 		go func() {

@@ -13,7 +13,7 @@ import (
 
 // sites gives the site with this name, or all for an empty one.
 func (c *Client) sites(name string) (ids []topology.SiteID, _ error) {
-	for _, s := range c.Cluster().Sites {
+	for _, s := range c.Cluster().LiveSites() {
 		if name == "" || name == s.Name {
 			ids = append(ids, s.ID)
 		}

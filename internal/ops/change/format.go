@@ -12,7 +12,7 @@ import (
 // would shut them out. A dead node has no say, since a large cluster always has one, and its data is rebuilt anyway.
 func NotReadyFor(format release.Format, c *topology.Cluster, s *report.Status) (names []string) {
 	for _, p := range c.Processes() {
-		site := s.Sites[p.Site]
+		site := s.Site(c.Sites[p.Site].Name)
 		dead := slices.ContainsFunc(site.Nodes, func(n report.Node) bool { return n.Name == p.Name && n.Gone() })
 		said := runs(site, p.Name)
 		// A healer with an earlier topology may not have heard of the process.

@@ -66,7 +66,8 @@ func TestEveryFigureIsExportedAndPassesLint(t *testing.T) {
 	}}
 	p := gateway()
 	p.Cluster("t", func() monitor.Sample { return sample })
-	p.Links([]*topology.Site{{Name: "a"}, {ID: 1, Name: "b"}}, 0, func(topology.SiteID) (int64, int64) { return 3, 4 })
+	two := &topology.Cluster{Sites: []*topology.Site{{Name: "a"}, {ID: 1, Name: "b"}}}
+	p.Links(func() *topology.Cluster { return two }, 0, func(topology.SiteID) (int64, int64) { return 3, 4 })
 	p.S3()("GetObject", 206, 3*time.Millisecond)
 	page := get(p, "/metrics").Body.String()
 	wantLines(t, page,

@@ -112,21 +112,18 @@ func (p *Process) Unlogged(entries func() int64) {
 
 // Links exports what a gateway has sent to each other site. The status has the sums for each site,
 // but those fall when one gateway restarts, which Prometheus would take for a burst.
-func (p *Process) Links(sites []*topology.Site, from topology.SiteID, sent func(to topology.SiteID) (foreground, repair int64)) {
-	for _, to := range sites {
-		if to.ID == from {
-			continue
+func (p *Process) Links(cluster func() *topology.Cluster, from topology.SiteID, sent func(to topology.SiteID) (foreground, repair int64)) {
+	desc := prometheus.NewDesc("regrow_link_bytes_total", "Bytes sent from one site to another.",
+		[]string{"to", "class"}, prometheus.Labels{"from": cluster().Sites[from].Name})
+	p.own.MustRegister(prometheus.CollectorFunc(func(out chan<- prometheus.Metric) {
+		for _, to := range cluster().LiveSites() {
+			if to.ID != from {
+				foreground, repair := sent(to.ID)
+				out <- prometheus.MustNewConstMetric(desc, prometheus.CounterValue, float64(foreground), to.Name, "foreground")
+				out <- prometheus.MustNewConstMetric(desc, prometheus.CounterValue, float64(repair), to.Name, "repair")
+			}
 		}
-		for class, bytes := range map[string]func() float64{
-			"foreground": func() float64 { n, _ := sent(to.ID); return float64(n) },
-			"repair":     func() float64 { _, n := sent(to.ID); return float64(n) },
-		} {
-			p.own.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
-				Name: "regrow_link_bytes_total", Help: "Bytes sent from one site to another.",
-				ConstLabels: prometheus.Labels{"from": sites[from].Name, "to": to.Name, "class": class},
-			}, bytes))
-		}
-	}
+	}))
 }
 
 // Handler serves the metrics port.

@@ -112,7 +112,7 @@ func (s Sample) next(status *report.Status, at time.Time) Sample {
 	next.Remaining = append(next.Remaining, status.Repair.RemainingBytes)
 	next.Paces = make([]Pace, len(status.Sites))
 	for i, site := range status.Sites {
-		if s.Status != nil && i < len(s.Status.Sites) {
+		if s.Status != nil && i < len(s.Status.Sites) && s.Status.Sites[i].Name == site.Name {
 			next.Paces[i] = s.Paces[i].next(s.Status.Sites[i], site, at.Sub(s.At).Seconds())
 		}
 	}

@@ -195,7 +195,7 @@ func countIn(nodes []*topology.Process, site topology.SiteID) int {
 // Fits refuses a cluster file that is not the one with which the nodes' disks were stamped.
 func (c Census) Fits(cluster *topology.Cluster) error {
 	for stamp, n := range c.stamps {
-		if stamp != cluster.Stamp().Digest() {
+		if !cluster.Stamp().Had(stamp) {
 			return fmt.Errorf("%w: its sites or etcd groups are not those of %s; use the file that the nodes have", topology.ErrStamp, n.Name)
 		}
 	}

@@ -64,7 +64,14 @@ func formatLinks(w io.Writer, c *topology.Cluster) {
 }
 
 func formatSite(w io.Writer, s *topology.Site) {
-	fmt.Fprintf(w, "  - name: %s\n    proxy: %q\n    gateways:\n", s.Name, s.Proxy)
+	fmt.Fprintf(w, "  - name: %s\n    proxy: %q\n", s.Name, s.Proxy)
+	if s.State != topology.Active {
+		fmt.Fprintf(w, "    state: %v\n", s.State)
+	}
+	if s.State == topology.Retired {
+		return
+	}
+	fmt.Fprintln(w, "    gateways:")
 	for _, p := range s.Gateways {
 		fmt.Fprintf(w, "      - {%s}\n", formatProcess(p))
 	}

@@ -58,6 +58,9 @@ func (l *Lab) AddNodes(ctx context.Context, siteName, rack string, count int) ([
 		if err != nil {
 			return err
 		}
+		if site.State != topology.Active {
+			return fmt.Errorf("site %s is %v, and takes no new nodes", site.Name, site.State)
+		}
 		for racks, n := racksOf(site), 1; rack == ""; n++ {
 			if !slices.Contains(racks, rackName(site, n)) {
 				rack = rackName(site, n)

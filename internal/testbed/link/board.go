@@ -23,11 +23,31 @@ type Board struct {
 	shared *boardLayout
 }
 
+// firstSites is how many sites a board of 0.1 has room for. Any more come after its end, so that such a file only grows.
+const firstSites = 6
+
 type boardLayout struct {
 	version  atomic.Int64
-	isolated [topology.MaxSites]atomic.Bool
-	links    [topology.MaxSites][topology.MaxSites]linkState
+	isolated [firstSites]atomic.Bool
+	links    [firstSites][firstSites]linkState
 	delays   [1 << 16]atomic.Int64 // by port; all of a lab's processes share one host
+
+	moreIsolated [topology.MaxSiteIDs]atomic.Bool
+	moreLinks    [topology.MaxSiteIDs][topology.MaxSiteIDs]linkState
+}
+
+func (b *Board) isolated(site topology.SiteID) *atomic.Bool {
+	if site < firstSites {
+		return &b.shared.isolated[site]
+	}
+	return &b.shared.moreIsolated[site]
+}
+
+func (b *Board) link(from, to topology.SiteID) *linkState {
+	if max(from, to) < firstSites {
+		return &b.shared.links[from][to]
+	}
+	return &b.shared.moreLinks[from][to]
 }
 
 type linkState struct {
@@ -70,12 +90,12 @@ func (b *Board) Close() error { return syscall.Munmap(b.memory) }
 
 // Carried says how many bytes have crossed a link, and how many of those were etcd's.
 func (b *Board) Carried(from, to topology.SiteID) (bytes, metaBytes int64) {
-	l := &b.shared.links[from][to]
+	l := b.link(from, to)
 	return l.bytes.Load(), l.metaBytes.Load()
 }
 
 func (b *Board) count(from, to topology.SiteID, n int, isMeta bool) {
-	l := &b.shared.links[from][to]
+	l := b.link(from, to)
 	l.bytes.Add(int64(n))
 	if isMeta {
 		l.metaBytes.Add(int64(n))
@@ -83,24 +103,23 @@ func (b *Board) count(from, to topology.SiteID, n int, isMeta bool) {
 }
 
 // Isolate cuts a site off from all others.
-func (b *Board) Isolate(site topology.SiteID) { b.shared.isolated[site].Store(true) }
+func (b *Board) Isolate(site topology.SiteID) { b.isolated(site).Store(true) }
 
 // Rejoin undoes Isolate, and every SetCut to or from the site. Other isolated sites stay out of its reach.
 func (b *Board) Rejoin(site topology.SiteID) {
-	for other := range topology.SiteID(topology.MaxSites) {
+	for other := range topology.SiteID(topology.MaxSiteIDs) {
 		b.SetCut(site, other, false)
 		b.SetCut(other, site, false)
 	}
-	b.shared.isolated[site].Store(false)
+	b.isolated(site).Store(false)
 }
 
 // SetCut cuts or mends one direction of one link.
-func (b *Board) SetCut(from, to topology.SiteID, cut bool) { b.shared.links[from][to].cut.Store(cut) }
+func (b *Board) SetCut(from, to topology.SiteID, cut bool) { b.link(from, to).cut.Store(cut) }
 
 // IsCut reports whether bytes from one site to another are being held back, for either reason.
 func (b *Board) IsCut(from, to topology.SiteID) bool {
-	s := b.shared
-	return from != to && (s.isolated[from].Load() || s.isolated[to].Load() || s.links[from][to].cut.Load())
+	return from != to && (b.isolated(from).Load() || b.isolated(to).Load() || b.link(from, to).cut.Load())
 }
 
 // SetDelay delays each request to an address of the lab, or ends that if d is 0.
@@ -113,7 +132,7 @@ func (b *Board) delay(addr string) *atomic.Int64 {
 
 // EndFaults mends every link and ends every delay. The counters stay.
 func (b *Board) EndFaults() {
-	for site := range topology.SiteID(topology.MaxSites) {
+	for site := range topology.SiteID(topology.MaxSiteIDs) {
 		b.Rejoin(site)
 	}
 	for port := range b.shared.delays {

@@ -44,7 +44,7 @@ type Proxy struct {
 	RTT     time.Duration
 	Log     *slog.Logger
 
-	shapers [topology.MaxSites][topology.MaxSites]shaper
+	shapers [topology.MaxSiteIDs][topology.MaxSiteIDs]shaper
 }
 
 // Serve carries the connections that one site opens, until ctx ends. It returns once they are all closed.

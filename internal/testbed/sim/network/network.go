@@ -50,13 +50,20 @@ func New(links [][]topology.Link, roundTrip time.Duration) *Network {
 		delay: roundTrip / 2, isolated: map[topology.SiteID]bool{}, mended: make(chan struct{}),
 		listeners: map[string]*listener{}, slowed: map[string]time.Duration{},
 	}
+	n.Extend(links)
+	return n
+}
+
+// Extend adds the links that the network lacks.
+func (n *Network) Extend(links [][]topology.Link) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.links = append(n.links, make([][]*link, len(links)-len(n.links))...)
 	for from, row := range links {
-		n.links = append(n.links, nil)
-		for to, l := range row {
-			n.links[from] = append(n.links[from], &link{from: topology.SiteID(from), to: topology.SiteID(to), rate: l.Rate})
+		for to := len(n.links[from]); to < len(row); to++ {
+			n.links[from] = append(n.links[from], &link{from: topology.SiteID(from), to: topology.SiteID(to), rate: row[to].Rate})
 		}
 	}
-	return n
 }
 
 // Delay is how long a byte travels from one site to another.

@@ -1,0 +1,23 @@
+package sim
+
+import (
+	"errors"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/testbed/lab"
+)
+
+// AddSite adds a site like the first active one, and starts it.
+func (c *Cluster) AddSite(name string) error {
+	if err := lab.AppendSite(c.file, name); err != nil {
+		return err
+	}
+	c.Network.Extend(c.file.Links)
+	return errors.Join(c.publish(), c.Start(name))
+}
+
+// SetSiteState begins or ends a site's drain, with no review.
+func (c *Cluster) SetSiteState(name string, state topology.SiteState) error {
+	c.file.Site(name).State = state
+	return c.publish()
+}
