@@ -122,10 +122,16 @@ func printReview(w io.Writer, r *admin.Reviewed) {
 	if r.MovedBytes > 0 {
 		fmt.Fprintf(w, "About %s will move to the new room, inside the sites.\n", units.Bytes(r.MovedBytes))
 	}
+	if r.ShiftedBytes > 0 {
+		fmt.Fprintf(w, "About %s will move to other sites, with %s over the links.\n", units.Bytes(r.ShiftedBytes), units.Bytes(r.CrossSiteBytes))
+	}
+	if r.Seconds > 0 {
+		fmt.Fprintf(w, "Within the links' budgets, that takes at least %s.\n", units.Seconds(r.Seconds))
+	}
 	if r.RebuiltBytes > 0 {
 		fmt.Fprintf(w, "About %s must be rebuilt, with %s between sites.\n", units.Bytes(r.RebuiltBytes), units.Bytes(r.CrossSiteBytes))
 	}
-	if r.MovedBytes+r.RebuiltBytes > 0 {
+	if r.MovedBytes+r.ShiftedBytes+r.RebuiltBytes > 0 {
 		fmt.Fprintf(w, "That traffic costs %s.\n", units.Dollars(r.Dollars))
 	}
 	if was, is := units.Dollars(r.YearlyCostWas), units.Dollars(r.YearlyCostIs); was != is {

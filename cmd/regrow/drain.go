@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -10,8 +11,10 @@ import (
 )
 
 type drainCmd struct {
-	Names  []string `arg:"" name:"node|rack" help:"Nodes, or racks as SITE/RACK."`
-	Cancel bool     `help:"Stop draining, and use the nodes again."`
+	Names  []string `arg:"" name:"node|rack|site" help:"Nodes, racks as SITE/RACK, or one site."`
+	Cancel bool     `help:"Stop draining, and use the nodes or the site again."`
+	DryRun bool     `help:"For a site: only show what it would move, and what that would cost."`
+	NoWait bool     `help:"For a site: begin the drain, and return."`
 	// Force moves what it can off a node. It is off because such a drain may never end. Use it for a failing disk in a site that is
 	// short of nodes or room. There is no gain to measure. See journal/bug-drain-too-few-nodes.md.
 	Force bool `help:"Drain even if the site has too few nodes or too little room for that to end, as for a failing disk."`
@@ -21,13 +24,23 @@ type drainCmd struct {
 func (*drainCmd) Help() string {
 	return "The node's slots are copied to others in its site, behind any repair. It is refused if the site could not do without the node. Once `regrow status --detail` " +
 		"shows it as drained, take it out of the cluster file, `regrow apply` that, and stop it.\n\n" +
-		example("regrow drain a-node007 --cluster cluster.yaml", "regrow drain a/rack3")
+		"A site's share of each volume moves to another site. The command shows the price, waits for that, and retires the site. " +
+		"It can be broken off and run again. In a lab it also moves the site's etcd members and ledgers. Run it where pki/authority is kept.\n\n" +
+		example("regrow drain a-node007 --cluster cluster.yaml", "regrow drain a/rack3", "regrow drain a --dir /tmp/lab")
 }
 
 func (c *drainCmd) Run(ctx context.Context) error {
 	cluster, err := admin.Open(c.keys())
 	if err != nil {
 		return err
+	}
+	defer cluster.Close()
+	if site, err := cluster.SiteNamed(ctx, c.Names[0]); err != nil {
+		return err
+	} else if site != nil && len(c.Names) == 1 {
+		return c.drainSite(ctx, cluster, site)
+	} else if c.DryRun {
+		return errors.New("--dry-run is for one site; the drain of nodes costs nothing between sites, and --cancel ends it")
 	}
 	var result admin.Drained
 	if c.Cancel {

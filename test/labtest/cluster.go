@@ -83,8 +83,7 @@ func newCluster(t *testing.T) *Cluster {
 	return &Cluster{t: t, Dir: dir}
 }
 
-// connect makes the clients and their bucket.
-func (c *Cluster) connect() {
+func (c *Cluster) makeClients() {
 	f := c.File()
 	creds := load.Credentials{AccessKey: f.AccessKey, SecretKey: f.SecretKey, Region: f.Region}
 	for _, g := range f.Gateways {
@@ -97,6 +96,11 @@ func (c *Cluster) connect() {
 			c.Sites = append(c.Sites, g.Site)
 		}
 	}
+}
+
+// connect makes the clients and their bucket.
+func (c *Cluster) connect() {
+	c.makeClients()
 	// A gateway would store a verdict on the bucket, and tests begin with nodes that hold nothing.
 	operator, err := c.Admin()
 	c.Must(err)

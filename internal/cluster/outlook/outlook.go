@@ -35,14 +35,14 @@ type Outlook struct {
 	Nodes map[topology.NodeID]report.Node // of the sites that report
 
 	readdressed map[string]bool
-	oldMembers  map[string]bool
+	behind      map[string]bool // it runs an earlier topology
 	away        map[string]bool
 	serves      [topology.MaxSiteIDs]bool
 }
 
 // New sorts the facts.
 func New(f Facts) *Outlook {
-	o := &Outlook{Facts: f, Nodes: map[topology.NodeID]report.Node{}, readdressed: map[string]bool{}, oldMembers: map[string]bool{}, away: map[string]bool{}}
+	o := &Outlook{Facts: f, Nodes: map[topology.NodeID]report.Node{}, readdressed: map[string]bool{}, behind: map[string]bool{}, away: map[string]bool{}}
 	for _, site := range f.Status.Sites {
 		for _, n := range site.Nodes {
 			o.Nodes[topology.NodeIDOf(n.Name)] = n
@@ -51,7 +51,7 @@ func New(f Facts) *Outlook {
 			pending := strings.Split(group.Restart, ", ")
 			waits := slices.Contains(pending, "addr") || slices.Contains(pending, "proxy")
 			for _, name := range group.Names {
-				o.readdressed[name], o.oldMembers[name] = waits, slices.Contains(pending, "members") || slices.Contains(pending, "ledgers")
+				o.readdressed[name], o.behind[name] = waits, group.Topology != 0 && topology.Version(group.Topology) < f.Cluster.Edition.Version
 			}
 		}
 	}
@@ -136,10 +136,10 @@ func (o *Outlook) Votes(g *topology.Group, member *topology.Process) bool {
 	return reports && now.Has(member.Name) && o.Stays(member.Name)
 }
 
-// KnowsOldMembers names the processes that have started before some members of etcd, or some ledgers, were replaced, and cannot use the new ones.
-func (o *Outlook) KnowsOldMembers() (names []string) {
-	for _, p := range o.Cluster.Processes() {
-		if p.Role != topology.Node && o.oldMembers[p.Name] { // a node has no such client, whatever it says
+// LedgersBehind names the ledgers that are known to run an earlier topology.
+func (o *Outlook) LedgersBehind() (names []string) {
+	for _, p := range o.Cluster.Ledgers.Members {
+		if o.behind[p.Name] {
 			names = append(names, p.Name)
 		}
 	}

@@ -17,7 +17,9 @@ type Part struct {
 
 // Part finds a site, a node or a rack. A rack needs its SITE/ in front only if another site has one of that name.
 func (c *Cluster) Part(name string) (Part, error) {
-	if s := c.Site(name); s != nil {
+	if s := c.Site(name); s != nil && s.State == Retired {
+		return Part{}, fmt.Errorf("site %s is retired", name)
+	} else if s != nil {
 		return Part{name, s, s.Nodes, true}, nil
 	}
 	if p := c.Process(name); p != nil && p.Role == Node {

@@ -69,3 +69,8 @@ func (p *parser) sites(v value, entries []value) bool {
 	}
 	return false
 }
+
+// MembersIn gives a site's etcd members and ledgers.
+func (c *Cluster) MembersIn(site SiteID) []*Process {
+	return slices.DeleteFunc(c.Processes(), func(p *Process) bool { return p.Site != site || p.Role != Meta && p.Role != Ledger })
+}

@@ -93,6 +93,10 @@ func (c *Client) Review(ctx context.Context, ch Change) (*Reviewed, error) {
 	if err != nil {
 		return nil, err
 	}
+	return c.review(ctx, ch, next)
+}
+
+func (c *Client) review(ctx context.Context, ch Change, next *topology.Cluster) (*Reviewed, error) {
 	if _, err := c.Fetch(ctx); err != nil {
 		return nil, err
 	}
@@ -111,6 +115,7 @@ func (c *Client) Review(ctx context.Context, ch Change) (*Reviewed, error) {
 		return nil, fmt.Errorf("%w. If the map cannot come back without this change, use --offline", unread)
 	case !ch.Offline:
 		r.seen, p.Volumes, p.Draining = seen, seen.Volumes, seen.Draining
+		p.Budget = func(from, to topology.SiteID) int64 { return seen.Budget(next, clustermap.Link{From: from, To: to}) }
 	case unread == nil && !r.onlyServers:
 		return nil, errors.New("the cluster map can be read; leave out --offline")
 	case !c.most(c.Trade(ctx)):

@@ -67,7 +67,7 @@ func (c *Client) nodesOf(ctx context.Context, names []string) (ids []topology.No
 			return nil, nil, err
 		}
 		if part.WholeSite {
-			return nil, nil, fmt.Errorf("slots never leave their site, so %s cannot be drained; name nodes or racks, or see `regrow maintenance`", name)
+			return nil, nil, fmt.Errorf("%s is a site; drain it by itself, with `regrow drain %[1]s`", name)
 		}
 		for _, n := range part.Nodes {
 			if !slices.Contains(ids, n.ID) {

@@ -40,6 +40,8 @@ type Proposal struct {
 	Draining map[topology.NodeID]bool
 	Away     []topology.Part // of Was, in maintenance
 	Status   report.Status   // with detail; empty if no gateway answers
+
+	Budget func(from, to topology.SiteID) int64 // of a link, in bytes a second; nil if the map cannot be read
 }
 
 // Review is the verdict. Bytes and dollars are estimates, which take each of a site's slots to be as large as the next.
@@ -50,7 +52,9 @@ type Review struct {
 
 	MovedBytes     float64 `json:"moved_bytes"`      // inside their sites, to even out the nodes
 	RebuiltBytes   float64 `json:"rebuilt_bytes"`    // of abandoned nodes
-	CrossSiteBytes float64 `json:"cross_site_bytes"` // to rebuild those
+	ShiftedBytes   float64 `json:"shifted_bytes"`    // into new sites, or out of draining ones
+	CrossSiteBytes float64 `json:"cross_site_bytes"` // to rebuild and to shift those
+	Seconds        float64 `json:"least_seconds"`    // that the links' budgets need for what is shifted; zero if they have no cap
 	Dollars        float64 `json:"dollars"`          // for all that traffic
 
 	// As `regrow plan` forecasts it, or zero if it cannot.
@@ -87,6 +91,9 @@ func (p Proposal) Review() Review {
 	if r.checkFixed(); len(r.Refusals) > 0 {
 		return r.Review
 	}
+	if r.checkSites(); len(r.Refusals) > 0 {
+		return r.Review
+	}
 	r.takeStock()
 	r.checkReleases()
 	r.checkNames()
@@ -98,12 +105,13 @@ func (p Proposal) Review() Review {
 	r.checkRacks()
 	r.checkWindows()
 	r.checkGroups()
-	for _, site := range p.Is.Sites {
+	for _, site := range p.staying() {
 		r.checkServers(p.Was.Sites[site.ID], site)
 		r.checkRoom(p.Was.Sites[site.ID], site)
 		r.priceMoves(p.Was.Sites[site.ID], site)
 	}
 	r.checkWrites()
+	r.priceSites()
 	r.priceRebuilding()
 	r.compareCodes()
 	return r.Review
@@ -125,6 +133,8 @@ func (r *reviewer) checkFixed() {
 			if !r.Migrating {
 				r.refuse("Ledgers need the catalog that is now in etcd. Run `regrow migrate`, which also applies the cluster file.")
 			}
+		case d.Setting == topology.SitesSetting:
+			r.refuse("Stored data knows the sites by their places in the list, which has %s. So %s.", d.Was, r.Was.Stamp().SitesRemedy(r.Is.Stamp().Sites))
 		case len(d.Of) == 0:
 			r.refuse("The cluster's %s cannot change, since stored data depends on it. Put back: %s.", d.Setting, d.Was)
 		case d.Setting == "number of members":
@@ -245,7 +255,7 @@ func (r *reviewer) checkTiming() {
 func (r *reviewer) checkProxies() {
 	var sites, out []string
 	var serves bool // or else there is nothing to lose, and this may be what it needs
-	for _, site := range r.Is.Sites {
+	for _, site := range r.staying() {
 		if site.Proxy != r.Was.Sites[site.ID].Proxy {
 			sites, serves = append(sites, site.Name), r.now.Serves(site.ID)
 		} else if !r.now.Serves(site.ID) {
@@ -375,30 +385,29 @@ func (r *reviewer) checkWindows() {
 	}
 }
 
-// checkGroups keeps a majority of each etcd group running, and known to its clients. Without the map, this may be the way to get one back.
+// checkGroups keeps a majority of each etcd group running. Without the map, this may be the way to get one back.
 func (r *reviewer) checkGroups() {
-	unaware := slices.DeleteFunc(r.now.KnowsOldMembers(), func(name string) bool { return r.Is.Process(name) == nil })
+	behind := slices.DeleteFunc(r.now.LedgersBehind(), func(name string) bool { return r.Is.Process(name) == nil })
 	for _, g := range r.Was.Quorums() {
 		seen, reports := r.now.Group(g)
-		stay, leave := 0, 0
+		stay, leave, ledgers := 0, 0, g.Name == topology.LedgersGroup
 		for _, m := range g.Members {
 			switch goes := r.Is.Process(m.Name) == nil; {
-			case goes && !slices.Contains(seen.Down, m.Name):
+			case goes && (ledgers || !slices.Contains(seen.Down, m.Name)): // only most of the old ledgers can give a new one its vote
 				leave++
 			case !goes && r.now.Votes(g, m):
 				stay++
 			}
 		}
 		switch {
-		case leave == 0 || !reports && r.Volumes == nil:
+		case leave == 0 || !reports && r.Volumes == nil && !ledgers:
 		case !reports:
 			r.refuse("Nobody reports which members of group %s are running. Start a gateway, and apply this then.", g.Name)
 		case 2*stay <= len(g.Members):
 			r.refuse("Only %d of the %d members of group %s would stay and are known to run. Replace fewer at a time. "+
-				"Before the next, start the new ones and restart the gateways and healers.", stay, len(g.Members), g.Name)
-		case len(unaware) > 0:
-			r.refuse("This takes a running member from group %s, and some processes cannot yet use those that were added earlier. Restart %s first.",
-				g.Name, report.Some(unaware))
+				"Before the next, start the new ones. One whose disk is lost can start on an empty folder, under its own name.", stay, len(g.Members), g.Name)
+		case ledgers && len(behind) > 0:
+			r.refuse("%s may still give the votes to earlier ledgers. Apply this once `regrow status` shows the latest topology there.", report.Some(behind))
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/control/edition"
 	"github.com/regrow-archive/regrow/internal/testbed/lab"
 )
 
@@ -20,4 +21,22 @@ func (c *Cluster) AddSite(name string) error {
 func (c *Cluster) SetSiteState(name string, state topology.SiteState) error {
 	c.file.Site(name).State = state
 	return c.publish()
+}
+
+// Settle is lab.Settle, for a topology that an operator has applied.
+func (c *Cluster) Settle() (err error) {
+	if c.file, err = edition.Read(c.PKI()); err != nil {
+		return err
+	}
+	c.enrol()
+	c.Network.Extend(c.file.Links)
+	var fresh []string
+	for name, p := range c.processes {
+		if c.file.Process(name) == nil {
+			p.kill()
+		} else if p.runs == 0 {
+			fresh = append(fresh, name)
+		}
+	}
+	return c.Start(fresh...)
 }
