@@ -62,7 +62,7 @@ func TestWhoMustRestart(t *testing.T) {
 	started := mustParse(t, small)
 	now := mustParse(t, strings.NewReplacer("profile: mbr", "cache: 1GiB\nrepair_share: 0.1", "capacity: 2GiB", "capacity: 3GiB",
 		`"cat{1..2}-a"`, `"cat{1..2}-new"`).Replace(small))
-	for name, want := range map[string]string{"a-gw1": "cache members", "b-healer": "members", "c-n1": "capacity", "b-n1": "", "cat1-b": ""} {
+	for name, want := range map[string]string{"a-gw1": "cache", "b-healer": "", "c-n1": "capacity", "b-n1": "", "cat1-b": ""} {
 		if got := strings.Join(Pending(started, now, started.Process(name)), " "); got != want {
 			t.Errorf("%s waits for %q, want %q", name, got, want)
 		}

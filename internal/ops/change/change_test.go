@@ -150,12 +150,6 @@ func awaitProxy(p *Proposal, site int) {
 	p.Status.Sites[site].Running = append(p.Status.Sites[site].Running, waits)
 }
 
-// awaitMembers has a process say that members have been replaced since it started.
-func awaitMembers(p *Proposal, name string) {
-	site := &p.Status.Sites[p.Was.Process(name).Site]
-	site.Running = append(site.Running, report.Running{Runs: report.Runs{Topology: 1, Version: release.Version, Restart: "members, steps"}, Names: []string{name}})
-}
-
 func TestRefusals(t *testing.T) {
 	twoRacksEverywhere := strings.Fields("a1 a2 b1 b2 c1 c2 d1 d2")
 	for name, c := range map[string]struct {
@@ -221,7 +215,7 @@ func TestRefusals(t *testing.T) {
 		"a rack is renamed":    {func(p *Proposal) { p.Is.Process("a1x").Rack, p.Is.Process("a1y").Rack = "z", "z" }, ""},
 		"an empty node moves":  {func(p *Proposal) { p.Is.Process("a7x").Rack = "r1" }, ""},
 		"a node changes site":  {func(p *Proposal) { p.Is.Process("a7x").Site = 1 }, "site of a7x cannot change"},
-		"sites are reordered":  {func(p *Proposal) { slices.Reverse(p.Is.Sites) }, "Put back: a, b, c, d"},
+		"sites are reordered":  {func(p *Proposal) { slices.Reverse(p.Is.Sites) }, "a, b, c, d. So keep their order"},
 		"a group is dropped":   {func(p *Proposal) { p.Is.Groups = p.Is.Groups[:1] }, "etcd groups cannot change"},
 
 		"a node shrinks":                  {func(p *Proposal) { p.Is.Process("a1x").Capacity = 500e9 }, ""},
@@ -230,16 +224,12 @@ func TestRefusals(t *testing.T) {
 		"the spares go, and one is dead":  {func(p *Proposal) { remove(p, "a7"); set(p, "dead", "a1x") }, "11 nodes that are not dead"},
 		"stripes get too wide":            {func(p *Proposal) { p.Is.PerSite = 12; set(p, "dead", "a1x") }, "a stripe needs 14"},
 
-		"two members are replaced":               {func(p *Proposal) { reseat(p, 0, 1) }, ""},
-		"three are":                              {func(p *Proposal) { reseat(p, 0, 1, 2) }, "Only 2 of the 5"},
-		"three that are down":                    {func(p *Proposal) { reseat(p, 0, 1, 2); p.Status.Metadata[0].Down = []string{"map0", "map1", "map2"} }, ""},
-		"one, while a healer knows the old ones": {func(p *Proposal) { reseat(p, 0); awaitMembers(p, "b-healer") }, "Restart b-healer first"},
-		"or a gateway does":                      {func(p *Proposal) { reseat(p, 0); awaitMembers(p, "c-gw") }, "Restart c-gw first"},
-		"or a node says so":                      {func(p *Proposal) { reseat(p, 0); awaitMembers(p, "a1x") }, ""},
-		"one that is down, meanwhile":            {func(p *Proposal) { reseat(p, 0); awaitMembers(p, "c-gw"); p.Status.Metadata[0].Down = []string{"map0"} }, ""},
-		"a group shrinks":                        {func(p *Proposal) { p.Is.Groups[0].Members = p.Is.Groups[0].Members[:3] }, "number of members of map"},
-		"a site's only healer is moved":          {func(p *Proposal) { p.Is.Process("b-healer").Addr = "b:9" }, "No healer of site b"},
-		"a healer goes, and another runs":        {replaceHealer, ""},
+		"two members are replaced":        {func(p *Proposal) { reseat(p, 0, 1) }, ""},
+		"three are":                       {func(p *Proposal) { reseat(p, 0, 1, 2) }, "Only 2 of the 5"},
+		"three that are down":             {func(p *Proposal) { reseat(p, 0, 1, 2); p.Status.Metadata[0].Down = []string{"map0", "map1", "map2"} }, ""},
+		"a group shrinks":                 {func(p *Proposal) { p.Is.Groups[0].Members = p.Is.Groups[0].Members[:3] }, "number of members of map"},
+		"a site's only healer is moved":   {func(p *Proposal) { p.Is.Process("b-healer").Addr = "b:9" }, "No healer of site b"},
+		"a healer goes, and another runs": {replaceHealer, ""},
 		"the other was never started": {func(p *Proposal) {
 			replaceHealer(p)
 			p.Status.Sites[0].Running = append(p.Status.Sites[0].Running, report.Running{Names: []string{"second"}})

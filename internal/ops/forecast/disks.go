@@ -42,8 +42,8 @@ func (m *model) peak() disktime.Load {
 	return l
 }
 
-// perDisk is what a site's mean disk has of the cluster's mean work, since every site gets the same.
-func (m *model) perDisk(s site) float64 { return float64(m.nodes()) / float64(len(m.sites)*s.nodes) }
+// perDisk is what a site's mean disk has of the cluster's mean work.
+func (m *model) perDisk(s site) float64 { return m.shareOf(s) * float64(m.nodes()) / float64(s.nodes) }
 
 // diskShare is how much of the disks' time a load takes while nothing is lost, in the site that has least.
 func (m *model) diskShare(c *code.Code, l disktime.Load) (share float64) {
@@ -66,7 +66,7 @@ func (m *model) fitsWithASiteOut(c *code.Code) (share float64, helpers int, err 
 	l, others := m.peak(), float64(len(m.sites)-1)
 	work := disktime.Work{}.Plus(1+float64(helpers)/others, l.Reading(c))
 	fewer := c.Shape()
-	fewer.Sites--
+	fewer.Sites = min(m.width, len(m.sites)-1)
 	if narrow, err := code.New(fewer); err == nil {
 		work = work.Plus((others+1)/others, l.Steady(narrow))
 	}
@@ -81,7 +81,7 @@ func (m *model) fitsWithASiteOut(c *code.Code) (share float64, helpers int, err 
 // and sends no more between sites: ten whole fragments in place of eleven halves.
 func (m *model) helpers(c *code.Code, plan *code.Plan, lost code.Set, to int) (bySite, inBurst []float64) {
 	of := func(plan *code.Plan) []float64 {
-		bySite := make([]float64, len(m.sites))
+		bySite := make([]float64, m.width)
 		for _, s := range plan.Sources {
 			bySite[s.Site] += float64(len(s.Helpers))
 		}

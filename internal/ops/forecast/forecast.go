@@ -154,20 +154,16 @@ const yardstick = "rs"
 
 // Make forecasts every profile that fits the cluster, and warns of those that do not.
 func Make(c *topology.Cluster) (*Forecast, error) {
-	if width := placement.FullWidth(c); len(c.Sites) > width {
-		return nil, fmt.Errorf("a stripe spans %d sites, and the forecast cannot yet spread stripes over %d; "+
-			"plan for %[1]d of them, with their share of the workload", width, len(c.Sites))
-	}
 	m := newModel(c)
 	f := &Forecast{
 		Cluster: m.describe(), RackNodes: m.rackNodes, StoredBytes: float64(m.load.StoredBytes),
 		Assumptions: m.assumptions, Shapes: m.shapes(), Words: m.words(), Peak: m.peak(), model: m, Catalog: sizeCatalog(c, m.load),
 		Ledgers:    sizeLedgers(c, m.load),
-		Placements: m.placements(c.Shape(len(c.Sites))),
+		Placements: m.placements(c.Shape(c.Width())),
 	}
 	var unfit []string
 	for _, name := range code.Profiles() {
-		p, err := m.profile(code.Shape{Profile: name, Sites: len(m.sites), PerSite: m.perSite})
+		p, err := m.profile(code.Shape{Profile: name, Sites: m.width, PerSite: m.perSite})
 		if err != nil {
 			unfit = append(unfit, fmt.Sprintf("Profile %s does not fit this cluster: %v.", name, err))
 			continue
@@ -247,9 +243,6 @@ func (f *Forecast) recommend() {
 
 // YearlyCost is the bill, in dollars, of the profile and shape that the cluster file names.
 func YearlyCost(c *topology.Cluster) (float64, error) {
-	if len(c.Sites) > placement.FullWidth(c) {
-		return 0, fmt.Errorf("the forecast cannot yet spread stripes over %d sites", len(c.Sites))
-	}
-	p, err := newModel(c).profile(c.Shape(len(c.Sites)))
+	p, err := newModel(c).profile(c.Shape(c.Width()))
 	return p.YearlyCost, err
 }

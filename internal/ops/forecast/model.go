@@ -32,7 +32,8 @@ type model struct {
 	perSite     int
 	extra       int
 	placement   topology.Placement
-	sites       []site
+	sites       []site // the active ones; see plannedSites
+	width       int    // how many of them a stripe lies in
 	links       [][]topology.Link
 	prices      code.Prices // dollars a gigabyte
 	repairShare float64
@@ -58,12 +59,22 @@ func (s site) meanRate() float64 { return s.diskRate / float64(s.nodes) }
 
 func newModel(c *topology.Cluster) *model {
 	m := &model{
-		name: c.Name, perSite: c.PerSite, extra: c.Extra, links: c.Links, repairShare: c.RepairShare, load: c.Workload, copiesUpTo: int64(c.CopiesUpTo),
+		name: c.Name, perSite: c.PerSite, extra: c.Extra, width: c.Width(), repairShare: c.RepairShare, load: c.Workload, copiesUpTo: int64(c.CopiesUpTo),
 		placement: c.Placement,
 	}
-	m.prices = code.NewPrices(len(c.Sites), func(from, to int) float64 { return c.Links[from][to].PricePerGB })
+	sites := plannedSites(c)
+	m.links = make([][]topology.Link, len(sites))
+	for i, from := range sites {
+		for _, to := range sites {
+			m.links[i] = append(m.links[i], c.Links[from.ID][to.ID])
+		}
+	}
+	m.prices = code.NewPrices(m.width, func(from, to int) float64 { return m.links[from][to].PricePerGB })
+	if len(sites) > m.width {
+		m.assume("Each stripe lies in %d of the %d sites, which hold shares by their sizes. Repairs are those of a stripe in the %[1]d smallest.", m.width, len(sites))
+	}
 	m.statePrices()
-	m.addSites(c.Sites, c.CacheBytes)
+	m.addSites(sites, c.CacheBytes)
 	m.completeLoad()
 	return m
 }
@@ -184,17 +195,9 @@ func (m *model) nodes() (n int) {
 	return n
 }
 
-// smallest is the site that fills first, since every site takes an equal share of each stripe.
+// smallest is the site that can least spare a rack.
 func (m *model) smallest() site {
 	return slices.MinFunc(m.sites, func(a, b site) int { return cmp.Compare(a.capacity, b.capacity) })
-}
-
-// rawCapacity leaves out what larger sites have beyond the smallest, which no stripe can use.
-func (m *model) rawCapacity() float64 { return m.smallest().capacity * float64(len(m.sites)) }
-
-// rawLimit is what clients may fill of that, beside the room that each site keeps to rebuild a rack.
-func (m *model) rawLimit() float64 {
-	return slices.MinFunc(m.sites, func(a, b site) int { return cmp.Compare(a.limit, b.limit) }).limit * float64(len(m.sites))
 }
 
 func (m *model) describe() string {

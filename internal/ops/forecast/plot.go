@@ -169,8 +169,8 @@ func (f *Forecast) bound(of failure) plotter.XYs {
 	var points plotter.XYs
 	for i := range steps + 1 {
 		overhead := lo + (hi-lo)*float64(i)/steps
-		data := float64(len(m.sites)*m.perSite) / overhead
-		least := m.perRebuilt(of, m.perSite, func(_, lost int) float64 { return code.Bound(len(m.sites), m.perSite, data, lost) })
+		data := float64(m.width*m.perSite) / overhead
+		least := m.perRebuilt(of, m.perSite, func(_, lost int) float64 { return code.Bound(m.width, m.perSite, data, lost) })
 		if least < math.Inf(1) { // otherwise no code stores that much
 			points = append(points, plotter.XY{X: overhead, Y: least})
 		}

@@ -43,7 +43,7 @@ func (m *model) profile(shape code.Shape) (Profile, error) {
 		TwoRacks:    m.scenario(c, r, twoRacks),
 		Random:      m.scenario(c, r, random),
 		// A write sends each other site its share, and that site makes its own parities.
-		WriteCrossSite: round(float64((len(m.sites)-1)*c.Share()*c.Parts()) / float64(c.DataParts())),
+		WriteCrossSite: round((float64(m.width) - m.atHome()) * float64(c.Share()*c.Parts()) / float64(c.DataParts())),
 		ReadCrossSite:  round(readCrossSite),
 		ClientShare:    m.diskShare(c, m.peak()),
 		SiteOut:        SiteOut{helpers, fits},
@@ -93,7 +93,9 @@ func (m *model) readCost(c *code.Code) (crossSite, perGB float64, err error) {
 	data := int(inStripe)
 	length, partSize := int(min(m.load.ReadSize, int64(data))), c.PartSize(data)
 	total := float64(length) * offsets * float64(len(m.sites))
-	for site := range m.sites {
+	crossSite = 1 - m.atHome()
+	perGB = crossSite * m.meanPrice()
+	for site := range m.width {
 		for i := range offsets {
 			for _, w := range c.Windows(partSize, (data-length)*(2*i+1)/(2*offsets), length) {
 				plan, err := c.PlanRead(w.First, w.Count, code.Situation{Site: site, Prices: m.prices})

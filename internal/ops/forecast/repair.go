@@ -103,8 +103,8 @@ func patterns(site code.Set, lost, links int) (all []code.Set) {
 
 // planRepair averages the plans for a count of losses in one site.
 func (m *model) planRepair(c *code.Code, to, lost int) (traffic, error) {
-	sets := patterns(c.SiteSet(to), lost, len(m.sites)-1)
-	t := traffic{optimum: c.Optimum(sets[0], m.prices), sent: make([]float64, len(m.sites))}
+	sets := patterns(c.SiteSet(to), lost, m.width-1)
+	t := traffic{optimum: c.Optimum(sets[0], m.prices), sent: make([]float64, m.width)}
 	t.helpers, t.inBurst = slices.Clone(t.sent), slices.Clone(t.sent)
 	share := 1 / float64(len(sets))
 	part := share / float64(c.Parts())
@@ -122,7 +122,7 @@ func (m *model) planRepair(c *code.Code, to, lost int) (traffic, error) {
 			}
 		}
 		helpers, inBurst := m.helpers(c, plan, set, to)
-		for site := range m.sites {
+		for site := range m.width {
 			t.helpers[site] += share * helpers[site]
 			t.inBurst[site] += share * inBurst[site]
 		}
@@ -134,7 +134,7 @@ func (m *model) planRepair(c *code.Code, to, lost int) (traffic, error) {
 type repairs [][]traffic
 
 func (m *model) planRepairs(c *code.Code) (_ repairs, err error) {
-	all := make(repairs, len(m.sites))
+	all := make(repairs, m.width)
 	for s := range all {
 		all[s] = make([]traffic, c.Width()+1)
 		for lost := 1; lost <= c.Width(); lost++ {
@@ -195,7 +195,7 @@ func (f failure) in(s site, width int) odds { return f.odds(width, min(f.dead, s
 
 // perRebuilt is the cost of one fragment rebuilt after f, averaged over the sites that it may strike.
 func (m *model) perRebuilt(f failure, width int, cost func(site, lost int) float64) float64 {
-	return meanOver(len(m.sites), func(s int) float64 {
+	return meanOver(m.width, func(s int) float64 {
 		return f.in(m.sites[s], width).perRebuilt(func(lost int) float64 { return cost(s, lost) })
 	})
 }
@@ -225,10 +225,10 @@ func (m *model) heal(c *code.Code, r repairs, f failure, load disktime.Load) (se
 			seconds, limitedBy = takes, by
 		}
 	}
-	for to, struck := range m.sites {
+	for to, struck := range m.sites[:m.width] {
 		o, deadShare := f.in(struck, c.Width()), min(1, float64(f.dead)/float64(struck.nodes))
-		rebuilt := m.rawBytes(c) / float64(len(m.sites)) * deadShare
-		for from, helper := range m.sites {
+		rebuilt := m.rawBytes(c) * m.shareOf(struck) * deadShare
+		for from, helper := range m.sites[:m.width] {
 			slowdown, read := rackSlowdown, o.perRebuilt(func(lost int) float64 { return r[to][lost].inBurst[from] })
 			if f.dead == 1 {
 				slowdown, read = nodeSlowdown, r[to][1].helpers[from]

@@ -23,7 +23,7 @@ func (m *model) shapes() (all []Profile) {
 		if slices.ContainsFunc(all, func(p Profile) bool { return p.Name == name }) {
 			continue
 		}
-		if p, err := m.profile(code.Shape{Profile: shaped, Sites: len(m.sites), PerSite: s[0], Extra: s[1]}); err == nil {
+		if p, err := m.profile(code.Shape{Profile: shaped, Sites: m.width, PerSite: s[0], Extra: s[1]}); err == nil {
 			p.Name = name
 			all = append(all, p)
 		}
@@ -41,7 +41,7 @@ type Words struct {
 // words forecasts each that the file's fragments_per_site and local_parities allow, if there is a choice.
 func (m *model) words() (all []Words) {
 	for word := range m.perSite {
-		c, err := code.New(code.Shape{Profile: shaped, Sites: len(m.sites), PerSite: m.perSite, Extra: m.extra, Word: word})
+		c, err := code.New(code.Shape{Profile: shaped, Sites: m.width, PerSite: m.perSite, Extra: m.extra, Word: word})
 		if err != nil {
 			continue
 		}
