@@ -1,20 +1,26 @@
 package sim
 
 import (
-	"errors"
-
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/control/edition"
 	"github.com/regrow-archive/regrow/internal/testbed/lab"
 )
 
-// AddSite adds a site like the first active one, and starts it.
+// AddSite is ListSite, and starts the site.
 func (c *Cluster) AddSite(name string) error {
+	if err := c.ListSite(name); err != nil {
+		return err
+	}
+	return c.Start(name)
+}
+
+// ListSite adds a site like the first active one to the topology.
+func (c *Cluster) ListSite(name string) error {
 	if err := lab.AppendSite(c.file, name); err != nil {
 		return err
 	}
 	c.Network.Extend(c.file.Links)
-	return errors.Join(c.publish(), c.Start(name))
+	return c.publish()
 }
 
 // SetSiteState begins or ends a site's drain, with no review.

@@ -64,14 +64,8 @@ func TestASiteJoinsWhileAnotherIsCutOff(t *testing.T) {
 
 func TestASiteThatNeverStartedIsTakenOutAgain(t *testing.T) {
 	labtest.Simulate(t, fixture.SmallSites, func(t *testing.T, c *labtest.Cluster) {
-		const entry = `  - {name: e, gateways: [{name: e-gw, addr: "e:1", s3: "e:2"}], healers: [{name: e-healer, addr: "e:3"}],
-     racks: [{name: r, nodes: [{name: "e{10..16}", addr: "e:{10..16}", capacity: 1GB}]}]}`
+		c.Must(c.Sim.ListSite("e"))
 		m := newMover(t, c)
-		c.Must(m.client.Insist(t.Context(), func() (*admin.Reviewed, error) {
-			return m.client.ReviewEdit(t.Context(), func(now *topology.Cluster) (string, error) {
-				return strings.Replace(now.Edition.File(), "\netcd:", "\n"+entry+"\netcd:", 1), nil
-			})
-		}))
 		m.set("e", topology.Draining)
 		m.set("e", topology.Retired)
 		c.Await("nothing is wrong", func(s *report.Status) bool { return whole("a b c d")(s) && len(s.Problems) == 0 })
