@@ -69,11 +69,12 @@ workload:
   # disk_access: 8ms       # what a seek costs; about 100us for solid-state disks
   # price_per_tb_month: 4  # dollars for a raw terabyte
 
-# The names and the order of sites cannot change later. Racks and processes may come and go.
+# List from 3 to 8 sites. A new one goes last, and a retired one keeps its entry. Racks and processes may come and go.
 # A process listens on its addr, and the others dial it there. Any process may also have
 # a metrics address, where Prometheus can scrape it.
 sites:
   - name: harbor
+    # state: draining        # and then retired; `regrow drain harbor` sets these
     # proxy: 10.1.0.1:3128   # if this site reaches the others through an HTTP CONNECT proxy
 
     # Gateways serve S3 and carry all data between sites. With two, losing one cuts nothing off.

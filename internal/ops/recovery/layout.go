@@ -44,12 +44,15 @@ func layOut(
 	slices.SortFunc(holdings, func(a, b census.Holding) int {
 		return cmp.Or(cmp.Compare(b.Stripes, a.Stripes), moved(a)-moved(b), cmp.Compare(a.Node.ID, b.Node.ID))
 	})
-	if v.Sites, err = sitesOf(c, nodes, coder, holdings); err != nil && was == nil {
+	all := sharesOf(holdings, coder.Width())
+	if v.Sites, err = sitesOf(c, nodes, coder, holdings, all); err != nil && was == nil {
 		return nil, held, err
 	} else if was != nil {
 		v.Full, v.Gaps = was.Full, was.Gaps
-		// Any healer can forge a record's sites, so they yield to what most of the volume's slots show.
-		if shown := positionsIn(v.Sites, coder.Width(), holdings); 2*shown <= len(v.Nodes) || shown <= positionsIn(was.Sites, coder.Width(), holdings) {
+		// A share may have moved since, and any healer can forge a record's sites. So they yield to what most of the volume's slots show.
+		shown, recorded := positionsIn(v.Sites, coder.Width(), holdings), positionsIn(was.Sites, coder.Width(), all.current(holdings, v.Sites))
+		retired := func(s *topology.Site) bool { return s.State == topology.Retired && was.Index(s.ID) >= 0 }
+		if (2*shown <= len(v.Nodes) || shown <= recorded) && (err != nil || !slices.ContainsFunc(c.Sites, retired)) {
 			v.Sites = was.Sites
 		}
 	}
@@ -109,25 +112,11 @@ func settled(v, was *volume.Volume) (s code.Set) {
 }
 
 // sitesOf finds the real site behind each of the code's. One that holds nothing gets the spare site in which its
-// slots are likeliest to turn up. A volume never changes its sites, so any other would have to rebuild them over the links.
-func sitesOf(c *topology.Cluster, nodes census.Census, coder *code.Code, holdings []census.Holding) ([]topology.SiteID, error) {
+// slots are likeliest to turn up. Any other would have to rebuild them over the links.
+func sitesOf(c *topology.Cluster, nodes census.Census, coder *code.Code, holdings []census.Holding, all shares) ([]topology.SiteID, error) {
 	found := make(map[int]topology.SiteID)
-	spare := slices.Clone(c.Sites)
-	// The claims that most nodes make come first. A disk of an earlier cluster may have any slot, and a node may lie.
-	type claim struct {
-		index int
-		site  topology.SiteID
-	}
-	claimOf := func(h census.Holding) claim { return claim{coder.Site(code.Position(h.Slot.Position)), h.Node.Site} }
-	votes := make(map[claim]map[topology.NodeID]bool)
-	for _, h := range holdings {
-		if votes[claimOf(h)] == nil {
-			votes[claimOf(h)] = make(map[topology.NodeID]bool)
-		}
-		votes[claimOf(h)][h.Node.ID] = true
-	}
-	byVotes := func(a, b census.Holding) int { return len(votes[claimOf(b)]) - len(votes[claimOf(a)]) }
-	for _, h := range slices.SortedStableFunc(slices.Values(holdings), byVotes) {
+	spare := c.LiveSites()
+	for _, h := range slices.SortedStableFunc(slices.Values(holdings), all.bestFirst) {
 		index, at := coder.Site(code.Position(h.Slot.Position)), slices.Index(spare, c.Sites[h.Node.Site])
 		if _, known := found[index]; !known && at >= 0 {
 			found[index], spare = h.Node.Site, slices.Delete(spare, at, at+1)
