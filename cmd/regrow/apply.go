@@ -126,7 +126,7 @@ func printReview(w io.Writer, r *admin.Reviewed) {
 		fmt.Fprintf(w, "About %s will move to other sites, with %s over the links.\n", units.Bytes(r.ShiftedBytes), units.Bytes(r.CrossSiteBytes))
 	}
 	if r.Seconds > 0 {
-		fmt.Fprintf(w, "Within the links' budgets, that takes at least %s.\n", units.Seconds(r.Seconds))
+		fmt.Fprintf(w, "Within the links' budgets, that takes at least %s.\n", units.Seconds(max(r.Seconds, 1)))
 	}
 	if r.RebuiltBytes > 0 {
 		fmt.Fprintf(w, "About %s must be rebuilt, with %s between sites.\n", units.Bytes(r.RebuiltBytes), units.Bytes(r.CrossSiteBytes))

@@ -138,8 +138,8 @@ func (h *leader) step(e core.Event) {
 
 // linkBudgets gives core.MapChanged's LinkBudget and Narrow.
 func linkBudgets(c *topology.Cluster, m *clustermap.Snapshot, to topology.SiteID) (sum int64, narrow map[topology.SiteID]int64) {
-	narrow, links := make(map[topology.SiteID]int64), len(c.Sites)-1
-	for _, from := range c.Sites {
+	narrow, links := make(map[topology.SiteID]int64), len(c.LiveSites())-1
+	for _, from := range c.LiveSites() {
 		if budget := m.Budget(c, clustermap.Link{From: from.ID, To: to}); from.ID != to && budget > 0 {
 			sum, narrow[from.ID] = sum+budget, budget
 		}

@@ -116,7 +116,7 @@ func (h *leader) warm(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, siteLimit)
 	defer cancel()
 	var wg sync.WaitGroup
-	for _, site := range h.Cluster().Sites {
+	for _, site := range h.Cluster().LiveSites() {
 		if site.ID != h.site {
 			contact := h.contacts.Order(site.Gateways)[0]
 			wg.Go(func() { protocol.Probe.Call(ctx, h.client, wire.Control, contact, new(wire.Empty)) })

@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
+	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/ops/admin"
 )
 
 // AppendSite gives a lab's topology one more site, with the processes, racks, disks and links of its first active one.
@@ -63,5 +66,27 @@ func (l *Lab) AddSite(ctx context.Context, name string, progress io.Writer) ([]P
 		return nil, err
 	}
 	info.Processes = slices.DeleteFunc(info.Processes, func(p Process) bool { return p.Site != name })
-	return info.Processes, l.awaitService(ctx, info, false, progress)
+	if err := l.awaitService(ctx, info, false, progress); err != nil {
+		return nil, err
+	}
+	return info.Processes, l.awaitReport(ctx, name)
+}
+
+// awaitReport waits until the status shows a site whole, which is what `regrow drain` goes by.
+func (l *Lab) awaitReport(ctx context.Context, name string) error {
+	client, err := admin.Open(l.PKI())
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, upTimeout)
+	defer cancel()
+	for pace.Sleep(ctx, 250*time.Millisecond) == nil {
+		if s, err := client.Status(ctx, false); err == nil {
+			if site := s.Site(name); site.Gateways > 0 && site.States["up"] == site.NodeCount {
+				return nil
+			}
+		}
+	}
+	return fmt.Errorf("site %s was added, but is not yet whole; `regrow status --dir %s` says why", name, l.Dir)
 }

@@ -68,6 +68,7 @@ func TestASiteThatNeverStartedIsTakenOutAgain(t *testing.T) {
 		m := newMover(t, c)
 		m.set("e", topology.Draining)
 		m.set("e", topology.Retired)
+		c.Lab("restart", c.Sites...)
 		c.Await("nothing is wrong", func(s *report.Status) bool { return whole("a b c d")(s) && len(s.Problems) == 0 })
 		c.Fill(1e5, fixture.SmallObjects)
 		c.Verify(c.Clients)
