@@ -117,7 +117,7 @@ type router struct {
 }
 
 func newRouter(ctx context.Context, group string, endpoints []*endpoint, log *slog.Logger) *router {
-	r := &router{group: group, ledgers: endpoints[0].ledger, endpoints: endpoints, log: log, led: time.Now()}
+	r := &router{group: group, ledgers: len(endpoints) == 0 || endpoints[0].ledger, endpoints: endpoints, log: log, led: time.Now()}
 	r.adopt = func(e *endpoint) {
 		ctx, drop := context.WithCancel(ctx)
 		e.drop = drop
@@ -318,6 +318,9 @@ func (r *router) pick(ctx context.Context, k kind) (*endpoint, context.Context, 
 }
 
 func (r *router) outage() error {
+	if len(r.endpoints) == 0 {
+		return status.Error(codes.Unavailable, topology.ErrUnmigrated.Error())
+	}
 	example := r.endpoints[0]
 	for _, e := range r.endpoints {
 		if e.local {

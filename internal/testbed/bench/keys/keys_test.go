@@ -7,12 +7,12 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
-	"github.com/regrow-archive/regrow/internal/meta/metatest"
 )
 
 func TestARunChecksEveryAnswerThatItTimes(t *testing.T) {
-	groups := []*clientv3.Client{metatest.Start(t), metatest.Start(t)}
+	groups := []*clientv3.Client{ledgertest.Start(t), ledgertest.Start(t)}
 	c := Catalog{Catalog: catalog.New(groups), Images: 5000}
 	if err := c.Fill(t.Context(), 32, func(string, int, int) {}); err != nil {
 		t.Fatal(err)
@@ -22,9 +22,10 @@ func TestARunChecksEveryAnswerThatItTimes(t *testing.T) {
 	if err != nil || r.Failure != "" || len(r.Timeline) != 2 || r.Timings[0].Calls != 10 {
 		t.Fatalf("%+v, error %v", r, err)
 	}
-	if _, err := groups[1].Delete(t.Context(), "R", clientv3.WithPrefix()); err != nil {
+	if _, err := groups[1].Delete(t.Context(), "r", clientv3.WithPrefix()); err != nil {
 		t.Fatal(err)
 	}
+	c.Catalog = catalog.New(groups) // as another run would
 	if _, err := c.Run(t.Context(), l, time.Second, time.Second); !errors.Is(err, errWrong) {
 		t.Fatalf("without the references: %v", err)
 	}
