@@ -41,7 +41,7 @@ func (r *router) follow() []*endpoint {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	latest := r.latest.Load()
-	if latest == nil || r.roster == nil {
+	if latest == nil || r.roster == nil || len(r.endpoints) == 0 { // a migration ends with a restart
 		return r.endpoints
 	}
 	c := (*latest)()

@@ -13,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/control/edition"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/ops/change"
@@ -217,6 +218,9 @@ type Applied struct {
 // outdated says that the map has a drain or a window that the review did not see, or slots on a node that it took for empty and removes.
 func (r *Reviewed) outdated(now *clustermap.Snapshot) bool {
 	for _, site := range r.next.Sites {
+		if site.State == topology.Retired && volume.CountIn(now.Volumes, site.ID) > volume.CountIn(r.seen.Volumes, site.ID) {
+			return true
+		}
 		had := r.seen.Holders(site.ID)
 		for id := range now.Holders(site.ID) {
 			if !had[id] && r.next.Node(id) == nil {

@@ -197,7 +197,6 @@ func TestALostSitesMembersAreSeatedElsewhere(t *testing.T) {
 	for _, name := range lost {
 		c.Lab("start", "new-"+name)
 	}
-	c.Lab("restart", fixture.GatewaysAndHealers(c)...)
 	c.Await("the new members have joined", fixture.MembersUp(5))
 
 	c.Lab("kill", next...) // which leaves one of the first five
