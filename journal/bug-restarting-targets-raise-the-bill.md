@@ -1,7 +1,10 @@
-# Targets that restart make a site's rebuild dearer than promise 5 allows
+# Targets that restarted made a site's rebuild dearer than promise 5 allows
 
-**Open.** If half the nodes of a site restart while it is rebuilt, repair sometimes sends 2.33 to 2.45 bytes between sites for each, where the promise allows about 2.18. No data is at risk.
+**Fixed.** If half the nodes of a site restarted while it was rebuilt, repair sometimes sent up to 2.45 bytes between sites for each, where the plan is 2.0.
 
-- **Found by:** the soak with seed 215066369. The seed does not decide it: it failed 3 runs of 12 on the usual seed, and 1 of 12 on others.
-- **Cause:** not traced. The excess is more than was in flight, so a guess is that some stripes are rebuilt for the targets that stayed, and then again for the rest.
-- **Test:** `TestTargetsThatRestartCostASitesRebuildFewBytes` in test/sim/traffic, marked as expected to fail. It was a case of `TestTroubleInASitesRebuildCostsFewBytes`, and has the same steps and bound.
+- **Found by:** the soak with seed 215066369. The seed did not decide it.
+- **Cause:** a pass that began while some targets were away left them out, and kept to that when they were back. They were no emptier than their neighbours, so its batches took them for helpers,
+  found that they lacked the stripe, and fetched again. A log of each batch showed it.
+- **Fix:** a pass starts again when it could fill another holder, if together they may need the links (`outgrown` in `healer/core/pass.go`).
+- **Alone it gains:** 2.00 to 2.26 before (six runs, three over the bound), and 2.00 to 2.01 after (ten runs).
+- **Test:** `TestTargetsThatRestartCostASitesRebuildFewBytes` in test/sim/traffic, with its steps and bound unchanged.

@@ -15,6 +15,7 @@ const (
 	VolumeChanged
 	HelperAbsent
 	HolderReturned
+	MoreToFill
 	TargetAbsent
 	BlocksLinks
 	GatewayHung
@@ -48,6 +49,7 @@ var reasons = [...]struct {
 	VolumeChanged:  {"the volume's intent or nodes have changed", shorten, false},
 	HelperAbsent:   {"a helper is absent", shorten, false},
 	HolderReturned: {"the holder is back with its data", cancel, false},
+	MoreToFill:     {"another holder is to be filled with these", shorten, false},
 	TargetAbsent:   {"a node that it fills is absent", cancel, false},
 	BlocksLinks:    {"it keeps a more urgent job off the links", cancel, false},
 	GatewayHung:    {"a gateway may have lost its calls", cancel, false},
@@ -98,6 +100,8 @@ func (c *Core) review(j, linkContender *job) {
 		c.stop(j, VolumeChanged, "")
 	case slices.ContainsFunc(j.calls, func(k *call) bool { return k.batch != nil && !k.batch.helpers.Intersect(order.Unusable).Empty() }):
 		c.stop(j, HelperAbsent, "")
+	case c.outgrown(p):
+		c.stop(j, MoreToFill, "")
 	case !j.admitted():
 		c.stop(j, GivesWay, j.waits)
 	}

@@ -36,6 +36,10 @@ func TestTroubleInASitesRebuildCostsFewBytes(t *testing.T) {
 	}
 }
 
+func TestTargetsThatRestartCostASitesRebuildFewBytes(t *testing.T) {
+	rebuildASiteThrough(t, func(c *labtest.Cluster) { c.Lab("restart", c.Nodes("d")[:4]...) })
+}
+
 func rebuildASiteThrough(t *testing.T, trouble func(*labtest.Cluster)) {
 	labtest.Simulate(t, smallSites+" --dead-after 2m", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(200e6, load.Sizes{Large: 1e6})
