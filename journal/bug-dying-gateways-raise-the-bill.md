@@ -4,6 +4,7 @@
 
 - **Found by:** a tester who wrote none of the relays. [The check of the promises](promise-checks.md) has the figures.
 - **Cause:** as above, by reading. The status shows too little, since a gateway that restarts loses its last counts.
-- **Not understood:** the same small, slow rebuild is above the bound on the meter with no fault too. A larger one on real processes read 2.505 for a plan of 2.5. Trace that excess first.
-- **Fix to try:** less in flight through each relay. The two tests of relays that allow 1.1 times the plan should then get the promise's bound.
+- **Measured,** once each in virtual time, for 60 MB and a plan of 2.0: the meter reads 2.02 with no fault, and 2.38 with 15 deaths in 52 s. The same deaths with no rebuild cost 0.02.
+  So each wastes 1.3 MB, which is a little over one stripe's pieces, or 0.4 s of the nine links. The bound allows 0.4 MB for each.
+- **Fix to try:** a relay that forwards a stripe block by block, since it would have to hold under half of one. The two tests of relays that allow 1.1 times the plan should then get the promise's bound.
 - **Test:** `TestGatewaysThatKeepRestartingCostASitesRebuildFewBytes` in test/sim/traffic, marked as expected to fail.
