@@ -66,7 +66,7 @@ func (l *Lab) AddSite(ctx context.Context, name string, progress io.Writer) ([]P
 		return nil, err
 	}
 	info.Processes = slices.DeleteFunc(info.Processes, func(p Process) bool { return p.Site != name })
-	if err := l.awaitService(ctx, info, false, progress); err != nil {
+	if err := l.awaitService(ctx, info, false, Options{Progress: progress}); err != nil {
 		return nil, err
 	}
 	return info.Processes, l.awaitReport(ctx, name)
