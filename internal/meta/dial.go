@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -31,6 +32,8 @@ type Conn struct {
 	*clientv3.Client
 	router *router
 	log    *router // of the ledgers' log group, if the client is theirs. It only examines, and so probes nothing
+
+	written atomic.Pointer[time.Time] // when ledgers last took a trial write
 }
 
 // Dial is Connect for a caller that only uses the keys.

@@ -21,7 +21,11 @@ import (
 	"github.com/regrow-archive/regrow/internal/meta/access"
 )
 
-const trialLimit = 5 * time.Second // longer than an election
+const (
+	trialLimit       = 5 * time.Second // longer than an election
+	loggedTrialEvery = time.Minute
+	trialKey         = "trial"
+)
 
 // Ready is nil while the group has a leader and has raised no alarm. It goes by the probes that choose a
 // member, so it sends nothing, and takes a few seconds to notice an outage.
@@ -99,7 +103,7 @@ func (c *Conn) Examine(ctx context.Context) report.Group {
 	ctx, cancel := context.WithTimeout(ctx, trialLimit)
 	defer cancel()
 	written := make(chan error, 1)
-	go func() { written <- c.tryWrite(ctx) }()
+	go func() { written <- c.try(ctx) }()
 
 	g, led := c.router.survey(ctx)
 	if !led && c.Ready() != nil {
@@ -134,10 +138,11 @@ func (r *router) survey(ctx context.Context) (g report.Group, led bool) {
 			continue
 		}
 		g.MembersUp, g.Up, led = g.MembersUp+1, append(g.Up, name), led || state.Leader != 0
-		g.Crowded = g.Crowded || crowded(state)
 		if g.Ledgers {
+			g.Crowded = g.Crowded || crowded(state)
 			continue
 		}
+		g.Full = g.Full || errors.Is(alarmOf(state), rpctypes.ErrNoSpace)
 		g.Used = max(g.Used, state.DbSize)
 		if state.Leader != 0 && state.Leader == state.Header.GetMemberId() && state.RaftTerm >= term {
 			g.Leader, term = name, state.RaftTerm
@@ -169,17 +174,32 @@ func askAll(ctx context.Context, endpoints []*endpoint) (states []*pb.StatusResp
 	return states, hung
 }
 
+// try spares the nodes. On ledgers a write costs a segment, and so a sync on a dozen disks that repair may need. So while
+// the last write has lately succeeded, and no segment has failed since, a read will do. That too needs an entry of the log.
+func (c *Conn) try(ctx context.Context) error {
+	if last := c.written.Load(); last != nil && time.Since(*last) < loggedTrialEvery && c.router.archives() {
+		if _, err := c.Get(access.Unarchived(ctx), trialKey); err == nil {
+			return nil
+		}
+	}
+	c.written.Store(nil)
+	err := c.tryWrite(ctx)
+	if err == nil && c.router.ledgers {
+		c.written.Store(new(time.Now()))
+	}
+	return err
+}
+
 // tryWrite sends a put under a condition that never holds. It passes the quota, the alarms and a quorum's logs
 // as any write does, and changes nothing. One that ledgers have applied counts while its segment is only late.
 func (c *Conn) tryWrite(ctx context.Context) error {
-	const key = "trial"
 	withTimeout := context.WithTimeout
 	if c.router.ledgers {
 		withTimeout = access.WithTimeout
 	}
 	for {
 		attempt, cancel := withTimeout(ctx, trialLimit*2/3) // the first may be lost with a leader
-		_, err := c.Txn(attempt).If(clientv3.Compare(clientv3.Version(key), "<", 0)).Then(clientv3.OpPut(key, "")).Commit()
+		_, err := c.Txn(attempt).If(clientv3.Compare(clientv3.Version(trialKey), "<", 0)).Then(clientv3.OpPut(trialKey, "")).Commit()
 		cancel()
 		if err == nil || errors.Is(err, rpctypes.ErrNoSpace) || errors.Is(err, rpctypes.ErrCorrupt) {
 			return err

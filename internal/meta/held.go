@@ -46,3 +46,9 @@ func (r *router) hope(e *endpoint) context.Context {
 }
 
 func (e *endpoint) archives() bool { return e.health >= shunned && !e.notArchiving }
+
+func (r *router) archives() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.current != nil && r.current.archives()
+}

@@ -23,6 +23,8 @@ func (g Group) ledgerProblems() (problems []Problem) {
 		up += ". " + why
 	}
 	switch {
+	case g.Members == 0:
+		add(NoQuorum, Error, "Add `ledgers` to the cluster file, and run `regrow migrate`.", "are not in the topology, so the catalog is still in etcd, and no client is served.")
 	case !g.Quorum:
 		add(NoQuorum, Error, start, "cannot commit: %s.", up)
 	case g.Fenced || g.Behind != "":

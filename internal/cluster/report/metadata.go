@@ -65,7 +65,7 @@ func (g Group) Problems() (problems []Problem) {
 		problems = append(problems, Problem{Kind: kind, Severity: severity, Subject: g.Name, Text: text, Action: action})
 	}
 	start := "Start them with `regrow meta`, or mend their network. A member with an empty folder rejoins by itself."
-	shrink := "Delete objects, or raise `quota` under `etcd` in the cluster file, `regrow apply` it, and restart the members one by one. " +
+	shrink := "Raise `quota` under `etcd` in the cluster file, `regrow apply` it, and restart the members one by one. " +
 		"They compact, defragment and take writes again by themselves."
 	restore := "Run `regrow restore FILE` with the latest backup, or `regrow restore --no-backup`. Nothing needs to be stopped first."
 	lost := " If most will not be back soon, run `regrow reform " + g.Name + "`."
@@ -92,8 +92,6 @@ func (g Group) Problems() (problems []Problem) {
 	case g.Refusal != "":
 		add(NotWritable, Error, "Read its members' logs, and check their disks. If it was erased, see `regrow restore --help`.",
 			"takes no writes: %s.", g.Refusal)
-	case g.Crowded:
-		add(QuotaFull, Error, shrink, "is nearly at its quota, and refuses new objects. Reads, deletes and repair go on.")
 	}
 	if len(g.Hung) > 0 {
 		add(MemberHung, Error, "Mend the disk, or start the member on an empty folder on another one.",
@@ -102,8 +100,8 @@ func (g Group) Problems() (problems []Problem) {
 	if g.Quorum && len(g.Down) > len(g.Hung) {
 		add(MemberDown, Warning, start, "still has its quorum, but only %s.", up)
 	}
-	if !g.Full && !g.Crowded && g.Quota > 0 && 100*g.Used >= quotaWarning*g.Quota {
-		add(QuotaLow, Warning, shrink, "has used %d%% of its quota. At 90%% it refuses new objects.", 100*g.Used/g.Quota)
+	if !g.Full && g.Quota > 0 && 100*g.Used >= quotaWarning*g.Quota {
+		add(QuotaLow, Warning, shrink, "has used %d%% of its quota.", 100*g.Used/g.Quota)
 	}
 	return problems
 }

@@ -3,15 +3,18 @@ package catalog
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/ledger/kv"
 	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 )
 
@@ -44,6 +47,36 @@ func (w *world) image(key string) *Object {
 	}
 	w.must(w.Complete(ctx, u, parts, o, Condition{}))
 	return o
+}
+
+func TestAnImageTakesLittleOfALedgersDisk(t *testing.T) {
+	t.Parallel()
+	const images = 200
+	w := start(t, 1)
+	var stripes []stripe.ID
+	for i := range images {
+		o := w.image(fmt.Sprintf("scenes/2026/%x/band-%d.tif", rand.Uint64(), i))
+		stripes = append(stripes, ids(o.Extents[:1], o.Trace)...)
+		got, err := w.Lookup(ctx, bucket, o.Key)
+		if err != nil || !slices.Equal(got.Extents, o.Extents) {
+			t.Fatalf("%+v came back as %+v, error %v", o, got, err)
+		}
+	}
+	w.must(age(w.Catalog))
+	w.wantDead(w.Catalog, stripes, nil)
+	var rows []kv.Row
+	w.must(w.home().walk(ctx, 0, span{from: "\x00", to: "~"}, func(row *keyValue) error {
+		rows = append(rows, kv.Row{KeyValue: row, Weight: Weight(row.Key, row.Value)})
+		return nil
+	}))
+	compacted, err := kv.Open(vfs.NewMem(), "store", slog.Default(), kv.Options{CacheBytes: 1 << 20})
+	w.must(err)
+	defer compacted.Close()
+	w.must(compacted.Load(ctx, rows))
+	size, err := compacted.DiskBytes()
+	if t.Logf("each takes %d bytes", size/images); err != nil || size < images*100 || size > images*500 {
+		t.Errorf("%d images take %d bytes; error %v", images, size, err)
+	}
 }
 
 // References arrive in any order, among others that are pruned.

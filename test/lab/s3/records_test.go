@@ -12,7 +12,7 @@ import (
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
-func TestAnImageFromTheCLIKeepsUnderTwoKeysAndIsStillFreed(t *testing.T) {
+func TestAnImageFromTheCLIKeeps700BytesAndIsStillFreed(t *testing.T) {
 	x := startTools(t, "--audit-every", "1s", "--abandon-after", "4s", "--grace-period", "1s")
 	url := func(i int) string { return fmt.Sprintf("s3://%s/"+fixture.SceneKey, labtest.Bucket, i) }
 	image := noise(60e6)

@@ -122,24 +122,15 @@ func (h healerOfA) tryTheMap() {
 }
 
 func (h healerOfA) tryTheCatalog() {
-	const fenceKey = "~s/fence"
-	history := catalog.FenceOf(h.operator)
-	resume, err := history.Pause(h.t.Context(), h.operator)
+	lease, err := h.operator.Grant(h.t.Context(), 600)
 	h.c.Must(err)
-	defer resume()
-	reason := h.get(fenceKey).Value
-	h.mayNotRevoke(fenceKey)
-
-	past, err := history.Read(h.t.Context(), nil)
+	_, err = h.operator.Put(h.t.Context(), "leased", "", clientv3.WithLease(lease.ID))
 	h.c.Must(err)
-	h.c.Must(catalog.FenceOf(h.healer).Fence(h.t.Context(), past.Head.Era, "a test"))
-	if h.get(fenceKey).Lease != 0 {
-		h.t.Error("a healer's fence has not replaced the pause")
+	h.mayNotRevoke("leased")
+	_, err = h.healer.Grant(h.t.Context(), 600)
+	h.denied("to take a lease", err)
+	for _, key := range []string{"g", "~s/fence", catalog.FenceOf(nil).EraKey(), "~h/a/o/0", "~h/a/o/1", "~h/a/v/1", "~h/a/head"} {
+		h.mayNotPut(key, key, h.get("g").Value)
+		h.mayNotDelete(key)
 	}
-	_, err = h.healer.Put(h.t.Context(), fenceKey, string(reason))
-	h.denied("to put a fence in the place of another", err)
-	h.denied("to found the group, as if it were erased", catalog.FenceOf(h.healer).Found(h.t.Context(), "g", past.Head.Era+1))
-	h.mayNotPut("the stamp", "g", h.get("g").Value)
-	h.mayNotPut("site b's objection", "~h/a/o/1", append(reason[:1:1], "\x63why"...))
-	h.mayNotDelete("~h/a/o/0", "~h/a/o/1", "~h/a/v/1", "~h/a/head", "g")
 }

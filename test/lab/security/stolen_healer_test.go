@@ -190,9 +190,9 @@ func TestAHealerCannotUndoABurial(t *testing.T) {
 		},
 		"given a lease that ends": func(key, _ string) error {
 			same, noValue := thief.Get(ctx, key)
-			lease, err := thief.Grant(ctx, 60)
+			lease, err := operator.Grant(ctx, 60) // a healer gets none of its own
 			c.Must(errors.Join(noValue, err))
-			defer thief.Revoke(ctx, lease.ID)
+			defer operator.Revoke(ctx, lease.ID)
 			return guarded(0, key, string(same.Kvs[0].Value), clientv3.WithLease(lease.ID))
 		},
 	} {

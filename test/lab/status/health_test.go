@@ -2,13 +2,13 @@ package status_test
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"log/slog"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -36,14 +36,18 @@ func awaitHealthz(c *labtest.Cluster, passes bool) {
 }
 
 func TestAGroupWithoutItsQuorumIsNotHealthy(t *testing.T) {
-	c := labtest.Start(t)
+	c := labtest.Start(t, "--ledger-capacity", "64MiB")
 	objects := c.Fill(5e6, labtest.Mixed)
-	for i, group := range []string{"map", "catalog1"} {
-		members := slices.DeleteFunc(labtest.Names(c.Processes("meta", "")), func(name string) bool {
-			return !strings.HasPrefix(name, group+"-")
+	for i, group := range []string{"map", "ledgers", "catalog1"} {
+		members := slices.DeleteFunc(fixture.Metadata(c), func(name string) bool {
+			return !strings.HasPrefix(name, strings.TrimSuffix(group, "s")+"-")
 		})
+		held, quota := 0, int64(8<<30)
+		if group == "ledgers" {
+			held, quota = len(objects), 64<<20
+		}
 		g := c.Await("all members", func(s *report.Status) bool { return s.Healthy && len(s.Problems) == 0 }).Metadata[i]
-		if g.Name != group || g.Members != 5 || g.MembersUp != 5 || g.Objects != int64(i*len(objects)) || g.Used == 0 || g.Quota != 8<<30 {
+		if g.Name != group || g.Members != 5 || g.MembersUp != 5 || g.Objects != int64(held) || g.Used == 0 || g.Quota != quota {
 			t.Errorf("with %d objects: %+v", len(objects), g)
 		}
 
@@ -68,7 +72,7 @@ func TestAnExternalGroupWarnsBeforeItIsFullAndIsNotHealthyAfter(t *testing.T) {
 	const quota = 8 << 20
 	etcd := metatest.Start(t, func(c *embed.Config) { c.QuotaBackendBytes = quota })
 	c := labtest.Start(t, "--etcd", "http://"+etcd.Endpoints()[0])
-	if g := c.Healed().Metadata[1]; g.Members != 1 || g.MembersUp != 1 || g.Quota != quota {
+	if g := c.Healed().Metadata[2]; g.Members != 1 || g.MembersUp != 1 || g.Quota != quota {
 		t.Errorf("%+v", g)
 	}
 	fillTo := func(size int64) {
@@ -92,8 +96,7 @@ func TestAnExternalGroupWarnsBeforeItIsFullAndIsNotHealthyAfter(t *testing.T) {
 	awaitHealthz(c, false)
 }
 
-// Before version 3.6 etcd does not tell its quota, and takes the catalog's nested transactions even when it is full.
-// So the gateway must refuse by itself, which 507 shows: a refusal by this etcd would give 503.
+// Before version 3.6 etcd does not tell its quota, so its alarm is all that the status can go by.
 func TestAFullExternalGroupThatTellsNoQuotaRefusesNewObjects(t *testing.T) {
 	tellNoQuota := func(ctx context.Context, q any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 		answer, err := handle(ctx, q)
@@ -107,7 +110,7 @@ func TestAFullExternalGroupThatTellsNoQuotaRefusesNewObjects(t *testing.T) {
 	})
 	c, ctx := labtest.Start(t, append(strings.Fields(fixture.SmallAndSlowToFree), "--etcd", "http://"+etcd.Endpoints()[0])...), t.Context()
 	client, kept := c.Clients[0], fixture.PutSmall(t, c, "kept", 1)[0]
-	if g := c.Healed().Metadata[1]; g.Quota != 0 {
+	if g := c.Healed().Metadata[2]; g.Quota != 0 {
 		t.Fatalf("the group tells its quota: %+v", g)
 	}
 	var err error
@@ -115,15 +118,15 @@ func TestAFullExternalGroupThatTellsNoQuotaRefusesNewObjects(t *testing.T) {
 		_, err = etcd.Put(ctx, "filler", strings.Repeat("x", 32<<10))
 	}
 	fixture.AwaitProblem(t, c, report.QuotaFull, "catalog1")
-	awaitHealthz(c, false) // so every gateway has heard the alarm
-	if err := client.Put(ctx, load.Object{Key: "new", Seed: 1, Size: 100}); load.StatusOf(err) != http.StatusInsufficientStorage {
+	awaitHealthz(c, false)
+	if err := client.Put(ctx, load.Object{Key: "new", Seed: 1, Size: 100}); load.StatusOf(err) != http.StatusServiceUnavailable {
 		t.Errorf("a new object gave %v", err)
 	}
 	c.Must(client.Get(ctx, kept))
 }
 
 func TestAFullCatalogRefusesNewObjectsAndGoesOnDeleting(t *testing.T) {
-	c, ctx := labtest.Start(t, "--quota", "16MiB"), t.Context()
+	c, ctx := labtest.Start(t, "--ledger-capacity", "16MiB"), t.Context()
 	client, doomed := c.Clients[0], c.Fill(20e6, labtest.Mixed)
 	fresh := c.Fresh(20e6, labtest.Mixed)
 	upload, err := client.StartUpload(ctx, fresh[0])
@@ -132,16 +135,13 @@ func TestAFullCatalogRefusesNewObjectsAndGoesOnDeleting(t *testing.T) {
 	etcd, err := meta.Connect(file, file.Groups[1], 0, identity, slog.New(slog.DiscardHandler))
 	c.Must(err)
 	defer etcd.Close()
-	for n := 0; !etcd.Examine(ctx).Crowded; n++ {
-		var puts []clientv3.Op
-		for i := range 500 {
-			puts = append(puts, clientv3.OpPut(fmt.Sprint("z", n, "/", i), strings.Repeat("x", 700)))
-		}
-		_, err := etcd.Txn(ctx).Then(puts...).Commit()
+	for n := range 32 {
+		junk := make([]byte, 512<<10)
+		rand.Read(junk)
+		_, err := etcd.Put(ctx, fmt.Sprint("z", n), string(junk))
 		c.Must(err)
-		time.Sleep(100 * time.Millisecond) // for the size to be brought up to date
 	}
-	fixture.AwaitProblem(t, c, report.QuotaFull, "catalog1")
+	fixture.AwaitProblem(t, c, report.QuotaFull, "ledgers")
 	c.Eventually("new objects, uploads and parts are refused", func() error {
 		_, errStart := client.StartUpload(ctx, fresh[1])
 		for _, err := range []error{client.Put(ctx, fresh[1]), errStart, upload.SendPart(ctx, 1)} {
@@ -161,9 +161,7 @@ func TestAFullCatalogRefusesNewObjectsAndGoesOnDeleting(t *testing.T) {
 	}
 	c.Await("the space is freed", func(s *report.Status) bool { return stored(s) < before/2 })
 
-	gone, err := etcd.Delete(ctx, "z", clientv3.WithPrefix())
-	c.Must(err)
-	_, err = etcd.Compact(ctx, gone.Header.Revision) // as the members would within half an hour
+	_, err = etcd.Delete(ctx, "z", clientv3.WithPrefix())
 	c.Must(err)
 	c.Eventually("new objects are taken again", func() error { return client.Put(ctx, fresh[1]) })
 }
