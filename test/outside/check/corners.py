@@ -85,11 +85,11 @@ def moments(t):
         site = rng.choice(lab.sites)
         late, others = [g for g in lab.gateways if g.site == site], [g for g in lab.gateways if g.site != site]
         with t.span("apart", site=None):
-            lab.do("slow", *lab.names("meta", site), "--by", delay)
+            lab.do("slow", *lab.names("meta", site), *lab.names("ledger", site), "--by", delay)
             with beside(t, *[lambda: overtake(t, late, others)] * 24):
                 remake(t, "remade0")
                 t.sleep(20)
-            lab.do("slow", *lab.names("meta", site), "--by", "0")
+            lab.do("slow", *lab.names("meta", site), *lab.names("ledger", site), "--by", "0")
 
 
 @scenario("--link", "200Mbit", eager=False)
@@ -144,21 +144,20 @@ def joint(t):
 
 @scenario("--grace-period", "1h", eager=False)
 def absent(t):
-    """The map is restored with no backup while a site's nodes are off. They return with every byte, so nothing is rebuilt over the links."""
+    """The map is restored while a site's nodes are off. They return with every byte, so nothing is rebuilt over the links."""
     lab, c = t.lab, t.clients
     t.sleep(15)
     c.stop()
     t.heals()
     nodes = lab.names("node", t.rng.choice(lab.sites))
     held = sum(size for n in nodes for size in lab.segments(n).values())
-    with t.span("unconfirmed"), t.span("apart", site=None):
+    with t.span("apart", site=None):
         lab.do("kill", *nodes)
-        with t.span("map-loss"):
-            lab.do("destroy", *lab.members("map"))
-            lab.do("start", *lab.members("map"))
-            if not wait(FENCE, lambda: "metadata-behind" in t.problems()):
-                t.breach("fence", f"the map was erased, and the status does not say so after {FENCE} s")
-            restore(t, ("restore", "--no-backup"))
+        lab.do("destroy", *lab.members("map"))
+        lab.do("start", *lab.members("map"))
+        if not wait(FENCE, lambda: "metadata-behind" in t.problems()):
+            t.breach("fence", f"the map was erased, and the status does not say so after {FENCE} s")
+        restore(t, ("restore", "--no-backup"))
         before = wait(SERVICE, lambda: repaired(t))["cross_site_bytes"]
         t.sleep(0, 10)
         t.heals()
@@ -166,7 +165,7 @@ def absent(t):
         sent = wait(SERVICE, lambda: repaired(t))["cross_site_bytes"] - before
         text = f"repair sent {sent} bytes between sites for a site that returned with all its {held}"
         t.breach("disowned", text) if sent > .02 * held else t.history.event("figure", text=text)
-        t.confirm()
+        t.as_before()
     c.start()
     t.sleep(10)
 
@@ -196,8 +195,7 @@ def open_upload(t, key, after_part=lambda: None):
     named = "".join(f"<Part><PartNumber>{n}</PartNumber><ETag>{e}</ETag><ChecksumSHA256>{s}</ChecksumSHA256></Part>" for n, e, s in zip(parts, etags, sums))
 
     def complete(gateway):
-        signer = c.root if key.name in t.revoked else key  # a restore with no backup has no keys
-        record, _, answer = c.send("complete", gateway, "POST", MAIN, name, signer, {**note, "write": write, "if": None}, query=upload,
+        record, _, answer = c.send("complete", gateway, "POST", MAIN, name, key, {**note, "write": write, "if": None}, query=upload,
                                    body=f"<CompleteMultipartUpload>{named}</CompleteMultipartUpload>".encode())
         if ok(record):
             record["etag"] = s3.parse(answer).findtext("ETag").strip('"')
@@ -208,11 +206,10 @@ def open_upload(t, key, after_part=lambda: None):
 
 @scenario("--reclaim-after", "1s", eager=False, clients=False)
 def resumed(t):
-    """After a backup most objects are deleted, and uploads with checksums are begun, some completed by gateways that die. After a restore all must complete."""
+    """Most objects are deleted, and uploads with checksums are begun, some completed by gateways that die. After a restore all must complete."""
     lab, rng, c = t.lab, t.rng, t.clients
-    names, backup = [f"early/{n}" for n in range(40)], os.path.join(lab.folder, "early")
+    names = [f"early/{n}" for n in range(40)]
     together(*(lambda name=name: t.insist(lambda g: c.put(g, MAIN, name, c.size(random))) for name in names))
-    t.must("backup", backup)
     for name in names[:34]:
         t.insist(lambda g: c.delete(g, MAIN, name) if rng.random() < .7 else c.put(g, MAIN, name, 5000))
     c.large = False
@@ -225,7 +222,7 @@ def resumed(t):
                          *(lambda u=u: (time.sleep(random.uniform(.3, .7)), u(random.choice(victims)))[1] for u in uploads[:30]))[1:]
         t.start_all()
     t.history.event("figure", text=f"{sum(judge.outcome(r) == 'unknown' for r in first)} completions were cut short")
-    lose(t, 1, erase=True, groups=rng.choice([lab.groups, [g for g in lab.groups if g != "map"]]), source=rng.choice([backup, backup, "--no-backup"]))
+    lose(t, True, rng.choice([lab.metadata(), lab.catalog()]))
     for complete in [u for u, r in zip(uploads, first) if not ok(r)] + uploads[30:]:
         record = wait(SERVICE, lambda: (r := complete(c.gateway(rng)))["status"] in range(200, 500) and r)
         if not record or not ok(record):

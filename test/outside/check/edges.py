@@ -1,18 +1,15 @@
-"""Scenarios for the promises that no record of ordinary requests shows: limits, quotas, ports, backups, and what holds repair back."""
+"""Scenarios for the promises that no record of ordinary requests shows: limits, quotas, ports, and what holds repair back."""
 
 import base64
 import email.utils
-import glob
 import hashlib
-import os
-import shutil
 import socket
 import ssl
 import time
 
 import s3
 from clients import MAIN, MIB, ok, together
-from scenarios import break_site, leaders, lose, repaired, scenario
+from scenarios import break_site, leaders, repaired, scenario
 from trial import SERVICE, wait
 
 
@@ -143,26 +140,11 @@ def slow_clients(t):
         connection.close()
 
 
-def backups(t):
-    lab = t.lab
-    t.must("apply", lab.edit(lambda text: text + "backups: {every: 5s, keep: 2}\n"), "--yes")
-    t.sleep(25)
-    for site in lab.sites:
-        kept = [[p for p in glob.glob(lab.path(g) + "/backups/*") if not p.endswith((".tmp", ".partial"))] for g in lab.names("gateway", site)]
-        if not 1 <= max(map(len, kept)) <= 3:
-            return t.breach("backups", f"site {site} has the backups {kept}")
-    files = [p for g in lab.names("gateway", t.rng.choice(lab.sites)) for p in glob.glob(lab.path(g) + "/backups/*") if not p.endswith((".tmp", ".partial"))]
-    source = shutil.copy2(max(files, key=os.path.getmtime), os.path.join(lab.folder, "scheduled"))
-    if os.stat(source).st_mode & 0o077:
-        t.breach("secrets", "others can read a scheduled backup")
-    lose(t, 1, erase=True, groups=lab.groups, source=source)
-
-
 @scenario()
 def manners(t):
-    """What is not offered or is over a limit changes nothing; dates, a quota, strangers at the ports, and a restore from a scheduled backup."""
+    """What is not offered or is over a limit changes nothing; dates, a quota, and strangers at the ports."""
     t.clients.cycling = False
-    for step in (not_offered, dates, extras, typed, quota, ports, slow_clients, backups):
+    for step in (not_offered, dates, extras, typed, quota, ports, slow_clients):
         step(t)
 
 

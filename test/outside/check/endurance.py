@@ -19,13 +19,13 @@ from scenarios import EAGER, break_process, break_site, leaders, mend, scenario
 from trial import HEAL, SERVICE, wait
 
 AT_ONCE = [word for flag in EAGER.items() for word in flag]
-HEAD, FIRST_VERDICT = b"rgf\x02", 0xff00  # of a record in a node's file; of the stripes' numbers
+HEAD, FIRST_RESERVED = b"rgf\x02", 0xff00  # of a record in a node's file; of the stripes' numbers
 
 
 # The disks.
 
 def on_disks(lab):
-    """Each fragment that is no verdict, as (node, volume, position, stripe). A node zeroes the records that it erases."""
+    """Each fragment that is not of the ledgers' log, as (node, volume, position, stripe). A node zeroes the records that it erases."""
     found = set()
     for node in lab.names("node"):
         for path in lab.segments(node):
@@ -33,7 +33,7 @@ def on_disks(lab):
                 data, at = file.read(), -1
                 while (at := data.find(HEAD, at + 1)) >= 0 and at + 43 <= len(data):
                     volume, position, stripe = struct.unpack_from(">IB18s", data, at + 20)
-                    if f"/{volume}-{position}-" in path and int.from_bytes(stripe[-2:], "big") < FIRST_VERDICT:
+                    if f"/{volume}-{position}-" in path and int.from_bytes(stripe[-2:], "big") < FIRST_RESERVED:
                         found.add((node, volume, position, stripe.hex()))
     return found
 
@@ -170,9 +170,10 @@ def stream(t, seconds, losses, cuts=True):
         mend_due(time.monotonic())
         ended()
         site, lasts = rng.choice(lab.sites), rng.choice([.5, 2, 4, 5, 6, 8, 12])
-        aim = rng.choices(["nodes", "loss", "healer", "gateway", "meta", "site", "drain"], [10, 3, 3, 2, 2, .7 * cuts, 1])[0]
+        aim = rng.choices(["nodes", "loss", "healer", "gateway", "meta", "ledger", "site", "drain"], [10, 3, 3, 2, 2, 3, .7 * cuts, 1])[0]
         names = {"nodes": rng.sample(lab.names("node", site), rng.choice([1, 1, 2, 3, 5])), "site": ["a site"],
                  "loss": [rng.choice(lab.names("node", site))], "drain": [f"drain {site}"], "meta": rng.sample(lab.names("meta"), 2),
+                 "ledger": rng.sample(lab.names("ledger"), rng.choice([1, 2, 3])),
                  "healer": [rng.choice(lab.names("healer", site))], "gateway": [rng.choice(lab.names("gateway", site))]}[aim]
         if busy.intersection(names) or aim == "loss" and not losses:
             continue
@@ -182,6 +183,9 @@ def stream(t, seconds, losses, cuts=True):
             losses -= 1
             break_process(t, names[0], ["destroy", "destroy", "old-disk", "rot"])
             undo = lambda name=names[0]: name not in lab.stopped or lab.do("start", name)
+        elif aim == "ledger" and rng.random() < .4:
+            lab.do("destroy", *names)
+            undo = lambda names=names: lab.do("start", *names)
         elif aim == "site":
             undo, lasts = break_site(t, site, ("cut", "deaf", "mute")), 2 * lasts
         elif aim == "drain":

@@ -1,8 +1,8 @@
-"""Scenarios for a blackout, a site that is rebuilt through relays, reads that spare a healing site, and the loss of every ledger."""
+"""Scenarios for a blackout, a site that is rebuilt through relays, and reads that spare a healing site."""
 
 from clients import MAIN, MIB, together
 from lab import ProvesNothing
-from scenarios import mend, repaired, restore, scenario
+from scenarios import mend, repaired, scenario
 from trial import HEAL, SERVICE, wait
 
 OFFLOAD_SHARE = .015
@@ -95,26 +95,3 @@ def spared(t):
         t.history.event("doubt", text=text)
     over = done["offloaded_cross_site_bytes"] > OFFLOAD_SHARE * done["rebuilt_bytes"]
     t.breach("traffic", text) if over else t.history.event("figure", text=text)
-
-
-@scenario()
-def replayed(t):
-    """Every ledger goes back or is erased under load, with their log and then the map too. No answer is excused by the loss."""
-    lab, rng = t.lab, t.rng
-    catalog = lab.names("ledger") + [name for group in lab.groups if group != "map" for name in lab.members(group)]
-    for loss in rng.sample(["old copies", "erased", "all metadata"], 3):
-        t.sleep(6, 9)
-        with t.span("apart", site=None):
-            if loss == "old copies":
-                lab.save(*catalog)
-                t.sleep(6, 9)
-                lab.roll_back(*catalog)
-            else:
-                lab.do("destroy", *catalog, *(lab.members("map") if loss == "all metadata" else []))
-            if rng.random() < .5:  # so that none remembers what it has acknowledged
-                lab.do("destroy", *lab.names("gateway"), *lab.names("healer"))
-            t.start_all()
-            t.sleep(5)
-            restore(t, ["restore"])
-            t.serves(lab.sites, f"after a restore ({loss})")
-            t.heals()

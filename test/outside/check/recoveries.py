@@ -1,21 +1,17 @@
-"""Scenarios for restores that are broken off, the backups that a cluster takes unasked, and the labs of releases before 0.2.0."""
+"""Scenarios for restores that are broken off, and the labs of releases before 0.2.0."""
 
-import base64
 import concurrent.futures
 import contextlib
-import glob
-import os
 import random
 import re
 import subprocess
 import threading
 import time
-import zlib
 
 from clients import MAIN, ok, together
 from corners import open_upload
 from lab import ProvesNothing
-from scenarios import EAGER, LATEST, lose, mend, node_states, repaired, scattered, scenario
+from scenarios import lose, mend, node_states, repaired, scattered, scenario
 from trial import SERVICE, wait
 
 
@@ -37,60 +33,12 @@ def unanswered(t):
 
 @scenario()
 def again(t):
-    """Overwrites get no answer, the catalog is lost, and its restore is killed later each time until one ends."""
+    """Overwrites get no answer, all metadata is lost, and its restore is killed later each time until one ends."""
     t.clients.large, counts = False, []
     for erase in t.rng.sample([True, False], 2):
-        lose(t, 1, erase, groups=t.rng.choice([t.lab.groups, [g for g in t.lab.groups if g != "map"]]),
-             meanwhile=lambda: counts.append(unanswered(t)), kills=[.5 * 1.25 ** n for n in range(16)])
+        lose(t, erase, t.lab.metadata(), meanwhile=lambda: counts.append(unanswered(t)), kills=[.5 * 1.25 ** n for n in range(16)])
     killed = sum(r.get("event") == "command" and r["exit"] == -9 for r in list(t.history.records))
     t.history.event("figure" if sum(counts) and killed else "doubt", text=f"{sum(counts)} overwrites got no answer, and {killed} restores were killed")
-
-
-def unpacked(path):
-    """A backup's bytes, with those of every gzip stream in it."""
-    with open(path, "rb") as file:
-        data = file.read()
-    for start in re.finditer(b"\x1f\x8b\x08", data):
-        with contextlib.suppress(zlib.error):
-            data += zlib.decompressobj(wbits=31).decompress(data[start.start():])
-    return data
-
-
-def await_backups(t):
-    """Gives the contents of a backup of each site that ended after this call."""
-    since, found = time.time(), {}
-
-    def look():
-        for gateway in t.lab.gateways:
-            for path in glob.glob(t.lab.path(gateway.name) + "/backups/*"):
-                try:
-                    if gateway.site not in found and not path.endswith((".tmp", ".partial")) and os.path.getmtime(path) > since:
-                        found[gateway.site] = unpacked(path)
-                except FileNotFoundError:
-                    pass  # a later one has replaced it
-        return len(found) == len(t.lab.sites)
-
-    if not wait(SERVICE, look):
-        t.stuck("backups", f"after {SERVICE} s, only the sites {sorted(found)} have taken a backup")
-    return found
-
-
-@scenario(*(word for flag in EAGER.items() for word in flag))
-def unattended(t):
-    """Nobody sets up backups, and verdicts are freed within seconds. All metadata is erased twice, and comes back with its keys and dates."""
-    c = t.clients
-    c.large = False
-    for site, data in await_backups(t).items():
-        if b"little" not in data:
-            raise ProvesNothing("the names in a backup cannot be read, so neither could its secrets")
-        for key in (c.root, *c.keys.values()):
-            if key.secret.encode() in data or base64.b64encode(key.secret.encode()) in data:
-                t.breach("secrets", f"a backup of site {site} has the secret of the key {key.name}")
-    for source in t.rng.sample([LATEST, "--no-backup"], 2):
-        t.sleep(20)
-        lose(t, 1, erase=True, groups=t.lab.groups, source=source)
-        if source == LATEST and "reader" in t.revoked:
-            t.breach("backups", "a key that was made long before the loss is gone")
 
 
 def release_of(program):
@@ -163,4 +111,4 @@ def reopen(t):
         c.start()
         mend(t, scattered(t, 10))
         t.heals()
-    lose(t, 1, erase=True, groups=t.rng.choice([lab.groups, [g for g in lab.groups if g != "map"]]), source=LATEST)
+    lose(t, True, t.rng.choice([lab.metadata(), lab.catalog()]))
