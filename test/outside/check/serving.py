@@ -3,9 +3,10 @@
 import contextlib
 import glob
 import os
+import random
 import shutil
 
-from clients import MAIN, MIB
+from clients import MAIN, MIB, together
 from lab import ProvesNothing
 from scenarios import restart, scenario
 
@@ -65,3 +66,33 @@ def cached(t):
     t.insist(lambda _: t.clients.get(t.clients.gateway(t.rng, site), MAIN, name, span="0-"))
     if disk_hits(t) < 2 * MIB:
         t.breach("cache", f"of 3 MiB that were fetched ahead, {disk_hits(t)} bytes came from the disk after a restart")
+
+
+@scenario("--cache", "0", "--catalog-groups", "1", clients=False, eager=False)
+def billed(t):
+    """The bill is held against the link meter over writes and reads, and must not shrink when every gateway is killed and some are erased."""
+    lab, c = t.lab, t.clients
+
+    def figures():
+        t.sleep(15)
+        bill = lab.ask("bill")
+        return bill["cross_site_bytes"], sum(b["cross_site_bytes"] for b in bill["buckets"] if b["name"] == MAIN), lab.ask("lab", "links")["total_bytes"]
+
+    def work(gateway):
+        for n in range(12):
+            c.put(gateway, MAIN, f"data/{gateway.name}/{n}", [20_000, 300_000, 20 * MIB][n % 3])
+            c.get(c.gateway(random), MAIN, f"data/{gateway.name}/{n}")
+
+    before = figures()
+    together(*(lambda g=g: work(g) for g in lab.gateways))
+    after = figures()
+    charged, bucket, metered = (b - a for a, b in zip(before, after))
+    text = f"{charged} bytes were billed, {bucket} of them to the bucket, and the links carried {metered}"
+    t.breach("bill", text) if abs(charged / metered - 1) > .03 or not .9 < bucket / charged <= 1 else t.history.event("figure", text=text)
+    with t.span("apart", site=None):
+        lab.do("destroy", *(t.rng.choice(lab.names("gateway", site)) for site in lab.sites))
+        lab.do("kill", *lab.names())
+        t.heals()
+    again = figures()
+    if again[0] < after[0] or not after[1] <= again[1] < 1.01 * after[1]:
+        t.breach("bill", f"the bill and the bucket's part were {after[:2]}, and are {again[:2]} after a restart")
