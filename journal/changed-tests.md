@@ -688,3 +688,18 @@ It fails with the fix taken out, and passes with it. Neither form runs a restore
 `TestWhatEachReleaseStoredIsRead` demanded that nothing is rebuilt when a lab starts on an old release's disks, since repair would hide a disk that cannot be read. It failed once, with one coded fragment of 128 bytes.
 That is the size for the recording's deleted object, which is freed while the healers compare the restarted nodes. If one holder has freed it when it is listed, repair rightly cannot tell it from a slow write. This is read from the code, and was not reproduced.
 Skipping what the healer has just freed would close that, but a restore can bring such a stripe back to life, and the waste is a fragment. So the test now allows fragments of up to 256 bytes. Every disk holds larger ones of each stored, coded object.
+
+A second tester read that: **weaker**. It bounds the mean size, so small fragments pass and can hide a larger one. `TestEveryFragmentThatAReleaseStoredIsRead` now makes the old demand with no healer running:
+every record in each recorded node's files must be listed and read.
+
+## Five tests of the ledger that were removed
+
+A tester who wrote none of them read each beside today's tests.
+
+| test | verdict |
+|---|---|
+| `TestAReplayThatLeadsElsewhereFails` | **Lost.** The comparison with the archive's digest moved into the ledger, where no test made it fail. It is back under the same name, and also demands that the ledger has not served. |
+| `TestARestoreListsUntilTheEndStandsStill` | Its mechanism is gone: a ledger now surveys again before it goes on without the others. What a client needs is in `TestASegmentThatLandsAfterTheOthersWentOnIsNotAcknowledged`. |
+| `TestARestoreRefusesWhatItCannotBeSureOf` | Kept in two parts: `TestEmptyLedgersDoNotStartInAUsedClusterWithNoLog` and `TestAFileOfALaterReleaseStopsARestore`. A folder in use is now mended and no longer refused, which `TestALedgerMendsItsOwnFolder` covers. |
+| `TestPagesAddUpToTheNaiveListing` | Kept. Its call is gone. `TestAFoldedRangeAgreesWithANaiveOne` judges single pages of the same keys, and the catalog's `TestListAgreesWithANaiveOne` adds pages up. |
+| `TestTwoHistoriesAreNeverMixedOrChosenBetween` | Changed with the design, since a late segment of a lost history would have blocked every restore. `TestASegmentOfALostHistoryDoesNoHarm` demands exactly the acknowledged history, and that a ledger of the other is told so. It relies on a new epoch storing a segment before it acknowledges anything. |

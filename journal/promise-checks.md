@@ -935,3 +935,22 @@ The status shows less, since a gateway that restarts loses its last counts. No d
 No bug was planted to show that the four new scenarios can fail. `blackout` and `spared` take their bytes from the status, and not from the link meter, and `relayed` does not judge bytes at all.
 
 Not checked: power cuts, stolen certificates, `migrate`, a ledger's full disk, and any scenario that is not in the table.
+
+## On ledgers alone, with packs, caches and moving sites
+
+The checker lost every allowance that it made for a restore: forgotten uploads and CORS rules, redated writes, and refusals until an operator had confirmed. Those histories are now among the doctored ones.
+`restore` and `rollback` break ledgers, their log and the map, and take the place of `replayed`. `unattended` and the step for scheduled backups went with the backups; `twice` looks for secrets on the nodes instead.
+`twice` no longer asks that set-aside versions stay, since its restores set none aside. Only the map must be reported as behind, because ledgers catch up by themselves.
+`cached`, `billed`, `packed`, `renamed` and `moved` are new. No bug was planted to show that those can fail. The machine's load was above 100 for most runs.
+
+| build | what | seed | profile | faults | requests | acknowledged writes | outcome |
+|---|---|---:|---|---:|---:|---:|---|
+| `3dd2b9f` | `storm --shape ledgers` | 83001 | local | 49 | 15,394 | 2,107 | held |
+| `3dd2b9f` | `replayed` | 83002 | msr | 6 | 8,000 | 1,199 | held |
+| `3dd2b9f` | `bench faults --catalog ledger` | 83003 |  |  |  |  | held |
+| `8769b09` | `cached --shape ledgers` | 83004 | msr | 50 | 4,999 | 441 | held |
+| `eae75ff` | `restore` | 83005 | local | 7 | 13,175 | 1,948 | held |
+| `eae75ff` | `rollback` | 83006 | rs | 13 | 13,107 | 1,996 | held |
+| `73d07f3` | `ranges --shape disk-cache` | 83018 | mbr | 12 | 17,829 | 2,033 | held |
+| `eae75ff` | `churn` | 83007 | local | 34 | 8,988 | 1,356 | held |
+| `73d07f3` | `ranges --shape disk-cache` | 83018 | mbr | 13 | 20,893 | 2,450 | held |
