@@ -50,7 +50,7 @@ func TestRepairOfSmallCodedObjectsKeepsPromise5(t *testing.T) {
 
 // The status counts only answers. The questions come on top.
 func TestRepairOfAStripeWithoutProofsKeepsPromise5(t *testing.T) {
-	flags := "--profile mbr --copies-up-to 0 --nodes-per-site 4 --racks-per-site 4 --fragments-per-site 4 --gateways-per-site 1"
+	flags := "--profile mbr --copies-up-to 32kB --nodes-per-site 4 --racks-per-site 4 --fragments-per-site 4 --gateways-per-site 1"
 	labtest.Simulate(t, flags, func(t *testing.T, c *labtest.Cluster) {
 		c.Stored = []load.Object{{Key: "old", Size: 40e3}}
 		c.Must(c.Clients[0].Put(t.Context(), c.Stored[0]))
@@ -64,9 +64,10 @@ func TestRepairOfAStripeWithoutProofsKeepsPromise5(t *testing.T) {
 		m, err := stripe.ParseManifest(f.Manifest)
 		c.Must(err)
 		m.Proofs = nil
+		var fragment []byte
 		for p := range f.Was.Everywhere().All() {
-			data, _ := f.CopyOn(p)
-			f.ReplaceCopy(p, data, m)
+			fragment, _ = f.CopyOn(p)
+			f.ReplaceCopy(p, fragment, m)
 		}
 
 		lost := file.Node(f.Was.Nodes[0]).Name
@@ -74,7 +75,7 @@ func TestRepairOfAStripeWithoutProofsKeepsPromise5(t *testing.T) {
 		c.Lab("start", lost)
 		c.Await("it is rebuilt", func(s *report.Status) bool { return s.Healthy && s.Repair.RebuiltFragments > 0 })
 		repair := c.Healed().Repair
-		const optimum = 1
-		fixture.AtMost(t, "cross-site bytes for each byte rebuilt", float64(repair.CrossSiteBytes)/float64(repair.RebuiltBytes), 1.05*optimum+0.02)
+		const optimum = 1 // and the log's segments are whole copies, which cost the links nothing
+		fixture.AtMost(t, "cross-site bytes for each byte of the fragment", float64(repair.CrossSiteBytes)/float64(len(fragment)), 1.05*optimum+0.02)
 	})
 }
