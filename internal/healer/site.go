@@ -65,6 +65,13 @@ func (h *leader) Unverify(v *volume.Volume, p code.Position) {
 	h.step(core.FoundLacking{Volume: v.ID, Node: v.Nodes[p]})
 }
 
+// Freeing is part of reclaim.Site.
+func (h *leader) Freeing(id volume.ID, dead []stripe.ID) {
+	h.lock()
+	defer h.mu.Unlock()
+	h.step(core.Freed{Volume: id, Stripes: dead})
+}
+
 // Salvage is part of reclaim.Site.
 func (h *leader) Salvage(slot volume.Slot, from topology.NodeID) {
 	h.lock()

@@ -16,6 +16,7 @@ import (
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer/core"
@@ -179,6 +180,8 @@ func (m *model) do(t *testing.T, verb string, args []string) {
 		m.publish()
 	case "delete":
 		m.dead[byte(number(0))] = true
+	case "reclaim":
+		m.step(core.Freed{Volume: 1, Stripes: []stripe.ID{{byte(number(0))}}})
 	case "unreadable":
 		m.unreadable[byte(number(0))] = true
 	case "postpone": // every batch that is not urgent

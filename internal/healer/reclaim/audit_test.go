@@ -43,6 +43,7 @@ type site struct {
 
 func (*site) Answers(topology.NodeID) bool               { return true }
 func (*site) Slots(topology.NodeID) []protocol.SlotUsage { return nil }
+func (*site) Freeing(volume.ID, []stripe.ID)             {}
 func (*site) Permits() permits                           { return nil }
 
 func (s *site) Inspect(context.Context, *volume.Volume, []stripe.ID) map[stripe.ID]Presence {

@@ -126,6 +126,7 @@ type withStray struct {
 func (s withStray) Answers(topology.NodeID) bool                  { return !s.silent }
 func (s withStray) Slots(topology.NodeID) []protocol.SlotUsage    { return []protocol.SlotUsage{s.slot} }
 func (s withStray) Verdicts(topology.NodeID) []protocol.SlotUsage { return nil }
+func (s withStray) Freeing(volume.ID, []stripe.ID)                {}
 func (s withStray) Permits() permits                              { return nil }
 func (s withStray) Whole(*volume.Volume) bool                     { return !s.broken }
 func (s withStray) Salvage(volume.Slot, topology.NodeID)          {}
@@ -285,6 +286,8 @@ type permitting struct {
 	withStray
 	permit *protocol.Permit
 }
+
+func (permitting) Freeing(volume.ID, []stripe.ID) {}
 
 func (s permitting) Permits() permits { return permits{0: *s.permit} }
 

@@ -79,6 +79,8 @@ type Site interface {
 	Permits() map[topology.NodeID]protocol.Permit
 	// Whole says that each of the site's slots of a volume is on a node that answers, and none is unverified.
 	Whole(*volume.Volume) bool
+	// Freeing has repair skip some dead stripes.
+	Freeing(volume.ID, []stripe.ID)
 	// Unverify has a slot compared with its peers and filled in, unless that is due already.
 	Unverify(*volume.Volume, code.Position)
 	// Salvage does the same, and also has what the slot lacks copied from a node that has lost it to another.

@@ -5,6 +5,9 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/ops/recovery"
+	"github.com/regrow-archive/regrow/internal/stripeio/census"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -39,9 +42,10 @@ func meterProfile(t *testing.T, c *labtest.Cluster, profile string, sizes load.S
 		fixture.AtMost(t, "cross-site bytes per byte of a range", rangeCost(t, c, gauge, length), 2)
 	}
 
-	optimum := optimums[profile]
-	metered, repair := fixture.MeterRepair(t, c, gauge, c.Nodes(c.Sites[1])[:1])
-	if got := fixture.PerRebuilt(repair, repair.OptimumCrossSiteBytes); math.Abs(got-optimum) > 0.001 {
+	optimum, lost := optimums[profile], c.Nodes(c.Sites[1])[:1]
+	coded := codedOn(t, c, lost[0])
+	metered, repair := fixture.MeterRepair(t, c, gauge, lost)
+	if got := float64(repair.OptimumCrossSiteBytes) / float64(coded); math.Abs(got-optimum) > 0.001 {
 		t.Errorf("status gives the optimum as %.3f, want %.3f", got, optimum)
 	}
 	if profile == "rs" {
@@ -50,6 +54,20 @@ func meterProfile(t *testing.T, c *labtest.Cluster, profile string, sizes load.S
 		fixture.AtMost(t, "cross-site bytes per byte rebuilt", metered, 1.05*optimum+0.02)
 	}
 	c.VerifyAtTolerance(c.Sites[1])
+}
+
+// codedOn weighs a node's fragments, without whole copies such as the log's.
+func codedOn(t *testing.T, c *labtest.Cluster, node string) (bytes int64) {
+	volumes := c.Map().Volumes
+	c.Must(fixture.WithSimulatedMetadata(t, c, func(cluster recovery.Cluster) error {
+		for _, h := range census.Take(t.Context(), cluster.File.Sites, cluster.Via).Holdings {
+			if v := volumes[h.Slot.Volume]; !v.Shape.Whole() && v.Nodes[h.Slot.Position] == topology.NodeIDOf(node) {
+				bytes += h.Bytes
+			}
+		}
+		return nil
+	}))
+	return bytes
 }
 
 // rangeCost gives the cross-site bytes per byte of ranges at random offsets, read at every gateway.

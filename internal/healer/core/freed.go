@@ -1,0 +1,28 @@
+package core
+
+import (
+	"slices"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+)
+
+// Freed says that the site's nodes are being told to erase some dead stripes.
+type Freed struct {
+	Volume  volume.ID
+	Stripes []stripe.ID
+}
+
+// A job forgets those that it has listed. Its worker would find them gone from this site, and ask the others.
+func (e Freed) applyTo(c *Core) {
+	j := c.jobs[e.Volume]
+	if j == nil || j.pass == nil || len(j.pass.runs) == 0 {
+		return
+	}
+	p, dead := j.pass, Settled{Dead: e.Stripes}.dead()
+	for i, r := range p.runs {
+		p.runs[i].stripes = slices.DeleteFunc(r.stripes, func(s stripe.Entry) bool { return dead[s.ID] })
+	}
+	p.runs, p.next = slices.DeleteFunc(p.runs, func(r run) bool { return len(r.stripes) == 0 }), nil
+	c.touched = j
+}
