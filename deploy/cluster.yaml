@@ -23,6 +23,8 @@ repair_share: 0.5        # of each link's rate, until `regrow repair limit --lin
 hour_worth: 0            # the dollars that repair may spend on links to end an hour sooner, round a slow disk (default)
 # scrub_rate: 20MB       # what each node reads a second to find rot (default: the largest disk in 12 days)
 cache: 32GiB             # of memory: each gateway's part of its site's cache of other sites' data (default: 0, none)
+# disk_cache: 4TB        # of SSD: the same, under that in memory; it survives restarts (default: 0, none)
+# disk_cache_dir: /mnt/cache   # where that SSD is mounted (default: the gateway's own folder)
 node_memory: 3GB         # the most that a node uses, with its index; 512MB or more (default)
 gateway_memory: 16GiB    # the most that a gateway uses beside its cache, and only under load; 2GiB or more (default)
 access_log: 8GiB         # of each gateway's disk, for its logs of requests and commands; 100MB or more (default)

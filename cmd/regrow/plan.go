@@ -203,7 +203,7 @@ func printAdvice(w io.Writer, f *forecast.Forecast) {
 		reads += fmt.Sprintf("Each site's cache of %s saves about %s of that if popularity follows Zipf 1.1, and less the more even it is.",
 			units.Bytes(p.Cache.SiteBytes), units.Dollars(p.Cache.Saves))
 	} else {
-		reads += "Set cache to save on popular objects."
+		reads += "Set disk_cache or cache to save on popular objects."
 	}
 	facts := []string{
 		room,

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/backup"
@@ -26,6 +27,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/control/clock"
 	"github.com/regrow-archive/regrow/internal/gateway/admission"
 	"github.com/regrow-archive/regrow/internal/gateway/certwatch"
+	"github.com/regrow-archive/regrow/internal/gateway/diskcache"
 	"github.com/regrow-archive/regrow/internal/gateway/dispute"
 	"github.com/regrow-archive/regrow/internal/gateway/memory"
 	"github.com/regrow-archive/regrow/internal/gateway/object"
@@ -56,6 +58,7 @@ type Config struct {
 	Wall     clock.Wall
 	Dir      string // for backups, the logbook and receipts
 	Seed     random.Seed
+	CacheFS  vfs.FS // nil is the real disk
 	Log      *slog.Logger
 }
 
@@ -68,6 +71,7 @@ type Gateway struct {
 	watcher      *fence.Watcher
 	relay        *relay.Relay
 	archive      *object.Archive
+	diskCache    *diskcache.Cache // nil if there is none
 	recoder      *recode.Recoder
 	patrol       *check.Patrol
 	doomed       *check.Doomed
@@ -102,10 +106,11 @@ func New(c Config) *Gateway {
 		Requests: g.S3.Counter.Requests, Failing: g.failing, Seed: c.Seed.For("relay"),
 	}, g.server)
 	g.disputes = dispute.NewQueue()
+	g.diskCache = g.newDiskCache()
 	archiveFor := func(class pace.Class) *object.Archive {
 		return object.New(object.Config{
 			Cluster: c.Cluster, Map: c.Map, Sites: g.relay, Registry: g.S3.Catalog, Class: class, Dispute: g.disputes.Add, Log: c.Log,
-			Secret: pki.MACSecret(c.S3.RootAccess, c.S3.RootSecret), Discard: g.discard, Seed: c.Seed.For("archive", class),
+			Secret: pki.MACSecret(c.S3.RootAccess, c.S3.RootSecret), Discard: g.discard, Disk: g.diskCache, Seed: c.Seed.For("archive", class),
 		})
 	}
 	g.archive = archiveFor(pace.Foreground)
@@ -208,6 +213,9 @@ func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
 	wg.Go(func() { g.found(rest) })
 	wg.Go(func() { g.clock.Run(rest) })
 	wg.Go(func() { g.relay.Run(rest) })
+	if g.diskCache != nil {
+		wg.Go(func() { g.diskCache.Run(rest) })
+	}
 	servers, ctx := errgroup.WithContext(ctx)
 	wg.Go(func() { g.doomed.Run(ctx) })
 	wg.Go(func() { g.runJobs(ctx) })

@@ -45,7 +45,7 @@ type Config struct {
 	Dir          string
 	Listen       func(addr string) (net.Listener, error)
 	Network      topology.Network                    // nil is TCP
-	FS           vfs.FS                              // for a node or a ledger; nil is the real disk
+	FS           vfs.FS                              // for a node, a ledger or a gateway's cache; nil is the real disk
 	Wall         clock.Wall                          // nil is the machine's
 	Inventory    func(node.Inventory) node.Inventory // for a node of a full-size lab
 	ProcessorUse func() float32                      // for a node; nil if they take no time
@@ -191,10 +191,11 @@ func (p *Process) gateway(ctx context.Context) error {
 	}
 	g := gateway.New(gateway.Config{
 		Cluster: p.Cluster, Self: p.Self, Identity: p.Identity, Groups: groups, Map: clusterMap, S3: face, Wall: p.Wall, Log: p.Log,
-		Dir: p.Dir, Seed: p.Seed,
+		Dir: p.Dir, CacheFS: p.FS, Seed: p.Seed,
 	})
 	p.Metrics.SetHealth(g.Ready)
 	p.Metrics.Unlogged(g.Unlogged)
+	p.Metrics.Cache(g.Cache)
 	p.Metrics.Admission(g.S3.Gate.State)
 	p.Metrics.Links(p.Cluster().Sites, p.Self.Site, g.Sent)
 	return g.Run(ctx, inside, outside)

@@ -124,7 +124,7 @@ type parser struct {
 
 func (p *parser) file(v value) {
 	v = v.only("version", "name", "region", "domains", "profile", "fragments_per_site", "local_parities", "fragments_per_word",
-		"repair_share", "cache", "scrub_rate",
+		"repair_share", "cache", "disk_cache", "disk_cache_dir", "scrub_rate",
 		"copies_up_to", "gateway_memory", "node_memory", "hour_worth", "timing", "steps", "links", "sites", "etcd", "workload", "backups",
 		"placement", "access_log", "ledgers")
 	if !v.need("version", "1").isFormat() {
@@ -149,6 +149,7 @@ func (p *parser) file(v value) {
 		small.errorf("copies_up_to is %s; use 1MiB or less, since each such object is stored 12 times or more", small.text(""))
 	}
 	c.CacheBytes = v.get("cache").size(0)
+	p.diskCache(v.get("disk_cache"), v.get("disk_cache_dir"))
 	memory := v.get("gateway_memory")
 	c.GatewayMemory = memory.size(DefaultGatewayMemory)
 	if c.GatewayMemory < leastGatewayMemory {

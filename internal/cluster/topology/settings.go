@@ -48,6 +48,8 @@ var (
 		{"hour_worth", live, func(c *Cluster) any { return c.HourWorth }},
 		{"scrub_rate", live, func(c *Cluster) any { return speed(c.ScrubRate) }},
 		{"cache", restart(Gateway), func(c *Cluster) any { return size(c.CacheBytes) }},
+		{"disk_cache", restart(Gateway), func(c *Cluster) any { return size(c.DiskCacheBytes) }},
+		{"disk_cache_dir", restart(Gateway), func(c *Cluster) any { return c.DiskCacheDir }},
 		{"gateway_memory", restart(Gateway), func(c *Cluster) any { return size(c.GatewayMemory) }},
 		{"access_log", live, func(c *Cluster) any { return size(c.AccessLog) }},
 		{"node_memory", restart(Node), func(c *Cluster) any { return size(c.NodeMemory) }},

@@ -95,6 +95,12 @@ type Cluster struct {
 	Quota         int64 // bytes that the database of each etcd member may take
 	ScrubRate     int64 // bytes a second that each node reads to find rot
 
+	// DiskCacheBytes (`disk_cache`) is each gateway's cache on an SSD, under that in memory. With a tenth of the data cached and Zipf 1.1,
+	// it takes four fifths off the bytes that reads send between sites. It is zero without the setting because it needs an SSD
+	// with that much room. Set it if more is read often than fits in memory. See journal/disk-cache.md.
+	DiskCacheBytes int64
+	DiskCacheDir   string // in which each gateway has a folder; if empty, it uses its own
+
 	Edition Edition // that it was parsed from, if any
 	Network Network // not in the file; nil is TCP
 

@@ -66,3 +66,8 @@ func Of(c *topology.Cluster) Shares {
 	}
 	return s
 }
+
+// ForDiskCache is the most that the disk cache's counts of reads take, at any size. It comes out of the last quarter.
+func ForDiskCache(c *topology.Cluster) int64 {
+	return cmp.Or(c.GatewayMemory, topology.DefaultGatewayMemory) / 64
+}

@@ -5,8 +5,13 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/gateway/diskcache"
 )
 
 // mostRuns bounds the reads that one range with holes is cut into.
@@ -16,6 +21,11 @@ const mostRuns = 16
 // A stripe never changes and its id is never used again, so nothing here can go stale; the catalog alone
 // says which stripes a key has.
 type cache struct {
+	size int64            // of its memory
+	disk *diskcache.Cache // under the memory; nil if there is none
+
+	fromMemory, fromDisk, missed atomic.Int64 // bytes of far blocks
+
 	mu      sync.Mutex
 	hot     *hot
 	flights map[blockKey]*flight
@@ -29,7 +39,7 @@ type flight struct {
 }
 
 func newCache(size int64) *cache {
-	return &cache{hot: newHot(size), flights: make(map[blockKey]*flight)}
+	return &cache{size: size, hot: newHot(size), flights: make(map[blockKey]*flight)}
 }
 
 // fetcher reads verified blocks, with their trailers, into memory of just that length.
@@ -44,7 +54,19 @@ func (c *cache) through(ctx context.Context, b blocks, far []bool, framed []byte
 		lacking[i] = kept[i] == nil && (flights[i] == nil || flights[i] == mine)
 		kept[i].copyTo(b.Framing.Frames(framed, i, i))
 	}
+	notInMemory := b.bytesOf(both(far, lacking))
+	if c.disk != nil {
+		c.disk.Count(b.onDisk(far, framed))
+		lacking = butNot(lacking, c.disk.Get(ctx, b.onDisk(both(far, lacking), framed)))
+	}
+	missed := both(far, lacking)
+	c.fromMemory.Add(b.bytesOf(far) - notInMemory)
+	c.fromDisk.Add(notInMemory - b.bytesOf(missed))
+	c.missed.Add(b.bytesOf(missed))
 	err := fetchRuns(ctx, b, lacking, framed, fetch)
+	if c.disk != nil && err == nil {
+		c.disk.Offer(ctx, b.onDisk(missed, framed)) // before the flight lands, or a read in between would fetch them again
+	}
 	for i, f := range flights {
 		if f == mine && err == nil {
 			mine.blocks[b.first+i] = newBlock(b.Framing, b.Framing.Frames(framed, i, i))
@@ -144,4 +166,39 @@ func cover(lacking []bool, most int) []run {
 		all, first = append(all, run{first, gap.first - 1}), gap.last+1
 	}
 	return append(all, run{first, last})
+}
+
+func (b blocks) onDisk(which []bool, framed []byte) diskcache.Blocks {
+	return diskcache.Blocks{Extent: b.Extent, First: b.first, Which: which, Framed: framed}
+}
+
+// bytesOf counts the object's bytes in some of the blocks.
+func (b blocks) bytesOf(which []bool) (n int64) {
+	for i, meant := range which {
+		if meant {
+			n += int64(min(stripe.BlockSize, int(b.Length)-(b.first+i)*stripe.BlockSize))
+		}
+	}
+	return n
+}
+
+func butNot(these, those []bool) []bool {
+	rest := make([]bool, len(these))
+	for i := range rest {
+		rest[i] = these[i] && !those[i]
+	}
+	return rest
+}
+
+func both(these, those []bool) []bool { return butNot(these, butNot(these, those)) }
+
+// CacheReport tells how this gateway's part of the cache has fared.
+func (a *Archive) CacheReport() (r report.Cache) {
+	if c := a.cache; c != nil {
+		r = report.Cache{MemoryBytes: c.size, MemoryHitBytes: c.fromMemory.Load(), DiskHitBytes: c.fromDisk.Load(), MissedBytes: c.missed.Load()}
+	}
+	if a.Disk != nil {
+		r.Disk = a.Disk.Report()
+	}
+	return r
 }

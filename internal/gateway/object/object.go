@@ -25,6 +25,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/gateway/admission"
+	"github.com/regrow-archive/regrow/internal/gateway/diskcache"
 	"github.com/regrow-archive/regrow/internal/gateway/memory"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
@@ -63,6 +64,7 @@ type Config struct {
 	Class    pace.Class                      // of all its reads and writes
 	Dispute  func(*volume.Volume, stripe.ID) // is told of a stripe that was right only without fragments that look good
 	Discard  func(*volume.Volume, stripe.ID) // if it is not nil, has the room of an attempt freed that a full node refused
+	Disk     *diskcache.Cache                // for clients' reads, if it is not nil
 	Seed     random.Seed
 	Log      *slog.Logger
 }
@@ -122,8 +124,9 @@ func New(c Config) *Archive {
 			return a.storeRuns(context.Background(), group, data, runs) // no one part's client may end it
 		},
 	}
-	if size := c.Cluster().CacheBytes; size > 0 && c.Class == pace.Foreground {
+	if size := c.Cluster().CacheBytes; (size > 0 || c.Disk != nil) && c.Class == pace.Foreground {
 		a.cache = newCache(size)
+		a.cache.disk = c.Disk
 	}
 	return a
 }

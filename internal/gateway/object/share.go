@@ -63,6 +63,15 @@ func (a *Archive) fetchFromOwner(ctx context.Context, owner *topology.Process, b
 // ServeBlocks answers another gateway of this site. It never passes the question on.
 func (a *Archive) ServeBlocks(ctx context.Context, q *protocol.BlocksRequest) (*protocol.Framed, error) {
 	b := blocks{q.Extent, q.First, q.Last}
+	return a.forPeer(ctx, b, func(ctx context.Context, v *volume.Volume, framed []byte) error {
+		return a.fill(ctx, v, b, a.far(v, b), framed)
+	})
+}
+
+// forPeer checks that the blocks which another process names exist, and has them read into memory that the caller releases.
+func (a *Archive) forPeer(
+	ctx context.Context, b blocks, read func(_ context.Context, _ *volume.Volume, framed []byte) error,
+) (*protocol.Framed, error) {
 	switch {
 	case a.cache == nil:
 		return nil, errors.New("this gateway has no cache")
@@ -87,7 +96,7 @@ func (a *Archive) ServeBlocks(ctx context.Context, q *protocol.BlocksRequest) (*
 	answer := new(protocol.Framed)
 	answer.Chunks = [][]byte{answer.Borrow(length)}
 	answer.OnRelease(release)
-	if err := a.fill(ctx, v, b, a.far(v, b), answer.Bytes()); err != nil {
+	if err := read(ctx, v, answer.Bytes()); err != nil {
 		answer.Release()
 		return nil, err
 	}
@@ -96,14 +105,18 @@ func (a *Archive) ServeBlocks(ctx context.Context, q *protocol.BlocksRequest) (*
 
 // fill gets framed blocks through this gateway's own part of the cache.
 func (a *Archive) fill(ctx context.Context, v *volume.Volume, b blocks, far []bool, framed []byte) error {
-	return a.cache.through(ctx, b, far, framed, func(ctx context.Context, run blocks, into []byte) error {
+	return a.cache.through(ctx, b, far, framed, a.fromNodes(v))
+}
+
+func (a *Archive) fromNodes(v *volume.Volume) fetcher {
+	return func(ctx context.Context, run blocks, into []byte) error {
 		data, memory, err := a.readFramed(ctx, v, run)
 		if err == nil {
 			copy(into, data)
 			buffer.Put(memory)
 		}
 		return err
-	})
+	}
 }
 
 // far says of each block whether this site lacks any of it. The others are not worth a place in the cache.

@@ -18,6 +18,7 @@ const (
 	// fetchBlocksLimit is for a cache owner that answers probes and nothing else. A short one would have a busy site read everything twice.
 	fetchBlocksLimit = 30 * time.Second
 	announceLimit    = 500 * time.Millisecond
+	prefetchLimit    = 2 * time.Minute
 	passPartLimit    = time.Minute
 )
 
@@ -50,6 +51,13 @@ func (r *Relay) FetchBlocks(ctx context.Context, owner *topology.Process, q *pro
 	ctx, end := r.callOwner(ctx, owner, fetchBlocksLimit)
 	defer end()
 	return protocol.Blocks.Call(ctx, r.Client, wire.Bulk, owner, q)
+}
+
+// Prefetch passes an operator's request on to a cache owner, and gives up if that falls silent.
+func (r *Relay) Prefetch(ctx context.Context, owner *topology.Process, q *protocol.PrefetchRequest) (*protocol.Prefetched, error) {
+	ctx, end := r.callOwner(ctx, owner, prefetchLimit)
+	defer end()
+	return protocol.Prefetch.Call(ctx, r.Client, wire.Bulk, owner, q)
 }
 
 // AnnouncePart tells an upload's owner that a part is on its way.

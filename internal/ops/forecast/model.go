@@ -63,7 +63,7 @@ func newModel(c *topology.Cluster) *model {
 	}
 	m.prices = code.NewPrices(len(c.Sites), func(from, to int) float64 { return c.Links[from][to].PricePerGB })
 	m.statePrices()
-	m.addSites(c.Sites, c.CacheBytes)
+	m.addSites(c.Sites, max(c.CacheBytes, c.DiskCacheBytes)) // what is in memory is mostly on the disk too
 	m.completeLoad()
 	return m
 }

@@ -26,6 +26,9 @@ func format(c *topology.Cluster) []byte {
 		c.Profile, c.PerSite, code.UsualParities+c.Extra, units.Exact(c.CopiesUpTo))
 	fmt.Fprintf(w, "placement: %v\n", c.Placement)
 	fmt.Fprintf(w, "repair_share: %v\nscrub_rate: %s\ncache: %s\n", c.RepairShare, units.Exact(c.ScrubRate), units.Exact(c.CacheBytes))
+	if c.DiskCacheBytes != 0 {
+		fmt.Fprintf(w, "disk_cache: %s\n", units.Exact(c.DiskCacheBytes))
+	}
 	fmt.Fprintf(w, "gateway_memory: %s\nnode_memory: %s\nhour_worth: %v\n", units.Exact(c.GatewayMemory), units.Exact(c.NodeMemory), c.HourWorth)
 	fmt.Fprintf(w, "timing: {dead_after: %v, reclaim_after: %v, abandon_after: %v, grace_period: %v, audit_every: %v}\n",
 		t.DeadAfter, t.ReclaimAfter, t.AbandonAfter, t.Grace, t.AuditEvery)
