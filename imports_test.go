@@ -31,7 +31,7 @@ var layers = []struct {
 }{
 	{pure, "code/internal/gf code/internal/simplex release ledger/consensus"},
 	{pure, "code base/units base/versioned cluster/health base/buffer base/pace base/random meta/guard deploy"},
-	{pure, "cluster/report"},
+	{pure, "cluster/report cluster/bill"},
 	{described, "cluster/topology"},
 	{pure, "cluster/volume gateway/memory gateway/admission"},
 	{pure, "cluster/stripe"},
@@ -50,7 +50,7 @@ var layers = []struct {
 	{edge, "rpc/pki meta/disk ops/explain logbook gateway/receipts gateway/checksum ledger/etcdapi ledger/archive"},
 	{edge, "ledger rpc/wire meta gateway/s3 ops/console"},
 	{edge, "rpc/protocol"},
-	{edge, "control/clock control/edition stripeio/gather stripeio/listing stripeio/census meta/clustermap"},
+	{edge, "control/billing control/clock control/edition stripeio/gather stripeio/listing stripeio/census meta/clustermap"},
 	{edge, "jobs ledger/nodes"},
 	{edge, "backup gateway/dispute gateway/recode"},
 	{edge, "healer/reclaim check gateway/certwatch"},

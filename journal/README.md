@@ -38,6 +38,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [long-answers](long-answers.md) | A long copy's answer is kept alive with spaces, but only for clients that then look for a failure in its body. |
 | [cache](cache.md) | A site's gateways share one cache, in which each stripe has one owner. |
 | [disk-cache](disk-cache.md) | The cache on a gateway's SSD is set-associative, keeps its index on the disk, and trusts nothing there. |
+| [bill](bill.md) | The end that dials counts each connection between sites, and its site's gateways keep the counts. |
 | [write-once-reads](write-once-reads.md) | A read in a write-once bucket trusts the site's own replica of the catalog. |
 | [gateway-memory](gateway-memory.md) | One setting is divided into fixed shares of a gateway's memory. Stripes grow to 64 MiB. |
 | [overload](overload.md) | A gateway refuses excess requests at once, and admits as many as can finish in their usual time. |

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 
+	"github.com/regrow-archive/regrow/internal/cluster/bill"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/ops/admin"
@@ -55,10 +56,13 @@ func (c *consoleCmd) Run(ctx context.Context) error {
 	}
 	// Half the page's interval, so that a page that asks on time never gets the same answer twice.
 	o.Latest = monitor.New(ctx, func(ctx context.Context) (*report.Status, error) { return client.Status(ctx, true) }, pollEvery/2).Latest
+	const names = 100 // from each site, of which the page shows the first few
+	o.Statement = monitor.Statements(ctx, func(ctx context.Context) (*bill.Statement, error) { return client.Bill(ctx, names) })
 
 	m := metrics.New(metrics.Owner{Cluster: o.Cluster, Name: "console", Role: topology.Console, NotAfter: identity.NotAfter})
 	m.SetHealth(func() error { return nil }) // whether the cluster answers is regrow_cluster_up
 	m.Cluster(o.Cluster, o.Latest)
+	m.Bill(o.Cluster, o.Statement)
 	m.Targets(client.Cluster)
 	if err := serveMetrics(ctx, c.Metrics, m, log); err != nil {
 		return err

@@ -24,6 +24,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/control/billing"
 	"github.com/regrow-archive/regrow/internal/control/clock"
 	"github.com/regrow-archive/regrow/internal/gateway/admission"
 	"github.com/regrow-archive/regrow/internal/gateway/certwatch"
@@ -56,6 +57,7 @@ type Config struct {
 	Map      *clustermap.Map
 	S3       s3.Options // with the catalog and the keys; the gateway adds the rest
 	Wall     clock.Wall
+	Counter  *billing.Counter
 	Dir      string // for backups, the logbook and receipts
 	Seed     random.Seed
 	CacheFS  vfs.FS // nil is the real disk
@@ -80,6 +82,7 @@ type Gateway struct {
 	backups      backup.Schedule
 	jobs         *jobs.Runner
 	logbook      *logbook.Book
+	bill         *billing.Keeper
 	receipts     *receipts.Files
 
 	leaders failover.Sticky
@@ -130,6 +133,8 @@ func New(c Config) *Gateway {
 	g.backups = backup.Schedule{Cluster: g.metadata, Map: c.Map.Snapshot, Self: c.Self, Dir: c.Dir, Now: g.clock.Now}
 	g.backups.Serve(g.server)
 	g.jobs = g.newJobs()
+	g.bill = billing.NewKeeper(c.Counter, c.Dir, g.client, c.Log)
+	g.bill.Serve(g.server)
 	g.logbook = g.newLogbook()
 	g.S3.Record = g.logbook.Add
 	g.S3.Cluster, g.S3.Archive, g.S3.Live, g.S3.Ready = c.Cluster, g.archive, g.Live, g.Ready
@@ -212,6 +217,7 @@ func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
 	wg.Go(func() { g.watcher.Run(rest) })
 	wg.Go(func() { g.found(rest) })
 	wg.Go(func() { g.clock.Run(rest) })
+	wg.Go(func() { g.bill.Run(rest) })
 	wg.Go(func() { g.relay.Run(rest) })
 	if g.diskCache != nil {
 		wg.Go(func() { g.diskCache.Run(rest) })

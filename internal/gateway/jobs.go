@@ -7,6 +7,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/backup"
 	"github.com/regrow-archive/regrow/internal/check"
+	"github.com/regrow-archive/regrow/internal/cluster/bill"
 	"github.com/regrow-archive/regrow/internal/gateway/certwatch"
 	"github.com/regrow-archive/regrow/internal/jobs"
 	"github.com/regrow-archive/regrow/internal/meta/access"
@@ -40,9 +41,9 @@ func (g *Gateway) newJobs() *jobs.Runner {
 		Jobs: []jobs.Job{
 			{Name: backup.JobName, Shards: perSite(g.backups.Step), Rate: g.backups.Rate, Ready: inEtcd},
 			{Name: "certificates", Shards: perSite(g.certificates.Step), Rate: fixed(certwatch.Rate)},
-			{Name: check.JobName, Shards: perSite(g.patrol.Step), Rate: fixed(check.Rate), Ready: founded},
+			{Name: check.JobName, Cause: bill.Checks, Shards: perSite(g.patrol.Step), Rate: fixed(check.Rate), Ready: founded},
 			{Name: "prune", Shards: perSite(g.prune), Rate: fixed(pruneRate), Ready: founded},
-			{Name: "recode", Shards: g.recodeShards, Rate: g.recoder.Rate, Ready: g.recoder.Calm},
+			{Name: "recode", Cause: bill.Recoding, Shards: g.recodeShards, Rate: g.recoder.Rate, Ready: g.recoder.Calm},
 			{Name: "settings", Shards: once(g.mirrorSettings), Rate: fixed(jobs.Every(mirrorEvery)), Ready: onLedgers},
 			{Name: "restate", Shards: once(g.restate), Rate: fixed(jobs.Every(restateEvery)), Ready: inEtcd},
 		},

@@ -18,11 +18,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/bill"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
 
 // Job is one kind of background work. Its functions are called again and again, so that it follows the topology.
 type Job struct {
+	Cause bill.Cause // of what it sends between sites; metadata if empty
+
 	Name   string
 	Shards func() []Shard // of the whole cluster. A gateway works its own one step at a time
 	Rate   func() Rate

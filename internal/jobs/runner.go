@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/cluster/bill"
 )
 
 const (
@@ -137,7 +138,7 @@ func (w *worker) step(ctx context.Context, s Shard, t *task) {
 		for pace.Sleep(ctx, lookEvery) == nil && !w.held(ctx) {
 		}
 	})
-	p, err := s.Step(ctx, t.Cursor)
+	p, err := s.Step(bill.To(ctx, bill.Account{Cause: w.job.Cause}), t.Cursor)
 	if err != nil && ctx.Err() != nil {
 		return // it was cancelled, and has not failed
 	}

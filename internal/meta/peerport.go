@@ -67,8 +67,10 @@ func (m *member) peerServer() *http.Server {
 				http.Error(w, "this port is for the members of "+m.group.Name, http.StatusForbidden)
 				return
 			}
+			m.meter(r)
 			mux.ServeHTTP(w, r)
 		}),
+		ConnContext:       withMetered,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(m.Log.Handler(), slog.LevelDebug),

@@ -17,6 +17,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
+	"github.com/regrow-archive/regrow/internal/rpc/route"
 )
 
 const peerWriteTimeout = 5 * time.Second
@@ -126,7 +127,7 @@ func (l impatientListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return impatientConn{conn}, nil
+	return impatientConn{&route.Metered{Conn: conn}}, nil
 }
 
 type impatientConn struct{ net.Conn }

@@ -21,6 +21,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/base/random"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/control/billing"
 	"github.com/regrow-archive/regrow/internal/control/clock"
 	"github.com/regrow-archive/regrow/internal/control/edition"
 	"github.com/regrow-archive/regrow/internal/gateway"
@@ -61,9 +62,10 @@ type Process struct {
 	Identity *pki.Identity
 	Metrics  *metrics.Process
 
-	held *edition.Holder
-	left chan error // why it no longer follows the topology
-	stop context.CancelCauseFunc
+	held    *edition.Holder
+	counter *billing.Counter
+	left    chan error // why it no longer follows the topology
+	stop    context.CancelCauseFunc
 }
 
 // Open reads the process's certificate and the latest topology that its machine has, and follows the topology until
@@ -90,6 +92,11 @@ func Open(ctx context.Context, c Config) (*Process, error) {
 		Cluster: cluster.Name, Site: cluster.Sites[p.Self.Site].Name, Name: c.Name, Role: c.Role,
 		NotAfter: func() time.Time { return p.Identity.FirstNotAfter(p.Cluster()) },
 	})
+	if c.Role != topology.Node { // which talks only to its own site
+		p.counter = billing.NewCounter(p.Cluster, p.Self)
+		cluster.Meter = p.counter
+		go p.counter.Run(ctx, p.Identity)
+	}
 	go func() { p.left <- held.Follow(ctx, cluster, p.Self, p.Identity) }()
 	return p, nil
 }
@@ -191,7 +198,7 @@ func (p *Process) gateway(ctx context.Context) error {
 	}
 	g := gateway.New(gateway.Config{
 		Cluster: p.Cluster, Self: p.Self, Identity: p.Identity, Groups: groups, Map: clusterMap, S3: face, Wall: p.Wall, Log: p.Log,
-		Dir: p.Dir, CacheFS: p.FS, Seed: p.Seed,
+		Dir: p.Dir, CacheFS: p.FS, Counter: p.counter, Seed: p.Seed,
 	})
 	p.Metrics.SetHealth(g.Ready)
 	p.Metrics.Unlogged(g.Unlogged)

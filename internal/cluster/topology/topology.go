@@ -103,6 +103,7 @@ type Cluster struct {
 
 	Edition Edition // that it was parsed from, if any
 	Network Network // not in the file; nil is TCP
+	Meter   Meter   // nor this; nil counts nothing
 
 	byName map[string]*Process
 	byID   map[NodeID]*Process

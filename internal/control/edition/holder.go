@@ -199,7 +199,7 @@ func (h *Holder) advance(e topology.Edition) (moved bool, _ error) {
 	} else if err := last.cluster.Stamp().Check(next); err != nil {
 		return false, err
 	}
-	next.Network = last.cluster.Network
+	next.Network, next.Meter = last.cluster.Network, last.cluster.Meter
 	h.current.Store(&state{next, make(chan struct{})})
 	close(last.replaced)
 	return true, nil

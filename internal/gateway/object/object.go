@@ -120,9 +120,7 @@ func New(c Config) *Archive {
 	}
 	a.packer = &packer{
 		longest: func() int { return longestRun(c.Cluster()) }, free: m.Packs, packs: make(map[string]*pack),
-		store: func(group stripe.Group, data []byte, runs []stripe.Label) ([]stripe.Extent, error) {
-			return a.storeRuns(context.Background(), group, data, runs) // no one part's client may end it
-		},
+		store: a.storeRuns,
 	}
 	if size := c.Cluster().CacheBytes; (size > 0 || c.Disk != nil) && c.Class == pace.Foreground {
 		a.cache = newCache(size)

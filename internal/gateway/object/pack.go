@@ -2,12 +2,14 @@ package object
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/base/buffer"
+	"github.com/regrow-archive/regrow/internal/cluster/bill"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 
@@ -28,7 +30,7 @@ var errNoRoomToPack = errors.New("the memory for packing parts is taken")
 // packer packs the parts that come to one gateway. It never waits for memory: a part that finds none is refused.
 type packer struct {
 	longest func() int // bytes of parts in one stripe. It follows the code, which can change at any time
-	store   func(group stripe.Group, data []byte, runs []stripe.Label) ([]stripe.Extent, error)
+	store   func(_ context.Context, group stripe.Group, data []byte, runs []stripe.Label) ([]stripe.Extent, error)
 
 	mu    sync.Mutex
 	free  int // memory, less that of the parts which are announced or not stored yet
@@ -46,10 +48,11 @@ type pack struct {
 
 // part is a run, with room for its label and trailers.
 type part struct {
-	group  stripe.Group
-	label  stripe.Label
-	run    []byte
-	copied func() // is told when run is no longer needed
+	group   stripe.Group
+	label   stripe.Label
+	run     []byte
+	account bill.Account
+	copied  func() // is told when run is no longer needed
 
 	done    chan struct{}
 	extents []stripe.Extent // one, or none
@@ -170,11 +173,13 @@ func (k *packer) storeParts(parts []*part) {
 		size += len(p.run)
 	}
 	data, runs := buffer.Get(size)[:0], make([]stripe.Label, len(parts))
+	shares := make([]bill.Share, len(parts))
 	for i, p := range parts {
 		data, runs[i] = append(data, p.run...), p.label
+		shares[i] = bill.Share{Account: p.account, Weight: len(p.run)}
 		p.copied()
 	}
-	extents, err := k.store(parts[0].group, data, runs)
+	extents, err := k.store(bill.Shared(context.Background(), shares), parts[0].group, data, runs) // no one part's client may end it
 	buffer.Put(data)
 	k.mu.Lock()
 	k.free += size

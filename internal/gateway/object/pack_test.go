@@ -1,6 +1,7 @@
 package object
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -98,7 +99,7 @@ func TestWhenAPackLeaves(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				began, p := time.Now(), &packing{t: t, packer: &packer{longest: func() int { return 80 }, free: 200, packs: map[string]*pack{}}}
-				p.store = func(_ stripe.Group, data []byte, runs []stripe.Label) (extents []stripe.Extent, _ error) {
+				p.store = func(_ context.Context, _ stripe.Group, data []byte, runs []stripe.Label) (extents []stripe.Extent, _ error) {
 					p.mu.Lock()
 					defer p.mu.Unlock()
 					p.stripes = append(p.stripes, fmt.Sprint(time.Since(began), " ", strings.Fields(string(data))))

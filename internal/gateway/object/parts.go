@@ -7,6 +7,7 @@ import (
 	"math"
 
 	"github.com/regrow-archive/regrow/internal/base/buffer"
+	"github.com/regrow-archive/regrow/internal/cluster/bill"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -50,7 +51,7 @@ func (a *Archive) writePart(
 
 	var w stripe.Written
 	if owner == nil {
-		w.Extents, err = a.packer.join(&part{group: group, label: label, run: run, copied: func() {}})
+		w.Extents, err = a.packer.join(&part{group: group, label: label, run: run, account: bill.Of(ctx), copied: func() {}})
 		if !errors.Is(err, errNoRoomToPack) {
 			return w, err
 		}
@@ -74,7 +75,7 @@ func (a *Archive) date(ctx context.Context, group stripe.Group) (int64, error) {
 func (a *Archive) pass(
 	ctx context.Context, owner *topology.Process, group stripe.Group, label stripe.Label, run []byte,
 ) (stripe.Written, error) {
-	q := &protocol.PackRequest{Group: group, Label: label}
+	q := &protocol.PackRequest{Group: group, Label: label, Account: bill.Of(ctx)}
 	q.Chunks = [][]byte{run}
 	extent, err := a.Sites.PassPart(context.WithoutCancel(ctx), owner, q)
 	if err != nil {
@@ -109,7 +110,7 @@ func (a *Archive) ServePack(ctx context.Context, q *protocol.PackRequest) (*prot
 	} else if l.MACKey != a.key.ID() { // the part's gateway then stores it
 		return nil, errors.New("this gateway has another root key")
 	}
-	extents, err := a.packer.join(&part{group: q.Group, label: q.Label, run: q.Bytes(), copied: q.Release})
+	extents, err := a.packer.join(&part{group: q.Group, label: q.Label, run: q.Bytes(), account: q.Account, copied: q.Release})
 	switch {
 	case len(extents) == 0:
 		return nil, err

@@ -7,6 +7,7 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/base/buffer"
+	"github.com/regrow-archive/regrow/internal/cluster/bill"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -48,7 +49,8 @@ func (a *Archive) readCached(ctx context.Context, v *volume.Volume, b blocks) (d
 }
 
 func (a *Archive) fetchFromOwner(ctx context.Context, owner *topology.Process, b blocks, framed []byte) error {
-	answer, err := a.Sites.FetchBlocks(ctx, owner, &protocol.BlocksRequest{Extent: b.Extent, First: b.first, Last: b.last})
+	q := &protocol.BlocksRequest{Extent: b.Extent, First: b.first, Last: b.last, Account: bill.Of(ctx)}
+	answer, err := a.Sites.FetchBlocks(ctx, owner, q)
 	if err != nil {
 		return err
 	}
@@ -63,7 +65,7 @@ func (a *Archive) fetchFromOwner(ctx context.Context, owner *topology.Process, b
 // ServeBlocks answers another gateway of this site. It never passes the question on.
 func (a *Archive) ServeBlocks(ctx context.Context, q *protocol.BlocksRequest) (*protocol.Framed, error) {
 	b := blocks{q.Extent, q.First, q.Last}
-	return a.forPeer(ctx, b, func(ctx context.Context, v *volume.Volume, framed []byte) error {
+	return a.forPeer(bill.To(ctx, q.Account), b, func(ctx context.Context, v *volume.Volume, framed []byte) error {
 		return a.fill(ctx, v, b, a.far(v, b), framed)
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net/http"
 
+	"github.com/regrow-archive/regrow/internal/cluster/bill"
 	"github.com/regrow-archive/regrow/internal/ops/monitor"
 )
 
@@ -24,6 +25,8 @@ type Options struct {
 	Login   func(access, secret string) bool
 	Latest  func() monitor.Sample
 	Log     *slog.Logger
+
+	Statement func() *bill.Statement // may be nil, or give nil
 }
 
 type console struct {
@@ -64,7 +67,7 @@ func (c *console) home(w http.ResponseWriter, r *http.Request) {
 		c.render(w, http.StatusOK, "login", "")
 		return
 	}
-	c.render(w, http.StatusOK, "page", newView(c.Cluster, c.Latest()))
+	c.render(w, http.StatusOK, "page", c.current())
 }
 
 func (c *console) view(w http.ResponseWriter, r *http.Request) {
@@ -72,7 +75,15 @@ func (c *console) view(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "sign in first", http.StatusUnauthorized)
 		return
 	}
-	c.render(w, http.StatusOK, "view", newView(c.Cluster, c.Latest()))
+	c.render(w, http.StatusOK, "view", c.current())
+}
+
+func (c *console) current() *view {
+	v := newView(c.Cluster, c.Latest())
+	if c.Statement != nil {
+		v.Statement = c.Statement()
+	}
+	return v
 }
 
 func (c *console) login(w http.ResponseWriter, r *http.Request) {

@@ -10,12 +10,13 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/base/units"
+	"github.com/regrow-archive/regrow/internal/cluster/bill"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/ops/monitor"
 )
 
-const queueRows = 6
+const queueRows, statementRows = 6, 8
 
 // formats are the templates' functions.
 var formats = template.FuncMap{
@@ -29,6 +30,8 @@ var formats = template.FuncMap{
 	"margin":    monitor.Margin,
 	"silence":   monitor.Silence,
 	"notes":     monitor.BillNotes,
+	"dollars":   units.Dollars,
+	"dearest":   func(items []bill.Item) []bill.Item { return items[:min(len(items), statementRows)] },
 	"fill":      monitor.Fill,
 	"unwell":    unwell,
 	"seconds":   units.Seconds,
@@ -67,6 +70,7 @@ type view struct {
 	Work             []workRow
 	Losses           []lossRow
 	Bill             []chargeBar
+	Statement        *bill.Statement
 }
 
 // A length is a percentage of a bar's track.

@@ -2,7 +2,7 @@
 //
 // Nodes never start a conversation outside their site, and can ask a gateway for nothing but pieces, and a healer for the topology and its orders.
 // They install on each other only what a healer has ordered. Only a site's own healers can have a write-once fragment erased
-// in it, and the console can ask for nothing but the status and the topology.
+// in it, and the console can ask for nothing but the status, the bill and the topology.
 package protocol
 
 import (
@@ -11,6 +11,7 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/cluster/bill"
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
@@ -63,16 +64,16 @@ var (
 	Spread      = endpoint[SpreadRequest, Spreading]("spread", gateway)
 	Sum         = endpoint[SumRequest, Pieces]("sum", gateway, node, admin)
 	BriefSum    = endpoint[BriefRequest, Pieces]("brief-sum", gateway)
-	Hints       = endpoint[Span, []byte]("hints", gateway) // answers with a short hash of each stripe's id
-	Fold        = endpoint[FoldRequest, Folds]("fold", gateway, node)
+	Hints       = endpoint[Span, []byte]("hints", gateway).For(bill.Repair) // answers with a short hash of each stripe's id
+	Fold        = endpoint[FoldRequest, Folds]("fold", gateway, node).For(bill.Repair)
 	Spend       = endpoint[SpendRequest, wire.Empty]("spend", gateway)
 	Missed      = endpoint[wire.Empty, []string]("missed", gateway) // answers with those gateways of the caller's site that fail its probes
 	Blocks      = endpoint[BlocksRequest, Framed]("blocks", gateway)
 	Announce    = endpoint[Announcement, wire.Empty]("announce", gateway)
 	Pack        = endpoint[PackRequest, Packed]("pack", gateway)
-	Compare     = endpoint[CompareRequest, CompareAnswer]("compare", healer, farHealer)
+	Compare     = endpoint[CompareRequest, CompareAnswer]("compare", healer, farHealer).For(bill.Repair)
 	Probe       = endpoint[wire.Empty, placement.View]("probe", gateway, healer, farHealer)
-	Inspect     = endpoint[InspectRequest, Inspection]("inspect", gateway, admin, healer, farHealer)
+	Inspect     = endpoint[InspectRequest, Inspection]("inspect", gateway, admin, healer, farHealer).For(bill.Checks)
 	Time        = endpoint[wire.Empty, int64]("time", gateway, healer, farHealer, admin) // by its own clock, in Unix milliseconds
 	PollGateway = endpoint[GatewayPoll, GatewayState]("poll-gateway", healer)
 	LogCommand  = endpoint[logbook.Entry, wire.Empty]("log-command", admin)
@@ -173,9 +174,10 @@ type Spreading struct {
 
 // BlocksRequest asks a gateway of the same site for blocks First to Last of an extent, through its cache.
 type BlocksRequest struct {
-	Extent stripe.Extent `cbor:"1,keyasint,omitzero"`
-	First  int           `cbor:"2,keyasint,omitzero"`
-	Last   int           `cbor:"3,keyasint,omitzero"`
+	Extent  stripe.Extent `cbor:"1,keyasint,omitzero"`
+	First   int           `cbor:"2,keyasint,omitzero"`
+	Last    int           `cbor:"3,keyasint,omitzero"`
+	Account bill.Account  `cbor:"4,keyasint,omitzero"`
 }
 
 // Framed is blocks as they lie in their stripe, each with its checksum.
@@ -196,6 +198,7 @@ type PackRequest struct {
 	wire.Payload `cbor:"-"`
 	Group        stripe.Group `cbor:"1,keyasint,omitzero"`
 	Label        stripe.Label `cbor:"2,keyasint,omitzero"`
+	Account      bill.Account `cbor:"3,keyasint,omitzero"`
 }
 
 // Packed says where a part was stored.

@@ -24,8 +24,16 @@ const (
 	maxReply    = 4096
 )
 
-// Dial connects from a site to a process's Addr.
+// Dial connects from a site to a process's Addr. The connection is Metered if it leads to another site, and the process has a meter.
 func Dial(ctx context.Context, c *topology.Cluster, from topology.SiteID, to *topology.Process) (net.Conn, error) {
+	conn, err := dial(ctx, c, from, to)
+	if err != nil || to.Site == from || c.Meter == nil {
+		return conn, err
+	}
+	return &Metered{Conn: conn, meter: c.Meter, far: to.Site}, nil
+}
+
+func dial(ctx context.Context, c *topology.Cluster, from topology.SiteID, to *topology.Process) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	if c.Network != nil {

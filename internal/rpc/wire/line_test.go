@@ -285,9 +285,9 @@ func TestAnotherCallsRefusalIsNotTakenForThisOnes(t *testing.T) {
 func TestRefusalsLeaveTheLineFitForUse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t, makeKeys(t), echoes)
-		Endpoint[Empty, Empty]{"bare", echo.Callers}.Handle(r.Server, nil)
+		Endpoint[Empty, Empty]{Name: "bare", Callers: echo.Callers}.Handle(r.Server, nil)
 		Endpoint[note, note]{Name: "shut"}.Handle(r.Server, echoes)
-		Endpoint[note, note]{"wordy", echo.Callers}.Handle(r.Server, func(_ context.Context, q *note) (*note, error) {
+		Endpoint[note, note]{Name: "wordy", Callers: echo.Callers}.Handle(r.Server, func(_ context.Context, q *note) (*note, error) {
 			return nil, errors.New(string(q.Bytes()))
 		})
 		for name, code := range map[string]Code{"unknown": UnknownCall, "bare": Malformed, "shut": Denied, "wordy": Failed} {

@@ -35,7 +35,7 @@ func TestACallThatEndsAsItsServerStopsIsNotSentAgain(t *testing.T) {
 	}}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*step)
 	defer cancel()
-	if err := post(ctx, server.Client().Transport.(*http.Transport), server.Listener.Addr().String(), "any", question, nil); err == nil {
+	if _, err := post(ctx, server.Client().Transport.(*http.Transport), server.Listener.Addr().String(), "any", question, nil); err == nil {
 		t.Error("a call that nobody answered has succeeded")
 	}
 }

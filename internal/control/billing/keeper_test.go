@@ -1,0 +1,59 @@
+package billing
+
+import (
+	"log/slog"
+	"math"
+	"testing"
+
+	"github.com/regrow-archive/regrow/internal/cluster/bill"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+)
+
+func newKeeper(t *testing.T) (*Keeper, *topology.Cluster) {
+	c, err := topology.Load("../../../deploy/cluster.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	own := NewCounter(func() *topology.Cluster { return c }, c.Sites[0].Gateways[0])
+	return NewKeeper(own, t.TempDir(), nil, slog.Default()), c
+}
+
+func TestATallyThatComesTwiceOrLateCountsOnce(t *testing.T) {
+	k, c := newKeeper(t)
+	healer := c.Sites[0].Healers[0]
+	first, second := NewCounter(k.own.cluster, healer), NewCounter(k.own.cluster, healer)
+	first.Add(1, 60, 40, nil)
+	second.Add(1, 5, 0, nil)
+	for _, boot := range []*Counter{first, first, second, first, second, first, second, second} {
+		old, err := k.handIn(healer.Name, boot.tally())
+		if err != nil {
+			t.Fatal(err)
+		}
+		boot.resume(*old)
+	}
+	if total := sumOf(k.all()).Total(); total.Bytes != 105 {
+		t.Errorf("the total is %+v", total)
+	}
+}
+
+func TestAHealerCanBillOnlyItsOwnWork(t *testing.T) {
+	k, c := newKeeper(t)
+	link := func(from, to int, cause bill.Cause) bill.Line {
+		return bill.Line{Name: c.Sites[from].Name, To: c.Sites[to].Name, Cause: cause}
+	}
+	for name, sheet := range map[string]bill.Sheet{
+		"a bucket":          {{Kind: bill.ByBucket, Name: "imagery", Cause: bill.Metadata}: {Bytes: 1}},
+		"reads":             {link(0, 1, bill.Reads): {Bytes: 1}},
+		"other sites' link": {link(1, 2, bill.Metadata): {Bytes: 1}},
+		"less than nothing": {link(0, 1, bill.Metadata): {Bytes: -1}},
+		"no number":         {link(0, 1, bill.Metadata): {Bytes: 1, Dollars: math.NaN()}},
+	} {
+		if _, err := k.handIn(c.Sites[0].Healers[0].Name, protocol.Tally{Sheet: sheet}); err == nil {
+			t.Errorf("it has billed %s", name)
+		}
+	}
+	if _, err := k.handIn(c.Sites[1].Gateways[0].Name, protocol.Tally{}); err == nil {
+		t.Error("another site's tally was taken, and would count twice")
+	}
+}
