@@ -21,7 +21,7 @@ func itemNamed(items []bill.Item, name string) (found bill.Item) {
 }
 
 func TestTheBillAgreesWithTheLinksAndOutlastsItsGateways(t *testing.T) {
-	labtest.Simulate(t, fewNodes+"--cache 1MB --link-price a:b=0.5", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, fewNodes+"--cache 1MB --link-price a:b=0.08", func(t *testing.T, c *labtest.Cluster) {
 		operator, err := c.Sim.Admin()
 		c.Must(err)
 		defer operator.Close()
