@@ -24,4 +24,13 @@ etcd dials its peers by itself, so those connections are counted by the member t
 
 ## Result
 
-BILL
+One lab of 48 nodes, against `regrow lab links`:
+
+| after | bill | meter | short by |
+|---|---:|---:|---:|
+| 5 s | 4,238,952 | 4,387,182 | 3.4% |
+| 40 s more, idle | 8,087,021 | 8,240,101 | 1.9% |
+| `bench serve --preset mix`, with 100 MB | 231,710,491 | 231,902,907 | 0.08% |
+| `lab down` and `lab up` | 235,624,011 | 236,035,991 | 0.17% |
+
+The bill trails by what healers, ledgers and members have not yet handed in: up to 2 s of their traffic. A full stop loses that much.

@@ -39,4 +39,11 @@ So sets cost little, and a crowded sketch more. Raising only the lower of a key'
 
 ## Result
 
-ZIPF
+    regrow bench serve --nodes-per-site 12 --workers 4 --seed 1 --scrub-rate 1kB --audit-every 1h \
+        --disk-cache 215MB --data 4GiB --object-size 1MB --read-rate 300 --warmup 200s --duration 60s
+
+That is Zipf 1.1 over 4,295 objects, with a tenth of them in each site's two caches, and none in memory. By the link meter, **0.153** crossed for each byte read, where the goal was 0.15.
+With no cache, and a quarter of the data, it was 0.771. These are single runs, in which no request failed. The figure depends on the [number of objects](cache.md#what-any-cache-could-do):
+three quarters of the misses above would be 0.18 for 1,000 images, and 0.09 for 200,000 chunks.
+
+It has not run on a real SSD of terabytes. In these runs the page cache held all of its files.
