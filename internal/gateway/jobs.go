@@ -42,13 +42,8 @@ func (g *Gateway) newJobs() *jobs.Runner {
 			{Name: "certificates", Shards: perSite(g.certificates.Step), Rate: fixed(certwatch.Rate)},
 			{Name: check.JobName, Cause: bill.Checks, Shards: perSite(g.patrol.Step), Rate: fixed(check.Rate), Ready: founded},
 			{Name: "prune", Shards: perSite(g.prune), Rate: fixed(pruneRate), Ready: founded},
-<<<<<<< HEAD
 			{Name: "recode", Cause: bill.Recoding, Shards: g.recodeShards, Rate: g.recoder.Rate, Ready: g.recoder.Calm},
-			{Name: "settings", Shards: once(g.mirrorSettings), Rate: fixed(jobs.Every(mirrorEvery)), Ready: onLedgers},
-=======
-			{Name: "recode", Shards: g.recodeShards, Rate: g.recoder.Rate, Ready: g.recoder.Calm},
 			{Name: "settings", Shards: once(g.mirrorSettings), Rate: fixed(jobs.Every(mirrorEvery)), Ready: founded},
->>>>>>> main
 			{Name: "restate", Shards: once(g.restate), Rate: fixed(jobs.Every(restateEvery)), Ready: inEtcd},
 		},
 	}
