@@ -106,7 +106,7 @@ func (c *Client) Prefetch(ctx context.Context, p Prefetch, progress func(Prefetc
 			if err != nil {
 				return err
 			}
-			page, err := c.prefetchPage(ctx, p, objects)
+			page, err := c.prefetchPage(ctx, metadata.Catalog, p, objects)
 			all.HeldBytes += page.HeldBytes
 			all.LeftOutBytes += page.LeftOutBytes
 			if err != nil {
@@ -124,7 +124,9 @@ func (c *Client) Prefetch(ctx context.Context, p Prefetch, progress func(Prefetc
 	return all, err
 }
 
-func (c *Client) prefetchPage(ctx context.Context, p Prefetch, objects []catalog.Stored) (sum protocol.Prefetched, err error) {
+func (c *Client) prefetchPage(
+	ctx context.Context, records *catalog.Catalog, p Prefetch, objects []catalog.Stored,
+) (sum protocol.Prefetched, err error) {
 	var mu sync.Mutex
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(prefetchesPerGateway * len(p.Sites) * len(p.Sites[0].Gateways))
@@ -133,7 +135,9 @@ func (c *Client) prefetchPage(ctx context.Context, p Prefetch, objects []catalog
 			for _, site := range p.Sites {
 				calls.Go(func() error {
 					got, err := c.prefetchExtent(ctx, site, &protocol.PrefetchRequest{Bucket: p.Bucket, Extent: e, Hold: p.Hold})
-					if err != nil {
+					if err != nil && hasChanged(ctx, records, o) { // so its stripes may have been freed
+						return nil
+					} else if err != nil {
 						return fmt.Errorf("fetching %q into %s: %w", o.Name, site.Name, err)
 					}
 					mu.Lock()
@@ -147,6 +151,11 @@ func (c *Client) prefetchPage(ctx context.Context, p Prefetch, objects []catalog
 	}
 	err = calls.Wait()
 	return sum, err
+}
+
+func hasChanged(ctx context.Context, records *catalog.Catalog, o catalog.Stored) bool {
+	now, err := records.Current(ctx, []catalog.Name{o.Name})
+	return err == nil && now[o.Name].Revision != o.Revision
 }
 
 func (c *Client) prefetchExtent(ctx context.Context, site *topology.Site, q *protocol.PrefetchRequest) (*protocol.Prefetched, error) {
