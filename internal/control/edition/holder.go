@@ -146,7 +146,7 @@ func (h *Holder) read(path string) (e topology.Edition, _ error) {
 	return e, nil
 }
 
-// Cluster is the topology. The pointer changes only with the edition, and each inherits the last one's Network.
+// Cluster is the topology. The pointer changes only with the edition, and each inherits the last one's Network and Meter.
 func (h *Holder) Cluster() *topology.Cluster { return h.current.Load().cluster }
 
 // Take moves to an edition if it is later. It fails for one that is later but cannot be run.
