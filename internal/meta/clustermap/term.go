@@ -171,7 +171,8 @@ func (t *Term) commit(ctx context.Context, guards []clientv3.Cmp, ops ...clientv
 // Create adds volumes that were numbered from the snapshot, unless another site was quicker.
 func (t *Term) Create(ctx context.Context, from *Snapshot, volumes []*volume.Volume) error {
 	guards, ops := t.m.stamping(from)
-	guards = append(guards, unchanged(nextKey, from.revisions[nextKey]))
+	// A later edition may have retired one of their sites.
+	guards = append(guards, unchanged(nextKey, from.revisions[nextKey]), unchanged(editionKey, from.revisions[editionKey]))
 	ops = append(ops, put(nextKey, from.NextVolume+volume.ID(len(volumes))))
 	for _, v := range volumes {
 		first := *v

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/stripeio/census"
 )
@@ -62,4 +63,32 @@ func (all shares) current(holdings []census.Holding, sites []topology.SiteID) []
 		own := all.of(h)
 		return own.index < len(sites) && all.backings[own].stripes < all.backings[share{own.index, sites[own.index]}].stripes
 	})
+}
+
+// recountRivals has a slot that two sites hold count just the stripes that the volume's other sites have too. Its newest
+// stripe would not tell: the old site keeps what has been deleted since.
+func recountRivals(holdings []census.Holding, list func(census.Holding, func(stripe.Entry))) {
+	var rivals []int
+	witnesses := make(map[topology.SiteID]census.Holding) // the fullest slot of each site
+	for i, h := range holdings {
+		if slices.ContainsFunc(holdings, func(o census.Holding) bool { return o.Slot == h.Slot && o.Node.Site != h.Node.Site }) {
+			rivals = append(rivals, i)
+		} else if h.Stripes > witnesses[h.Node.Site].Stripes {
+			witnesses[h.Node.Site] = h
+		}
+	}
+	for _, i := range rivals {
+		delete(witnesses, holdings[i].Node.Site)
+	}
+	if len(rivals) == 0 || len(witnesses) == 0 {
+		return
+	}
+	kept := make(map[stripe.ID]int64)
+	for _, h := range witnesses {
+		list(h, func(e stripe.Entry) { kept[e.ID] = 1 })
+	}
+	for _, i := range rivals {
+		holdings[i].Stripes = 0
+		list(holdings[i], func(e stripe.Entry) { holdings[i].Stripes += kept[e.ID] })
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/stripeio/census"
@@ -54,5 +55,22 @@ func TestLayOutFindsAShareThatMoves(t *testing.T) {
 				t.Errorf("%s, with an old record (%v): got %+v, %v", name, record != nil, v, err)
 			}
 		}
+	}
+}
+
+func TestRivalsCountOnlyWhatTheOtherSitesHave(t *testing.T) {
+	// Site 0 keeps three stripes that are deleted, the newest among them. Site 1 has its share now.
+	stripes := []string{"acde", "ab", "ab", "a"}
+	var holdings []census.Holding
+	for site, position := range []int{0, 0, 1, 2} {
+		holdings = append(holdings, holding(&topology.Process{Site: topology.SiteID(site)}, position, int64(len(stripes[site]))))
+	}
+	recountRivals(holdings, func(h census.Holding, visit func(stripe.Entry)) {
+		for _, id := range []byte(stripes[h.Node.Site]) {
+			visit(stripe.Entry{ID: stripe.ID{id}})
+		}
+	})
+	if old, present := holdings[0].Stripes, holdings[1].Stripes; old != 1 || present != 2 {
+		t.Errorf("the old site counts %d stripes, and the new one %d", old, present)
 	}
 }

@@ -157,6 +157,7 @@ func (c Cluster) withLatest(ctx context.Context, holdings []census.Holding, node
 			holdings[i].Stripes = 0
 		}
 	}
+	recountRivals(holdings, func(h census.Holding, visit func(stripe.Entry)) { listHolding(ctx, h, c.listSlot, nodes, visit) })
 	return holdings
 }
 
