@@ -40,6 +40,9 @@ func (c *Cluster) Settle() (err error) {
 	for name, p := range c.processes {
 		if c.file.Process(name) == nil {
 			p.kill()
+			if p.group != nil {
+				p.group.Erase(name) // its copy is of no more use to the others
+			}
 		} else if p.runs == 0 {
 			fresh = append(fresh, name)
 		}
