@@ -33,7 +33,7 @@ the topology still knew. It now refuses that, and a new ledger counts as up only
 
 Two sites can hold one share: the new one half of it, or the old one all that it had when it left. The restore chose by how many nodes claimed a share, so one silent node of the old site
 would have made a half copy win. The first mend went by the newest stripe, as between two nodes of a site. That is wrong if the old site's newest has been deleted since. It now counts the stripes
-that the volume's other sites have too, by what most of the share's nodes say. A move that was under way begins again.
+that most of the volume's other sites have too, by what most of the share's nodes say. A move that was under way begins again.
 
 ## Wrong guesses
 

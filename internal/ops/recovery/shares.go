@@ -65,16 +65,17 @@ func (all shares) current(holdings []census.Holding, sites []topology.SiteID) []
 	})
 }
 
-// recountRivals has a slot that two sites hold count just the stripes that the volume's other sites have too. Its newest
-// stripe would not tell: the old site keeps what has been deleted since.
+// recountRivals has a slot that two sites hold count just the stripes that most of the volume's other sites have too. Its
+// newest stripe would not tell: the old site keeps what has been deleted since. A site's middling slot speaks for it, since
+// the fullest may have missed those deletes.
 func recountRivals(holdings []census.Holding, list func(census.Holding, func(stripe.Entry))) {
 	var rivals []int
-	witnesses := make(map[topology.SiteID]census.Holding) // the fullest slot of each site
+	witnesses := make(map[topology.SiteID][]census.Holding)
 	for i, h := range holdings {
 		if slices.ContainsFunc(holdings, func(o census.Holding) bool { return o.Slot == h.Slot && o.Node.Site != h.Node.Site }) {
 			rivals = append(rivals, i)
-		} else if h.Stripes > witnesses[h.Node.Site].Stripes {
-			witnesses[h.Node.Site] = h
+		} else {
+			witnesses[h.Node.Site] = append(witnesses[h.Node.Site], h)
 		}
 	}
 	for _, i := range rivals {
@@ -83,12 +84,17 @@ func recountRivals(holdings []census.Holding, list func(census.Holding, func(str
 	if len(rivals) == 0 || len(witnesses) == 0 {
 		return
 	}
-	kept := make(map[stripe.ID]int64)
-	for _, h := range witnesses {
-		list(h, func(e stripe.Entry) { kept[e.ID] = 1 })
+	kept := make(map[stripe.ID]int)
+	for _, slots := range witnesses {
+		slices.SortFunc(slots, func(a, b census.Holding) int { return cmp.Compare(a.Stripes, b.Stripes) })
+		list(slots[len(slots)/2], func(e stripe.Entry) { kept[e.ID]++ })
 	}
 	for _, i := range rivals {
 		holdings[i].Stripes = 0
-		list(holdings[i], func(e stripe.Entry) { holdings[i].Stripes += kept[e.ID] })
+		list(holdings[i], func(e stripe.Entry) {
+			if 2*kept[e.ID] > len(witnesses) {
+				holdings[i].Stripes++
+			}
+		})
 	}
 }

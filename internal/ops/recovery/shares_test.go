@@ -59,10 +59,10 @@ func TestLayOutFindsAShareThatMoves(t *testing.T) {
 }
 
 func TestRivalsCountOnlyWhatTheOtherSitesHave(t *testing.T) {
-	// Site 0 keeps three stripes that are deleted, the newest among them. Site 1 has its share now.
-	stripes := []string{"acde", "ab", "ab", "a"}
+	// Site 0 keeps three stripes that are deleted, the newest among them. Site 1 has its share now. Site 4 has missed the deletes.
+	stripes := []string{"acde", "ab", "ab", "a", "abcde"}
 	var holdings []census.Holding
-	for site, position := range []int{0, 0, 1, 2} {
+	for site, position := range []int{0, 0, 1, 2, 3} {
 		holdings = append(holdings, holding(&topology.Process{Site: topology.SiteID(site)}, position, int64(len(stripes[site]))))
 	}
 	recountRivals(holdings, func(h census.Holding, visit func(stripe.Entry)) {
