@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/stripeio/census"
 )
@@ -62,4 +63,38 @@ func (all shares) current(holdings []census.Holding, sites []topology.SiteID) []
 		own := all.of(h)
 		return own.index < len(sites) && all.backings[own].stripes < all.backings[share{own.index, sites[own.index]}].stripes
 	})
+}
+
+// recountRivals has a slot that two sites hold count just the stripes that most of the volume's other sites have too. Its
+// newest stripe would not tell: the old site keeps what has been deleted since. A site's middling slot speaks for it, since
+// the fullest may have missed those deletes.
+func recountRivals(holdings []census.Holding, list func(census.Holding, func(stripe.Entry))) {
+	var rivals []int
+	witnesses := make(map[topology.SiteID][]census.Holding)
+	for i, h := range holdings {
+		if slices.ContainsFunc(holdings, func(o census.Holding) bool { return o.Slot == h.Slot && o.Node.Site != h.Node.Site }) {
+			rivals = append(rivals, i)
+		} else {
+			witnesses[h.Node.Site] = append(witnesses[h.Node.Site], h)
+		}
+	}
+	for _, i := range rivals {
+		delete(witnesses, holdings[i].Node.Site)
+	}
+	if len(rivals) == 0 || len(witnesses) == 0 {
+		return
+	}
+	kept := make(map[stripe.ID]int)
+	for _, slots := range witnesses {
+		slices.SortFunc(slots, func(a, b census.Holding) int { return cmp.Compare(a.Stripes, b.Stripes) })
+		list(slots[len(slots)/2], func(e stripe.Entry) { kept[e.ID]++ })
+	}
+	for _, i := range rivals {
+		holdings[i].Stripes = 0
+		list(holdings[i], func(e stripe.Entry) {
+			if 2*kept[e.ID] > len(witnesses) {
+				holdings[i].Stripes++
+			}
+		})
+	}
 }
