@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/backup"
@@ -23,9 +24,11 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/control/billing"
 	"github.com/regrow-archive/regrow/internal/control/clock"
 	"github.com/regrow-archive/regrow/internal/gateway/admission"
 	"github.com/regrow-archive/regrow/internal/gateway/certwatch"
+	"github.com/regrow-archive/regrow/internal/gateway/diskcache"
 	"github.com/regrow-archive/regrow/internal/gateway/dispute"
 	"github.com/regrow-archive/regrow/internal/gateway/memory"
 	"github.com/regrow-archive/regrow/internal/gateway/object"
@@ -54,8 +57,10 @@ type Config struct {
 	Map      *clustermap.Map
 	S3       s3.Options // with the catalog and the keys; the gateway adds the rest
 	Wall     clock.Wall
+	Counter  *billing.Counter
 	Dir      string // for backups, the logbook and receipts
 	Seed     random.Seed
+	CacheFS  vfs.FS // nil is the real disk
 	Log      *slog.Logger
 }
 
@@ -68,6 +73,7 @@ type Gateway struct {
 	watcher      *fence.Watcher
 	relay        *relay.Relay
 	archive      *object.Archive
+	diskCache    *diskcache.Cache // nil if there is none
 	recoder      *recode.Recoder
 	patrol       *check.Patrol
 	doomed       *check.Doomed
@@ -76,6 +82,7 @@ type Gateway struct {
 	backups      backup.Schedule
 	jobs         *jobs.Runner
 	logbook      *logbook.Book
+	bill         *billing.Keeper
 	receipts     *receipts.Files
 
 	leaders failover.Sticky
@@ -102,10 +109,11 @@ func New(c Config) *Gateway {
 		Requests: g.S3.Counter.Requests, Failing: g.failing, Seed: c.Seed.For("relay"),
 	}, g.server)
 	g.disputes = dispute.NewQueue()
+	g.diskCache = g.newDiskCache()
 	archiveFor := func(class pace.Class) *object.Archive {
 		return object.New(object.Config{
 			Cluster: c.Cluster, Map: c.Map, Sites: g.relay, Registry: g.S3.Catalog, Class: class, Dispute: g.disputes.Add, Log: c.Log,
-			Secret: pki.MACSecret(c.S3.RootAccess, c.S3.RootSecret), Discard: g.discard, Seed: c.Seed.For("archive", class),
+			Secret: pki.MACSecret(c.S3.RootAccess, c.S3.RootSecret), Discard: g.discard, Disk: g.diskCache, Seed: c.Seed.For("archive", class),
 		})
 	}
 	g.archive = archiveFor(pace.Foreground)
@@ -119,6 +127,8 @@ func New(c Config) *Gateway {
 	g.backups = backup.Schedule{Cluster: g.metadata, Map: c.Map.Snapshot, Self: c.Self, Dir: c.Dir, Now: g.clock.Now}
 	g.backups.Serve(g.server)
 	g.jobs = g.newJobs()
+	g.bill = billing.NewKeeper(c.Counter, c.Dir, g.client, c.Log)
+	g.bill.Serve(g.server)
 	g.logbook = g.newLogbook()
 	g.S3.Record = g.logbook.Add
 	g.S3.Cluster, g.S3.Archive, g.S3.Live, g.S3.Ready = c.Cluster, g.archive, g.Live, g.Ready
@@ -201,7 +211,11 @@ func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
 	wg.Go(func() { g.watcher.Run(rest) })
 	wg.Go(func() { g.found(rest) })
 	wg.Go(func() { g.clock.Run(rest) })
+	wg.Go(func() { g.bill.Run(rest) })
 	wg.Go(func() { g.relay.Run(rest) })
+	if g.diskCache != nil {
+		wg.Go(func() { g.diskCache.Run(rest) })
+	}
 	servers, ctx := errgroup.WithContext(ctx)
 	wg.Go(func() { g.doomed.Run(ctx) })
 	wg.Go(func() { g.runJobs(ctx) })

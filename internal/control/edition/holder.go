@@ -146,7 +146,7 @@ func (h *Holder) read(path string) (e topology.Edition, _ error) {
 	return e, nil
 }
 
-// Cluster is the topology. The pointer changes only with the edition, and each inherits the last one's Network.
+// Cluster is the topology. The pointer changes only with the edition, and each inherits the last one's Network and Meter.
 func (h *Holder) Cluster() *topology.Cluster { return h.current.Load().cluster }
 
 // Take moves to an edition if it is later. It fails for one that is later but cannot be run.
@@ -199,7 +199,7 @@ func (h *Holder) advance(e topology.Edition) (moved bool, _ error) {
 	} else if err := last.cluster.Stamp().Check(next); err != nil {
 		return false, err
 	}
-	next.Network = last.cluster.Network
+	next.Network, next.Meter = last.cluster.Network, last.cluster.Meter
 	h.current.Store(&state{next, make(chan struct{})})
 	close(last.replaced)
 	return true, nil
