@@ -316,7 +316,7 @@ func TestAnUpgradeFailsNoRequestAndRepairsNothing(t *testing.T) {
 			upgrade(c.Processes("gateway", site)[i].Name)
 		}
 	}
-	for _, p := range slices.Concat(c.Processes("healer", ""), c.Processes("meta", "")) {
+	for _, p := range slices.Concat(c.Processes("healer", ""), c.Processes("ledger", ""), c.Processes("meta", "")) {
 		if raises {
 			refuses(t, "stays at format", next, "upgrade", "finish", "--dir", c.Dir)
 		}
