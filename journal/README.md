@@ -104,6 +104,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [ledger](ledger.md) | The catalog is to move to a full copy in each site, fed by a log that etcd only orders. It is a setting so far. |
 | [ledger-consensus](ledger-consensus.md) | A majority of the ledgers makes an entry stable, because etcd can go back without breaking a watch. |
 | [ledger-role](ledger-role.md) | Clients choose among the ledgers as among etcd's members, and ask for listings and totals by extra fields of etcd's requests. |
+| [ledgers-only](ledgers-only.md) | The catalog in etcd is deleted. Only the migration still reads its rows. |
 | [ledger-store](ledger-store.md) | A ledger keeps only each key's current value on its disk, and bounds what one transaction may visit. |
 
 ## Losing nothing

@@ -692,6 +692,32 @@ Skipping what the healer has just freed would close that, but a restore can brin
 A second tester read that: **weaker**. It bounds the mean size, so small fragments pass and can hide a larger one. `TestEveryFragmentThatAReleaseStoredIsRead` now makes the old demand with no healer running:
 every record in each recorded node's files must be listed and read.
 
+## The catalog in etcd is gone
+
+[Ledgers](ledgers-only.md) took its place. Tests of verdicts and restores are listed apart. All unit tests of the catalog's users, and `test/races`, now run on a ledger's store.
+
+| test | change |
+|---|---|
+| `TestEveryTestPassesOnALedgersStoreToo` | Dropped. That is now the only run. |
+| `TestUsageIsExactWhateverHappensToItsTally`, `TestOnlyAQuorumSaysThatABucketIsFull` | Dropped with the tally, for `TestALedgersTotalsAreExactAtOnce` and `TestOnlyALedgerThatIsUpToDateSaysThatABucketIsFull`. |
+| `TestACatalogThatWouldFillIsWarnedOf` | Dropped, for `TestTheStarterFilesLedgersHoldTenBillionObjects`. |
+| `TestAnErasedGroupIsRestoredWithinTheQuotaThatHeldIt` | Dropped. No restore fills etcd. |
+| `TestAnUnreadableBundleKeepsItsStripesAndStopsNothing` | Dropped. Only a migration reads bundles, and `TestLedgersAreGivenEveryRowThatTheyNeed` demands that a bad one stops it. That test now lays the old rows out itself. |
+| `TestBundlesAgreeWithAListOfWhatLives`, `TestSettleRacesACommitThatIsBundled` | Now `TestReferencesAgreeWithAListOfWhatLives` and `TestSettleRacesACommitThatTheFloorPasses`, as they ran on ledgers, but for the old restore's `Decided`. |
+| `TestAnImageKeepsLittleMoreThanOneKey` | Now `TestAnImageTakesLittleOfALedgersDisk`: the same 500 bytes, but of a real store's tables. |
+| `TestAnImageWhosePartsComeTogetherKeeps550Bytes`, `TestAnImageFromTheCLIKeeps700BytesAndIsStillFreed` | The same bytes, but compressed, as bundles were and tables are. Ten rows are allowed instead of two, since a row takes no memory. |
+| `TestManyFoldersTakeFewCalls` | It deletes one key in 256 at random, and no longer half of the sampled ones. |
+| `TestABatchThatFailsAsAWholeAfterItsAnswerHasBegunBreaksTheConnection` | 1,024 keys are now deleted at once, so another batch first takes 1,000 of the places. |
+| `TestAnErasedSiteIsRebuiltWithinTheBudget` | A budget of 5 MB/s instead of 8. The site was healthy 5.7 s after its start, which left no two readings 5 s apart. The limits are unchanged. |
+| `TestAGroupWithoutItsQuorumIsNotHealthy`, `TestAnUpgradeFailsNoRequestAndRepairsNothing` | They cover the ledgers too. |
+| `TestAFullCatalogRefusesNewObjectsAndGoesOnDeleting` | It fills the ledgers instead of etcd. |
+| `TestAFullExternalGroupThatTellsNoQuotaRefusesNewObjects` | The refusal is 503 and not 507: it is the log's group that is full, and no delete would help. |
+| `TestTheDashboardAndAlertsAskForWhatIsExported` | One run, with no metric excused. |
+| `TestAHealerChangesOnlyWhatConcernsItsSite`, `TestAHealerCannotUndoABurial` | A healer may now neither fence the catalog nor take a lease there. It is given the operator's lease to try with. |
+| `TestWhatEachReleaseStoredIsRead` | Its run in etcd and its run on ledgers are one, with the demands of both. The restore replays the log, and the backup is read by `migrate`. |
+| `TestAnObjectOfAnEarlierReleaseIsRestoredWithItsChecksum` | It migrates, and restores with no file. |
+| `TestAnOperatorMovesTheCatalogToLedgers`, the five `TestAMigration...`, `TestTheVerdictsFromBeforeAMigrationAreFreed` | Now three parts of the first, on a recording of 0.1.1 with two groups, and with all their demands but one: no client works until the migration has ended. |
+
 ## Five tests of the ledger that were removed
 
 A tester who wrote none of them read each beside today's tests.

@@ -1,0 +1,26 @@
+# Ledgers are the only catalog
+
+**Decision.** The catalog in etcd is deleted, and not kept as a setting. Two stores meant two forms of listings, usage, pruning and restores, and a suite that ran only one of them.
+What stays of it is what `regrow migrate` reads: the old rows, their bundles, and backups.
+
+| question | chosen | instead of, and why |
+|---|---|---|
+| A process whose topology has no ledgers | It runs, and every call of the catalog fails with the step to take | Refusing to start. A migration needs gateways and healers, and should check the old groups before it changes the topology. |
+| Testing the migration | On recordings of labs that 0.1.0 and 0.1.1 filled | Simulations, which would need the old writer. That loses clients at work during it, but the upgrade is a full stop. |
+
+## What the old tests found on ledgers
+
+Every simulation and lab was run on them once, and [those that changed](changed-tests.md#the-catalog-in-etcd-is-gone) are listed. Four faults were the product's. Each gain is that of one change alone, in virtual time.
+
+| fault | before | after |
+|---|---|---|
+| Each status stored a segment for its trial write, and waited for it. On disks 40 times too slow, a rack healed under a polling status in | 72 and 93 s | 26 s, on two seeds |
+| The same, from a node's death under overload until repair was seen to read (6.5 s in etcd) | 10.5 and 11.8 s | 6.8 s |
+| A key's ration counted a new bucket, but not its delete. Its share of the disks, where 5% is allowed | 6.2% | 3.0% |
+| `regrow explain` waited for the log to be stored, so it failed in a network split in two | no answer | an answer |
+
+The first two rows were measured with no trial write at all. A gateway now makes one a minute, or sooner after any failure, and reads otherwise.
+So in an idle cluster the status may take a minute to show that ledgers reach no gateway.
+
+**`lab up` was reported to take 15 s instead of 4.** Four runs took 4.2 to 5.4 s, beside 4.5 s for 0.1.1. The code has one wait of 10 s there: a healer that finds data on the nodes while its map is still empty.
+Ledgers store a segment as soon as the first volume opens, which makes that likely. The wait now ends when the map has volumes. That cause was read from the code, and not reproduced.
