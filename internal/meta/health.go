@@ -22,9 +22,10 @@ import (
 )
 
 const (
-	trialLimit       = 5 * time.Second // longer than an election
-	loggedTrialEvery = time.Minute
-	trialKey         = "trial"
+	trialLimit         = 5 * time.Second // longer than an election
+	lateTrial          = 500 * time.Millisecond
+	restAfterLateTrial = time.Minute
+	trialKey           = "trial"
 )
 
 // Ready is nil while the group has a leader and has raised no alarm. It goes by the probes that choose a
@@ -174,18 +175,19 @@ func askAll(ctx context.Context, endpoints []*endpoint) (states []*pb.StatusResp
 	return states, hung
 }
 
-// try spares the nodes. On ledgers a write costs a segment, and so a sync on a dozen disks that repair may need. So while
-// the last write has lately succeeded, and no segment has failed since, a read will do. That too needs an entry of the log.
+// try spares busy nodes. On ledgers a write costs a segment, and so a sync on a dozen disks. If that was late, then clients
+// or repair need those disks. So for a while a read will do, unless a segment fails. It too needs an entry of the log.
 func (c *Conn) try(ctx context.Context) error {
-	if last := c.written.Load(); last != nil && time.Since(*last) < loggedTrialEvery && c.router.archives() {
+	began := time.Now()
+	if late := c.late.Load(); late != nil && began.Sub(*late) < restAfterLateTrial && c.router.archives() {
 		if _, err := c.Get(access.Unarchived(ctx), trialKey); err == nil {
 			return nil
 		}
 	}
-	c.written.Store(nil)
+	c.late.Store(nil)
 	err := c.tryWrite(ctx)
-	if err == nil && c.router.ledgers {
-		c.written.Store(new(time.Now()))
+	if err == nil && c.router.ledgers && time.Since(began) > lateTrial {
+		c.late.Store(&began)
 	}
 	return err
 }
