@@ -44,7 +44,8 @@ func TestAnOperatorMovesTheCatalogToLedgers(t *testing.T) {
 // addLedgers edits the cluster file.
 func addLedgers(c *labtest.Cluster, cluster *topology.Cluster) (file string, names []string) {
 	host, _, _ := strings.Cut(cluster.Sites[0].Nodes[0].Addr, ":")
-	text := cluster.Edition.File() + "ledgers:\n  memory: 256MiB\n  capacity: 1GiB\n  members:\n"
+	text := strings.Replace(cluster.Edition.File(), "copies_up_to: 1024", "copies_up_to: 1KiB", 1) // a spelling that is now refused
+	text += "ledgers:\n  memory: 256MiB\n  capacity: 1GiB\n  members:\n"
 	for i, site := range "abcda" {
 		names = append(names, fmt.Sprint("ledger-", i))
 		text += fmt.Sprintf("    - {name: ledger-%d, site: %c, addr: \"%s:2990%[1]d\", catalog: \"%[3]s:2991%[1]d\"}\n", i, site, host)
