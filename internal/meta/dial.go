@@ -33,7 +33,7 @@ type Conn struct {
 	router *router
 	log    *router // of the ledgers' log group, if the client is theirs. It only examines, and so probes nothing
 
-	late atomic.Pointer[time.Time] // when the last trial write began, if ledgers took long over it
+	late atomic.Pointer[lateTrials]
 }
 
 // Dial is Connect for a caller that only uses the keys.

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -175,19 +176,26 @@ func askAll(ctx context.Context, endpoints []*endpoint) (states []*pb.StatusResp
 	return states, hung
 }
 
-// try spares busy nodes. On ledgers a write costs a segment, and so a sync on a dozen disks. If that was late, then clients
-// or repair need those disks. So for a while a read will do, unless a segment fails. It too needs an entry of the log.
+// lateTrials are trial writes in a row that ledgers took long over.
+type lateTrials struct {
+	count int
+	last  time.Time
+}
+
+// try spares busy nodes. On ledgers a write costs a segment, and so a sync on a dozen disks. If two in a row were late, then
+// clients or repair need those disks. So for a while a read will do, unless a segment fails. It too needs most ledgers.
 func (c *Conn) try(ctx context.Context) error {
-	began := time.Now()
-	if late := c.late.Load(); late != nil && began.Sub(*late) < restAfterLateTrial && c.router.archives() {
+	began, late := time.Now(), cmp.Or(c.late.Load(), new(lateTrials))
+	if late.count >= 2 && began.Sub(late.last) < restAfterLateTrial && c.router.archives() {
 		if _, err := c.Get(access.Unarchived(ctx), trialKey); err == nil {
 			return nil
 		}
 	}
-	c.late.Store(nil)
 	err := c.tryWrite(ctx)
 	if err == nil && c.router.ledgers && time.Since(began) > lateTrial {
-		c.late.Store(&began)
+		c.late.Store(&lateTrials{late.count + 1, began})
+	} else {
+		c.late.Store(nil)
 	}
 	return err
 }
