@@ -64,7 +64,7 @@ func (l *Lab) finishMigration(ctx context.Context, o Options) error {
 	if err != nil {
 		return fmt.Errorf("%w; the lab is running, and `regrow migrate --dir %s` tries again", err, l.Dir)
 	} else if !r.Done {
-		fmt.Fprintf(o.Progress, "Moved %s objects\n", units.Count(r.Objects))
+		fmt.Fprintf(o.Progress, "Moved %s objects in %.1f s\n", units.Count(r.Objects), r.Seconds)
 	}
 	return os.Remove(l.migrationFile())
 }
