@@ -24,38 +24,27 @@ const (
 	askEvery        = 250 * time.Millisecond
 )
 
-// restoreOnLedgers rebuilds the map if need be. The ledgers then load the checkpoint and replay the log by themselves, as
-// after any start. So all that is left is to say why they cannot, or to wait for them.
-func restoreOnLedgers(ctx context.Context, c Cluster, o Options) (*Report, error) {
-	if o.Backup != "" {
-		return nil, errors.New("ledgers are restored from their log on the nodes, so name no file; to load a backup of a catalog in etcd, see `regrow migrate`")
-	} else if i := slices.IndexFunc(o.Merge, func(name string) bool { return name != topology.MapGroup }); i >= 0 {
-		return nil, fmt.Errorf("on ledgers only the group %s can be named, and not %q", topology.MapGroup, o.Merge[i])
-	}
-	report := new(Report)
-	if err := (remap{c, o, report}).run(ctx); err != nil {
-		return report, err
-	} else if o.DryRun && len(report.LostGroups)+len(report.MergedGroups) > 0 { // the archive cannot be read without the map
-		return report, nil
-	}
+// awaitCatalog follows the map's restore. The ledgers load the checkpoint and replay the log by themselves, as after any
+// start. So all that is left is to say why they cannot, or to wait for them.
+func (c Cluster) awaitCatalog(ctx context.Context, o Options, report *Report) error {
 	o.Progress("finding the end of the log", 0, 0)
 	survey, err := c.Survey(ctx)
 	if err != nil && !wire.Refused(err) && !errors.Is(err, archive.ErrGap) && !errors.Is(err, errNoKey) && ctx.Err() == nil {
 		report.Warnings = append(report.Warnings, "no gateway answers, so the ledgers will load the catalog once one does")
-		return report, nil
+		return nil
 	} else if err != nil {
-		return report, fmt.Errorf("the ledgers cannot start: %w", err)
+		return fmt.Errorf("the ledgers cannot start: %w", err)
 	}
 	if report.LogEntries = survey.End().Index; !survey.Begun() {
-		return report, errors.New("the nodes hold no log of the catalog; if that was in etcd until now, run `regrow migrate`")
+		return errors.New("the nodes hold no log of the catalog; if that was in etcd until now, run `regrow migrate`")
 	} else if o.DryRun {
-		return report, nil
+		return nil
 	}
 	if err := c.AwaitLedgers(ctx, survey.Bytes(), o.Progress); err != nil {
-		return report, err
+		return err
 	}
 	_ = c.MirrorSettings(access.Unarchived(ctx)) // which puts them back. Or else a gateway does
-	return report, nil
+	return nil
 }
 
 // MirrorSettings is clustermap.MirrorSettings.

@@ -1,20 +1,10 @@
-// Package recovery rebuilds the metadata from a backup and the nodes.
+// Package recovery rebuilds the metadata from the nodes.
 //
-// The nodes are the truth about what exists. They say which slots they hold, a fragment's manifest
-// gives its volume's shape, and the label in front of each run of bytes names its object. Verdicts
-// say which writes were committed, and what was deleted: see verdict.go. A backup saves reading every stripe, and has
-// what no fragment does: access keys and settings.
+// The nodes say which slots they hold, and a fragment's manifest gives its volume's shape. That is the cluster map: see remap.
+// With it the ledgers find their checkpoint and their log, which is the catalog. If records in that are wrong, the label in
+// front of each run of bytes still names its object: see salvage.
 //
-// A restore fills the etcd groups that are empty, and merges into those that have gone back in time: what
-// such a group still holds takes the place of the backup. It changes no fragment. It takes the catalog's groups one at
-// a time, and has the nodes list only that group's stripes, so its memory does not grow with the cluster. It decides all about
-// a group before it changes a record there. Until its last step the groups answer no one, so nothing can be freed,
-// and a restore that fails is simply run again.
-//
-// A record is dropped, or a stripe released, only on evidence of a delete: see evidence.go. A sound group loses no record.
-//
-// A restore never widens access. Unless the nodes' tokens show that no such change was lost, S3 keys open nothing and
-// buckets are treated as write-once, until an operator confirms them.
+// A restore changes no fragment and displaces no object. One that fails is simply run again.
 package recovery
 
 import (

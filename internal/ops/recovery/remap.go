@@ -18,7 +18,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/stripeio/census"
 )
 
-// remap rebuilds the cluster map from the nodes alone. It needs no catalog, and with layout.go and slots.go nothing else of this package.
+// remap rebuilds the cluster map from the nodes alone. It needs no catalog.
 type remap struct {
 	Cluster
 	Options
@@ -50,7 +50,7 @@ func (r remap) run(ctx context.Context) error {
 	switch {
 	case !live.Founded():
 		r.report.LostGroups = []string{topology.MapGroup}
-	case history.Fence != "" || !fence.Sound(history) || ahead >= lineage.Quorum || slices.Contains(r.Merge, topology.MapGroup):
+	case history.Fence != "" || !fence.Sound(history) || ahead >= lineage.Quorum || slices.Contains(r.Groups, topology.MapGroup):
 		r.report.MergedGroups = []string{topology.MapGroup}
 	default:
 		return nil
@@ -135,10 +135,7 @@ func (r remap) findVolumes(ctx context.Context, was map[volume.ID]*volume.Volume
 		}
 		return nil
 	})
-	for _, n := range nodes.now().Silent {
-		r.report.SilentNodes = append(r.report.SilentNodes, n.Name)
-	}
-	slices.Sort(r.report.SilentNodes)
+	r.report.SilentNodes = namesOf(nodes.now().Silent)
 	if doubt := nodes.now().Conclusive(r.File, slices.Collect(maps.Keys(shapes))...); doubt != nil {
 		r.report.Doubts = append(r.report.Doubts, doubt.Error())
 	}
@@ -165,4 +162,12 @@ func (r remap) findVolume(ctx context.Context, nodes *roster, holdings []census.
 		return nil, nil
 	}
 	return v, nil
+}
+
+func namesOf(nodes []*topology.Process) (names []string) {
+	for _, n := range nodes {
+		names = append(names, n.Name)
+	}
+	slices.Sort(names)
+	return names
 }

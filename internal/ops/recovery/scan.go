@@ -26,9 +26,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/stripeio/gather"
 )
 
-// The parts of an upload share a stripe and are committed one by one, so a backup may have only some of them. Such
-// stripes from about its time are therefore read even though it knows them, unless their upload was complete.
-const recentFor = 10 * time.Minute // allows for clocks that differ
 
 const (
 	readsAtOnce = 256
@@ -37,39 +34,7 @@ const (
 	stalledFor  = 20 * vouchLimit // a node that took longer is not asked
 )
 
-// source is a stripe to read.
-type source struct {
-	listed
-	volume *stock
-}
 
-// unknown returns, by blob and in order, the stripes that may hold a write which the backup lacks.
-// A release that is distrusted does not count.
-func (in inventory) unknown(recent, distrusted func(stripe.Blob) bool) map[stripe.Blob][]source {
-	mayStraddle := func(l listed) bool { return l.ID.Blob().Shared() && !l.complete && recent(l.ID.Blob()) }
-	blobs := make(map[stripe.Blob][]source)
-	for _, s := range in {
-		for _, l := range s.stripes {
-			if l.ID.Verdict() {
-				continue
-			}
-			if !l.claimed && (!l.released || distrusted(l.ID.Blob())) || mayStraddle(l) {
-				blobs[l.ID.Blob()] = append(blobs[l.ID.Blob()], source{l, s.holding(l.ID)})
-			}
-		}
-	}
-	for _, s := range in {
-		for _, l := range s.stripes {
-			if l.claimed && !mayStraddle(l) {
-				delete(blobs, l.ID.Blob()) // its other stripes are attempts that failed
-			}
-		}
-	}
-	for _, sources := range blobs {
-		slices.SortFunc(sources, func(a, b source) int { return a.ID.Compare(b.ID) })
-	}
-	return blobs
-}
 
 // run is one labelled piece of a stripe.
 type run struct {
@@ -93,17 +58,28 @@ type write struct {
 	size     int64
 	md5      [md5.Size]byte
 	checksum catalog.Checksum // if its label names an algorithm
-	trace    []byte           // its bytes, if it is a catalog.Trace or verdicts
-	released bool             // the backup says that it, or a write in the same stripe, was garbage
-	lacks    int              // positions, in the stripe that lacks most
-	leftover bool             // as its stripe is
-	torn     bool             // as one of its stripes is
-	disowned bool             // it may not become current: its group has let go of it, or of its key, without releasing it
-
-	committed bool // by a verdict
-	aborted   bool // by one, its upload
-	setAside  bool // by one, this very copy
+	trace    []byte           // its bytes, if it is a catalog.Trace
+	from []source // of each extent
+	released bool // the catalog's log names one of them
 }
+
+func (w *write) some(test func(source) bool) bool { return slices.ContainsFunc(w.from, test) }
+
+// flaws is the lower, the likelier it is that a record named this write and not another with the same bytes.
+func (w *write) flaws() (n int) {
+	if w.from[0].fate == catalog.Alive {
+		return -1
+	}
+	if w.released {
+		n++
+	}
+	if w.some(source.lackedByASite) {
+		n += 2
+	}
+	return n
+}
+
+func (w *write) listedBy(e catalog.Entry) bool { return slices.Contains(e.Extents(), w.extents[0]) }
 
 // origin is where the client's own write began, also if this is a recoded copy of it.
 func (w *write) origin() stripe.Extent {
@@ -113,7 +89,7 @@ func (w *write) origin() stripe.Extent {
 	return w.extents[0]
 }
 
-func (w *write) name() name { return name{Bucket: w.label.Bucket, Key: w.label.Key} }
+func (w *write) name() catalog.Name { return catalog.Name{Bucket: w.label.Bucket, Key: w.label.Key} }
 
 func (w *write) time() time.Time { return w.origin().Stripe.Blob().Time().UTC() }
 
@@ -144,7 +120,7 @@ func (a *assembly) absorb(r run) {
 			a.summer.Add(r.data)
 		}
 		a.hashed += int64(len(r.data))
-		if r.label.Part == catalog.TracePart || r.label.Part == catalog.VerdictPart {
+		if r.label.Part == catalog.TracePart {
 			a.trace = append(a.trace, r.data...)
 		}
 	}
@@ -195,6 +171,7 @@ func (a *assembly) finish(read func(source) ([]run, error)) (*write, error) {
 		if w.size >= a.hashed {
 			late = append(late, p)
 		}
+		w.from = append(w.from, p.from)
 		w.label, w.extents, w.size = p.label, append(w.extents, p.extent), w.size+int64(p.extent.Length)
 	}
 	for _, p := range late {
@@ -253,7 +230,7 @@ func (s *stalls) has(n topology.NodeID) bool {
 }
 
 // newReader asks every site's nodes itself, since no gateway may be running.
-func newReader(c Cluster, stalls *stalls) reader {
+func newReader(c Cluster) reader {
 	file := func() *topology.Cluster { return c.File }
 	var sites []*gather.Site
 	for _, s := range c.File.Sites {
@@ -269,7 +246,7 @@ func newReader(c Cluster, stalls *stalls) reader {
 			pieces, _, err := sites[q.From].Sum(ctx, q)
 			return pieces, err
 		},
-	}, semaphore.NewWeighted(readMemory), ask, stalls}
+	}, semaphore.NewWeighted(readMemory), ask, new(stalls)}
 }
 
 func (r reader) read(ctx context.Context, blob []source) ([]*write, error) {
@@ -295,8 +272,8 @@ func (r reader) readStripe(ctx context.Context, from source) (runs []run, err er
 		ctx, cancel := context.WithTimeout(ctx, callLimit)
 		defer cancel()
 		got := r.gatherer.Run(ctx, gather.Task{
-			Volume: v.Volume, Out: [][]byte{data}, ExtraWait: callLimit / 20,
-			Unusable: v.Everywhere().Minus(v.held).Union(without), Down: v.Where(r.stalls.has), Batch: batch,
+			Volume: v, Out: [][]byte{data}, ExtraWait: callLimit / 20,
+			Unusable: v.Everywhere().Minus(from.has).Union(without), Down: v.Where(r.stalls.has), Batch: batch,
 			Plan: func(s code.Situation) (*code.Plan, error) { return c.PlanRead(0, c.DataParts(), s) },
 		})
 		a := attempt{asked: got.Asked, err: got.Errs[0]}
@@ -307,7 +284,7 @@ func (r reader) readStripe(ctx context.Context, from source) (runs []run, err er
 		batch.Check = batch.Check || a.err != nil
 		return a
 	}
-	err = confirm(v.Volume, v.held, decode, func(some code.Set) map[code.Position]protocol.Fingerprint { return r.vouch(ctx, from, some) })
+	err = confirm(v, from.has, decode, func(some code.Set) map[code.Position]protocol.Fingerprint { return r.vouch(ctx, from, some) })
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return nil, fmt.Errorf("stripe %v of volume %d cannot be read: %w", from.ID, v.ID, err)
 	}

@@ -1,0 +1,92 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+)
+
+// holdSeconds is how long a Hold outlasts a process that was killed.
+const holdSeconds = 30
+
+var (
+	errHeld      = fmt.Errorf("%w: nothing is erased while a restore looks for lost objects", ErrUnavailable)
+	errHoldEnded = fmt.Errorf("%w: the ledgers did not hear from this command for %d s, so the erasing has begun again", ErrUnavailable, holdSeconds)
+)
+
+// Hold keeps a group's stripes from being erased, so that dead ones can be given an owner again. Clients do not notice it.
+// What a healer has decided before it began is stopped by the nodes: see protocol.Permit.
+type Hold struct {
+	c   *Catalog
+	key string
+	// End lets the erasing go on.
+	End func()
+}
+
+// Hold begins one, which lasts until it is ended or this process stops.
+func (c *Catalog) Hold(ctx context.Context, id stripe.Group) (*Hold, error) {
+	g := c.groups[id]
+	limited, cancel := c.bound(ctx)
+	defer cancel()
+	lease, err := g.leases.Grant(limited, holdSeconds)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %v", ErrUnavailable, err)
+	}
+	alive, stop := context.WithCancel(context.WithoutCancel(ctx))
+	h := &Hold{c: c, key: fmt.Sprint(holdSpace, lease.ID), End: func() {
+		defer stop()
+		limited, cancel := c.bound(alive)
+		defer cancel()
+		_, _ = g.leases.Revoke(limited, lease.ID) // or else it runs out
+	}}
+	renewals, err := g.leases.KeepAlive(alive, lease.ID)
+	if err == nil {
+		go func() {
+			for range renewals {
+			}
+		}()
+		err = g.writeAll(ctx, []clientv3.Op{clientv3.OpPut(h.key, "", clientv3.WithLease(lease.ID))})
+	}
+	if err != nil {
+		h.End()
+		return nil, err
+	}
+	return h, nil
+}
+
+func (h *Hold) stands() clientv3.Cmp { return clientv3.Compare(clientv3.CreateRevision(h.key), ">", 0) }
+
+// SettleToErase is Settle for a caller that goes on to erase. It fails during a Hold, and sees all that an earlier one has revived.
+func (c *Catalog) SettleToErase(ctx context.Context, ids []stripe.ID, spareRenewedAfter time.Time) ([]stripe.ID, error) {
+	asked, since := make(map[stripe.Group]bool), make([]int64, len(c.groups))
+	for _, id := range ids {
+		asked[id.Blob().Group()] = true
+	}
+	err := c.eachGroup(func(g *group) error {
+		if !asked[g.id] {
+			return nil
+		}
+		seen, err := g.read(ctx, linearizable, span{from: holdSpace, to: beyond(holdSpace), limit: 1})
+		if err == nil && seen.first(0) != nil {
+			return errHeld
+		}
+		since[g.id] = seen.revision
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return c.settleSince(ctx, since, ids, spareRenewedAfter)
+}
+
+// EverReleased gives those of a group's stripes that its log names, in any entry that was made before the call.
+func (c *Catalog) EverReleased(ctx context.Context, id stripe.Group, ids []stripe.ID) (map[stripe.ID]bool, error) {
+	if _, err := c.groups[id].read(ctx, linearizable, one(stampKey)); err != nil {
+		return nil, err
+	}
+	return c.ReleasedAmong(ctx, ids, time.UnixMilli(0), time.UnixMilli(1<<48-1))
+}

@@ -1,0 +1,243 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+)
+
+// AsideBucket gets the objects that a restore found whole, and could not give their keys back.
+const AsideBucket = "regrow-set-aside"
+
+// Found is an object that was put together from its stripes.
+type Found struct {
+	Entry
+	Life  int64     // its bucket's Created, or zero if the labels do not say
+	Began time.Time // when its first byte was stored
+	// WasWriteOnce says that the nodes know its bucket's name as write-once.
+	WasWriteOnce bool
+}
+
+// Vacant says that an object can have its key back. The key has no other, it is still of the same bucket, and no client
+// can have been told since that the object was deleted, aborted or refused.
+func (c *Catalog) Vacant(ctx context.Context, f Found) (bool, error) {
+	when, err := c.vacancy(ctx, f)
+	return when != nil, err
+}
+
+// vacancy gives the conditions under which the key stays Vacant, or nil if it is not.
+func (c *Catalog) vacancy(ctx context.Context, f Found) (when []clientv3.Cmp, _ error) {
+	b, err := c.readBucket(ctx, f.Bucket)
+	if err != nil && !errors.Is(err, ErrNoSuchBucket) {
+		return nil, err
+	} else if b.stored != nil && b.outlives(f.Life, f.Began) || !validBucketName(f.Bucket) {
+		return nil, nil
+	}
+	keys := []span{one(objectKey(f.Bucket, f.Key())), one(cellOf(f.Bucket, f.Key())), one(refusalCellOf(f.Bucket, f.Key()))}
+	seen, err := c.groupOf(f.Bucket, f.Key()).read(ctx, linearizable, keys...)
+	if err != nil || seen.first(0) != nil || markedSince(seen.first(1), f.Began) || markedSince(seen.first(2), f.Began) {
+		return nil, err
+	}
+	for i, key := range keys {
+		when = append(when, unchanged(key.from, seen.first(i)))
+	}
+	return when, nil
+}
+
+// markCell dates a cell.
+func (c *Catalog) markCell(cell string) clientv3.Op {
+	date := timeKey("", c.now())
+	isLater := clientv3.Compare(clientv3.Value(cell), ">", date) // which fails if there is none
+	return clientv3.OpTxn([]clientv3.Cmp{isLater},
+		[]clientv3.Op{clientv3.OpPut(cell, "", clientv3.WithIgnoreValue())}, []clientv3.Op{clientv3.OpPut(cell, date)})
+}
+
+// markedSince is also true of a cell that 0.1.1 wrote, which has no date.
+func markedSince(cell *keyValue, t time.Time) bool {
+	return cell != nil && (len(cell.Value) == 0 || string(cell.Value) >= timeKey("", t.Add(-clocksDiffer)))
+}
+
+// Refuse records that a write of this key, which may have been stored in full, will never be committed.
+func (c *Catalog) Refuse(ctx context.Context, bucket, key string) error {
+	return c.groupOf(bucket, key).writeAll(ctx, []clientv3.Op{c.markCell(refusalCellOf(bucket, key))})
+}
+
+// outlives says that something was written to a bucket of this name which has been deleted since. life is that bucket's
+// Created, or zero if that is not on record. The time of the write then tells.
+func (b bucketRecord) outlives(life int64, written time.Time) bool {
+	switch {
+	case b.State == absent:
+		return true
+	case b.Guessed:
+		return false
+	case life != 0:
+		return life != b.Created
+	}
+	return b.Born > 1 && written.Before(fromMillis(b.Created).Add(clocksDiffer))
+}
+
+// Revive records an object under its key if that is Vacant, and says whether it was.
+func (h *Hold) Revive(ctx context.Context, f Found) (bool, error) {
+	when, err := h.c.vacancy(ctx, f)
+	if when == nil {
+		return false, err
+	}
+	b, err := h.c.ensureBucket(ctx, Bucket{Name: f.Bucket, Unconfirmed: f.WasWriteOnce}, false)
+	if errors.Is(err, ErrNoSuchBucket) || err == nil && b.outlives(f.Life, f.Began) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	return h.add(ctx, f.Entry, b, when)
+}
+
+// SetAside records an object in AsideBucket.
+func (h *Hold) SetAside(ctx context.Context, e Entry) error {
+	b, err := h.c.ensureBucket(ctx, Bucket{Name: AsideBucket}, true)
+	if err != nil {
+		return err
+	}
+	const maxOldName, tries = 900, 8 // S3 allows 1,024 bytes
+	o, first := *e.Object, e.Extents()[0]
+	old := []rune(e.Bucket + "/" + o.Key)
+	for len(string(old)) > maxOldName {
+		old = old[:len(old)-1]
+	}
+	for n, taken := 0, 0; taken < tries; n++ {
+		o.Key = fmt.Sprintf("%s.%s.%v-%d-%d", string(old), o.Modified.Format("20060102T150405Z"), first.Stripe, first.Offset, n)
+		if h.c.Group(AsideBucket, o.Key) != first.Stripe.Blob().Group() { // which must own its stripes
+			continue
+		}
+		free := []clientv3.Cmp{unchanged(objectKey(AsideBucket, o.Key), nil)}
+		if added, err := h.add(ctx, Entry{Bucket: AsideBucket, Object: &o, Parts: e.Parts}, b, free); added || err != nil {
+			return err
+		}
+		taken++
+	}
+	return fmt.Errorf("%w: the bucket %s does not take %q", ErrUnavailable, AsideBucket, o.Key)
+}
+
+// ensureBucket makes a bucket whose record is gone, from a group's copy if there is one. One that was deleted has a record.
+func (c *Catalog) ensureBucket(ctx context.Context, want Bucket, evenIfDeleted bool) (bucketRecord, error) {
+	b, err := c.readBucket(ctx, want.Name)
+	if !errors.Is(err, ErrNoSuchBucket) || b.stored != nil && !evenIfDeleted {
+		return b, err
+	}
+	next := bucketRecord{State: open, Born: b.Version + 1, Created: max(c.now().UnixMilli(), b.Created+1), Guessed: true, Unconfirmed: want.Unconfirmed}
+	for _, g := range c.groups {
+		seen, err := g.read(ctx, linearizable, one(copySpace+want.Name))
+		if err != nil {
+			return b, err
+		}
+		if copied, err := decodeBucket(seen.first(0)); err == nil && copied.Version > b.Version {
+			next, b.Version = copied, copied.Version
+		}
+	}
+	if _, err = c.advance(ctx, want.Name, b, func(b *bucketRecord) { *b = next }); err != nil && !errors.Is(err, errReread) {
+		return b, err
+	}
+	return c.readBucket(ctx, want.Name)
+}
+
+// add writes an entry into a bucket, and says whether the conditions held.
+func (h *Hold) add(ctx context.Context, e Entry, b bucketRecord, when []clientv3.Cmp) (bool, error) {
+	g := h.c.groupOf(e.Bucket, e.Key())
+	if err := h.c.openCopy(ctx, g, e.Bucket); errors.Is(err, ErrNoSuchBucket) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	seen, err := g.read(ctx, linearizable, one(copySpace+e.Bucket))
+	if err != nil {
+		return false, err
+	}
+	if copied, err := decodeBucket(seen.first(0)); err != nil || copied.State != open || copied.Created != b.Created {
+		return false, err
+	}
+	return h.put(ctx, g, e.Rows(), append(when, unchanged(copySpace+e.Bucket, seen.first(0))))
+}
+
+// Mend writes again the references of an entry that Owners gave, and the records of its parts. It says whether that was still current.
+func (h *Hold) Mend(ctx context.Context, e Entry) (bool, error) {
+	g, rows := h.c.groupOf(e.Bucket, e.Key()), e.Rows()
+	if e.Upload != nil { // whose parts may be replaced meanwhile. A reference to one that is gone keeps nothing alive
+		return h.put(ctx, g, slices.DeleteFunc(rows, func(row *keyValue) bool { return row.Key[0] != refSpace[0] }), nil)
+	}
+	same := clientv3.Compare(clientv3.ModRevision(objectKey(e.Bucket, e.Key())), "=", e.Object.Revision)
+	return h.put(ctx, g, rows[:len(rows)-1], []clientv3.Cmp{same})
+}
+
+// put writes rows in order while the conditions hold. An object's own comes last, so nobody sees it half made. Tombstones
+// may stay, since they count for nothing against an owner.
+func (h *Hold) put(ctx context.Context, g *group, rows []*keyValue, when []clientv3.Cmp) (bool, error) {
+	var ops []clientv3.Op
+	for _, row := range rows {
+		ops = append(ops, clientv3.OpPut(string(row.Key), string(row.Value)))
+	}
+	for len(ops) > 0 {
+		n := fitting(ops)
+		last := ops[n-1]
+		r, err := g.write(ctx, txn{
+			when: append(slices.Clip(when), h.stands()), then: ops[:n],
+			otherwise: gets(linearizable, []span{one(h.key), one(string(last.KeyBytes()))}),
+		})
+		if err != nil {
+			return false, err
+		}
+		switch seen := snapshotOf(r, linearizable); {
+		case r.Succeeded:
+		case seen.first(0) == nil:
+			return false, errHoldEnded
+		case n < len(ops) || string(seen.first(1).GetValue()) != string(last.ValueBytes()): // or else an earlier copy has applied
+			return false, nil
+		}
+		ops = ops[n:]
+	}
+	return true, nil
+}
+
+// Owners gives what a key has now: its object, if the record can be read, and those of some uploads that are open.
+func (c *Catalog) Owners(ctx context.Context, n Name, uploads []string) (owners []Entry, _ error) {
+	g := c.groupOf(n.Bucket, n.Key)
+	seen, err := g.read(ctx, linearizable, one(objectKey(n.Bucket, n.Key)))
+	if err != nil {
+		return nil, err
+	}
+	if e, err := g.objectEntry(ctx, seen.revision, n, seen.first(0)); err != nil && !errors.Is(err, ErrCorrupt) {
+		return nil, err
+	} else if e != nil {
+		owners = append(owners, *e)
+	}
+	for _, id := range uploads {
+		if seen, err = g.readSince(ctx, seen.revision, one(uploadKey(n.Bucket, n.Key, id))); err != nil {
+			return nil, err
+		} else if seen.first(0) == nil {
+			continue
+		}
+		e := Entry{Bucket: n.Bucket}
+		if e.Upload, _, err = decodeUpload(seen.first(0)); err == nil {
+			err = g.addParts(ctx, seen.revision, &e)
+		}
+		if err == nil {
+			owners = append(owners, e)
+		} else if !errors.Is(err, ErrCorrupt) {
+			return nil, err
+		}
+	}
+	return owners, nil
+}
+
+// CommittedAt gives the revision at which the write that begins with an extent was committed, or zero if nothing says that it was.
+func (c *Catalog) CommittedAt(ctx context.Context, first stripe.Extent) (int64, error) {
+	seen, err := c.groups[first.Stripe.Blob().Group()].read(ctx, linearizable, one(refKey(first)))
+	if err != nil || seen.first(0) == nil || isCancelled(seen.first(0).Value) {
+		return 0, err
+	}
+	return seen.first(0).CreateRevision, nil
+}

@@ -1,0 +1,114 @@
+package recovery
+
+import (
+	"crypto/md5"
+	"maps"
+	"slices"
+
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+)
+
+// version is an object of which every byte was found.
+type version struct {
+	catalog.Found
+	last      *write // the one that was committed with it: its trace, if it has one
+	committed int64  // see catalog.CommittedAt
+}
+
+// completes says that a record is of this version, and lacks some of its parts.
+func (v version) completes(e catalog.Entry) bool {
+	return e.LacksParts() && e.Object.Upload == v.Object.Upload && e.Object.MD5 == v.Object.MD5 && slices.Equal(e.Object.Parts, v.Object.Parts)
+}
+
+// recordedAs says that a record is of this version, or of its upload, which is open and so was never completed.
+func (v version) recordedAs(e catalog.Entry) bool {
+	if e.Upload != nil {
+		return e.Upload.ID == v.Object.Upload
+	}
+	return e.Object.MD5 == v.Object.MD5 && e.Object.Size == v.Object.Size && slices.EqualFunc(dataOf(e), dataOf(v.Entry), func(a, b catalog.Write) bool {
+		return slices.Equal(a.Extents, b.Extents)
+	})
+}
+
+func dataOf(e catalog.Entry) []catalog.Write {
+	return slices.DeleteFunc(e.Writes(), func(w catalog.Write) bool { return w.Part == catalog.TracePart })
+}
+
+// assemble makes objects of one key's writes, and counts the writes that make no sense.
+func assemble(writes []*write) (versions []version, malformed int) {
+	found := distinct(writes)
+	for _, w := range slices.SortedFunc(maps.Values(found), (*write).compare) {
+		if w.label.Part > 0 {
+			continue
+		}
+		e, whole, err := objectOf(w, found)
+		if err != nil {
+			malformed++
+		}
+		if !whole {
+			continue
+		}
+		v := version{Found: catalog.Found{Entry: e, Life: w.label.Life, Began: w.time()}, last: w}
+		for _, part := range found {
+			if w.label.Upload != "" && part.label.Upload == w.label.Upload && part.time().Before(v.Began) {
+				v.Began = part.time()
+			}
+		}
+		// An upload has made one object at most. Its other traces are of requests that failed.
+		i := slices.IndexFunc(versions, func(other version) bool { return w.label.Upload != "" && other.Object.Upload == w.label.Upload })
+		if i < 0 {
+			versions = append(versions, v)
+		} else if w.flaws() <= versions[i].last.flaws() {
+			versions[i] = v
+		}
+	}
+	return versions, malformed
+}
+
+// distinct keeps one of each client's write, by its origin: the write itself, or a copy that recoding made of it.
+func distinct(writes []*write) map[writeID]*write {
+	found := make(map[writeID]*write, len(writes))
+	for _, w := range slices.SortedFunc(slices.Values(writes), (*write).compare) {
+		if other := found[idOf(w.origin())]; other == nil || other.md5 == w.md5 && w.flaws() <= other.flaws() {
+			found[idOf(w.origin())] = w
+		} else if other.md5 != w.md5 { // so it is no copy, whatever its label says
+			found[idOf(w.extents[0])] = w
+		}
+	}
+	return found
+}
+
+// objectOf gives the object that a write is, or is the trace of. It is not whole if a part is missing, as while it is being freed.
+func objectOf(w *write, found map[writeID]*write) (_ catalog.Entry, whole bool, _ error) {
+	l := w.label
+	headers, err := catalog.ParseHeaders(l.Meta)
+	if err != nil {
+		return catalog.Entry{}, false, err
+	}
+	o := &catalog.Object{Key: l.Key, Modified: w.time(), Headers: headers}
+	e := catalog.Entry{Bucket: l.Bucket, Object: o}
+	if l.Part != catalog.TracePart {
+		o.MD5, o.Checksum, o.Size, o.Extents = w.md5, w.checksum, w.size, w.extents
+		return e, true, nil
+	}
+	trace, err := catalog.ParseTrace(w.trace)
+	if err != nil {
+		return e, false, err
+	}
+	o.MD5, o.Checksum, o.Trace = trace.MD5, trace.Checksum, w.extents
+	if l.Upload == "" {
+		o.MD5 = md5.Sum(nil)
+		return e, true, nil
+	}
+	chosen := make([]catalog.Part, len(trace.Parts))
+	for i, traced := range trace.Parts {
+		chosen[i] = catalog.Part{Number: traced.Number, MD5: md5.Sum(nil)}
+		if p := found[writeID{traced.Blob, traced.Offset}]; p != nil && p.size == traced.Size && p.label.Upload == l.Upload {
+			chosen[i] = catalog.Part{Number: traced.Number, Size: p.size, MD5: p.md5, Checksum: p.checksum, Modified: p.time(), Extents: p.extents}
+		} else if traced.Size > 0 {
+			return e, false, nil
+		}
+	}
+	e, err = catalog.Assemble(&catalog.Upload{Bucket: l.Bucket, Key: l.Key, ID: l.Upload}, chosen, o)
+	return e, err == nil, err
+}
