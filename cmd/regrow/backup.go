@@ -18,6 +18,7 @@ type backupCmd struct {
 
 func (*backupCmd) Help() string {
 	return "Saves the cluster map, buckets, S3 keys and every object's record, while the cluster serves. " +
+		"`regrow restore` needs no backup, since the nodes hold the catalog's log. This is a copy for the case that they lose it. " +
 		"The S3 keys in it are encrypted under pki/root-key.json. Keep it outside the cluster, and the cluster file and its pki folder too.\n\n" +
 		example("regrow backup /backups/regrow-$(date +%F) --cluster cluster.yaml")
 }
@@ -43,9 +44,7 @@ func (f clusterFlags) withMetadata(ctx context.Context, run func(recovery.Cluste
 func (c *backupCmd) Run(ctx context.Context) error {
 	var saved *backup.Saved
 	err := c.withMetadata(ctx, func(cluster recovery.Cluster, progress recovery.Progress) (err error) {
-		if saved, err = recovery.Backup(ctx, cluster, c.File, progress); err == nil {
-			_ = saved.Note(ctx, cluster.Map, c.File) // the backup is good without that
-		}
+		saved, err = recovery.Backup(ctx, cluster, c.File, progress)
 		return err
 	})
 	if err != nil {

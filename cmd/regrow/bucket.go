@@ -143,9 +143,6 @@ func (c *bucketWriteOnceCmd) Run(ctx context.Context) error {
 		if err := cat.SetWriteOnce(ctx, c.Bucket); err != nil {
 			return err
 		}
-		if err := c.witness(ctx, cat); err != nil {
-			return err
-		}
 		return c.print(map[string]any{"name": c.Bucket, "write_once": true}, func(w io.Writer) {
 			fmt.Fprintf(w, "Objects in %s can no longer be overwritten or deleted.\n", c.Bucket)
 		})
@@ -187,9 +184,6 @@ func (c *bucketPrivateCmd) Run(ctx context.Context) error {
 		if err := cat.RevokeAccessKey(ctx, catalog.PublicKey(c.Bucket)); errors.Is(err, catalog.ErrNoSuchAccessKey) {
 			return fmt.Errorf("%s was never public; `regrow bucket list` shows the buckets that are", c.Bucket)
 		} else if err != nil {
-			return err
-		}
-		if err := c.witness(ctx, cat); err != nil {
 			return err
 		}
 		return c.print(map[string]any{"name": c.Bucket, "public": false}, func(w io.Writer) {

@@ -7,12 +7,9 @@ import (
 	"io"
 	"os"
 	"strings"
-	"time"
 
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
-
-const witnessLimit = 20 * time.Second
 
 // consent is the flag of a command that cannot be undone.
 type consent struct {
@@ -28,22 +25,6 @@ func (c consent) ask(warning, name string) error {
 	var typed string
 	if _, err := fmt.Scanln(&typed); err != nil || typed != name {
 		return fmt.Errorf("nothing was changed; type %s when asked, or add --yes", name)
-	}
-	return nil
-}
-
-// witness waits until the nodes know of a restriction that was just made, so that no rollback can undo it unnoticed.
-// The restriction holds either way, so it is no failure if they cannot be told.
-func (f clusterFlags) witness(ctx context.Context, cat *catalog.Catalog) error {
-	cluster, err := f.applied()
-	if err != nil || cluster.OnLedgers() { // which have stored it on the nodes before they answered
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, witnessLimit)
-	defer cancel()
-	if err := cat.Fences()[0].Await(ctx, len(cluster.Sites)); err != nil {
-		fmt.Fprintf(os.Stderr, "The change is in force, but the nodes do not know of it yet (%v). If the catalog is lost "+
-			"before healers and nodes run in two sites, make it again after the restore.\n", err)
 	}
 	return nil
 }

@@ -179,9 +179,6 @@ func (c *keyRevokeCmd) Run(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
-		if err := c.witness(ctx, cat); err != nil {
-			return err
-		}
 		return c.print(map[string]any{"revoked": c.Key}, func(w io.Writer) {
 			fmt.Fprintf(w, "Revoked %s. Every gateway refuses it within a few seconds.\n", c.Key)
 		})

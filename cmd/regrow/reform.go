@@ -22,8 +22,8 @@ type reformCmd struct {
 func (*reformCmd) Help() string {
 	return "Of the group's members that run, the one that knows most starts it again. The others, and the lost ones when " +
 		"they return, give up their old logs for good and join it. A restore then adds what that member had missed, from the " +
-		"fragments. A group that still has a majority is left alone. See docs/recovery.md.\n\n" +
-		example("regrow reform catalog07", "regrow reform --all")
+		"nodes. A group that still has a majority is left alone. See docs/recovery.md.\n\n" +
+		example("regrow reform map", "regrow reform --all")
 }
 
 func (c *reformCmd) Run(ctx context.Context) error {
@@ -45,5 +45,5 @@ func (c *reformCmd) Run(ctx context.Context) error {
 	if len(from) == 0 {
 		fmt.Fprintln(os.Stderr, "Every group has a majority, so none was re-formed.")
 	}
-	return c.restore(ctx, recovery.Options{NoneEmpty: true, AcceptLoss: c.AcceptLoss}) // also if an earlier run was cut short here
+	return c.restore(ctx, recovery.Options{AcceptLoss: c.AcceptLoss}) // also if an earlier run was cut short here
 }

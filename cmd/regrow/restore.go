@@ -5,28 +5,22 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/regrow-archive/regrow/internal/base/units"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
 )
 
 type restoreCmd struct {
-	File string `arg:"" optional:"" help:"A backup. The default is the latest that the gateways have." type:"existingfile"`
-	// NoBackup restores from the fragments alone: 5,000 objects of 20 kB took 2.7 s in a lab. It is off so that nobody forgets a
-	// backup by mistake, and has every stripe of an empty group read. Use it if there is none, or a group is only behind. See
-	// journal/out-of-trouble.md.
-	NoBackup bool `help:"Read every stripe instead. A gateway's backup is used all the same if the nodes no longer know of every change."`
-	// TrustBackup brings back records that the later backups lack, and lets a restore go on when those, or the old root key, are
-	// gone. It is off because deleted objects may then return. There is no gain to measure. See journal/backups-cover-verdicts.md.
-	TrustBackup bool `help:"Use just the file that is named, or none, even if it is too old or its S3 keys cannot be decrypted."`
-	// Group brings back records that a group has lost unnoticed. It is off because the group is closed meanwhile. Use it after records
-	// were deleted or forged, as when the status names unreferenced objects. There is no gain to measure. See
-	// journal/out-of-trouble.md.
-	Group  []string `help:"Also merge into these etcd groups, although they do not seem to be behind." placeholder:"NAME"`
-	DryRun bool     `help:"Report what would be restored, and change nothing."`
+	File        string `arg:"" optional:"" help:"A backup. It is only checked, since the nodes have all that it has." type:"existingfile"`
+	NoBackup    bool   `help:"Use no backup, which is the default."`
+	TrustBackup bool   `hidden:""` // of 0.1, and without effect
+	// LostObjects brings back objects whose records were deleted or forged. It is off because it goes through every stripe, and nothing is
+	// erased meanwhile. Use it when the status says so. There is no gain to measure. See journal/bug-lost-records-stay-lost.md.
+	LostObjects bool     `help:"Also bring back the objects that are on the nodes, and whose records were lost or forged."`
+	Group       []string `help:"Rebuild the map although it seems sound, or seek lost objects in these of the catalog's groups." placeholder:"NAME"`
+	DryRun      bool     `help:"Report what would be restored, and change nothing."`
 	lossFlag
 	clusterFlags
 }
@@ -38,43 +32,35 @@ type lossFlag struct {
 }
 
 func (*restoreCmd) Help() string {
-	return "Fills the etcd groups that are empty, merges into those that have gone back in time, and leaves the others " +
-		"alone. The nodes and the members must be running, and gateways and healers may be. Objects that neither " +
-		"the group nor the backup has are read from the fragments.\n\nOn ledgers it needs no backup. It rebuilds the map if that is " +
-		"lost, and waits while the ledgers load their checkpoint and log from the nodes, for which a gateway must run. See docs/recovery.md for the limits.\n\n" +
-		example("regrow restore --dry-run", "regrow restore", "regrow restore /backups/regrow-2027-01-04")
+	return "Rebuilds the cluster map if it is empty or has gone back in time, and waits while the ledgers load their checkpoint and log " +
+		"from the nodes. The nodes, the etcd members, the ledgers and a gateway must be running. It may be broken off and run again. " +
+		"See docs/recovery.md.\n\n" +
+		example("regrow restore --dry-run", "regrow restore", "regrow restore --lost-objects")
 }
 
 func (c *restoreCmd) Run(ctx context.Context) error {
 	if c.NoBackup && c.File != "" {
 		return errors.New("name a backup file or say --no-backup, but not both")
 	}
-	scheduled := c.File == "" && !c.NoBackup
-	return c.restore(ctx, recovery.Options{
-		Backup: c.File, Scheduled: scheduled, TrustBackup: c.TrustBackup, Merge: c.Group, DryRun: c.DryRun, AcceptLoss: c.AcceptLoss,
-	})
+	return c.restore(ctx, recovery.Options{Backup: c.File, Groups: c.Group, LostObjects: c.LostObjects, DryRun: c.DryRun, AcceptLoss: c.AcceptLoss})
 }
 
 func (f clusterFlags) restore(ctx context.Context, o recovery.Options) error {
 	var r *recovery.Report
-	describe := describeRestore
 	err := f.withMetadata(ctx, func(cluster recovery.Cluster, progress recovery.Progress) (err error) {
-		o.Progress, o.Resume = progress, filepath.Join(filepath.Dir(f.path()), "restoring")
-		if cluster.File.OnLedgers() {
-			describe = describeOnLedgers
-		}
+		o.Progress = progress
 		r, err = recovery.Restore(ctx, cluster, o)
 		return err
 	})
 	if err != nil {
 		return fmt.Errorf("%w; it is safe to run this again", err)
 	}
-	return f.print(r, func(w io.Writer) { describe(w, r, o.DryRun) })
+	return f.print(r, func(w io.Writer) { describeRestore(w, r, o.DryRun) })
 }
 
-func describeOnLedgers(w io.Writer, r *recovery.Report, dryRun bool) {
+func describeRestore(w io.Writer, r *recovery.Report, dryRun bool) {
 	switch {
-	case len(r.LostGroups)+len(r.MergedGroups) == 0:
+	case !r.Remapped():
 		fmt.Fprintln(w, "The map is sound, and was left alone.")
 	case dryRun:
 		fmt.Fprintf(w, "Would rebuild the map from the %s volumes that were found on the nodes.\n", units.Count(r.Volumes))
@@ -85,6 +71,9 @@ func describeOnLedgers(w io.Writer, r *recovery.Report, dryRun bool) {
 		fmt.Fprintf(w, "The log on the nodes ends with entry %d.\n", r.LogEntries)
 	} else if r.LogEntries > 0 {
 		fmt.Fprintf(w, "The ledgers serve, and have all of the log on the nodes, up to entry %d.\n", r.LogEntries)
+	}
+	if len(r.Searched) > 0 {
+		describeSearch(w, r, dryRun)
 	}
 	describeDoubts(w, r)
 }
@@ -101,49 +90,22 @@ func describeDoubts(w io.Writer, r *recovery.Report) {
 	}
 }
 
-func describeRestore(w io.Writer, r *recovery.Report, dryRun bool) {
-	if len(r.LostGroups)+len(r.MergedGroups) == 0 {
-		fmt.Fprintln(w, "The map has every slot where the nodes do. Nothing was changed.")
-		return
-	}
-	verb := "Restored"
-	if dryRun {
-		verb = "Would restore"
-	}
-	fmt.Fprintf(w, "%s %s:\n", verb, strings.Join(slices.Concat(r.LostGroups, r.MergedGroups), ", "))
+func describeSearch(w io.Writer, r *recovery.Report, dryRun bool) {
+	fmt.Fprintf(w, "Read %s that no record keeps, and found:\n", units.Bytes(r.ReadBytes))
 	for _, row := range []struct {
 		count int
 		what  string
 	}{
-		{r.Volumes, "volumes found on the nodes"},
-		{r.Kept, "objects that the groups still had"},
-		{r.FromBackup, "objects from the backup"},
-		{r.FromFragments, "objects from the fragments, for which " + units.Bytes(r.ReadBytes) + " was read"},
-		{r.Uploads, "multipart uploads still open"},
-		{r.SetAside, "other versions, in the bucket " + recovery.AsideBucket},
-		{r.Gone, "objects that are on no node, as after a delete"},
-		{r.Damaged, "objects that cannot be read, and keep their records"},
+		{r.FromFragments, "objects that get their keys back"},
+		{r.SetAside, "objects that go into the bucket " + catalog.AsideBucket},
+		{r.Mended, "objects that have their keys, and whose bytes would have been erased"},
+		{r.Recent, "writes that may be under way; run this again after abandon_after for those"},
 		{r.Partial, "partial stripes, which will be freed"},
-		{r.Malformed, "malformed entries, which were left out"},
+		{r.Malformed, "malformed entries, which are left out"},
 	} {
 		fmt.Fprintf(w, "  %s\t%s\n", units.Count(row.count), row.what)
 	}
-	if r.Gone > 0 {
-		fmt.Fprintf(w, "Among those on no node: %s\n", strings.Join(r.GoneExamples, ", "))
+	if dryRun {
+		fmt.Fprintln(w, "Nothing was changed.")
 	}
-	if r.Damaged > 0 {
-		fmt.Fprintf(w, "Among those that cannot be read: %s\n", strings.Join(r.DamagedExamples, ", "))
-	}
-	if r.AccessKeys > 0 {
-		fmt.Fprintf(w, "%d S3 keys open nothing for now, since any may have been revoked. "+
-			"See `regrow key list`, and run `regrow key confirm` for those that are to work.\n", r.AccessKeys)
-	}
-	if len(r.UnconfirmedBuckets) > 0 {
-		fmt.Fprintf(w, "These buckets refuse overwrites and deletes for now, since any may have been made write-once: %s. "+
-			"Run `regrow bucket write-once` or `regrow bucket confirm` for each.\n", strings.Join(r.UnconfirmedBuckets, ", "))
-	}
-	if r.Backup != "" {
-		fmt.Fprintf(w, "The backup was %s.\n", r.Backup)
-	}
-	describeDoubts(w, r)
 }

@@ -94,7 +94,6 @@ func (c *statusCmd) show(sample monitor.Sample) error {
 		printSites(w, s)
 		printDiskTime(w, s.Sites)
 		printMetadata(w, s.Metadata)
-		printBackup(w, s.Backup)
 		printJobs(w, s)
 		printRunning(w, s)
 		printRacks(w, s.Sites)
@@ -102,14 +101,6 @@ func (c *statusCmd) show(sample monitor.Sample) error {
 		printRepairs(w, s)
 		printLinks(w, sample.Flows, c.Watch)
 	})
-}
-
-func printBackup(w io.Writer, b *report.Backup) {
-	if b == nil {
-		fmt.Fprintln(w, "No backup has been taken yet.")
-	} else {
-		fmt.Fprintf(w, "The last backup began %s ago: %s, by %s.\n", units.Seconds(b.AgeSeconds), b.File, b.By)
-	}
 }
 
 func printRunning(w io.Writer, s *report.Status) {

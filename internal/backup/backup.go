@@ -1,4 +1,4 @@
-// Package backup saves the metadata to files, on a schedule and on demand, and reads them. Package recovery restores from them.
+// Package backup saves the metadata to a file, and reads such files. Package migrate loads them.
 //
 // A backup file is a line of text with the format's version, a section for each catalog group, one for the header, and the
 // offset of that (8 bytes, big-endian). A section is gzip of CBOR values. A group's has the stripes that had been released,
@@ -8,7 +8,6 @@ package backup
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 	"time"
@@ -21,7 +20,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/control/clock"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
-	"github.com/regrow-archive/regrow/internal/meta/fence"
 )
 
 // Source is the cluster that a backup is taken of.
@@ -47,7 +45,6 @@ type Saved struct {
 // Take writes the metadata to a file, while the cluster serves. The file holds every change that
 // was acknowledged before the call. A failed backup leaves an older file as it was.
 func Take(ctx context.Context, c Source, path string, progress func(objects int)) (*Saved, error) {
-	// A restore looks for what the backup lacks from its date on, so that must not be ahead, as this machine's clock may be.
 	began, h := c.Clock.Now(), &Header{Cluster: c.File.Name, Groups: len(c.File.Groups) - 1, Began: c.Clock.AtLeast()}
 	m, err := clustermap.Load(ctx, c.Map)
 	if err != nil {
@@ -59,26 +56,6 @@ func Take(ctx context.Context, c Source, path string, progress func(objects int)
 	}
 	if !m.Founded() || slices.Contains(lost, true) {
 		return nil, errors.New("the cluster is not set up yet, or has lost metadata and needs `regrow restore`")
-	}
-	for i, g := range append([]*fence.Group{clustermap.FenceOf(c.Map)}, c.Catalog.Fences()...) {
-		past, err := g.Read(ctx, nil)
-		if err != nil {
-			return nil, err
-		} else if past.Doubt() != "" {
-			return nil, fmt.Errorf("group %s: %s", c.File.Groups[i].Name, fence.Describe(past))
-		} else if i == 1 { // the first of the catalog, which has the buckets and keys
-			h.Nonces = past.Nonces
-		}
-		if confirmed := past.Confirmed(len(c.File.Sites)).Time(); confirmed.After(h.Began) && confirmed.Before(began) {
-			h.Began = confirmed
-		}
-	}
-	for g := range stripe.Group(h.Groups) {
-		at, last, err := c.Catalog.Contents(g).Position(ctx)
-		if err != nil {
-			return nil, err
-		}
-		h.Positions, h.Last = append(h.Positions, at), append(h.Last, last)
 	}
 	h.Map, h.Disks = m.Saved(), DisksOf(m)
 	if h.Buckets, err = c.Catalog.Buckets(ctx); err != nil {
@@ -102,7 +79,6 @@ func Take(ctx context.Context, c Source, path string, progress func(objects int)
 			err := group.Export(ctx, func(e catalog.Entry) error {
 				i := Item{Entry: &e}
 				if e.Object != nil {
-					i.Revision = e.Object.Revision
 					saved.Objects++
 				} else {
 					saved.Uploads++

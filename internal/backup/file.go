@@ -14,7 +14,6 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/regrow-archive/regrow/internal/base/versioned"
-	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
@@ -41,11 +40,8 @@ type Header struct {
 	Began      time.Time // or earlier
 	Map        clustermap.Saved
 	Disks      map[topology.NodeID]uint32 // as of the Map: see DisksOf. Not in a backup of 0.1.0
-	Nonces     lineage.Nonces             // read before the buckets and keys
 	Buckets    []catalog.Bucket
 	AccessKeys []*catalog.AccessKey // only a backup of 0.1 has them in the file: see DecryptKeys
-	Positions  []stripe.Position    `cbor:",omitempty"` // of each group, before its export. Not in a backup of 0.1.0
-	Last       []catalog.Link       `cbor:",omitempty"` // each group's last change with a verdict, as of its position. Not in a backup of 0.1
 	// Ended are those of the Buckets that were deleted while the backup ran. Their entries may be of a later bucket of the name, and
 	// are not read. Whatever is still under that name was written after Began, so the nodes tell of it.
 	Ended    []string `cbor:",omitempty"`
@@ -59,7 +55,6 @@ type Item struct {
 	Released []stripe.Ref   `cbor:"1,keyasint,omitempty"`
 	Entry    *catalog.Entry `cbor:"2,keyasint,omitempty"`
 	End      bool           `cbor:"3,keyasint,omitempty"`
-	Revision int64          `cbor:"4,keyasint,omitempty"` // at which the Entry's object was written. Not in a backup of 0.1
 }
 
 type countingWriter struct {
@@ -138,8 +133,6 @@ func (b *File) Read(g stripe.Group, visit func(Item) error) error {
 				return err
 			} else if i.Entry != nil && slices.Contains(b.Header.Ended, i.Entry.Bucket) {
 				continue
-			} else if i.Entry != nil && i.Entry.Object != nil {
-				i.Entry.Object.Revision = i.Revision
 			}
 			if err := visit(i); err != nil {
 				return err

@@ -65,7 +65,7 @@ func start(t *testing.T) *world {
 	w.Checker = &Checker{Cluster: func() *topology.Cluster { return w.cluster }, Catalog: catalog.New([]*clientv3.Client{ledgertest.Start(t)}), Map: w, Inspect: w.inspect}
 	w.register = Register{clustermap.New(metatest.Start(t), slog.Default()).Records()}
 	w.lose()
-	w.must(w.Catalog.Format(t.Context(), 0))
+	w.must(w.Catalog.Format(t.Context()))
 	w.must(w.Catalog.CreateBucket(t.Context(), bucket, false))
 	return w
 }

@@ -123,7 +123,7 @@ func (d *Doomed) Report(ctx context.Context, sites []*protocol.SiteReport, s *re
 			Kind: report.UnreferencedObjects, Severity: report.Warning,
 			Text: "Objects that are whole on the nodes, and that no record says were deleted or given up, are not in the catalog. " +
 				"They are erased when their grace period ends." + among(names),
-			Action: "To bring them back, run `regrow restore --no-backup --group NAME` for each catalog group. " +
+			Action: "To bring them back, run `regrow restore --lost-objects`. " +
 				"If their clients got no success, as when a gateway dies, `regrow reclaim resume` ends this warning.",
 		})
 	}
@@ -137,7 +137,7 @@ func (d *Doomed) Report(ctx context.Context, sites []*protocol.SiteReport, s *re
 			Kind: report.ErasingWriteOnce, Severity: report.Warning,
 			Text: "The metadata has given up objects of write-once buckets. They are erased when their grace period ends." + nameless + among(names),
 			Action: "Unless those writes failed, records were forged. Replace the certificates (docs/security.md), " +
-				"and run `regrow restore --no-backup --group NAME` for each catalog group.",
+				"and run `regrow restore --lost-objects`.",
 		})
 	}
 	if names := namesOf(conflicting); len(names) > 0 {
@@ -147,7 +147,7 @@ func (d *Doomed) Report(ctx context.Context, sites []*protocol.SiteReport, s *re
 				"Those are erased when their grace period ends." + among(names),
 			Action: "A write that failed, was aborted or lost a race leaves this, but so does a forged record. Check that the keys have " +
 				"what their clients stored. If not, replace the certificates (docs/security.md), " +
-				"and run `regrow restore --no-backup --group NAME` for each catalog group.",
+				"and run `regrow restore --lost-objects`.",
 		})
 	}
 }

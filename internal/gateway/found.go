@@ -60,7 +60,7 @@ func (g *Gateway) setUp(ctx context.Context, m *clustermap.Snapshot) error {
 			return err
 		}
 	}
-	return g.S3.Catalog.Format(ctx, m.Era)
+	return g.S3.Catalog.Format(ctx)
 }
 
 func (g *Gateway) checkEmpty(ctx context.Context, m *clustermap.Snapshot) error {

@@ -1,6 +1,6 @@
 // Package gateway is the role that faces clients and other sites. It puts S3 in front of the catalog
 // and the archive, runs the site's relay, and gathers the cluster's status. The gateways also share
-// the background jobs, which jobs.go lists. Beside backups, it stores only its logbook and the receipts of its last changes.
+// the background jobs, which jobs.go lists. It stores only its logbook.
 package gateway
 
 import (
@@ -15,7 +15,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/regrow-archive/regrow/internal/backup"
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/base/random"
 	"github.com/regrow-archive/regrow/internal/check"
@@ -29,7 +28,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/gateway/dispute"
 	"github.com/regrow-archive/regrow/internal/gateway/memory"
 	"github.com/regrow-archive/regrow/internal/gateway/object"
-	"github.com/regrow-archive/regrow/internal/gateway/receipts"
 	"github.com/regrow-archive/regrow/internal/gateway/recode"
 	"github.com/regrow-archive/regrow/internal/gateway/relay"
 	"github.com/regrow-archive/regrow/internal/gateway/s3"
@@ -54,7 +52,7 @@ type Config struct {
 	Map      *clustermap.Map
 	S3       s3.Options // with the catalog and the keys; the gateway adds the rest
 	Wall     clock.Wall
-	Dir      string // for backups, the logbook and receipts
+	Dir      string // for the logbook
 	Seed     random.Seed
 	Log      *slog.Logger
 }
@@ -73,10 +71,8 @@ type Gateway struct {
 	doomed       *check.Doomed
 	disputes     dispute.Queue
 	certificates certwatch.Watch
-	backups      backup.Schedule
 	jobs         *jobs.Runner
 	logbook      *logbook.Book
-	receipts     *receipts.Files
 
 	leaders failover.Sticky
 	saved   atomic.Pointer[report.Totals] // the totals that were last made durable for a status
@@ -89,13 +85,12 @@ func New(c Config) *Gateway {
 	g.clock = clock.New(clock.Config{Cluster: c.Cluster, Self: c.Self, Wall: c.Wall, Read: clock.OverWire(g.client)})
 	g.S3.Catalog = c.S3.Catalog.WithClock(g.clock)
 	g.watcher = fence.NewWatcher(fence.Config{
-		Cluster: c.Cluster, Site: c.Self.Site, Ask: census.Ask(g.client, c.Map.Cluster), Map: c.Map, Catalog: g.S3.Catalog.Fences(),
+		Cluster: c.Cluster, Site: c.Self.Site, Ask: census.Ask(g.client, c.Map.Cluster), Map: c.Map,
 		Now: g.clock.AtLeast, Log: c.Log, Standby: true, Seed: c.Seed.For("fence"),
-		Led: c.Groups.Led, Second: g.attestedElsewhere,
+		Led: c.Groups.Led,
 	})
-	g.receipts = receipts.New(c.Dir, len(c.Groups)-1, c.Log)
 	g.S3.Gate, g.S3.RoundTrip = admission.New(func() int { return leastAdmitted(c.Cluster()) }), g.clock.RoundTrip
-	g.S3.Counter, g.S3.Rations = new(s3.Counter), new(s3.Rations)
+	g.S3.Counter = new(s3.Counter)
 	g.relay = relay.New(relay.Config{
 		Cluster: c.Cluster, Site: c.Self.Site, Name: c.Self.Name, Client: g.client, Map: c.Map, Log: c.Log,
 		Refusing: func() float32 { return g.S3.Gate.State().Refusing }, Silenced: g.S3.Gate.Stalled,
@@ -116,8 +111,6 @@ func New(c Config) *Gateway {
 	g.patrol = g.newPatrol()
 	g.doomed = check.NewDoomed(&g.patrol.Checker, g.archive.Labels, background)
 	g.certificates = certwatch.Watch{Cluster: c.Cluster, Site: c.Self.Site, HTTPS: c.S3.CertFile != "", Records: c.Map.Records()}
-	g.backups = backup.Schedule{Cluster: g.metadata, Map: c.Map.Snapshot, Self: c.Self, Dir: c.Dir, Now: g.clock.Now}
-	g.backups.Serve(g.server)
 	g.jobs = g.newJobs()
 	g.logbook = g.newLogbook()
 	g.S3.Record = g.logbook.Add
@@ -131,7 +124,6 @@ func New(c Config) *Gateway {
 	protocol.Announce.Handle(g.server, g.archive.ServeAnnouncement)
 	protocol.Pack.HandleApart(g.server, m.Packs, g.archive.ServePack) // the packer has made room for each
 	protocol.Status.Handle(g.server, g.status)
-	protocol.Attested.Handle(g.server, g.serveAttested)
 	protocol.Reach.Handle(g.server, g.serveReach)
 	protocol.SiteStatusOf.Handle(g.server, g.serveSiteStatus)
 	return g
@@ -157,7 +149,7 @@ func (g *Gateway) Live() error {
 // Ready is nil while it can also write any key.
 func (g *Gateway) Ready() error {
 	_, err := g.writable()
-	return errors.Join(g.Groups.Ready(), g.S3.Catalog.Ready(), err)
+	return errors.Join(g.Groups.Ready(), err)
 }
 
 // failing says which requests mostly fail. A few that are far apart do not show that by themselves. But one failure is
@@ -195,7 +187,6 @@ func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { g.logbook.Run(rest) })
-	wg.Go(func() { g.receipts.Run(rest) })
 	wg.Go(func() { g.Map.Follow(rest) })
 	wg.Go(func() { g.S3.Catalog.Watch(rest) })
 	wg.Go(func() { g.watcher.Run(rest) })

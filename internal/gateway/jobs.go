@@ -5,7 +5,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/backup"
 	"github.com/regrow-archive/regrow/internal/check"
 	"github.com/regrow-archive/regrow/internal/gateway/certwatch"
 	"github.com/regrow-archive/regrow/internal/jobs"
@@ -17,7 +16,6 @@ const (
 	pruneEvery      = 10 * time.Minute
 	retryPruneAfter = 5 * time.Second
 	mirrorEvery     = 10 * time.Second
-	restateEvery    = 5 * time.Second // which is cheap unless a restore or audit_every has made it due
 )
 
 // newJobs lists the background work that the gateways share.
@@ -32,18 +30,15 @@ func (g *Gateway) newJobs() *jobs.Runner {
 	}
 	fixed := func(r jobs.Rate) func() jobs.Rate { return func() jobs.Rate { return r } }
 	founded := func() bool { return g.Map.Snapshot().Founded() }
-	inEtcd := func() bool { return founded() && !g.Cluster().OnLedgers() }
 	pruneRate := jobs.Rate{Least: retryPruneAfter, Most: pruneEvery, BetweenPasses: pruneEvery}
 	return &jobs.Runner{
 		Self: g.Self.Name, Answers: g.relay.Answers, Records: g.Map.Records(), Now: g.clock.Now, Log: g.Log,
 		Jobs: []jobs.Job{
-			{Name: backup.JobName, Shards: perSite(g.backups.Step), Rate: g.backups.Rate, Ready: inEtcd},
 			{Name: "certificates", Shards: perSite(g.certificates.Step), Rate: fixed(certwatch.Rate)},
 			{Name: check.JobName, Shards: perSite(g.patrol.Step), Rate: fixed(check.Rate), Ready: founded},
 			{Name: "prune", Shards: perSite(g.prune), Rate: fixed(pruneRate), Ready: founded},
 			{Name: "recode", Shards: g.recodeShards, Rate: g.recoder.Rate, Ready: g.recoder.Calm},
 			{Name: "settings", Shards: once(g.mirrorSettings), Rate: fixed(jobs.Every(mirrorEvery)), Ready: founded},
-			{Name: "restate", Shards: once(g.restate), Rate: fixed(jobs.Every(restateEvery)), Ready: inEtcd},
 		},
 	}
 }
@@ -62,11 +57,6 @@ func (g *Gateway) prune(ctx context.Context, _ []byte) (jobs.Progress, error) {
 		return jobs.Progress{}, nil
 	}
 	return jobs.Progress{Finished: true}, g.S3.Catalog.WithReclaimAfter(g.Cluster().Timing.ReclaimAfter).Prune(ctx)
-}
-
-// restate sees to it that the nodes know of the buckets, the open uploads, and the versions that a restore has set aside.
-func (g *Gateway) restate(ctx context.Context, _ []byte) (jobs.Progress, error) {
-	return jobs.Progress{}, g.S3.Catalog.Restate(ctx, g.Cluster().Timing.AuditEvery)
 }
 
 // mirrorSettings does what an operator's command has left undone, because the catalog was down or the command was broken off.

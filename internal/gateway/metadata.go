@@ -7,21 +7,12 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/regrow-archive/regrow/internal/backup"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/meta/fence"
 )
 
 var errMapEmpty = errors.New("it is empty, so the cluster is new or the map was erased")
-
-func (g *Gateway) metadata() backup.Source {
-	return backup.Source{
-		File: g.Cluster(), Map: g.Groups[0].Client, Catalog: g.S3.Catalog, Clock: g.clock,
-		RootSecret: func() (string, error) { return g.S3.RootSecret, nil },
-	}
-}
 
 // examineGroups tries the map's group and each of the catalog's. Ledgers make one entry for all of those, and their log's group another.
 func (g *Gateway) examineGroups(ctx context.Context) []report.Group {
@@ -43,7 +34,6 @@ func (g *Gateway) examineGroups(ctx context.Context) []report.Group {
 // examineEach tries the first n groups. One that takes writes but is not in use, as when it was erased, counts as refusing them.
 func (g *Gateway) examineEach(ctx context.Context, n int) []report.Group {
 	groups := make([]report.Group, n)
-	fences := append([]*fence.Group{g.Map.Fence()}, g.S3.Catalog.Fences()...)
 	var wg sync.WaitGroup
 	for i, conn := range g.Groups[:n] {
 		wg.Go(func() {
@@ -60,9 +50,9 @@ func (g *Gateway) examineEach(ctx context.Context, n int) []report.Group {
 			if err != nil && group.Refusal == "" {
 				group.Refusal = err.Error()
 			}
-			if group.Quorum {
-				if h, failure := fences[i].State(ctx); failure == nil {
-					group.Behind, group.Fenced, group.Paused = h.Doubt(), h.Fence != "", h.Paused
+			if i == 0 && group.Quorum {
+				if h, failure := g.Map.Fence().State(ctx); failure == nil {
+					group.Behind, group.Fenced = h.Doubt(), h.Fence != ""
 				} else if group.Refusal == "" {
 					group.Refusal = failure.Error()
 				}
@@ -82,7 +72,7 @@ func (g *Gateway) addRecords(ctx context.Context, s *report.Status) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, reportLimit)
 	defer cancel()
-	err := cmp.Or(g.jobs.Report(ctx, s), g.patrol.Register.Report(ctx, s), g.certificates.Report(ctx, s), g.backups.Report(ctx, s))
+	err := cmp.Or(g.jobs.Report(ctx, s), g.patrol.Register.Report(ctx, s), g.certificates.Report(ctx, s))
 	if err != nil && s.Healthy {
 		s.Add(report.Problem{
 			Kind: report.NoAnswer, Severity: report.Error, Subject: topology.MapGroup,

@@ -59,7 +59,7 @@ func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*repor
 	}
 	if errors.Is(err, stripe.ErrNoSpace) {
 		rest, action := "Reads and deletes go on.", "Add nodes with `regrow apply`, or delete objects. `regrow status` shows each site's room."
-		if g.relay.Health().ForVerdicts().Refusal() != nil {
+		if g.relay.Health().ForLog().Refusal() != nil {
 			rest, action = "So are deletes, since too many disks take no byte at all. Reads go on.", "Remove other files from the nodes' disks, or add nodes with `regrow apply`."
 		}
 		s.Add(report.Problem{Kind: "archive-full", Severity: report.Error, Text: fmt.Sprintf("Writes are refused: %v. %s", err, rest), Action: action})

@@ -75,7 +75,7 @@ func record(t testing.TB, name func(int) string, n, together int, visit func(fir
 		r, now := &recorder{ledger: ledgertest.Alone(t)}, time.Unix(1.8e9, 0)
 		c := catalog.New([]*clientv3.Client{{KV: client.NewKV(r, nil, "")}}).WithClock(clock{&now})
 
-		must(t, c.Format(t.Context(), 0))
+		must(t, c.Format(t.Context()))
 		must(t, c.CreateBucket(t.Context(), bucket, false))
 		setUp, r.dry = r.sent, true
 		workers.Go(func() {

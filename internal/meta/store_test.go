@@ -84,7 +84,7 @@ func TestAFlippedRevisionInOneMemberLosesNoAcknowledgedWrite(t *testing.T) {
 	g, ctx := startGroup(t, 0), t.Context()
 	near, far := g.catalogAt(g.members[rotten].Site), g.catalogAt(2)
 	g.await("there is a bucket", func() bool {
-		return far.Format(ctx, 1) == nil && errors.Is(far.CreateBucket(ctx, bucket, false), catalog.ErrBucketExists)
+		return far.Format(ctx) == nil && errors.Is(far.CreateBucket(ctx, bucket, false), catalog.ErrBucketExists)
 	})
 	go near.Watch(ctx)
 	first, second := &catalog.Object{Key: key, MD5: [16]byte{1}}, &catalog.Object{Key: key, MD5: [16]byte{2}}
@@ -145,7 +145,7 @@ func TestARottenRevisionInOneMemberLosesNoAcknowledgedCommit(t *testing.T) {
 	ctx := t.Context()
 	rotten := 1 + g.leader()%3 // a follower, and its site's only member
 	near, far := g.catalogAt(topology.SiteID(rotten)), g.catalogAt(0)
-	must(0, far.Format(ctx, 0))
+	must(0, far.Format(ctx))
 	must(0, far.CreateBucket(ctx, bucket, false))
 	commit := func(key string) error {
 		extent := stripe.Extent{Stripe: stripe.NewBlob(0, time.Now()).Stripe(0), Volume: 7, PartSize: 9, Length: 100}

@@ -33,7 +33,7 @@ func (n *node) testify(ctx context.Context, q *protocol.WitnessRequest) (*lineag
 	w := n.witness
 	t := &lineage.Testimony{
 		Tokens: w.Tokens(), Newest: w.Newest(), FirstEpoch: w.FirstEpoch(), WriteOnce: w.WriteOnce(), Seals: map[volume.ID]volume.Epoch{},
-		Freed: w.Freed(), Cluster: w.Cluster(),
+		Cluster: w.Cluster(),
 	}
 	for _, s := range n.store.Slots() {
 		if sealed := n.store.Sealed(s.Slot.Volume); sealed != 0 {

@@ -59,9 +59,9 @@ type commands struct {
 	} `cmd:""`
 	Backup  names `cmd:""`
 	Restore struct {
-		JSON, NoBackup, TrustBackup bool
-		Group                       []string
-		File                        string `arg:"" optional:""`
+		JSON, NoBackup, LostObjects, DryRun, AcceptLoss bool
+		Group                                           []string
+		File                                            string `arg:"" optional:""`
 	} `cmd:""`
 	Bucket struct {
 		WriteOnce names `cmd:""`
@@ -142,7 +142,7 @@ func (c *Cluster) simulate(args []string) ([]byte, error) {
 		err = client.WithMetadata(ctx, func(cluster recovery.Cluster) (err error) {
 			r := line.Restore
 			result, err = recovery.Restore(ctx, cluster, recovery.Options{
-				Backup: r.File, Scheduled: r.File == "" && !r.NoBackup, TrustBackup: r.TrustBackup, Merge: r.Group, Progress: quiet,
+				Backup: r.File, Groups: r.Group, LostObjects: r.LostObjects, DryRun: r.DryRun, AcceptLoss: r.AcceptLoss, Progress: quiet,
 			})
 			return err
 		})

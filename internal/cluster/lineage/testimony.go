@@ -3,7 +3,6 @@ package lineage
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -17,7 +16,6 @@ type Testimony struct {
 	Newest     Written
 	FirstEpoch volume.Epoch // of the last restore of the map
 	WriteOnce  stripe.Buckets
-	Freed      stripe.Freed       `cbor:",omitempty"`
 	Cluster    topology.ClusterID `cbor:",omitzero"` // that gave it its last token
 }
 
@@ -46,24 +44,6 @@ func (said Testimonies) Count(test func(*Testimony) bool) (n int) {
 	return n
 }
 
-// Freed gives, for each site that answers, the date up to which it has freed a group's verdicts, by the word of Quorum nodes.
-// Dates that are still to come do not count.
-func (said Testimonies) Freed(sites []*topology.Site, g stripe.Group, now time.Time) map[topology.SiteID]time.Time {
-	freed := make(map[topology.SiteID]time.Time)
-	for _, site := range sites {
-		var dates []int64
-		for _, n := range site.Nodes {
-			if t := said[n.ID]; t != nil && t.Freed[g] <= now.UnixMilli() {
-				dates = append(dates, t.Freed[g])
-			}
-		}
-		if slices.Sort(dates); len(dates) >= Quorum {
-			freed[site.ID] = time.UnixMilli(dates[len(dates)-Quorum])
-		}
-	}
-	return freed
-}
-
 // Ahead counts the nodes whose token the group lacks.
 func (said Testimonies) Ahead(g Group, h *History) int {
 	return said.Count(func(t *Testimony) bool { return h.Lacks(t.Tokens[g]) })
@@ -82,42 +62,4 @@ func (said Testimonies) Witnessed(g Group, h *History) Token {
 	}
 	slices.SortFunc(own, func(a, b Token) int { return cmp.Compare(b.Seq, a.Seq) })
 	return own[Quorum-1]
-}
-
-// Unchanged says which records have every restriction of one kind that was confirmed before a loss: those of the
-// group h, and those of a backup with the nonces saved. Half the nodes of Quorum sites know of each such restriction.
-// One site may make up a later token, so the backup must also be current without any one of them.
-func (said Testimonies) Unchanged(sites []*topology.Site, g Group, h *History, saved Nonces, kind Restriction) (own, backup bool) {
-	var hiding int
-	own = true
-	latest := make([]Token, len(sites)) // of those that the group cannot speak for
-	for i, site := range sites {
-		silent := slices.DeleteFunc(slices.Clone(site.Nodes), func(n *topology.Process) bool { return said[n.ID] != nil })
-		if 2*len(silent) >= len(site.Nodes) {
-			hiding++
-		}
-		for _, n := range site.Nodes {
-			if said[n.ID] == nil {
-				continue
-			}
-			token := said[n.ID].Tokens[g]
-			_, kept := h.at(token.Seq)
-			if tooOld := token.Era == h.Head.Era && token.Seq > 0 && !kept; tooOld || h.Lacks(token) {
-				own = own && token.Nonces[kind] == h.Nonces[kind]
-				if token.After(latest[i]) {
-					latest[i] = token
-				}
-			}
-		}
-	}
-	if hiding >= Quorum {
-		return false, false
-	}
-	slices.SortFunc(latest, func(a, b Token) int { return cmp.Or(cmp.Compare(b.Era, a.Era), cmp.Compare(b.Seq, a.Seq)) })
-	return own, !slices.ContainsFunc(latest[:min(Quorum, len(latest))], func(last Token) bool {
-		if last.Seq == 0 {
-			return h.Head.Seq == 0 || h.Nonces[kind] != saved[kind]
-		}
-		return last.Nonces[kind] != saved[kind]
-	})
 }

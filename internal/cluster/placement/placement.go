@@ -103,10 +103,10 @@ func Kinds(c *topology.Cluster) []Kind {
 	return []Kind{Coded, Copies}
 }
 
-// ForVerdicts gives the health for the few bytes that let deletes go on. Full nodes keep room for those, unless they are spent.
+// ForLog gives the health for the few bytes that let deletes go on. Full nodes keep room for those, unless they are spent.
 // A site that has too few others counts as out, so that three will do.
-func (h *Health) ForVerdicts() *Health {
-	other := h.For(VerdictKind(h.cluster))
+func (h *Health) ForLog() *Health {
+	other := h.For(LogKind(h.cluster))
 	other.trouble = make(map[topology.NodeID]trouble, len(h.trouble))
 	for n, t := range h.trouble {
 		if t&spent == 0 {
@@ -123,8 +123,8 @@ func (h *Health) ForVerdicts() *Health {
 	return other
 }
 
-// VerdictKind is the kind of volume that takes verdicts: Copies, unless the cluster keeps none.
-func VerdictKind(c *topology.Cluster) Kind {
+// LogKind is the kind of volume that takes verdicts: Copies, unless the cluster keeps none.
+func LogKind(c *topology.Cluster) Kind {
 	if c.CopiesUpTo == 0 {
 		return Coded
 	}

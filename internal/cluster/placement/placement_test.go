@@ -311,12 +311,12 @@ func TestWhereVerdictsGoWhenDisksAreFull(t *testing.T) {
 		withCopies := *cluster
 		withCopies.CopiesUpTo = topology.DefaultCopiesUpTo
 		h, volumes := placement.NewHealth(&withCopies, c.views), fresh()
-		if roomy, lacks := h.LacksRoomForVerdicts(volumes); lacks {
+		if roomy, lacks := h.LacksRoomForLog(volumes); lacks {
 			for _, v := range roomy.Open(volumes, 1000, 1, rand.New(rand.NewPCG(1, 2))) {
 				volumes[v.ID] = v
 			}
 		}
-		writable, err := h.ForVerdicts().Writable(volumes)
+		writable, err := h.ForLog().Writable(volumes)
 		if (err != nil) != (c.sites == 0) || err == nil && len(writable[0].Sites) != c.sites {
 			t.Errorf("if %s, they go to %v: %v", name, writable, err)
 		}

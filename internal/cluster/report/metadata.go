@@ -67,7 +67,7 @@ func (g Group) Problems() (problems []Problem) {
 	start := "Start them with `regrow meta`, or mend their network. A member with an empty folder rejoins by itself."
 	shrink := "Delete objects, or raise `quota` under `etcd` in the cluster file, `regrow apply` it, and restart the members one by one. " +
 		"They compact, defragment and take writes again by themselves."
-	restore := "Run `regrow restore FILE` with the latest backup, or `regrow restore --no-backup`. Nothing needs to be stopped first."
+	restore := "Run `regrow restore`. Nothing needs to be stopped first."
 	lost := " If most will not be back soon, run `regrow reform " + g.Name + "`."
 	if g.External {
 		lost = " If most are lost for good, see `regrow restore --help`."

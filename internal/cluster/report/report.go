@@ -31,7 +31,6 @@ type Status struct {
 	Repair            Repair        `json:"repair"`
 	Check             Check         `json:"check"`
 	Metadata          []Group       `json:"metadata"`
-	Backup            *Backup       `json:"backup,omitempty"`
 	Sites             []Site        `json:"sites"`
 	Links             []Link        `json:"links"`
 	Maintenance       []Window      `json:"maintenance,omitempty"`

@@ -127,7 +127,7 @@ type Label struct {
 	Origin *Extent `cbor:"9,keyasint,omitempty"`
 	// Life tells the bucket from others that have had its name: see catalog.Life. It is zero in such a copy, and in 0.1.0.
 	Life int64 `cbor:"10,keyasint,omitempty"`
-	// Saw is set in an object or a trace that is acknowledged only once its verdict is stored.
+	// Saw is only in what 0.1.1 wrote.
 	Saw *Sight `cbor:"11,keyasint,omitempty"`
 	// Sum names the algorithm of the S3 checksum that is taken of the object or part, if any is.
 	Sum string `cbor:"13,keyasint,omitempty"`

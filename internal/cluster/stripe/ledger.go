@@ -5,8 +5,8 @@ package stripe
 const FirstLedgerByte = 0xf0
 
 // Ledger says whether the stripe is a file of the ledgers. No record refers to one, and only a ledger has it freed.
-// It has a reserved number, so Verdict is true of it too: nodes keep room for it, and it counts as no client's data.
-func (id ID) Ledger() bool { return id[0] >= FirstLedgerByte && id.Verdict() }
+// It has a reserved number, so nodes keep room for it, and it counts as no client's data.
+func (id ID) Ledger() bool { return id[0] >= FirstLedgerByte && id.Reserved() }
 
 // File is such a stripe, as a census has found it.
 type File struct {
@@ -29,3 +29,9 @@ type Files struct {
 	// NewCluster says that no node holds anything, and that the cluster map has never had a volume.
 	NewCluster bool
 }
+
+// FirstReserved is the first sequence number of a stripe that holds no object's bytes. No write has so many stripes.
+const FirstReserved = 0xff00
+
+// Reserved says whether the stripe is one of the ledgers' files, or has the verdicts in which 0.1 recorded each change.
+func (id ID) Reserved() bool { return id.Seq() >= FirstReserved }

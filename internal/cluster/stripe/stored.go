@@ -14,7 +14,7 @@ const (
 	firstBand = 4096
 	bandWidth = 1024
 	// Bands is how many keys such stripes can tell apart. `regrow init` makes no key that shares a band with an earlier one.
-	Bands = (FirstVerdict - firstBand) / bandWidth
+	Bands = (FirstReserved - firstBand) / bandWidth
 )
 
 // BandOf gives a key's band from the SHA-256 of its secret.
@@ -22,7 +22,7 @@ func BandOf(hash [sha256.Size]byte) int { return int(binary.BigEndian.Uint32(has
 
 // band is -1 for a stripe in none.
 func (id ID) band() int {
-	if id.Seq() < firstBand || id.Verdict() {
+	if id.Seq() < firstBand || id.Reserved() {
 		return -1
 	}
 	return (int(id.Seq()) - firstBand) / bandWidth

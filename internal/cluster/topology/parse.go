@@ -177,12 +177,7 @@ func (p *parser) file(v value) {
 	}
 	steps := v.get("steps").only("page", "batch", "slice")
 	c.Steps = Steps{steps.get("page").integer(0, 0, 4096), steps.get("batch").integer(0, 0, 4096), steps.get("slice").integer(0, 0, 4<<20)}
-	b := v.get("backups").only("every", "keep", "dir")
-	every := min(24*time.Hour, c.Timing.AuditEvery) // an audit frees only the verdicts that backups cover
-	c.Backups = Backups{b.get("every").duration(every), b.get("keep").integer(7, 1, 1000), b.get("dir").text("")}
-	if dir := c.Backups.Dir; dir != "" && dir[0] != '/' {
-		b.get("dir").errorf("dir is %q; give a path that begins with /", dir)
-	}
+	v.get("backups").only("every", "keep", "dir") // the schedule of 0.1, whose files must still open
 	c.Workload = workload(v.get("workload"))
 
 	sites := v.get("sites").list()

@@ -62,7 +62,6 @@ var (
 		{"grace_period", live, func(c *Cluster) any { return c.Timing.Grace }},
 		{"audit_every", live, func(c *Cluster) any { return c.Timing.AuditEvery }},
 		{"steps", restart(Node, Healer), func(c *Cluster) any { return c.Steps }},
-		{"backups", live, func(c *Cluster) any { return c.Backups }},
 		{"workload", live, func(c *Cluster) any { return c.Workload }},
 	}
 	siteSettings = []setting[*Site]{

@@ -73,8 +73,6 @@ type Cluster struct {
 	// Steps (`steps`) gains nothing in production, so it is off. It is for tests: see lab.Options.TinySteps.
 	Steps Steps
 
-	Backups Backups
-
 	Workload Workload
 
 	RepairShare float64 // of each link, until an operator sets a budget
@@ -100,13 +98,6 @@ type Cluster struct {
 
 	byName map[string]*Process
 	byID   map[NodeID]*Process
-}
-
-// Backups is the schedule on which one gateway of each site saves the metadata.
-type Backups struct {
-	Every time.Duration
-	Keep  int    // periods of Every, of each of which a gateway keeps its last
-	Dir   string // in which each gateway has a folder; if empty, it uses its own
 }
 
 // Steps are the most that repair and the disks take on at a time, as of a process's start. Zero is the usual size, which is

@@ -53,7 +53,7 @@ func newWorld(t *testing.T, writeOnce bool) *world {
 		T: t, Catalog: catalog.New([]*clientv3.Client{ledgertest.Start(t)}), target: four,
 		stripes: make(map[stripe.ID][]byte), labels: make(map[stripe.ID]stripe.Label),
 	}
-	w.must(errors.Join(w.Format(t.Context(), 0), w.CreateBucket(t.Context(), bucket, writeOnce)))
+	w.must(errors.Join(w.Format(t.Context()), w.CreateBucket(t.Context(), bucket, writeOnce)))
 	return w
 }
 

@@ -134,7 +134,7 @@ func start(t testing.TB, configure ...func(*Options)) *fixture {
 		f.must(f.stop())
 		f.eventually("every reader is closed", func() bool { return f.archive.open.Load() == 0 })
 	})
-	f.must(f.catalog.Format(t.Context(), 0))
+	f.must(f.catalog.Format(t.Context()))
 	f.must(f.catalog.CreateBucket(t.Context(), bucket, false))
 	return f
 }

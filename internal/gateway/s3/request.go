@@ -194,11 +194,6 @@ func (s *server) answer(r *request) (err error) {
 	if r.body.wire != nil {
 		r.ctx = admission.WithSender(r.ctx, r.body.wire)
 	}
-	if op.needs == add && op.method != http.MethodDelete {
-		if err := s.ration(r, r.key); err != nil {
-			return err
-		}
-	}
 	r.began = op.changes()
 	return op.run(s, r)
 }

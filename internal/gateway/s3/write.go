@@ -53,7 +53,7 @@ func (s *server) store(ctx context.Context, label stripe.Label, body *checked, s
 	default:
 		err = publish(stored{size, sum, checksum, w.Extents})
 	}
-	if err == nil || len(w.Extents) == 0 || errors.Is(err, catalog.ErrUnwitnessed) {
+	if err == nil || len(w.Extents) == 0 {
 		return err
 	}
 	if ctx.Err() != nil && !inDoubt(err) && !isRefusal(err) {
@@ -63,7 +63,7 @@ func (s *server) store(ctx context.Context, label stripe.Label, body *checked, s
 }
 
 // giveUp releases a write that has failed and may be whole, and gives the error for its client. A restore may take such a write
-// for an object unless it has been released and has a verdict, so only then may the client hear that it will never take effect.
+// for an object unless it has been released and refused in the catalog, so only then may the client hear that it will never take effect.
 func (s *server) giveUp(label stripe.Label, w stripe.Written, cause error) error {
 	if w.Stray {
 		cause = fmt.Errorf("%w: the write failed (%v), but another gateway may have stored it too", catalog.ErrUnknown, cause)
@@ -74,7 +74,7 @@ func (s *server) giveUp(label stripe.Label, w stripe.Written, cause error) error
 		return unrecorded{cause}
 	}
 	var both errgroup.Group
-	both.Go(func() error { return s.Catalog.Refuse(s.ctx, label, extents[0]) })
+	both.Go(func() error { return s.Catalog.Refuse(s.ctx, label.Bucket, label.Key) })
 	both.Go(func() error { return s.Catalog.Release(s.ctx, stripe.RefsOf(extents)) })
 	if err := both.Wait(); err != nil {
 		return fmt.Errorf("%w: the write was refused (%v), but that could not be recorded: %v", catalog.ErrUnknown, cause, err)
@@ -123,7 +123,7 @@ func (s *server) storeObject(r *request, h catalog.Headers, a *catalog.Admission
 		return nil, err
 	}
 	o := &catalog.Object{Key: r.key, Headers: h}
-	label := stripe.Label{Bucket: r.bucket, Key: r.key, Meta: h.Encode(), Life: a.Life, Saw: a.Saw}
+	label := stripe.Label{Bucket: r.bucket, Key: r.key, Meta: h.Encode(), Life: a.Life}
 	return o, s.store(r.ctx, label, body, size, func(b stored) error {
 		o.Size, o.MD5, o.Checksum, o.Extents = b.size, b.md5, b.checksum, b.extents
 		commit := func() error { return a.Commit(r.commit, o) }

@@ -2,7 +2,6 @@ package reclaim
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -34,6 +33,8 @@ const (
 	// mostLone is how many stripes one node may add to a pass, in pages that it fills by itself, if the catalog knows nothing of them.
 	// After that such pages are taken without it, since its list may never end. Later passes find the rest of its garbage.
 	mostLone = mostSuspects / 2
+
+	mostLeftovers = 1 << 20
 )
 
 // auditor goes through all the site's stripes once in AuditEvery. It finds those that nothing refers to, and
@@ -43,7 +44,7 @@ type auditor struct {
 	sweep *sweep    // nil between passes, and after an error
 	due   time.Time // the next run
 
-	leftovers map[stripe.ID]bool      // of this pass: on too few nodes for a restore to believe. The Reclaimer's lock guards it
+	leftovers map[stripe.ID]bool      // of this pass: on too few nodes to be of an object. The Reclaimer's lock guards it
 	lone      map[topology.NodeID]int // likewise: see mostLone
 }
 
@@ -59,7 +60,7 @@ func (a *auditor) audit(ctx context.Context) error {
 			return nil
 		}
 		if between {
-			a.beginHorizon()
+			a.leftovers, a.lone = nil, nil
 		}
 		if a.sweep == nil {
 			a.sweep = newSweep(slices.Collect(maps.Keys(a.Map.Snapshot().Volumes)), p.Through)
@@ -77,7 +78,6 @@ func (a *auditor) audit(ctx context.Context) error {
 		a.progress.Through, a.progress.Audited = through, p.Audited+int64(n)
 		if through == listing.End {
 			a.progress.Through, a.progress.Audited, a.progress.Passes, a.sweep = stripe.ID{}, 0, p.Passes+1, nil
-			a.endHorizon()
 		}
 		a.mu.Unlock()
 		if a.sweep == nil {
@@ -138,11 +138,7 @@ func (a *auditor) run(ctx context.Context, sampled func(stripe.Blob) bool) (n in
 	for _, ref := range refs {
 		if _, found := slices.BinarySearchFunc(unclaimed, ref.ID, stripe.ID.Compare); found {
 			a.suspect(ref)
-			a.holdFor(ref.ID)
 		}
-	}
-	if err == nil && through == listing.End && !a.Cluster().OnLedgers() { // no restore of ledgers reads a verdict
-		err = errors.Join(a.holdRestated(ctx), a.holdUnsaved(ctx))
 	}
 	return n, through, err
 }
@@ -165,10 +161,7 @@ func (a *auditor) page(
 		page = list.Take(ctx, q)
 	}
 	page.Reached = page.Reached.Intersect(ours)
-	if 2*page.Reached.Len() <= ours.Len() && !ours.Empty() {
-		a.holdAll(q.After)
-	}
-	a.completeVerdicts(ctx, v, page)
+	a.completeFiles(ctx, v, page)
 	lacking := make(map[stripe.ID]code.Set)
 	for _, s := range page.Stripes {
 		if s.ID.Ledger() || now.Sub(s.ID.Blob().Time()).Abs() <= young {
@@ -178,7 +171,7 @@ func (a *auditor) page(
 		if 2*s.Has.Len() < page.Reached.Len() {
 			a.noteLeftover(s.ID)
 		}
-		if s.ID.Verdict() {
+		if s.ID.Reserved() {
 			continue
 		}
 		if lacks := page.Reached.Minus(s.Has); !lacks.Empty() || sampled(s.ID.Blob()) || !page.Lone.Empty() {
@@ -198,6 +191,17 @@ func (a *auditor) page(
 	}
 	a.charge(q.Holders, page.Lone, unknown)
 	return ids, page.Through, ctx.Err()
+}
+
+func (a *auditor) noteLeftover(id stripe.ID) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.leftovers == nil {
+		a.leftovers = make(map[stripe.ID]bool)
+	}
+	if len(a.leftovers) < mostLeftovers {
+		a.leftovers[id] = true
+	}
 }
 
 // charge counts stripes against the holders at some positions, and gives those of them that have had mostLone.
@@ -225,7 +229,6 @@ func (a *auditor) conclude(v *volume.Volume, lacking map[stripe.ID]code.Set, fat
 			unverified = unverified.Union(lacks)
 		} else {
 			a.suspect(stripe.Ref{ID: id, Volume: v.ID})
-			a.holdFor(id)
 		}
 	}
 	for p := range unverified.All() {

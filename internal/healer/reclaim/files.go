@@ -3,6 +3,7 @@ package reclaim
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -18,11 +19,45 @@ import (
 
 // FreeFiles frees some of the ledgers' files on the site's nodes that answer.
 func (r *Reclaimer) FreeFiles(ctx context.Context, refs []stripe.Ref) error {
+	if slices.ContainsFunc(refs, func(ref stripe.Ref) bool { return !ref.ID.Ledger() }) {
+		return errors.New("only the ledgers' files are freed without asking the catalog")
+	}
+	return r.freeUnasked(ctx, refs)
+}
+
+// freeVerdicts frees the stripes in which 0.1 recorded each change for its restore. The next pass finds any that it misses.
+func (a *auditor) freeVerdicts(ctx context.Context, swept []stripe.Ref) {
+	verdicts := slices.DeleteFunc(slices.Clone(swept), func(ref stripe.Ref) bool { return !ref.ID.Reserved() || ref.ID.Ledger() })
+	if len(verdicts) == 0 {
+		return
+	}
+	if blank, err := a.Catalog.Blank(ctx); err == nil && !slices.Contains(blank, true) { // so the catalog has been migrated
+		_ = a.freeUnasked(ctx, verdicts)
+	}
+}
+
+// completeFiles has repair give a holder the files that it lacks, if most of the volume's nodes have them.
+func (a *auditor) completeFiles(ctx context.Context, v *volume.Volume, page listing.Page) {
+	lacking := make(map[stripe.ID]code.Set)
+	for _, s := range page.Stripes {
+		if lacks := page.Reached.Minus(s.Has); s.ID.Ledger() && !lacks.Empty() && lacks.Len() <= s.Has.Len() {
+			lacking[s.ID] = lacks
+		}
+	}
+	var unverified code.Set
+	for id, seen := range a.Site.Inspect(ctx, v, slices.Collect(maps.Keys(lacking))) {
+		if missing := seen.Lacking.Union(seen.Silent); 2*missing.Len() < len(v.Nodes) && v.Code().Decodable(missing) {
+			unverified = unverified.Union(lacking[id])
+		}
+	}
+	for p := range unverified.All() {
+		a.Site.Unverify(v, p)
+	}
+}
+
+func (r *Reclaimer) freeUnasked(ctx context.Context, refs []stripe.Ref) error {
 	byVolume := make(map[volume.ID][]stripe.ID)
 	for _, ref := range refs {
-		if !ref.ID.Ledger() {
-			return errors.New("only the ledgers' files are freed without asking the catalog")
-		}
 		byVolume[ref.Volume] = append(byVolume[ref.Volume], ref.ID)
 	}
 	var frees errgroup.Group

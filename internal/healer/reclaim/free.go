@@ -71,7 +71,6 @@ func (f *follower) follow(ctx context.Context) error {
 			f.followed = through
 		}
 		if done && f.missed.IsZero() {
-			f.progress.Freed = before.UnixMilli()
 			clear(f.unfreed)
 		}
 		f.mu.Unlock()
@@ -222,7 +221,7 @@ func (r *Reclaimer) eraseOnce(ctx context.Context, refs []stripe.Ref, spareRenew
 // settle is the catalog's, on the word of a catalog that is not behind the nodes.
 func (r *Reclaimer) settle(ctx context.Context, ids []stripe.ID, spareRenewedAfter time.Time) ([]stripe.ID, error) {
 	confirm := r.Begin()
-	dead, err := r.Catalog.Settle(ctx, ids, spareRenewedAfter)
+	dead, err := r.Catalog.SettleToErase(ctx, ids, spareRenewedAfter)
 	if err == nil && len(dead) > 0 {
 		err = confirm(ctx)
 	}

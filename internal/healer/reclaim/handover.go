@@ -35,8 +35,8 @@ func (r *Reclaimer) handOver(ctx context.Context, s sighting, unlisted []stripe.
 		others := slices.DeleteFunc(slices.Clone(copies[e]), func(at place) bool { return at.node == s.node })
 		holders := slices.DeleteFunc(slices.Clone(others), func(at place) bool { return !at.heldIn(v) })
 		switch {
-		case r.released.Contains(e.ID), e.ID.Verdict() && len(others) == 0:
-		case e.ID.Verdict() || onMost(v, holders):
+		case r.released.Contains(e.ID), e.ID.Reserved() && len(others) == 0:
+		case e.ID.Reserved() || onMost(v, holders):
 			wanted = append(wanted, e)
 		case onMost(v, copies[e]):
 			moved = append(moved, e)

@@ -88,7 +88,7 @@ func (r *Reclaimer) misfits(
 	misfits := make(map[stripe.ID]bool)
 	for _, e := range stripes {
 		all := copies[e]
-		if e.ID.Verdict() || onMost(v, all) || !slices.ContainsFunc(all, func(at place) bool { return at.node != all[0].node }) {
+		if e.ID.Reserved() || onMost(v, all) || !slices.ContainsFunc(all, func(at place) bool { return at.node != all[0].node }) {
 			continue
 		}
 		read := false

@@ -15,11 +15,6 @@
 // Either way the metadata is asked once more just before, and must not be behind the nodes. A node refuses to free a stripe
 // if a restore has looked at it since then. See protocol.Permit.
 //
-// # Verdicts
-//
-// Nothing refers to a stripe of verdicts, and it is never quarantined. The audit frees it once no restore could need it. See horizon.
-// A slot that has moved is dropped only once its holder has the verdicts that the site still keeps. See handOver.
-//
 // # Write-once
 //
 // All records can be forged by whoever has a certificate for etcd. So the last step before erasing a stripe
@@ -102,9 +97,6 @@ type Config struct {
 	Log     *slog.Logger
 
 	Reprieves *Reprieves // the same for every term
-
-	// BackedUp gives the time before which the backups have every change, or zero.
-	BackedUp func(context.Context) (time.Time, error)
 
 	// Begin is called before metadata is read. Nothing is erased on its word unless confirm then succeeds.
 	Begin func() (confirm func(context.Context) error)

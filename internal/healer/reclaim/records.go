@@ -34,10 +34,6 @@ type progress struct {
 	Through   stripe.ID // zero between passes
 	Audited   int64     // stripes up to there
 
-	Freed         int64         // all that the log released before then has been freed, in the cluster's Unix milliseconds
-	Advanced      time.Duration // when Free last moved on
-	Finding, Free horizon       // by this pass, for the next; and by the last, for this
-
 	Warns    bool // something is quarantined that could be an object
 	Stopped  bool
 	Accepted time.Duration // an operator has accepted all that was quarantined before

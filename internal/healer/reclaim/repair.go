@@ -32,7 +32,7 @@ func (r *Reclaimer) Sift(ctx context.Context, v *volume.Volume, lacking []listin
 			if abandonedFile(v, s, sound) {
 				files = append(files, s.ID)
 			}
-		case torn && s.ID.Verdict():
+		case torn && s.ID.Reserved():
 			verdicts = append(verdicts, s.ID)
 		case torn:
 			doomed = append(doomed, s.ID)
@@ -117,7 +117,7 @@ func (p Presence) hearsay(v *volume.Volume) bool {
 // withVerdicts adds those of others that are verdicts. One that is not whole was an attempt that failed, or is being freed.
 func withVerdicts(dead, others []stripe.ID) []stripe.ID {
 	for _, id := range others {
-		if id.Verdict() {
+		if id.Reserved() {
 			dead = append(dead, id)
 		}
 	}

@@ -45,20 +45,12 @@ func (r *Reclaimer) Report(to *protocol.SiteReport) {
 			Action: "Replace the certificates, with `regrow init` as docs/security.md says. Replace no disk of those volumes.",
 		})
 	}
-	if t, served := r.Cluster().Timing, r.saved(); pilingUp(to.Site.Verdicts.Stripes, served, t) {
-		to.Problems = append(to.Problems, report.Problem{
-			Kind: "verdicts-pile-up", Severity: report.Warning, Subject: site,
-			Text: fmt.Sprintf("Site %s keeps %s stripes of verdicts, %s in all, and some have been held back for over %v.",
-				site, units.Count(to.Site.Verdicts.Stripes), units.Bytes(to.Site.Verdicts.Bytes), longestHold(t)),
-			Action: "They wait for backups, for older garbage to be erased, and for the audit. Deal with the site's other problems in `regrow status`, above all no-recent-backup and unreferenced-data.",
-		})
-	}
 	if p.Stopped {
 		to.Problems = append(to.Problems, report.Problem{
 			Kind: "unreferenced-data", Severity: report.Warning, Subject: site,
 			Text: fmt.Sprintf("Site %s has %s stripes that nothing refers to. That is unusual, and the metadata may have "+
 				"lost them, so they are not erased.", site, units.Count(quarantined.alarming)),
-			Action: "If objects are missing, run `regrow restore --group NAME` for each catalog group. " +
+			Action: "If objects are missing, run `regrow restore --lost-objects`. " +
 				"If nothing is missing, run `regrow reclaim resume`.",
 		})
 	}

@@ -247,7 +247,7 @@ func (r *Reclaimer) unreprieved(ctx context.Context, at place, dead []stripe.ID)
 	}
 	var unsorted []stripe.ID
 	for _, id := range dead {
-		if begun, over := r.Reprieves.state(stripe.Ref{ID: id, Volume: at.slot.Volume}, r.Cluster().Timing.Grace); over || id.Verdict() {
+		if begun, over := r.Reprieves.state(stripe.Ref{ID: id, Volume: at.slot.Volume}, r.Cluster().Timing.Grace); over || id.Reserved() {
 			free = append(free, id)
 		} else if !begun {
 			unsorted = append(unsorted, id)

@@ -114,7 +114,7 @@ func (s *Storage) Get(ctx context.Context, f stripe.File) (content []byte, err e
 func (s *Storage) List(ctx context.Context) (found stripe.Files, err error) {
 	err = s.call(ctx, false, func() error {
 		for name, f := range s.files {
-			ref := stripe.Ref{ID: name.Stripe(stripe.FirstVerdict)}
+			ref := stripe.Ref{ID: name.Stripe(stripe.FirstReserved)}
 			found.All = append(found.All, stripe.File{Ref: ref, Bytes: uint32(len(f.Content)), Sure: !f.Torn, Whole: !f.Torn})
 		}
 		found.NewCluster = !s.used

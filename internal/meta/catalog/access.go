@@ -7,8 +7,6 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
-
-	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 )
 
 const (
@@ -138,7 +136,7 @@ func (c *Catalog) forgetBucket(name string) {
 var revoked = encode(accessRecord{})
 
 func (c *Catalog) revocation(id string) []clientv3.Op {
-	return []clientv3.Op{clientv3.OpPut(accessSpace+id, revoked), c.home().fence.SetNonce(lineage.Revocation, lineage.NewNonce())}
+	return []clientv3.Op{clientv3.OpPut(accessSpace+id, revoked)}
 }
 
 // RevokeAccessKey ends a key. Every gateway refuses it within a few seconds. Doing it twice is no error.

@@ -10,7 +10,6 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 
@@ -41,7 +40,7 @@ type bucketRecord struct {
 
 	Unconfirmed bool     `cbor:"7,keyasint,omitempty"`
 	Settings    Settings `cbor:"8,keyasint,omitempty"`
-	Guessed     bool     `cbor:"20,keyasint,omitempty"` // see Life
+	Guessed     bool     `cbor:"20,keyasint,omitempty"` // a restore made it for objects that it had found, so these are older than it
 
 	stored *keyValue
 }
@@ -80,41 +79,28 @@ func (c *Catalog) CreateBucket(ctx context.Context, name string, writeOnce bool)
 	if err := c.room(c.home().id); err != nil {
 		return err
 	}
-	verdict := c.home().ifWanted(Verdict{Kind: BucketMade, Bucket: name})
-	if verdict != nil {
-		if err := c.home().awaitRoom(ctx, verdict); err != nil {
-			return err
-		}
-	}
-	life, err := c.createBucket(ctx, Bucket{Name: name, Created: c.now(), WriteOnce: writeOnce})
-	if err != nil {
-		return err
-	} else if verdict != nil {
-		verdict.Life = life
-	}
-	return c.leaveReceipt(ctx, c.home(), verdict)
+	return c.createBucket(ctx, Bucket{Name: name, Created: c.now(), WriteOnce: writeOnce})
 }
 
 func validBucketName(name string) bool { return name != "" && name != AnyBucket }
 
-// createBucket says when the bucket was created.
-func (c *Catalog) createBucket(ctx context.Context, want Bucket) (life int64, _ error) {
+func (c *Catalog) createBucket(ctx context.Context, want Bucket) error {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	name := want.Name
 	if !validBucketName(name) {
-		return 0, fmt.Errorf("%w: %q cannot name a bucket", ErrInvalid, name)
+		return fmt.Errorf("%w: %q cannot name a bucket", ErrInvalid, name)
 	}
 	for {
 		old, err := c.readBucket(ctx, name)
 		if err == nil {
-			return 0, ErrBucketExists
+			return ErrBucketExists
 		} else if !errors.Is(err, ErrNoSuchBucket) {
-			return 0, err
+			return err
 		}
 		b, err := c.advance(ctx, name, old, func(b *bucketRecord) {
 			*b = bucketRecord{
-				State: open, Born: old.Version + 1, Created: max(want.Created.UnixMilli(), old.Created+1), Guessed: want.Guessed,
+				State: open, Born: old.Version + 1, Created: max(want.Created.UnixMilli(), old.Created+1),
 				WriteOnce: want.WriteOnce,
 				Settings:  Settings{Changed: old.Settings.Changed, Quota: old.Settings.Quota}, // or its user could be rid of it
 			}
@@ -123,35 +109,13 @@ func (c *Catalog) createBucket(ctx context.Context, want Bucket) (life int64, _ 
 			_ = c.spread(ctx, name, b) // only saves the first writers a trip
 		}
 		if !errors.Is(err, errReread) {
-			return b.Created, err
+			return err
 		}
 	}
 }
 
 // DeleteBucket removes a bucket that holds no object, and is not write-once. Its uploads end with it.
 func (c *Catalog) DeleteBucket(ctx context.Context, name string) error {
-	verdict := c.home().ifWanted(Verdict{Kind: BucketDeleted, Bucket: name})
-	if verdict != nil {
-		if err := c.home().awaitRoom(ctx, verdict); err != nil {
-			return err
-		}
-	}
-	life, err := c.deleteBucket(ctx, name)
-	if err != nil {
-		return err
-	} else if verdict != nil {
-		verdict.Modified = life
-	}
-	return c.eachGroup(func(g *group) error {
-		if g == c.home() {
-			return c.leaveReceipt(ctx, g, verdict)
-		}
-		return c.leaveReceipt(ctx, g, nil) // if it lost its copy's closing, it would take writes again
-	})
-}
-
-// deleteBucket says when the bucket was created.
-func (c *Catalog) deleteBucket(ctx context.Context, name string) (life int64, _ error) {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	defer c.forgetBucket(name)
@@ -161,7 +125,7 @@ func (c *Catalog) deleteBucket(ctx context.Context, name string) (life int64, _ 
 			err = c.tryDeleteBucket(ctx, name, b)
 		}
 		if !errors.Is(err, errReread) {
-			return b.Created, err
+			return err
 		}
 	}
 }
@@ -322,9 +286,6 @@ func (c *Catalog) advance(
 	next.Version, next.Writer = old.Version+1, rand.Uint64()
 	get := clientv3.OpGet(key)
 	then := []clientv3.Op{clientv3.OpPut(key, next.encode())}
-	if next.public(name).WriteOnce && !old.public(name).WriteOnce {
-		then = append(then, c.home().fence.SetNonce(lineage.WriteOnce, next.Writer))
-	}
 	if next.State == absent { // whoever takes the name next must not find it public
 		isPublic := clientv3.Compare(clientv3.Value(accessSpace+PublicKey(name)), "!=", revoked) // which fails if there is no key
 		then = append(then, clientv3.OpTxn([]clientv3.Cmp{isPublic}, c.revocation(PublicKey(name)), nil))

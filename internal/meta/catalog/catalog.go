@@ -21,13 +21,11 @@
 //	B bucket             the bucket's record (group 0)
 //	k id                 an access key (group 0)
 //	M                    the operators' settings of the cluster map (group 0)
-//	N filling            a restore has begun to fill the group, so the next may throw away what it holds
-//	N restated           the time from which verdicts cover every bucket, every open upload, and each version that is set aside
-//	N last               which change with a verdict was the last, so that each verdict can name the one before it
 //	N second time        some key was changed under a date in this second. Each change removes the earlier seconds
-//	N deleted hash       a cell: its revision is that of the last delete of any key with this hash of two bytes
+//	N deleted hash       a cell: the date of the last delete of any key with this hash of two bytes
+//	N refused hash       a cell for the aborts, and for the writes that were stored and then refused
+//	h lease              a Hold
 //	g                    the stamp: which group of how many this is
-//	~                    package fence's
 //
 // The ledgers add up the sizes of o and p themselves (see Weight).
 //
@@ -45,7 +43,6 @@
 //   - Tombstones and receipts are forgotten only behind the floor.
 //   - A group takes writes for a bucket only while its copy says that the bucket is open.
 //   - A group without its stamp answers nothing. An erased one would call every stripe dead.
-//   - Nor does a group that is fenced, because it has gone back in time.
 //
 // The cluster's time (see WithClock) dates blobs, orders the log and chooses what to prune. If most sites' clocks
 // are wrong, reclaim is delayed or writes under way fail, and nothing worse.
@@ -87,11 +84,11 @@ func New(groups []*clientv3.Client) *Catalog {
 	c := &Catalog{now: time.Now, draw: rand.Uint64, bulk: make(chan struct{}, bulkAtOnce)}
 	for i, store := range groups {
 		stamp := encode(stampRecord{Group: i, Of: len(groups)})
-		f, ledger := FenceOf(store.KV), store.KV.(client.KV)
+		ledger := store.KV.(client.KV)
 		g := &group{
 			id: stripe.Group(i), kv: ledger.Weighing(Weight), ledger: ledger, leases: store.Lease, stamp: stamp, patience: patience,
-			fence: f, memory: new(memory), floor: new(atomic.Int64),
-			usable: []clientv3.Cmp{clientv3.Compare(clientv3.Value(stampKey), "=", stamp), f.Open()},
+			memory: new(memory), floor: new(atomic.Int64),
+			usable: []clientv3.Cmp{clientv3.Compare(clientv3.Value(stampKey), "=", stamp)},
 		}
 		c.groups = append(c.groups, g)
 	}

@@ -1,17 +1,13 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
-	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 
@@ -33,16 +29,9 @@ type change struct {
 	// so the transaction must check whatever it relies on.
 	decide func(ctx context.Context, b bucketRecord, seen snapshot) (txn, error)
 
-	verdict  *Verdict              // if set, it is put on the nodes once the change has applied
-	released *backlog[stripe.Blob] // optional, for that
-	ended    *backlog[string]      // with released
-
-	applied stripe.Position // is known only if there is a verdict
-	follows *Link           // likewise
 	blob    stripe.Blob
 	receipt string
-	era     *lineage.Era // before anything was sent
-	sent    []string     // the values that its transactions would give the record
+	sent    []string // the values that its transactions would give the record
 }
 
 // The spans that every change reads before its own.
@@ -54,29 +43,9 @@ const (
 	seenOwn
 )
 
-// apply returns once the change is made, and its verdict is stored.
-func (c *Catalog) apply(ctx context.Context, ch change) error {
-	if ch.verdict != nil && len(ch.extents) == 0 {
-		if err := ch.group.awaitRoom(ctx, ch.verdict); err != nil {
-			return err
-		}
-	}
-	if ch.verdict != nil && strings.HasPrefix(ch.record, asideObjects().from) {
-		// The version's stripes outlast its record, and the last verdict on it may be freed before they are.
-		if err := ch.group.restateAside(ctx, ch.record); err != nil {
-			return fmt.Errorf("%w: %v", ErrUnavailable, err)
-		}
-	}
-	began := time.Now()
-	if err := c.transact(ctx, &ch); err != nil || ch.verdict == nil {
-		return err
-	}
-	return ch.announce(ctx, began)
-}
-
-// transact guesses the state by a local read, and sends a transaction that checks the guess. If the
+// apply guesses the state by a local read, and sends a transaction that checks the guess. If the
 // guess was wrong, that same call brings back the truth for the next try.
-func (c *Catalog) transact(ctx context.Context, ch *change) error {
+func (c *Catalog) apply(ctx context.Context, ch change) error {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	if err := ch.identify(ctx, c); err != nil {
@@ -84,7 +53,6 @@ func (c *Catalog) transact(ctx context.Context, ch *change) error {
 	}
 	g, spans := ch.group, ch.spans()
 	seen, err := ch.firstGuess(ctx)
-	ch.era = g.memory.era.Load()
 	var inDoubt bool // some transaction went unanswered
 	for err == nil {
 		switch receipt := seen.first(seenReceipt); {
@@ -97,7 +65,7 @@ func (c *Catalog) transact(ctx context.Context, ch *change) error {
 			return ch.recognise(ctx, receipt)
 		}
 		var t txn
-		t, err = c.prepare(ctx, ch, seen)
+		t, err = c.prepare(ctx, &ch, seen)
 		if errors.Is(err, errReread) || (isRefusal(err) && seen.how == local) {
 			seen, err = g.read(ctx, linearizable, spans...)
 			continue
@@ -109,14 +77,6 @@ func (c *Catalog) transact(ctx context.Context, ch *change) error {
 		r, lost, sendErr := g.send(ctx, t)
 		inDoubt, err = inDoubt || lost, sendErr
 		if err == nil && r.Succeeded {
-			g.memory.remember(ch.era, ch, r.Header.Revision)
-			ch.applied = stripe.Position{Era: g.eraIn(snapshotOf(r, linearizable).first(len(r.Responses) - 1)), Revision: r.Header.Revision}
-			if ch.verdict != nil {
-				ch.follows = linkIn(r.Responses[len(r.Responses)-2].GetResponsePut().GetPrevKv())
-			}
-			if len(ch.sent) > 0 {
-				ch.noteDate(&keyValue{Value: []byte(ch.sent[len(ch.sent)-1])})
-			}
 			ch.releaseSurprise(ctx, r, seen)
 			return nil
 		} else if err == nil {
@@ -139,43 +99,29 @@ func (ch *change) recognise(ctx context.Context, receipt *keyValue) error {
 	err := ch.lookBack(ctx, receipt)
 	if errors.Is(err, ErrUnavailable) {
 		ch.postpone()
-		if len(ch.extents) > 0 || ch.verdict != nil {
+		if len(ch.extents) > 0 {
 			return unknown(err)
 		}
 	} else if err != nil {
 		return err
 	}
-	ch.group.memory.remember(ch.era, ch, receipt.CreateRevision)
 	return nil
 }
 
 func (ch *change) lookBack(ctx context.Context, receipt *keyValue) error {
-	if ch.record == "" && ch.verdict == nil {
+	if ch.record == "" {
 		return nil
 	}
-	at, record := receipt.CreateRevision, cmp.Or(ch.record, ch.receipt)
-	seen, err := ch.group.read(ctx, linearizable,
-		span{from: record, at: at}, span{from: record, at: at - 1}, span{from: ch.group.fence.EraKey(), at: at}, span{from: lastKey, at: at - 1})
+	at := receipt.CreateRevision
+	seen, err := ch.group.read(ctx, linearizable, span{from: ch.record, at: at}, span{from: ch.record, at: at - 1})
 	if err != nil {
 		return err
 	}
-	ch.applied, ch.follows = stripe.Position{Era: ch.group.eraIn(seen.first(2)), Revision: at}, linkIn(seen.first(3))
 	if len(ch.extents) > 0 && !slices.Contains(ch.sent, string(seen.first(0).GetValue())) {
 		return errRecordedByAnother
 	}
-	ch.noteDate(seen.first(0))
 	ch.logReplaced(ctx, seen.first(1))
 	return nil
-}
-
-// noteDate gives a commit's verdict the date of the record that it wrote, since each try has its own.
-func (ch *change) noteDate(record *keyValue) {
-	if ch.verdict == nil || ch.verdict.Kind != Committed || ch.record == "" {
-		return
-	}
-	if o, _ := decodeObject(ch.verdict.Key, record); o != nil {
-		ch.verdict.Modified = o.Modified.UnixMilli()
-	}
 }
 
 // releaseSurprise logs what a transaction replaced, unless that was the version which it had seen.
@@ -196,9 +142,9 @@ func (ch *change) logReplaced(ctx context.Context, replaced *keyValue) {
 	}
 }
 
-// postpone leaves it to Watch to find what the change replaced and to store its verdict, if it applied.
+// postpone leaves it to Watch to find what the change replaced, if it applied.
 func (ch *change) postpone() {
-	if ch.release != nil || ch.verdict != nil {
+	if ch.release != nil {
 		ch.group.memory.unsettled.add(mostUnsettled, new(*ch))
 	}
 }
@@ -214,10 +160,7 @@ func (g *group) followUp(ctx context.Context) {
 			return
 		}
 		if receipt := seen.first(0); seen.first(1) == nil && string(receipt.GetValue()) == encode(ch.owner) {
-			// This fails for good once etcd has dropped that revision.
-			if ch.lookBack(ctx, receipt) == nil && ch.verdict != nil {
-				g.memory.clerk.owed.add(mostOwed, ch.decision())
-			}
+			_ = ch.lookBack(ctx, receipt) // which fails for good once the ledgers have dropped that revision
 		}
 	}
 }
@@ -307,9 +250,6 @@ func (c *Catalog) prepare(ctx context.Context, ch *change, seen snapshot) (txn, 
 		unchanged(blobKey(markSpace, ch.blob), seen.first(seenTombstone)),
 		unchanged(copySpace+ch.bucket, seen.first(seenBucket)))
 	t.then = slices.Concat(t.then, ch.putReceipt(encode(ch.owner)), floors.then)
-	if ch.verdict != nil {
-		t.then = append(t.then, clientv3.OpPut(lastKey, encode(hashOf(ch.receipt)), clientv3.WithPrevKV()), clientv3.OpGet(ch.group.fence.EraKey()))
-	}
 	return t, err
 }
 

@@ -20,7 +20,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/ledger/client"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
 	"github.com/regrow-archive/regrow/internal/meta/access"
-	"github.com/regrow-archive/regrow/internal/meta/fence"
 )
 
 const (
@@ -43,10 +42,8 @@ type group struct {
 	leases   clientv3.Lease
 	stamp    string // what the group must say that it is
 	patience time.Duration
-	fence    *fence.Group
-	usable   []clientv3.Cmp // hold if it is the group that it is taken for, and neither erased nor fenced
+	usable   []clientv3.Cmp // hold if it is the group that it is taken for
 	memory   *memory
-	current  Current       // optional
 	floor    *atomic.Int64 // the time, in Unix milliseconds, of the last floor that refused a change
 }
 
@@ -161,6 +158,16 @@ func (g *group) send(ctx context.Context, t txn) (r *clientv3.TxnResponse, lost 
 	return inner, lost, nil
 }
 
+// guarded has a quorum apply a transaction that has no conditions, if the group is usable.
+func (g *group) guarded(ctx context.Context, t txn) (_ *clientv3.TxnResponse, lost bool, _ error) {
+	t.when = g.usable
+	r, lost, err := g.repeat(ctx, t)
+	if err == nil && !r.Succeeded {
+		return nil, lost, g.errUnstamped()
+	}
+	return r, lost, err
+}
+
 // within limits calls to the group. The time for which a ledger holds an answer back for the archive comes on top.
 func (g *group) within(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc) {
 	return access.WithTimeout(ctx, limit)
@@ -229,13 +236,7 @@ func (g *group) write(ctx context.Context, t txn) (*clientv3.TxnResponse, error)
 // writeAll applies any number of operations in order, not atomically.
 func (g *group) writeAll(ctx context.Context, ops []clientv3.Op) error {
 	for len(ops) > 0 {
-		n, size := 1, len(ops[0].ValueBytes())
-		for ; n < min(len(ops), maxOps-maxGuards); n++ {
-			size += len(ops[n].KeyBytes()) + len(ops[n].ValueBytes())
-			if size > maxRequest {
-				break
-			}
-		}
+		n := fitting(ops)
 		if _, err := g.write(ctx, txn{then: ops[:n]}); err != nil {
 			return err
 		}
@@ -244,16 +245,23 @@ func (g *group) writeAll(ctx context.Context, ops []clientv3.Op) error {
 	return nil
 }
 
+// fitting says how many of the first operations go into one transaction.
+func fitting(ops []clientv3.Op) int {
+	n, size := 1, len(ops[0].ValueBytes())
+	for ; n < min(len(ops), maxOps-maxGuards); n++ {
+		if size += len(ops[n].KeyBytes()) + len(ops[n].ValueBytes()); size > maxRequest {
+			break
+		}
+	}
+	return n
+}
+
 // unknown hides the kind of err, which would claim that nothing was changed.
 func unknown(err error) error { return fmt.Errorf("%w: %v", ErrUnknown, err) }
 
 func (g *group) read(ctx context.Context, how consistency, spans ...span) (snapshot, error) {
 	if how == local {
-		when, err := g.guards(ctx, nil, time.Time{})
-		if err != nil {
-			return snapshot{}, err
-		}
-		r, _, err := g.repeat(ctx, txn{when: when, then: gets(local, spans), via: g.via})
+		r, _, err := g.repeat(ctx, txn{when: g.usable, then: gets(local, spans), via: g.via})
 		if err != nil {
 			return snapshot{}, err
 		} else if r.Succeeded {

@@ -42,7 +42,7 @@ func start(t testing.TB, groups int) *world { return newWorld(t, ledgertest.Star
 func newWorld(t testing.TB, etcd *clientv3.Client, groups int) *world {
 	w := &world{t: t, etcd: etcd, prefix: fmt.Sprintf("%d/", worlds.Add(1))}
 	w.Catalog = w.open(groups, (*call).send)
-	w.must(w.Format(ctx, 0))
+	w.must(w.Format(ctx))
 	w.must(w.CreateBucket(ctx, bucket, false))
 	return w
 }

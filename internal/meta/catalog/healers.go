@@ -12,7 +12,7 @@ func HealerRules() []access.Rule {
 	rules := []access.Rule{{May: access.Put, On: access.Prefix(markSpace), Follows: tombstoneGrows}}
 	for _, space := range []string{
 		objectSpace, refSpace, uploadSpace, partSpace, markSpace, floorSpace, logSpace,
-		copySpace, bucketSpace, groupSpace, stampKey, statePrefix, historyPrefix,
+		copySpace, bucketSpace, groupSpace, stampKey, holdSpace,
 	} {
 		rules = append(rules, access.Rule{May: access.Read, On: access.Prefix(space)})
 	}

@@ -23,18 +23,13 @@ const (
 	copySpace   = "b"
 	bucketSpace = "B"
 	accessSpace = "k"
+	holdSpace   = "h"
 	stampKey    = "g"
 
-	groupSpace  = "N" // what a group records of itself, and of no one bucket or object
-	fillingKey  = groupSpace + "filling"
-	restatedKey = groupSpace + "restated"
-	lastKey     = groupSpace + "last"
-	secondSpace = groupSpace + "second"
-	cellSpace   = groupSpace + "deleted"
-
-	fenceSpace    = "~" // which sorts last
-	statePrefix   = fenceSpace + "s/"
-	historyPrefix = fenceSpace + "h/"
+	groupSpace   = "N" // what a group records of itself, and of no one bucket or object
+	secondSpace  = groupSpace + "second"
+	cellSpace    = groupSpace + "deleted"
+	refusalSpace = groupSpace + "refused"
 
 	renewalSuffix = "h"
 	receiptSuffix = "r"
@@ -58,6 +53,11 @@ func blobKey(space string, b stripe.Blob) string { return space + string(b[:]) }
 func cellOf(bucket, key string) string {
 	const seed = 2 // independent of the group
 	return string(binary.BigEndian.AppendUint16([]byte(cellSpace), uint16(xxh3.HashStringSeed(name(bucket, key), seed))))
+}
+
+// refusalCellOf is written when a write of this key is aborted or refused.
+func refusalCellOf(bucket, key string) string {
+	return refusalSpace + cellOf(bucket, key)[len(cellSpace):]
 }
 
 func partKey(upload string, number int) string {
@@ -92,5 +92,5 @@ func beyond(prefix string) string { return clientv3.GetPrefixRangeEnd(prefix) }
 
 // BusiestSpaces begin the few keys that nearly every change reads or writes.
 func BusiestSpaces() []string {
-	return []string{groupSpace, floorSpace, copySpace, stampKey, fenceSpace}
+	return []string{groupSpace, floorSpace, copySpace, stampKey}
 }

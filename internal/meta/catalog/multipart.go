@@ -70,17 +70,13 @@ func (c *Catalog) CreateUpload(ctx context.Context, u *Upload) error {
 	u.ID, u.Started = hex.EncodeToString(id[:]), id.Time().UTC()
 	siblings := under(uploadKey(u.Bucket, u.Key, ""))
 	siblings.limit = 1
-	verdict := g.ifWanted(begun(u))
 	return c.apply(ctx, change{
-		group: g, bucket: u.Bucket, reads: []span{siblings}, verdict: verdict,
+		group: g, bucket: u.Bucket, reads: []span{siblings},
 		decide: func(_ context.Context, b bucketRecord, seen snapshot) (txn, error) {
 			if seen.count(0) >= maxOpenUploads {
 				return txn{}, fmt.Errorf("%w: this key has %d uploads open; complete or abort some", ErrInvalid, maxOpenUploads)
 			}
 			u.Life = b.Created
-			if verdict != nil {
-				verdict.Life = u.Life
-			}
 			return txn{then: g.putListed(u.key(), encodeUpload(u, b.Born))}, nil
 		},
 	})
@@ -112,25 +108,17 @@ func (c *Catalog) PutPart(ctx context.Context, u *Upload, p *Part) error {
 	}
 	c.date(&p.Modified)
 	g, key := c.groupOf(u.Bucket, u.Key), partKey(u.ID, p.Number)
-	var replaced backlog[Verdict] // or a restore could tell the later of two parts only by the gateways' clocks
 	release := func(kv *keyValue) []clientv3.Op {
 		if kv == nil {
 			return nil
 		}
 		old, _ := decodePart(kv) // an unreadable part names no stripes
-		if len(old.Extents) > 0 {
-			replaced.add(mostReplaced, Verdict{Kind: PartReplaced, Bucket: u.Bucket, Key: u.Key, Upload: u.ID, Write: &old.Extents[0]})
-		}
 		return c.log(g, logRecord{Refs: stripe.RefsOf(old.Extents)})
 	}
-	var verdict *Verdict
-	if len(p.Extents) == 0 {
-		verdict = g.ifWanted(emptyPart(u, p))
-	}
-	err := c.apply(ctx, change{
+	return c.apply(ctx, change{
 		group: g, bucket: u.Bucket, extents: p.Extents, reads: []span{one(u.key()), one(key)},
 		owner:  reference{Bucket: u.Bucket, Key: u.Key, Upload: u.ID, Part: uint16(p.Number)},
-		record: key, verdict: verdict,
+		record: key,
 		decide: func(_ context.Context, b bucketRecord, seen snapshot) (txn, error) {
 			_, err := openUpload(b, seen.first(0))
 			return txn{
@@ -139,14 +127,6 @@ func (c *Catalog) PutPart(ctx context.Context, u *Upload, p *Part) error {
 			}, err
 		},
 	})
-	verdicts := replaced.take()
-	if err != nil || len(verdicts) == 0 || !g.wantsVerdicts() {
-		return err
-	}
-	if err := g.record(ctx, verdicts...); err != nil {
-		return fmt.Errorf("%w: %v", ErrUnwitnessed, err)
-	}
-	return nil
 }
 
 // Parts lists up to limit parts with numbers above after, linearizably. limit may be MaxParts.
@@ -212,7 +192,6 @@ func (a *Admission) Complete(ctx context.Context, u *Upload, chosen []Part, o *O
 	})
 	ch.reads = append(ch.reads, one(u.key()))
 	ch.owner, ch.extents = reference{Bucket: u.Bucket, Key: u.Key}, o.Trace
-	ch.verdict = g.ifWanted(committed(u.Bucket, o))
 	err := c.apply(ctx, ch)
 	if len(unlogged) > 0 && (err == nil || errors.Is(err, ErrUnknown)) {
 		ctx, cancel := c.bound(context.WithoutCancel(ctx))
@@ -264,14 +243,13 @@ func (c *Catalog) Abort(ctx context.Context, u *Upload) error {
 	g := c.groupOf(u.Bucket, u.Key)
 	return c.apply(ctx, change{
 		group: g, reads: []span{one(u.key())},
-		verdict: g.ifWanted(Verdict{Kind: Aborted, Bucket: u.Bucket, Key: u.Key, Upload: u.ID}),
 		decide: func(_ context.Context, _ bucketRecord, seen snapshot) (txn, error) {
 			if seen.first(0) == nil {
 				return txn{}, ErrNoSuchUpload
 			}
 			return txn{
 				when: []clientv3.Cmp{unchanged(u.key(), seen.first(0))},
-				then: append(g.deleteListed(u.key()), c.log(g, logRecord{Upload: u.ID})...),
+				then: append(c.log(g, logRecord{Upload: u.ID}), clientv3.OpDelete(u.key()), c.markCell(refusalCellOf(u.Bucket, u.Key))),
 			}, nil
 		},
 	})

@@ -17,6 +17,9 @@ import (
 // peekFor bounds a guess, which is worthless once it is slower than the truth.
 const peekFor = 250 * time.Millisecond
 
+// clocksDiffer is the most by which two gateways can disagree about the time.
+const clocksDiffer = 10 * time.Second
+
 // check says whether a key whose version is old (nil if absent) may be replaced or deleted.
 func (cond Condition) check(b bucketRecord, old *Object) error {
 	switch {
@@ -41,9 +44,8 @@ func (cond Condition) check(b bucketRecord, old *Object) error {
 // Admission is a write that was not refused before its body was stored.
 type Admission struct {
 	Condition Condition
-	Quota     int64         // the bucket's, for Fits
-	Life      int64         // the bucket's, for the labels
-	Saw       *stripe.Sight // for the labels too; nil if the write will get no verdict
+	Quota     int64 // the bucket's, for Fits
+	Life      int64 // the bucket's, for the labels
 
 	c      *Catalog
 	bucket string
@@ -61,8 +63,7 @@ func (a *Admission) Commit(ctx context.Context, o *Object) error {
 func (c *Catalog) Admit(ctx context.Context, bucket, key string, cond Condition) (*Admission, error) {
 	a := &Admission{Condition: cond, c: c, bucket: bucket}
 	return a, c.confirmRefusal(ctx, func(ctx context.Context, how consistency) error {
-		g := c.groupOf(bucket, key)
-		seen, b, err := c.readInBucket(ctx, how, bucket, key, append(replacementReads(bucket, key), g.eraSpan())...)
+		seen, b, err := c.readInBucket(ctx, how, bucket, key, replacementReads(bucket, key)...)
 		if err != nil {
 			return err
 		}
@@ -71,17 +72,9 @@ func (c *Catalog) Admit(ctx context.Context, bucket, key string, cond Condition)
 		if err != nil {
 			return err
 		}
-		if g.wantsVerdicts() {
-			a.Saw = &stripe.Sight{At: stripe.Position{Era: g.eraIn(seen.first(seenMore)), Revision: seen.revision}}
-			if cond.check(b, old) != nil {
-				a.Saw.Modified = -1
-			} else if old != nil {
-				a.Saw.Modified = old.Modified.UnixMilli()
-			}
-		}
-		if copied, err := decodeBucket(seen.first(seenMore + 1)); old == nil && err == nil && copied.State == open {
+		if copied, err := decodeBucket(seen.first(seenMore)); old == nil && err == nil && copied.State == open {
 			a.guess = &snapshot{revision: seen.revision, how: local, spans: append(make([]*etcdserverpb.ResponseOp, seenOwn), seen.spans[:seenMore]...)}
-			a.guess.spans[seenBucket] = seen.spans[seenMore+1]
+			a.guess.spans[seenBucket] = seen.spans[seenMore]
 		}
 		return cmp.Or(cond.check(b, old), c.Room(bucket, key))
 	})
@@ -115,7 +108,7 @@ func (c *Catalog) readInBucket(
 }
 
 // Commit publishes o as the current version of o.Key, in one linearizable call unless a guess was
-// wrong. After any error but ErrUnwitnessed the caller should Release the stripes; that is safe also after ErrUnknown.
+// wrong. After any error the caller should Release the stripes; that is safe also after ErrUnknown.
 // Extents can be offered only once, so a copy must write its own.
 func (c *Catalog) Commit(ctx context.Context, bucket string, o *Object, cond Condition) error {
 	return c.commit(ctx, o, &Admission{Condition: cond, bucket: bucket})
@@ -135,7 +128,7 @@ func (c *Catalog) commit(ctx context.Context, o *Object, a *Admission) error {
 		return s.to(o, b, seen)
 	})
 	ch.owner, ch.extents = reference{Bucket: bucket, Key: o.Key}, slices.Concat(o.Extents, o.Trace)
-	ch.guess, ch.verdict = a.guess, ch.group.ifWanted(committed(bucket, o))
+	ch.guess = a.guess
 	return c.apply(ctx, ch)
 }
 
@@ -149,14 +142,10 @@ func (c *Catalog) Delete(ctx context.Context, bucket, key string, cond Condition
 		}
 		return t, err
 	})
-	ch.verdict = ch.group.ifWanted(Verdict{Kind: Deleted, Bucket: bucket, Key: key})
-	err := c.apply(ctx, ch)
-	if !errors.Is(err, errNothingToDelete) {
+	if err := c.apply(ctx, ch); !errors.Is(err, errNothingToDelete) {
 		return err
-	} else if ch.verdict == nil {
-		return nil
 	}
-	return c.restateKey(ctx, *ch.verdict, nil)
+	return ch.group.writeAll(ctx, []clientv3.Op{c.markCell(cellOf(bucket, key))}) // in case its record was lost
 }
 
 var errNothingToDelete = errors.New("the key is absent")
@@ -192,10 +181,8 @@ type replacement struct {
 	c           *Catalog
 	bucket, key string
 	cond        Condition
-	date        time.Time            // zero unless the caller has chosen it
-	released    backlog[stripe.Blob] // of the versions that it has met, which are all gone once it has applied
-	ended       backlog[string]      // the uploads that made those
-	tried       *snapshot            // what its last try saw
+	date        time.Time // zero unless the caller has chosen it
+	tried       *snapshot // what its last try saw
 }
 
 // The spans that a replacement reads.
@@ -214,7 +201,6 @@ func (s *replacement) change(decide func(context.Context, bucketRecord, snapshot
 	key := objectKey(s.bucket, s.key)
 	return change{
 		group: s.c.groupOf(s.bucket, s.key), bucket: s.bucket, reads: replacementReads(s.bucket, s.key), record: key, decide: decide,
-		released: &s.released, ended: &s.ended,
 		release: func(kv *keyValue) []clientv3.Op {
 			old, _ := decodeObject(s.key, kv) // an unreadable record names no stripes
 			return s.release(old)
@@ -238,7 +224,7 @@ func (s *replacement) to(next *Object, b bucketRecord, seen snapshot) (t txn, er
 		next.Modified = fromMillis(date.UnixMilli())
 		t.then = g.putListed(key, encodeObject(next))
 	} else {
-		t.then = append(g.deleteListed(key), clientv3.OpPut(cellOf(s.bucket, s.key), ""))
+		t.then = append(g.deleteListed(key), s.c.markCell(cellOf(s.bucket, s.key)))
 	}
 	t.then = append(t.then, clientv3.OpDelete(secondSpace, clientv3.WithRange(secondKey(date))), clientv3.OpPut(secondKey(date), ""))
 	t.then = append(t.then, s.release(old)...)
@@ -260,7 +246,7 @@ func (s *replacement) try(b bucketRecord, old, next *Object, seen snapshot) (tim
 	for _, kv := range seen.all(seenSeconds) {
 		latest = follow(now, latest, secondOf(kv.Key))
 	}
-	if latest.After(date) { // versions must not all fall on that second's start: a restore tells them apart by their dates
+	if latest.After(date) { // versions must not all fall on that second's start, since they are told apart by their dates
 		latest = latest.Add(time.Duration(now.Nanosecond()))
 	}
 	same := unchanged(objectKey(s.bucket, s.key), seen.first(seenRecord))
@@ -296,12 +282,6 @@ func follow(now, date, other time.Time) time.Time {
 }
 
 func (s *replacement) release(old *Object) []clientv3.Op {
-	if old != nil {
-		s.released.add(mostReplaced, blobsOf(slices.Concat(old.Trace, old.Extents))...)
-	}
-	if old != nil && old.Upload != "" {
-		s.ended.add(mostReplaced, old.Upload)
-	}
 	switch g := s.c.groupOf(s.bucket, s.key); {
 	case old == nil:
 		return nil

@@ -310,3 +310,10 @@ func marksAround(spared []stripe.Blob, last stripe.Blob) (spans []span) {
 	}
 	return append(spans, span{from: from, to: end})
 }
+
+func blobsOf(extents []stripe.Extent) (blobs []stripe.Blob) {
+	for _, x := range extents {
+		blobs = append(blobs, x.Stripe.Blob())
+	}
+	return slices.Compact(blobs)
+}

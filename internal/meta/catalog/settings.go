@@ -46,8 +46,6 @@ func (c *Catalog) Configure(ctx context.Context, name string, edit func(*Setting
 		}
 		if err := c.spread(ctx, name, b); err != nil {
 			return unknown(err)
-		} else if writes {
-			return c.leaveReceipt(ctx, c.home(), nil)
 		}
 		return nil
 	}

@@ -30,10 +30,15 @@ const (
 // blob that was never committed and was renewed after spareRenewedAfter, unless that is zero.
 // A blob with a record that cannot be read is left alone.
 func (c *Catalog) Settle(ctx context.Context, ids []stripe.ID, spareRenewedAfter time.Time) ([]stripe.ID, error) {
+	return c.settleSince(ctx, make([]int64, len(c.groups)), ids, spareRenewedAfter)
+}
+
+// settleSince sees at least a revision of each group.
+func (c *Catalog) settleSince(ctx context.Context, since []int64, ids []stripe.ID, spareRenewedAfter time.Time) ([]stripe.ID, error) {
 	var mu sync.Mutex
 	var dead []stripe.ID
 	ownerless, err := c.eachBatch(ctx, ids, blobsPerCall, func(ctx context.Context, g *group, b batch) error {
-		found, err := g.settle(ctx, b.blobs, b.asked, spareRenewedAfter)
+		found, err := g.settle(ctx, since[g.id], b.blobs, b.asked, spareRenewedAfter)
 		mu.Lock()
 		defer mu.Unlock()
 		dead = append(dead, found...)
@@ -94,14 +99,14 @@ type batch struct {
 	asked map[stripe.Blob][]uint16
 }
 
-// eachBatch calls f, a few at once, on up to size blobs in the order of ids, but for verdicts. It returns the ids that name
+// eachBatch calls f, a few at once, on up to size blobs in the order of ids, but for reserved ones. It returns the ids that name
 // a group which does not exist. Only a faulty node can have made those up, and no commit can ever name them.
 func (c *Catalog) eachBatch(
 	ctx context.Context, ids []stripe.ID, size int, f func(context.Context, *group, batch) error,
 ) (ownerless []stripe.ID, _ error) {
 	asked := make(map[stripe.Blob][]uint16)
 	byGroup := make([][]stripe.Blob, len(c.groups))
-	for _, id := range withoutVerdicts(ids) {
+	for _, id := range slices.DeleteFunc(slices.Clone(ids), stripe.ID.Reserved) {
 		b := id.Blob()
 		if c.checkOwner(b) != nil {
 			ownerless = append(ownerless, id)
@@ -184,14 +189,13 @@ func (h *history) bury(doomed []uint16, revision int64) clientv3.Op {
 }
 
 func (g *group) settle(
-	ctx context.Context, blobs []stripe.Blob, asked map[stripe.Blob][]uint16, spareRenewedAfter time.Time,
+	ctx context.Context, since int64, blobs []stripe.Blob, asked map[stripe.Blob][]uint16, spareRenewedAfter time.Time,
 ) (dead []stripe.ID, err error) {
 	report := func(b stripe.Blob, seqs []uint16) {
 		for _, seq := range seqs {
 			dead = append(dead, b.Stripe(seq))
 		}
 	}
-	var since int64
 	for round := 0; round < settleRounds && len(blobs) > 0; round++ {
 		histories, revision, err := g.histories(ctx, since, blobs)
 		if err != nil {

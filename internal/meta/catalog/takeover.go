@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/meta/fence"
 )
 
 // This file gives the rows that ledgers begin with, from a catalog in etcd or from a backup of one. It is all that must go on knowing those.
@@ -33,6 +34,9 @@ type OldGroup struct {
 	KV        clientv3.KV
 	Group, Of int
 }
+
+// FenceOf gives the history of a catalog group in etcd.
+func FenceOf(etcd clientv3.KV) *fence.Group { return fence.New(etcd, "~s/", "~h/") }
 
 // Stamped is false if the group was erased, or has been left by a restore that did not finish.
 func (g OldGroup) Stamped(ctx context.Context) (bool, error) {
@@ -69,7 +73,7 @@ func (g OldGroup) Rows(ctx context.Context, take func([]*mvccpb.KeyValue) error)
 		return err
 	}
 	// etcd walks the whole of a range whatever the limit, so the large spaces are cut where their samples lie.
-	spans, samples := []span{one(g.eraKey())}, 0
+	spans, samples := []span{}, 0
 	cuts := []string{objectSpace, refSpace, uploadSpace}
 	err = g.pages(ctx, under(firstSamples), rowsPerRange, func(page []*mvccpb.KeyValue) error {
 		for _, kv := range page {
@@ -100,8 +104,6 @@ func (g OldGroup) Rows(ctx context.Context, take func([]*mvccpb.KeyValue) error)
 	}
 	return reads.Wait()
 }
-
-func (g OldGroup) eraKey() string { return FenceOf(nil).EraKey() }
 
 // unbundled gives each reference the revisions of its bundle.
 func unbundled(bundles []*mvccpb.KeyValue, take func([]*mvccpb.KeyValue) error) error {

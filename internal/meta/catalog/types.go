@@ -20,7 +20,7 @@ type Bucket struct {
 	// A restore sets it if it cannot know.
 	Unconfirmed bool
 	Settings    Settings
-	Guessed     bool `json:"-" cbor:",omitempty"` // see Life
+	Guessed     bool `json:"-" cbor:",omitempty"` // a restore made it for objects that it had found
 }
 
 // Headers are what a client stores with an object and gets back.

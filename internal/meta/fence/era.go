@@ -9,9 +9,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 )
 
-// pauseSeconds is how long a pause outlasts a restore that was killed.
-const pauseSeconds = 10
-
 // Found begins the first era of a group that has had none, and that lacks the key which every working one has.
 // Whatever was held against it until now came from the disks of an earlier cluster.
 func (g *Group) Found(ctx context.Context, founded string, era lineage.Era) error {
@@ -21,36 +18,6 @@ func (g *Group) Found(ctx context.Context, founded string, era lineage.Era) erro
 
 func (g *Group) begin(era lineage.Era) []clientv3.Op {
 	return []clientv3.Op{clientv3.OpDelete(g.fenceKey()), set(g.eraKey(), era), clientv3.OpDelete(g.log, clientv3.WithPrefix())}
-}
-
-// Pause fences a group against which there is no evidence, until resume is called or this process stops.
-func (g *Group) Pause(ctx context.Context, leases clientv3.Lease) (resume func(), _ error) {
-	limited, cancel := context.WithTimeout(ctx, callLimit)
-	defer cancel()
-	lease, err := leases.Grant(limited, pauseSeconds)
-	if err != nil {
-		return nil, err
-	}
-	ctx, end := context.WithCancel(context.WithoutCancel(ctx))
-	resume = func() {
-		defer end()
-		limited, cancel := context.WithTimeout(ctx, callLimit)
-		defer cancel()
-		_, _ = leases.Revoke(limited, lease.ID) // or else it runs out
-	}
-	renewals, err := leases.KeepAlive(ctx, lease.ID)
-	if err == nil {
-		go func() {
-			for range renewals {
-			}
-		}()
-		_, err = g.do(limited, nil, g.close("a restore was asked for", clientv3.WithLease(lease.ID)))
-	}
-	if err != nil {
-		resume()
-		return nil, err
-	}
-	return resume, nil
 }
 
 // Claim is one restore's sole right to a fenced group.

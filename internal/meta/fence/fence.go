@@ -18,7 +18,6 @@ package fence
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -29,17 +28,15 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
 
 const (
 	callLimit = 5 * time.Second
-	awaitPoll = 100 * time.Millisecond
 
 	// remedy says what an operator is to do about a group that is fenced or in doubt.
-	remedy = "nothing is freed until `regrow restore` has run, with the latest backup or with --no-backup"
+	remedy = "nothing is freed until `regrow restore` has run"
 )
 
 // Group is one etcd group's history.
@@ -267,22 +264,3 @@ func (g *Group) paused() clientv3.Cmp {
 }
 
 func exists(key string) clientv3.Cmp { return clientv3.Compare(clientv3.CreateRevision(key), ">", 0) }
-
-// SetNonce is for the transaction that makes a restriction.
-func (g *Group) SetNonce(kind lineage.Restriction, nonce uint64) clientv3.Op {
-	return set(g.nonceKey(kind), nonce)
-}
-
-// Await returns once a token that was made after the call began is confirmed, in a cluster of so many sites.
-func (g *Group) Await(ctx context.Context, sites int) error {
-	first, err := g.Read(ctx, nil)
-	for h := first; err == nil; h, err = g.peek(ctx, h) {
-		if h.Doubt() != "" {
-			return errors.New(Describe(h))
-		} else if h.Confirmed(sites).After(first.Head) {
-			return nil
-		}
-		pace.Sleep(ctx, awaitPoll)
-	}
-	return err
-}

@@ -34,17 +34,13 @@ type watch struct {
 	id     lineage.Group
 	etcd   *Group
 	jitter *rand.Rand
-	index  int // in Watcher.groups
 
 	mu            sync.Mutex
 	seen          *lineage.History // nil until the first look
 	seenAt        time.Time
-	agrees        bool           // with most of this site's nodes, at that look
-	since         lineage.Token  // the Head when the present unbroken watch began
-	breaks        int            // counts the looks that began one
-	cutOff        bool           // at the last look
-	second        *lineage.Token // what another site has attested since
-	wanted        lineage.Token  // someone waits for a later one
+	since         lineage.Token // the Head when the present unbroken watch began
+	cutOff        bool          // at the last look
+	wanted        lineage.Token // someone waits for a later one
 	changed       chan struct{}
 	actAt, mintAt time.Time
 	warnAt        map[slog.Level]time.Time
@@ -59,11 +55,9 @@ func (g *watch) latest() (*lineage.History, <-chan struct{}) {
 
 // run goes on looking while it waits for a write, so that a slow group or disk makes no gap in the watch.
 func (g *watch) run(ctx context.Context) {
-	var acting, asking errgroup.Group
+	var acting errgroup.Group
 	acting.SetLimit(1)
-	asking.SetLimit(1)
 	defer acting.Wait()
-	defer asking.Wait()
 	report := func(err error) {
 		if err != nil && ctx.Err() == nil {
 			g.warn(slog.LevelWarn, "cannot check the history of an etcd group", "error", err)
@@ -72,13 +66,10 @@ func (g *watch) run(ctx context.Context) {
 	pace.Sleep(ctx, random.Duration(g.jitter, lookEvery))
 	pace.Every(ctx, lookEvery, func() {
 		said, enough := g.nodes.testimonies() // before the group is read, or a new token would seem lost
-		h, err := g.look(ctx, said, enough)
+		h, err := g.look(ctx, said)
 		report(err)
 		if err == nil {
 			acting.TryGo(func() error { report(g.act(ctx, h, said, enough)); return nil })
-		}
-		if err == nil && g.Second != nil && g.index > 0 {
-			asking.TryGo(func() error { g.seekSecond(ctx); return nil })
 		}
 	})
 }
@@ -138,10 +129,10 @@ func (g *watch) act(ctx context.Context, h *lineage.History, said lineage.Testim
 }
 
 // look reads the group. It asks a quorum only after a gap, or if this site's member lacks something.
-func (g *watch) look(ctx context.Context, said lineage.Testimonies, enough bool) (h *lineage.History, err error) {
+func (g *watch) look(ctx context.Context, said lineage.Testimonies) (h *lineage.History, err error) {
 	old, _ := g.latest()
 	asked := time.Now()
-	cutOff := !g.Led(g.index)       // this site's member still answers, and shows nothing of what the others do
+	cutOff := !g.Led(0)             // this site's member still answers, and shows nothing of what the others do
 	rejoined := g.cutOff && !cutOff // and that member may have yet to catch up
 	if unbroken := asked.Sub(g.seenAt) < gapLimit && !rejoined; unbroken {
 		if h, err = g.etcd.peek(ctx, old); err != nil {
@@ -171,10 +162,8 @@ func (g *watch) look(ctx context.Context, said lineage.Testimonies, enough bool)
 		g.mintAt = g.actAt.Add(leastPause + random.Duration(g.jitter, pauseSpread))
 	}
 	if old == nil || time.Since(g.seenAt) >= gapLimit || cutOff || rejoined || h.Fence != "" {
-		g.since, g.wanted, g.second = h.Head, h.Head, nil
-		g.breaks++
+		g.since, g.wanted = h.Head, h.Head
 	}
-	g.agrees = enough && h.Doubt() == "" && said.Ahead(g.id, h) < lineage.Quorum
 	g.seen, g.seenAt, g.cutOff = h, asked, cutOff
 	g.announce()
 	return h, nil
@@ -189,9 +178,6 @@ func (g *watch) announce() {
 // ahead counts the nodes that know of something which the group lacks.
 func (g *watch) ahead(ctx context.Context, h *lineage.History, said lineage.Testimonies) (int, error) {
 	n := said.Ahead(g.id, h)
-	if g != g.groups[0] {
-		return n, nil
-	}
 	// The ids and epochs on the nodes show even a rollback that is too short to lose a token.
 	byVolumes, err := g.Map.Ahead(ctx, h.Head.Era, said)
 	return max(n, byVolumes), err

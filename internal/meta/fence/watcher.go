@@ -8,11 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/regrow-archive/regrow/internal/base/random"
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
-	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
 
@@ -40,7 +37,6 @@ type Config struct {
 	Site    topology.SiteID
 	Ask     Ask
 	Map     Map
-	Catalog []*Group
 	Now     func() time.Time // for the tokens
 	Seed    random.Seed
 	Log     *slog.Logger
@@ -48,39 +44,28 @@ type Config struct {
 
 	// Led says that a group has a leader which this process can reach, or had one a moment ago. The map's group is number 0.
 	Led func(group int) bool
-	// Second gives what some process of another site has from Watcher.Attested. It is nil unless Current is used.
-	Second func(context.Context, lineage.Group) (lineage.Token, error)
 }
 
-// Watcher makes every group's tokens, hands them to the site's nodes, compares what those hold with the group, and
+// Watcher makes the cluster map's tokens, hands them to the site's nodes, compares what those hold with the group, and
 // vouches, objects or fences.
 //
 // Every healer runs one, whether it leads or not, so it needs no working map. So does every gateway, which
-// must not answer from a group that is behind while the healers are down. Each token goes to a
+// must not go by a map that is behind while the healers are down. Each token goes to a
 // few nodes, the next ones each time, so a disk of a large site is written once in minutes.
 type Watcher struct {
 	Config
-	nodes  *witnesses
-	groups []*watch // the map's first
+	nodes *witnesses
+	group *watch
 }
 
 // NewWatcher returns a watcher. From now on the map gives out no volume id and no epoch without its leave.
 func NewWatcher(c Config) *Watcher {
-	if c.Cluster().OnLedgers() { // which compare themselves with their log in the archive
-		c.Catalog = nil
-	}
 	w := &Watcher{Config: c, nodes: newWitnesses(c)}
-	for i, etcd := range append([]*Group{c.Map.Fence()}, c.Catalog...) {
-		name := fmt.Sprint(i)
-		if named := c.Cluster().Groups; i < len(named) {
-			name = named[i].Name
-		}
-		w.groups = append(w.groups, &watch{
-			Watcher: w, id: lineage.Group(name), etcd: etcd, warnAt: make(map[slog.Level]time.Time), changed: make(chan struct{}),
-			index: i, jitter: c.Seed.For(name).Rand(),
-		})
+	w.group = &watch{
+		Watcher: w, id: topology.MapGroup, etcd: c.Map.Fence(), warnAt: make(map[slog.Level]time.Time), changed: make(chan struct{}),
+		jitter: c.Seed.For(topology.MapGroup).Rand(),
 	}
-	c.Map.RequireToken(w.groups[0].trusted)
+	c.Map.RequireToken(w.group.trusted)
 	return w
 }
 
@@ -88,46 +73,25 @@ func NewWatcher(c Config) *Watcher {
 func (w *Watcher) Run(ctx context.Context) {
 	var wg sync.WaitGroup
 	wg.Go(func() { w.nodes.run(ctx) })
-	for _, g := range w.groups {
-		wg.Go(func() { g.run(ctx) })
-	}
+	wg.Go(func() { w.group.run(ctx) })
 	wg.Wait()
 	w.nodes.calls.Wait()
 }
 
-// Current waits for a reading of a catalog group, made at notBefore or later, from which clients may be answered, and
-// gives its Head. The nodes of this site and one more are enough for that, so it needs no write, which a full group would refuse.
-// A fenced group does its own refusing.
-func (w *Watcher) Current(ctx context.Context, id stripe.Group, notBefore time.Time) (lineage.Token, error) {
-	g := w.groups[1+id]
-	return g.await(ctx, func() bool {
-		return !g.seenAt.Before(notBefore) && (g.agrees && g.seconded() || g.seen.Fence != "" || g.confirmed())
-	})
-}
-
-// Begin comes before the metadata is asked what may be erased, and confirm after. That returns nil once every
-// group has a confirmed token that is later than the answer, and so the answer is of the true history.
+// Begin comes before the metadata is asked what may be erased, and confirm after. That returns nil once the
+// map has a confirmed token that is later than the answer, and so the answer is of the true history.
 func (w *Watcher) Begin() (confirm func(context.Context) error) {
-	began := make([]*lineage.History, len(w.groups))
-	for i, g := range w.groups {
-		began[i], _ = g.latest()
-	}
-	restoring := began[0] != nil && !w.Map.OpenIn(began[0].Head.Era)
+	began, _ := w.group.latest()
+	restoring := began != nil && !w.Map.OpenIn(began.Head.Era)
 	return func(ctx context.Context) error {
 		if restoring {
 			return errors.New("the cluster map is being restored")
 		}
 		ctx, cancel := context.WithTimeout(ctx, confirmLimit)
 		defer cancel()
-		all, ctx := errgroup.WithContext(ctx)
-		for i, g := range w.groups {
-			all.Go(func() error {
-				if err := g.confirm(ctx, began[i]); err != nil {
-					return fmt.Errorf("the history of group %s is not confirmed: %w", g.id, err)
-				}
-				return nil
-			})
+		if err := w.group.confirm(ctx, began); err != nil {
+			return fmt.Errorf("the history of the cluster map is not confirmed: %w", err)
 		}
-		return all.Wait()
+		return nil
 	}
 }

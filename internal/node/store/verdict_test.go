@@ -22,7 +22,7 @@ func TestAFullStoreTakesVerdictsAndCountsThemApart(t *testing.T) {
 	verdicts := []Fragment{fragment(1, n+1, 1, 5000), fragment(1, n+2, 1, 5000)}
 	wantErr(t, s.WriteSmall(0, verdicts[0]), ErrFull)
 	for i, f := range verdicts {
-		verdicts[i].Stripe = f.Stripe.Blob().Stripe(stripe.FirstVerdict + uint16(i))
+		verdicts[i].Stripe = f.Stripe.Blob().Stripe(stripe.FirstReserved + uint16(i))
 	}
 	must(t, s.WriteSmall(0, verdicts[0]))
 	must(t, s.Write(0, verdicts[1]))
@@ -64,7 +64,7 @@ func TestVerdictsUseTheReserveThoughAnotherProgramTakesEveryByteThatIsFreed(t *t
 	for crowd(); !s.Usage().Spent; crowd() {
 		f := fragment(1+len(stored)%3, len(stored), 1, 500)
 		wantErr(t, s.WriteSmall(0, f), ErrFull)
-		f.Stripe = f.Stripe.Blob().Stripe(stripe.FirstVerdict)
+		f.Stripe = f.Stripe.Blob().Stripe(stripe.FirstReserved)
 		f.Data = contents(keyOf(f.Slot, f.Stripe), f.Manifest, 500)
 		must(t, s.WriteSmall(0, f))
 		if stored = append(stored, f); du(t, disk.dir) > disk.ours.Load() {

@@ -1,7 +1,6 @@
 // Package witness is a node's memory of the metadata's history: the last token that it was given for each
 // etcd group, the newest volume that a gateway has written to, and the epoch at which a restore sealed all
-// volumes. Package lineage says what they are for. It also keeps the buckets that were ever write-once, for package reclaim,
-// and how far it has freed verdicts, for a restore.
+// volumes. Package lineage says what they are for. It also keeps the buckets that were ever write-once, for package reclaim.
 //
 // They are kept in the files witness.a and witness.b, in the node's folder, which are overwritten in turn. That
 // takes one access and no new room, and a torn write leaves the other. A file holds one section:
@@ -16,9 +15,7 @@ import (
 	"hash/crc32"
 	"io"
 	"maps"
-	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -50,8 +47,8 @@ type record struct {
 	FirstEpoch volume.Epoch                    `cbor:"3,keyasint,omitzero"`
 	Newest     lineage.Written                 `cbor:"4,keyasint,omitzero"`
 	WriteOnce  stripe.Buckets                  `cbor:"5,keyasint,omitzero"`
-	Freed      stripe.Freed                    `cbor:"6,keyasint,omitzero"`
-	Cluster    topology.ClusterID              `cbor:"7,keyasint,omitzero"`
+	// Key 6 is retired.
+	Cluster topology.ClusterID `cbor:"7,keyasint,omitzero"`
 }
 
 // Witness is safe for concurrent use. It tells only what is durable.
@@ -68,22 +65,12 @@ type Witness struct {
 func Open(fs vfs.FS, dir string) *Witness {
 	w := &Witness{fs: fs, dir: dir, turn: make(chan struct{}, 1)}
 	w.saved.Store(&record{Tokens: map[lineage.Group]lineage.Token{}})
-	var freed stripe.Freed
 	for _, name := range files {
 		var r record
-		first, rest := cutSection(w.read(name))
-		later := format.Decode(first, &r) == nil && r.Saves > w.saved.Load().Saves
-		if later {
+		if format.Decode(firstSection(w.read(name)), &r) == nil && r.Saves > w.saved.Load().Saves {
 			w.saved.Store(&r)
 		}
-		if second, _ := cutSection(rest); second != nil { // where 0.1.1 kept it. 0.1.0 left it out, and then the other file counts
-			_ = format.Decode(second, &r.Freed) // it has passed its checksum
-		}
-		if r.Freed != nil && (later || freed == nil) {
-			freed = r.Freed
-		}
 	}
-	w.saved.Load().Freed = freed
 	return w
 }
 
@@ -98,16 +85,16 @@ func (w *Witness) read(name string) []byte {
 	return b
 }
 
-// cutSection gives nil for one that is torn.
-func cutSection(b []byte) (body, rest []byte) {
+// firstSection gives nil for one that is torn. 0.1.1 wrote a second.
+func firstSection(b []byte) []byte {
 	if len(b) < headerLen {
-		return nil, nil
+		return nil
 	}
 	end := headerLen + int(binary.BigEndian.Uint32(b[4:]))
 	if end > len(b) || crc32.Checksum(b[4:end], castagnoli) != binary.BigEndian.Uint32(b) {
-		return nil, nil
+		return nil
 	}
-	return b[headerLen:end], b[end:]
+	return b[headerLen:end]
 }
 
 func appendSection(b, body []byte) []byte {
@@ -160,22 +147,6 @@ func (w *Witness) AddWriteOnce(ctx context.Context, buckets stripe.Buckets) erro
 		before := len(r.WriteOnce)
 		r.WriteOnce = r.WriteOnce.With(buckets...)
 		return len(r.WriteOnce) > before
-	})
-}
-
-// Freed is how far the node has freed verdicts. The result is shared.
-func (w *Witness) Freed() stripe.Freed { return w.saved.Load().Freed }
-
-// NoteFreeing comes before stripes are freed.
-func (w *Witness) NoteFreeing(ctx context.Context, ids []stripe.ID) error {
-	ids = slices.DeleteFunc(slices.Clone(ids), func(id stripe.ID) bool { return !id.Verdict() || id.Ledger() || id.Blob().Group() >= maxGroups })
-	if len(ids) == 0 {
-		return nil
-	}
-	return w.change(ctx, func(r *record) bool {
-		before := r.Freed
-		r.Freed = before.With(ids, time.Now())
-		return !maps.Equal(before, r.Freed)
 	})
 }
 

@@ -63,9 +63,9 @@ func TestHowFarVerdictsWereFreedSurvivesAPowerCut(t *testing.T) {
 		must(t, w.NoteFreeing(t.Context(), []stripe.ID{stripe.NewBlob(3, now.Add(-age)).Stripe(seq)}))
 	}
 	w := Open(fs, "")
-	free(w, stripe.FirstVerdict, -time.Hour) // while the clocks were wrong
-	free(w, stripe.FirstVerdict, time.Hour)
-	free(w, stripe.FirstVerdict, 2*time.Hour)
+	free(w, stripe.FirstReserved, -time.Hour) // while the clocks were wrong
+	free(w, stripe.FirstReserved, time.Hour)
+	free(w, stripe.FirstReserved, 2*time.Hour)
 	free(w, 0, time.Minute)
 	for range 3 {
 		fs = fs.CrashClone(vfs.CrashCloneCfg{})

@@ -44,9 +44,6 @@ func (c *cluster) Collect(metrics chan<- prometheus.Metric) {
 	for _, group := range sample.Status.Metadata {
 		out.group(group)
 	}
-	if b := sample.Status.Backup; b != nil {
-		out.gauge("backup_age_seconds", "Time since the last backup of the metadata began.", b.AgeSeconds)
-	}
 	out.repair(sample.Status)
 	for _, site := range sample.Status.Sites {
 		out.site(site)

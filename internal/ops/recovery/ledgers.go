@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
-	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/ledger/archive"
 	"github.com/regrow-archive/regrow/internal/meta/access"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
@@ -76,7 +74,7 @@ func (c Cluster) Survey(ctx context.Context) (*archive.Survey, error) {
 func (c Cluster) AwaitLedgers(ctx context.Context, bytes uint64, progress Progress) error {
 	progress("waiting for the ledgers to load the catalog", 0, 0)
 	for began, limit := time.Now(), ledgersPatience+time.Duration(bytes/leastLoadRate)*time.Second; ; {
-		_, err := c.Catalog.Buckets(access.Unarchived(ctx))
+		err := c.Catalog.Format(access.Unarchived(ctx)) // which changes nothing, unless a thief has deleted a stamp
 		if err == nil {
 			return nil
 		} else if time.Since(began) > limit || pace.Sleep(ctx, askEvery) != nil {

@@ -3,15 +3,18 @@ package recovery
 import (
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 
+	"github.com/regrow-archive/regrow/internal/backup"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
 
 // Options say what to restore.
 type Options struct {
+	Backup string // optional. It is only checked
 	// Groups are looked at although they seem sound. The map is rebuilt, and in one of the catalog's lost objects are sought.
 	Groups      []string
 	LostObjects bool // seek them in all of the catalog's groups
@@ -55,6 +58,12 @@ func Restore(ctx context.Context, c Cluster, o Options) (_ *Report, err error) {
 		return nil, err
 	}
 	report := new(Report)
+	if o.Backup != "" {
+		if err := checkBackup(o.Backup, c.File); err != nil {
+			return nil, fmt.Errorf("%s: %w. A restore needs no backup, so you can leave it out", o.Backup, err)
+		}
+		report.Warnings = append(report.Warnings, "nothing was taken from the backup, since the log on the nodes has all of it and every later change")
+	}
 	if err := (remap{c, o, report}).run(ctx); err != nil || o.DryRun && report.Remapped() { // nothing can be read without the map
 		return report, err
 	}
@@ -73,6 +82,25 @@ func Restore(ctx context.Context, c Cluster, o Options) (_ *Report, err error) {
 			report.FromFragments, report.SetAside, report.Doubts[0])
 	}
 	return report, nil
+}
+
+func checkBackup(path string, c *topology.Cluster) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	b, err := backup.Open(file, info.Size())
+	if err != nil {
+		return err
+	} else if b.Header.Cluster != c.Name {
+		return fmt.Errorf("it is of the cluster %q", b.Header.Cluster)
+	}
+	return b.Verify()
 }
 
 func (o Options) groupsToSearch(c *topology.Cluster) (search []stripe.Group, _ error) {

@@ -77,12 +77,7 @@ var (
 	PollGateway = endpoint[GatewayPoll, GatewayState]("poll-gateway", healer)
 	LogCommand  = endpoint[logbook.Entry, wire.Empty]("log-command", admin)
 	SearchLog   = endpoint[logbook.Query, logbook.Found]("search-log", admin)
-	ListBackups = endpoint[wire.Empty, []string]("list-backups", admin)
-	ReadBackup  = endpoint[ReadBackupRequest, []byte]("read-backup", admin) // answers with the next few megabytes, and at the end with none
 	Status      = endpoint[StatusRequest, report.Status]("status", admin, console)
-
-	// Attested gives the last token of a reading of an etcd group that the nodes of the gateway's site bear out.
-	Attested = endpoint[lineage.Group, lineage.Token]("attested", gateway)
 
 	// For a gateway that puts the status together. Reach waits so long for the sites that have failed their last probes.
 	// SiteStatusOf passes SiteStatus and Reach on to a site that the caller does not reach.
@@ -105,12 +100,6 @@ var (
 	// Trade gives the healer an edition, and is answered at once with a later one, or with none.
 	Trade = endpoint[topology.Edition, topology.Edition]("trade", admin, console)
 )
-
-// ReadBackupRequest names a place in one of the files that ListBackups gives.
-type ReadBackupRequest struct {
-	Name   string `cbor:"1,keyasint"`
-	Offset int64  `cbor:"2,keyasint"`
-}
 
 // KeptRequest names at most MaxInspected stripes of one volume.
 type KeptRequest struct {

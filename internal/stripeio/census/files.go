@@ -97,7 +97,7 @@ func Files(c *topology.Cluster, m Layout, said map[topology.SiteID]protocol.File
 	silent := make(map[volume.ID]code.Set, len(m.Volumes))
 	for id, v := range m.Volumes {
 		silent[id] = unheard(c, v, said)
-		takesSegments := v.Shape.Whole() || placement.VerdictKind(c) == placement.Coded
+		takesSegments := v.Shape.Whole() || placement.LogKind(c) == placement.Coded
 		if takesSegments && !attests(v, v.Everywhere().Minus(silent[id])) {
 			return nil, fmt.Errorf("%d of the %d nodes of volume %d do not answer, and it may hold the end of the log", silent[id].Len(), len(v.Nodes), id)
 		}

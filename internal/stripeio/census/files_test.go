@@ -42,7 +42,7 @@ func TestHowMuchAListOfFilesIsWorth(t *testing.T) {
 			}
 		}
 		c.Index()
-		file := []stripe.Entry{{ID: stripe.Blob{stripe.FirstLedgerByte}.Stripe(stripe.FirstVerdict), Length: 960}}
+		file := []stripe.Entry{{ID: stripe.Blob{stripe.FirstLedgerByte}.Stripe(stripe.FirstReserved), Length: 960}}
 		ask := func(_ context.Context, n *topology.Process, _ protocol.FilesAfter) (*protocol.FilesOfNode, error) {
 			own, answer := code.Position(slices.Index(v.Nodes, n.ID)), &protocol.FilesOfNode{Disk: 7}
 			for p := range v.Everywhere().All() {
@@ -98,7 +98,7 @@ func TestANodeCountsOnlyIfAllItsPagesAreHad(t *testing.T) {
 	} {
 		ask := func(_ context.Context, _ *topology.Process, after protocol.FilesAfter) (*protocol.FilesOfNode, error) {
 			number := int(after.File[1]) + 1
-			file := stripe.Entry{ID: stripe.Blob{stripe.FirstLedgerByte, byte(number)}.Stripe(stripe.FirstVerdict)}
+			file := stripe.Entry{ID: stripe.Blob{stripe.FirstLedgerByte, byte(number)}.Stripe(stripe.FirstReserved)}
 			page := &protocol.FilesOfNode{Slots: []protocol.FilesOfSlot{{Files: []stripe.Entry{file}}}, More: number < c.pages}
 			if number == c.failsAt {
 				return nil, errors.New("silent")

@@ -158,7 +158,7 @@ func awaitStripeIn(t *testing.T, c *labtest.Cluster, site string, after time.Tim
 			for _, h := range census.Take(t.Context(), []*topology.Site{own}, cluster.Via).Holdings {
 				q := &protocol.ListRequest{Slot: h.Slot, After: from}
 				l, err := protocol.List.Call(t.Context(), cluster.Via(own.ID), wire.Control, h.Node, q)
-				if err == nil && slices.ContainsFunc(l.Entries, func(e stripe.Entry) bool { return !e.ID.Verdict() }) {
+				if err == nil && slices.ContainsFunc(l.Entries, func(e stripe.Entry) bool { return !e.ID.Reserved() }) {
 					return nil
 				}
 			}

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
-	"github.com/regrow-archive/regrow/internal/ops/recovery"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -205,7 +205,7 @@ func TestARestoreKeepsWhatItDisplaces(t *testing.T) {
 	c.Must(client.Get(ctx, second))
 
 	f := c.File()
-	aside := load.NewClient(f.Gateways[0].URL, recovery.AsideBucket,
+	aside := load.NewClient(f.Gateways[0].URL, catalog.AsideBucket,
 		load.Credentials{AccessKey: f.AccessKey, SecretKey: f.SecretKey, Region: f.Region})
 	defer aside.Close()
 	keys, err := aside.List(ctx, labtest.Bucket+"/"+first.Key)

@@ -67,10 +67,6 @@ func TestAFewLostObjectsAreNamedAndBroughtBack(t *testing.T) {
 		c.Must(err)
 		c.Must(errors.Join(c.Clients[0].Put(t.Context(), large), u.SendParts(t.Context(), 5<<20), u.Complete(t.Context())))
 		c.Stored, lost = append(c.Stored, large, parts), append(lost, large, parts)
-		gateways := labtest.Names(c.Processes("gateway", ""))
-		c.Lab("kill", gateways...) // or they would miss their receipts, and fence the group
-		fixture.ForgetReceipts(c)
-		c.Lab("start", gateways...)
 		fixture.LoseRecords(t, c, "lost/", true)
 		s := c.Await("they are named", func(s *report.Status) bool { return slices.Equal(s.Check.Unreferenced, fixture.PathsOf(lost...)) })
 		if !fixture.Warns(s, report.UnreferencedObjects) {
@@ -99,10 +95,6 @@ func TestAHealerNeitherErasesNorHidesLostObjects(t *testing.T) {
 			labtest.Simulate(t, fixture.Eager+" --grace-period 10m", func(t *testing.T, c *labtest.Cluster) {
 				c.Stored = fixture.PutEach(t, c, "lost/", 5)
 				refs := fixture.StoredStripes(t, c)
-				gateways := labtest.Names(c.Processes("gateway", ""))
-				c.Lab("kill", gateways...) // or they would miss their receipts, and fence the group
-				fixture.ForgetReceipts(c)
-				c.Lab("start", gateways...)
 				fixture.LoseRecords(t, c, "lost/", story.references)
 				thief := fixture.DialAs(c, "a-healer1", 1)
 				defer thief.Close()
@@ -172,9 +164,10 @@ func TestAReleaseOfLiveStripesErasesNothing(t *testing.T) {
 func TestAnUnusualAmountStopsTheErasing(t *testing.T) {
 	labtest.Simulate(t, fixture.Eager+" --grace-period 10s", func(t *testing.T, c *labtest.Cluster) {
 		c.Stored = fixture.PutEach(t, c, "wanted/", 140)
-		fixture.PutEach(t, c, "doubtful/", 10)
+		doubtful := fixture.PutEach(t, c, "doubtful/", 10)
 		fixture.LoseRecords(t, c, "wanted/", true)
-		fixture.LoseRecords(t, c, "doubtful/", false) // which looks like a delete that was not logged
+		fixture.LoseRecords(t, c, "doubtful/", false)
+		c.Must(c.Clients.DeleteAll(t.Context(), doubtful, labtest.Batch).Err()) // which leaves what a delete does that was not logged
 		c.Await("erasing has stopped", holds(150, true))
 		c.Lab("restart", labtest.Names(c.Processes("healer", ""))...)
 		c.Lab("destroy", c.Nodes("b")[0]) // what is held is repaired too
@@ -252,10 +245,6 @@ func TestForgedMovesHideNoLostObject(t *testing.T) {
 				forged.Epoch, forged.Moved = was.Epoch+1, was.Epoch+1
 				forged.Gaps = []volume.Gap{{Site: moved[0], Positions: was.Positions(moved[0])}}
 
-				gateways := labtest.Names(c.Processes("gateway", ""))
-				c.Lab("kill", gateways...) // or they would miss their receipts, and fence the group
-				fixture.ForgetReceipts(c)
-				c.Lab("start", gateways...)
 				healers := labtest.Names(c.Processes("healer", ""))
 				c.Lab("kill", healers...) // so that no audit comes between the loss and the forgery
 				fixture.LoseRecords(t, c, "lost/", true)
@@ -342,10 +331,6 @@ func forgeAMoveAfterALoss(t *testing.T, flags string, kept int) {
 	labtest.Simulate(t, fixture.Eager+" --grace-period 1000h "+flags, func(t *testing.T, c *labtest.Cluster) {
 		c.Stored = fixture.PutEach(t, c, "lost/", 1)
 		ref := fixture.StoredStripes(t, c)[0]
-		gateways := labtest.Names(c.Processes("gateway", ""))
-		c.Lab("kill", gateways...) // or they would miss their receipts, and fence the group
-		fixture.ForgetReceipts(c)
-		c.Lab("start", gateways...)
 		fixture.LoseRecords(t, c, "lost/", true)
 		thief := fixture.DialAs(c, "a-healer1", 1)
 		defer thief.Close()

@@ -39,7 +39,7 @@ func freeVerdictsBefore(t *testing.T, c *labtest.Cluster, horizon time.Time) {
 }
 
 func TestVerdictsAreNoClientsDataAndAreFreed(t *testing.T) {
-	labtest.Simulate(t, fixture.FreesVerdictsSoon, func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, fixture.FreesSoon, func(t *testing.T, c *labtest.Cluster) {
 		const objects = 10
 		for i := range objects {
 			o := load.Object{Key: fmt.Sprint(i), Size: 1e4}
@@ -61,7 +61,7 @@ func TestVerdictsAreNoClientsDataAndAreFreed(t *testing.T) {
 
 // A restore could take an orphan for the key's object, but for the verdict on the delete that came after it.
 func TestAVerdictOutlastsAnOlderOrphan(t *testing.T) {
-	labtest.Simulate(t, fixture.FreesVerdictsSoon, func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, fixture.FreesSoon, func(t *testing.T, c *labtest.Cluster) {
 		ctx, client, o := t.Context(), c.At("b")[0], load.Object{Key: "deleted", Size: 1e4}
 		fixture.LeaveOrphan(t, c, o)
 		time.Sleep(10 * time.Second) // until writes go to its gateway's site again
@@ -117,7 +117,7 @@ func TestVerdictsStayBoundedUnderSteadyLoad(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			labtest.Simulate(t, fixture.FreesVerdictsSoon, func(t *testing.T, c *labtest.Cluster) {
+			labtest.Simulate(t, fixture.FreesSoon, func(t *testing.T, c *labtest.Cluster) {
 				for i := range seconds {
 					if i%30 == 0 {
 						disturb(t, c, i/30)
@@ -152,7 +152,7 @@ func TestADeleteThatCannotBeRecordedIsNotMade(t *testing.T) {
 // Two PUTs overlap. The verdict on the one that was replaced has the later date, as when it was stored late or its
 // gateway's clock is a little ahead. So it is freed last, and the group is lost when only that one is left.
 func TestARestoreKeepsAWriteWhoseVerdictWasFreedBeforeAnEarlierOne(t *testing.T) {
-	labtest.Simulate(t, fixture.FreesVerdictsSoon+" --abandon-after 15s --audit-every 1h", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, fixture.FreesSoon+" --abandon-after 15s --audit-every 1h", func(t *testing.T, c *labtest.Cluster) {
 		ctx, first, last := t.Context(), load.Object{Key: "scene", Seed: 1, Size: 100e3}, load.Object{Key: "scene", Seed: 2, Size: 100e3}
 		c.Must(c.Sim.Skew(4*time.Second, "a-gateway1"))
 		c.Must(c.Sim.Skew(-4*time.Second, "b-gateway1"))
@@ -200,7 +200,7 @@ func TestARestoreLeavesDeletedWhatOnlyAnEarlierVerdictSpeaksFor(t *testing.T) {
 		c.Must(errors.Join(c.At("a")[0].Put(ctx, o), c.At("b")[0].Delete(ctx, o.Key)))
 		horizon := time.Now().Add(time.Second)
 		fixture.FreeAsHealers(t, c, func(id stripe.ID, _ topology.SiteID, p code.Position) bool {
-			return fixture.VerdictBefore(id, horizon) || !id.Verdict() && p > 0
+			return fixture.VerdictBefore(id, horizon) || !id.Reserved() && p > 0
 		})
 		fixture.EraseMembers(c, "catalog1")
 		fixture.RestoreMetadata(c, "--no-backup")
@@ -212,7 +212,7 @@ func TestARestoreLeavesDeletedWhatOnlyAnEarlierVerdictSpeaksFor(t *testing.T) {
 
 // The group has no verdict from before an orphan. Its key is then written, and deleted with no verdict, as by a gateway that died.
 func TestAnOrphanDoesNotFollowALaterWriteInAQuietGroup(t *testing.T) {
-	labtest.Simulate(t, fixture.FreesVerdictsSoon+" --grace-period 1h --audit-every 1h", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, fixture.FreesSoon+" --grace-period 1h --audit-every 1h", func(t *testing.T, c *labtest.Cluster) {
 		ctx, o := t.Context(), load.Object{Key: "deleted", Size: 1e4}
 		freeVerdictsBefore(t, c, time.Now())
 		time.Sleep(10 * time.Second)
@@ -236,7 +236,7 @@ func TestAnOrphanDoesNotFollowALaterWriteInAQuietGroup(t *testing.T) {
 
 // One of three sites has freed nothing for long, and has both a deleted object and the verdict on it. Another is silent.
 func TestARestoreLeavesDeletedWhatOneSiteHasNotFreed(t *testing.T) {
-	labtest.Simulate(t, fixture.FreesVerdictsSoon+" --sites 3 --reclaim-after 5s", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, fixture.FreesSoon+" --sites 3 --reclaim-after 5s", func(t *testing.T, c *labtest.Cluster) {
 		ctx, client, o := t.Context(), c.Clients[0], load.Object{Key: "deleted", Size: 3000}
 		fixture.PutSmall(t, c, "kept", 3)
 		c.Must(client.Put(ctx, o))
@@ -258,7 +258,7 @@ func TestARestoreLeavesDeletedWhatOneSiteHasNotFreed(t *testing.T) {
 
 // One node of each site loses a verdict without knowing it. Left so, it would dwindle: repair skips a verdict that a sound node lacks.
 func TestTheAuditFindsAMissingCopyOfAVerdict(t *testing.T) {
-	labtest.Simulate(t, fixture.FreesVerdictsSoon+" --grace-period 1h", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, fixture.FreesSoon+" --grace-period 1h", func(t *testing.T, c *labtest.Cluster) {
 		fixture.LeaveOrphan(t, c, load.Object{Key: "holds verdicts back", Size: 1e4})
 		time.Sleep(20 * time.Second)
 		began := time.Now()
@@ -289,7 +289,7 @@ func TestTheAuditFindsAMissingCopyOfAVerdict(t *testing.T) {
 
 // No verdict has these objects' checksums any more, just as none has that of a PUT whose gateway died.
 func TestARestoreGivesAnObjectItsChecksumWithoutAVerdict(t *testing.T) {
-	labtest.Simulate(t, fixture.FreesVerdictsSoon+" --audit-every 1h", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, fixture.FreesSoon+" --audit-every 1h", func(t *testing.T, c *labtest.Cluster) {
 		ctx, client := t.Context(), c.Clients[0]
 		checksumOf := func(r load.Request, algorithm string) string {
 			answer, err := client.Do(ctx, r)
@@ -345,7 +345,7 @@ func (m manyVerdicts) Slot(slot volume.Slot) store.SlotUsage {
 
 // Verdicts wait for the audit, which here can list nothing for a while.
 func TestTheStatusSaysWhenVerdictsPileUp(t *testing.T) {
-	labtest.Simulate(t, fixture.FreesVerdictsSoon+" --grace-period 10s", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, fixture.FreesSoon+" --grace-period 10s", func(t *testing.T, c *labtest.Cluster) {
 		var unlisted atomic.Bool
 		for _, name := range c.Nodes("a") {
 			c.Sim.Misstate(name, func(own node.Inventory) node.Inventory { return manyVerdicts{own, &unlisted} })
@@ -365,7 +365,7 @@ func TestTheStatusSaysWhenVerdictsPileUp(t *testing.T) {
 
 // Each time that a healer has freed what the log of releases named, the log names more.
 func TestSteadyOverwritesHoldBackNoVerdictAndHideNoOrphan(t *testing.T) {
-	labtest.Simulate(t, fixture.FreesVerdictsSoon+" --grace-period 5s --rtt 100ms", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, fixture.FreesSoon+" --grace-period 5s --rtt 100ms", func(t *testing.T, c *labtest.Cluster) {
 		c.Must(c.At("b")[0].Put(t.Context(), load.Object{Key: "orphan/", Size: 1e4}))
 		ctx, stop := context.WithCancel(t.Context())
 		var writers sync.WaitGroup

@@ -77,7 +77,6 @@ func TestACatalogGoesBackAndTakesMoreWritesThanItLost(t *testing.T) {
 
 		c.Lab("kill", append(fixture.GatewaysAndHealers(c), labtest.Names(c.Processes("node", ""))...)...)
 		rollBack()
-		fixture.ForgetReceipts(c)
 		remember := fixture.HideWitnesses(c)
 		c.Lab("start", labtest.Names(slices.Concat(c.Processes("node", ""), c.Processes("gateway", "")))...)
 		// A PUT takes one revision. The healers' tokens took the rest of those that were lost, and their number varies.

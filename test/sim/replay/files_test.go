@@ -136,7 +136,7 @@ func (i inventor) ListArrivals(slot volume.Slot, after stripe.ID, limit int) (en
 	}
 	for n := range 200 {
 		name := stripe.Blob{0: segment + byte(n/40), 4: byte(n % 2), 8: 9, 15: byte(n)}
-		entries = append(entries, stripe.Entry{ID: name.Stripe(stripe.FirstVerdict), Length: 960})
+		entries = append(entries, stripe.Entry{ID: name.Stripe(stripe.FirstReserved), Length: 960})
 	}
 	return entries, make([]uint64, len(entries)), nil
 }

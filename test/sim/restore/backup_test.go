@@ -34,7 +34,7 @@ func TestFormerHoldersOfAnEmptiedVolumeMisleadNoRestore(t *testing.T) {
 	t.Parallel()
 	for name, groups := range map[string]string{"the catalog is lost": "catalog1", "the map is lost too": ""} {
 		t.Run(name, func(t *testing.T) {
-			labtest.Simulate(t, fixture.FreesVerdictsSoon+" --grace-period 10s --nodes-per-site 8 --racks-per-site 8", func(t *testing.T, c *labtest.Cluster) {
+			labtest.Simulate(t, fixture.FreesSoon+" --grace-period 10s --nodes-per-site 8 --racks-per-site 8", func(t *testing.T, c *labtest.Cluster) {
 				ctx, client, deleted, backup := t.Context(), c.Clients[0], load.Object{Key: "deleted", Size: 300e3}, filepath.Join(t.TempDir(), "backup")
 				c.Must(client.Put(ctx, deleted))
 				c.Run("backup", backup)
@@ -57,7 +57,7 @@ func TestFormerHoldersOfAnEmptiedVolumeMisleadNoRestore(t *testing.T) {
 
 // A slow PUT replaces a version that was written after it began. The catalog is lost when its verdict has been freed.
 func TestARestoreKeepsAnObjectsDateWithoutAVerdict(t *testing.T) {
-	labtest.Simulate(t, fixture.FreesVerdictsSoon+" --abandon-after 20s", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, fixture.FreesSoon+" --abandon-after 20s", func(t *testing.T, c *labtest.Cluster) {
 		ctx, client := t.Context(), c.Clients[0]
 		first, last := load.Object{Key: "scene", Seed: 1, Size: 100e3}, load.Object{Key: "scene", Seed: 2, Size: 300e3}
 		date := func(h http.Header) (string, error) {
@@ -90,7 +90,7 @@ func TestARestoreKeepsAnObjectsDateWithoutAVerdict(t *testing.T) {
 
 // The backup does not even have the delete's entry in the log, which is kept for a day.
 func TestWhatWasDeletedLongBeforeTheBackupStaysDeleted(t *testing.T) {
-	labtest.Simulate(t, fixture.FreesVerdictsSoon+" --grace-period 10s --nodes-per-site 8 --racks-per-site 8", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, fixture.FreesSoon+" --grace-period 10s --nodes-per-site 8 --racks-per-site 8", func(t *testing.T, c *labtest.Cluster) {
 		client, deleted, file := c.Clients[0], load.Object{Key: "deleted", Size: 300e3}, filepath.Join(t.TempDir(), "backup")
 		c.Must(client.Put(t.Context(), deleted))
 		former := replaceMostHolders(t, c, deleted.Key)
@@ -133,7 +133,7 @@ func awaitVerdictsFreed(t *testing.T, c *labtest.Cluster) {
 }
 
 func TestABucketAndAnUploadThatEndedLongAfterTheBackupStayEnded(t *testing.T) {
-	labtest.Simulate(t, fixture.FreesVerdictsSoon, func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, fixture.FreesSoon, func(t *testing.T, c *labtest.Cluster) {
 		ctx, file, other := t.Context(), filepath.Join(t.TempDir(), "backup"), fixture.ClientOf(c, "ended", load.Credentials{})
 		defer other.Close()
 		u, err := c.Clients[0].StartUpload(ctx, load.Object{Key: "ended"})
@@ -172,7 +172,7 @@ func TestABucketAndAnUploadThatEndedLongAfterTheBackupStayEnded(t *testing.T) {
 
 // The scheduled backups lack the record, so only the older one can give the object its key back.
 func TestATrustedBackupBringsBackARecordThatWasLostSince(t *testing.T) {
-	labtest.Simulate(t, fixture.FreesVerdictsSoon+" --grace-period 1h", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, fixture.FreesSoon+" --grace-period 1h", func(t *testing.T, c *labtest.Cluster) {
 		lost, file := fixture.PutEach(t, c, "lost/", 1)[0], filepath.Join(t.TempDir(), "backup")
 		c.Run("backup", file)
 		fixture.PutEach(t, c, "later/", len(c.Clients)) // or a gateway would miss its last write, and fence the group
@@ -188,7 +188,7 @@ func TestATrustedBackupBringsBackARecordThatWasLostSince(t *testing.T) {
 }
 
 func TestVerdictsWaitForTheBackupsOfTwoSites(t *testing.T) {
-	labtest.Simulate(t, fixture.FreesVerdictsSoon, func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, fixture.FreesSoon, func(t *testing.T, c *labtest.Cluster) {
 		gateways := c.Processes("gateway", "")
 		fixture.LoseBackups(c, gateways[1:]...)
 		began := time.Now()
@@ -215,7 +215,7 @@ func TestVerdictsWaitForTheBackupsOfTwoSites(t *testing.T) {
 
 // No verdict tells of an S3 key or a quota, and the next scheduled backup is a day away.
 func TestNewSettingsAreBackedUpAtOnceAndWithNoSecretInTheClear(t *testing.T) {
-	labtest.Simulate(t, fixture.FreesVerdictsSoon+" --audit-every 24h", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, fixture.FreesSoon+" --audit-every 24h", func(t *testing.T, c *labtest.Cluster) {
 		ctx, o := t.Context(), fixture.PutSmall(t, c, "scene", 1)[0]
 		c.Await("the first backup", func(s *report.Status) bool { return s.Backup != nil })
 		key := catalog.NewAccessKey("", map[string]catalog.Access{labtest.Bucket: catalog.ReadOnly})

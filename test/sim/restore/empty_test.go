@@ -81,7 +81,7 @@ func TestBucketsAndUploadsThatHoldNothingAreAsClientsWereTold(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			labtest.Simulate(t, fixture.FreesVerdictsSoon+" --catalog-groups 2 --abandon-after 20s", func(t *testing.T, c *labtest.Cluster) {
+			labtest.Simulate(t, fixture.FreesSoon+" --catalog-groups 2 --abandon-after 20s", func(t *testing.T, c *labtest.Cluster) {
 				ctx, lose := t.Context(), prepare(t, c)
 				buckets := make(map[string]*load.Client)
 				for _, name := range []string{"kept", "deleted", "again"} {
@@ -135,7 +135,7 @@ func TestAnUploadGoesOnAfterARestoreAsItsClientLeftIt(t *testing.T) {
 	t.Parallel()
 	for _, when := range []string{"at once", "once the first verdicts are freed"} {
 		t.Run(when, func(t *testing.T) {
-			labtest.Simulate(t, fixture.FreesVerdictsSoon+" --abandon-after 20s", func(t *testing.T, c *labtest.Cluster) {
+			labtest.Simulate(t, fixture.FreesSoon+" --abandon-after 20s", func(t *testing.T, c *labtest.Cluster) {
 				ctx, o, backup := t.Context(), load.Object{Key: "scene", Size: 5 << 20}, filepath.Join(t.TempDir(), "backup")
 				key := &catalog.AccessKey{ID: "ADDER", Secret: "secret", Grants: map[string]catalog.Access{labtest.Bucket: catalog.AddOnly}}
 				c.Must(fixture.WithSimulatedMetadata(t, c, func(cluster recovery.Cluster) error { return cluster.Catalog.CreateAccessKey(ctx, key) }))

@@ -798,8 +798,8 @@ func TestATornWriteInAVolumeThatTheMapLacksIsLeftOut(t *testing.T) {
 		fixture.LeaveOrphan(t, c, load.Object{Key: kept.Key, Seed: 99, Size: 5e4})
 		has := make(map[topology.SiteID]bool)
 		fixture.FreeAsHealers(t, c, func(id stripe.ID, site topology.SiteID, _ code.Position) (frees bool) {
-			if id.Verdict() || id.Blob().Time().Before(began.Add(-time.Millisecond)) {
-				return id.Verdict() // which lie in the volumes of copies too
+			if id.Reserved() || id.Blob().Time().Before(began.Add(-time.Millisecond)) {
+				return id.Reserved() // which lie in the volumes of copies too
 			}
 			frees, has[site] = has[site] || site > 1, true
 			return frees
@@ -830,7 +830,7 @@ func TestATornWriteInAVolumeThatTheMapLacksIsLeftOut(t *testing.T) {
 
 // Most of a volume's holders were replaced, and come back for the restore with what has since been freed, verdicts too.
 func TestFormerHoldersOfWhatWasFreedStopNoRestore(t *testing.T) {
-	labtest.Simulate(t, fixture.FreesVerdictsSoon+" --grace-period 10s", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, fixture.FreesSoon+" --grace-period 10s", func(t *testing.T, c *labtest.Cluster) {
 		ctx, client, deleted := t.Context(), c.Clients[0], load.Object{Key: "deleted", Size: 3000}
 		backup := filepath.Join(t.TempDir(), "backup")
 		c.Eventually("a neighbour in its volume", func() error {

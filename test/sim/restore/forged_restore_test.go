@@ -40,7 +40,7 @@ func rewriteOwnVerdicts(t *testing.T, c *labtest.Cluster, node *topology.Process
 		}
 		listed, err := protocol.List.Call(ctx, healer, wire.Control, node, &protocol.ListRequest{Slot: v.Slot(p)})
 		c.Must(err)
-		for _, e := range slices.DeleteFunc(listed.Entries, func(e stripe.Entry) bool { return !e.ID.Verdict() }) {
+		for _, e := range slices.DeleteFunc(listed.Entries, func(e stripe.Entry) bool { return !e.ID.Reserved() }) {
 			partSize := e.Length / uint32(v.Code().Parts())
 			copying, err := v.Code().PlanRepair(code.SetOf(p), code.Situation{Site: v.Code().Site(p)})
 			c.Must(err)

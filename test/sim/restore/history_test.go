@@ -221,7 +221,7 @@ func (p *plot) checkUploads() {
 
 // checkAside reads what has been set aside, and deletes some of it.
 func (p *plot) checkAside() {
-	aside := fixture.ClientOf(p.c, recovery.AsideBucket, load.Credentials{})
+	aside := fixture.ClientOf(p.c, catalog.AsideBucket, load.Credentials{})
 	defer aside.Close()
 	keys, _ := aside.List(p.t.Context(), "")
 	var all sync.WaitGroup

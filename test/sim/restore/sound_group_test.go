@@ -457,7 +457,7 @@ func TestAMergeSetsNothingAsideThatIsBeingErased(t *testing.T) {
 				c.Must(err)
 				for _, s := range state.Slots {
 					l, err := protocol.List.Call(ctx, cluster.Via(node.Site), wire.Control, node, &protocol.ListRequest{Slot: s.Slot, Limit: 1})
-					if c.Must(err); len(l.Entries) == 0 || l.Entries[0].ID.Verdict() || l.Entries[0].ID.Compare(winnerBegan) > 0 {
+					if c.Must(err); len(l.Entries) == 0 || l.Entries[0].ID.Reserved() || l.Entries[0].ID.Compare(winnerBegan) > 0 {
 						continue
 					}
 					calls = append(calls, func() {

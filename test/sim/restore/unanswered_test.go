@@ -243,7 +243,7 @@ func catalogMembers(c *labtest.Cluster) []string {
 // takeFromLastSite frees there what clients have written since some time.
 func takeFromLastSite(t *testing.T, c *labtest.Cluster, began time.Time) {
 	fixture.FreeAsHealers(t, c, func(id stripe.ID, site topology.SiteID, _ code.Position) bool {
-		return !id.Verdict() && !id.Blob().Time().Before(began) && int(site) == len(c.Sites)-1
+		return !id.Reserved() && !id.Blob().Time().Before(began) && int(site) == len(c.Sites)-1
 	})
 }
 
@@ -323,7 +323,7 @@ func TestAWriteWithNoVerdictThatABackupCaughtKeepsItsKey(t *testing.T) {
 			began := time.Now().Add(-time.Second / 2)
 			c.Must(client.Put(ctx, o))
 			fixture.FreeAsHealers(t, c, func(id stripe.ID, _ topology.SiteID, _ code.Position) bool {
-				return id.Verdict() == verdicts && id.Blob().Time().After(began)
+				return id.Reserved() == verdicts && id.Blob().Time().After(began)
 			})
 		}
 		meanwhile := sync.OnceFunc(func() {

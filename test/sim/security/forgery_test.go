@@ -36,10 +36,6 @@ func writeOnce(t *testing.T, c *labtest.Cluster) []stripe.Ref { return writeOnce
 func writeOnceOf(t *testing.T, c *labtest.Cluster, objects int) []stripe.Ref {
 	c.Stored = fixture.PutEach(t, c, "kept/", objects)
 	c.Run("bucket", "write-once", labtest.Bucket, "--yes")
-	gateways := labtest.Names(c.Processes("gateway", ""))
-	c.Lab("kill", gateways...) // or they would miss their receipts, and fence the group
-	fixture.ForgetReceipts(c)
-	c.Lab("start", gateways...)
 	time.Sleep(5 * time.Second)
 	return fixture.StoredStripes(t, c)
 }
@@ -85,7 +81,6 @@ func TestForgedRecordsEraseNoWriteOnceObjectBeforeTheGracePeriod(t *testing.T) {
 		// A gateway's certificate can delete the objects and the bucket too. Only the nodes remember then.
 		c.Lab("kill", fixture.GatewaysAndHealers(c)...)
 		forgeDeaths(t, c, "a-gateway1", refs, "r", "o", "b", "B")
-		fixture.ForgetReceipts(c)
 		c.Lab("start", fixture.GatewaysAndHealers(c)...)
 		awaitNamed(c)
 		fixture.RestoreMetadata(c, "--no-backup", "--group", "catalog1")

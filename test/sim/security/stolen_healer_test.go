@@ -54,7 +54,6 @@ func TestAForgedCodeErasesNoLostObject(t *testing.T) {
 				c.Must(forged.Check())
 
 				c.Lab("kill", fixture.GatewaysAndHealers(c)...) // so that no audit comes between the loss and the forgery
-				fixture.ForgetReceipts(c)
 				fixture.LoseRecords(t, c, "lost/", true)
 				if tombstone {
 					thief := fixture.DialAs(c, "a-healer1", 1)

@@ -14,7 +14,7 @@ import (
 )
 
 func TestABackgroundJobIsPausedEverywhereAndOutlivesItsGateway(t *testing.T) {
-	labtest.Simulate(t, fixture.FreesVerdictsSoon+" --gateways-per-site 2", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, fixture.FreesSoon+" --gateways-per-site 2", func(t *testing.T, c *labtest.Cluster) {
 		operator, err := c.Admin()
 		c.Must(err)
 		defer operator.Close()
@@ -43,7 +43,7 @@ func TestABackgroundJobIsPausedEverywhereAndOutlivesItsGateway(t *testing.T) {
 
 // Until a healer has told it otherwise, a gateway takes every node to be up. Restating would tear its stripes.
 func TestBackgroundJobsLeaveNothingToRepairAfterAFullStop(t *testing.T) {
-	labtest.Simulate(t, fixture.FreesVerdictsSoon+" --audit-every 1m --abandon-after 1h --dead-after 1m", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, fixture.FreesSoon+" --audit-every 1m --abandon-after 1h --dead-after 1m", func(t *testing.T, c *labtest.Cluster) {
 		of := func(role, site string) []string { return labtest.Names(c.Processes(role, site)) }
 		c.Lab("kill", slices.Concat(of("gateway", ""), of("healer", ""), of("node", ""))...)
 		time.Sleep(2 * time.Minute)

@@ -82,7 +82,7 @@ func (c Catalog) image(i int) *catalog.Object {
 
 // Fill sets up a catalog that is new, and writes the images' records as they are once they have been pruned.
 func (c Catalog) Fill(ctx context.Context, stockers int, progress func(step string, done, total int)) error {
-	if err := c.Format(ctx, 0); err != nil {
+	if err := c.Format(ctx); err != nil {
 		return err
 	}
 	if err := c.CreateBucket(ctx, bucket, false); err != nil && !errors.Is(err, catalog.ErrBucketExists) {

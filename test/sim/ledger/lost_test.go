@@ -4,18 +4,16 @@ import (
 	"testing"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
 func TestTheWarningsRemedyBringsLostObjectsBackOnLedgers(t *testing.T) {
-	bug.Known(t, "lost_records_stay_lost")
 	labtest.Simulate(t, fixture.Eager+" --grace-period 10m", func(t *testing.T, c *labtest.Cluster) {
 		c.Stored = fixture.PutEach(t, c, "lost/", 2)
 		fixture.LoseRecords(t, c, "lost/", false)
 		fixture.AwaitProblem(t, c, report.UnreferencedObjects, "")
-		fixture.RestoreMetadata(c, "--no-backup", "--group", logGroup)
+		fixture.RestoreMetadata(c, "--lost-objects")
 		c.Verify(c.Clients)
 	})
 }
