@@ -15,6 +15,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/base/atomicfile"
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/control/clock"
@@ -57,6 +58,7 @@ func Take(ctx context.Context, c Source, path string, progress func(objects int)
 	if !m.Founded() || slices.Contains(lost, true) {
 		return nil, errors.New("the cluster is not set up yet, or has lost metadata and needs `regrow restore`")
 	}
+	h.Nonces = lineage.Nonces{lineage.NewNonce(), lineage.NewNonce()} // which no node has
 	h.Map, h.Disks = m.Saved(), DisksOf(m)
 	if h.Buckets, err = c.Catalog.Buckets(ctx); err != nil {
 		return nil, err

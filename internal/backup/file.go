@@ -14,6 +14,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/regrow-archive/regrow/internal/base/versioned"
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
@@ -40,6 +41,7 @@ type Header struct {
 	Began      time.Time // or earlier
 	Map        clustermap.Saved
 	Disks      map[topology.NodeID]uint32 // as of the Map: see DisksOf. Not in a backup of 0.1.0
+	Nonces     lineage.Nonces             // by which the nodes of 0.1 can tell that no access was restricted since
 	Buckets    []catalog.Bucket
 	AccessKeys []*catalog.AccessKey // only a backup of 0.1 has them in the file: see DecryptKeys
 	// Ended are those of the Buckets that were deleted while the backup ran. Their entries may be of a later bucket of the name, and

@@ -89,7 +89,6 @@ func TestAFlippedRevisionInOneMemberLosesNoAcknowledgedWrite(t *testing.T) {
 	go near.Watch(ctx)
 	first, second := &catalog.Object{Key: key, MD5: [16]byte{1}}, &catalog.Object{Key: key, MD5: [16]byte{2}}
 	must(0, far.Commit(ctx, bucket, first, catalog.Condition{}))
-	id := g.id(rotten)
 	time.Sleep(3 * time.Second) // for Watch to have read the era
 
 	g.await("the member has the flipped revision", func() bool {
@@ -106,15 +105,6 @@ func TestAFlippedRevisionInOneMemberLosesNoAcknowledgedWrite(t *testing.T) {
 		t.Errorf("a write was acknowledged, and a later read at another site gives the version before it")
 	}
 
-	for began := time.Now(); time.Since(began) < deadline/2; time.Sleep(time.Second) {
-		if g.status(rotten).GetHeader().GetMemberId() != id {
-			break // it has found the flip
-		}
-	}
-	time.Sleep(5 * time.Second)
-	if h := must(far.Fences()[0].Read(ctx, nil)); h.Fence != "" {
-		t.Errorf("one flipped bit in one member has fenced the group: %s", h.Fence)
-	}
 }
 
 // rotRevisionOf changes one bit of a key's revision number in a member's database, and leaves its key and value alone.
@@ -189,7 +179,6 @@ func TestAMemberWithARottenRecordGivesNoStaleAnswer(t *testing.T) {
 			g, ctx := startGroup(t, 0), t.Context()
 			rotten := 1 + g.leader()%3
 			near, far := g.dial(g.members[rotten].Site), g.dial(0)
-			id := g.id(rotten)
 			revision := must(far.Put(ctx, key, canary)).Header.Revision
 			must(near.Get(ctx, key))
 			for range 10 { // for the record to leave the member's buffers

@@ -63,3 +63,41 @@ func (said Testimonies) Witnessed(g Group, h *History) Token {
 	slices.SortFunc(own, func(a, b Token) int { return cmp.Compare(b.Seq, a.Seq) })
 	return own[Quorum-1]
 }
+
+// Unchanged says which records have every restriction of one kind that was confirmed before a loss: those of the
+// group h, and those of a backup with the nonces saved. Half the nodes of Quorum sites know of each such restriction.
+// One site may make up a later token, so the backup must also be current without any one of them.
+func (said Testimonies) Unchanged(sites []*topology.Site, g Group, h *History, saved Nonces, kind Restriction) (own, backup bool) {
+	var hiding int
+	own = true
+	latest := make([]Token, len(sites)) // of those that the group cannot speak for
+	for i, site := range sites {
+		silent := slices.DeleteFunc(slices.Clone(site.Nodes), func(n *topology.Process) bool { return said[n.ID] != nil })
+		if 2*len(silent) >= len(site.Nodes) {
+			hiding++
+		}
+		for _, n := range site.Nodes {
+			if said[n.ID] == nil {
+				continue
+			}
+			token := said[n.ID].Tokens[g]
+			_, kept := h.at(token.Seq)
+			if tooOld := token.Era == h.Head.Era && token.Seq > 0 && !kept; tooOld || h.Lacks(token) {
+				own = own && token.Nonces[kind] == h.Nonces[kind]
+				if token.After(latest[i]) {
+					latest[i] = token
+				}
+			}
+		}
+	}
+	if hiding >= Quorum {
+		return false, false
+	}
+	slices.SortFunc(latest, func(a, b Token) int { return cmp.Or(cmp.Compare(b.Era, a.Era), cmp.Compare(b.Seq, a.Seq)) })
+	return own, !slices.ContainsFunc(latest[:min(Quorum, len(latest))], func(last Token) bool {
+		if last.Seq == 0 {
+			return h.Head.Seq == 0 || h.Nonces[kind] != saved[kind]
+		}
+		return last.Nonces[kind] != saved[kind]
+	})
+}

@@ -50,7 +50,7 @@ type Registry interface {
 	NewBlob(context.Context, stripe.Group) (stripe.Blob, error)
 	Renew(context.Context, stripe.Blob) error
 	Release(context.Context, []stripe.Ref) error
-	Refuse(context.Context, stripe.Label, stripe.Extent) error
+	Refuse(context.Context, stripe.Label) error
 }
 
 // Config is what an archive needs from outside.

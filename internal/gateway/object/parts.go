@@ -119,7 +119,7 @@ func (a *Archive) ServePack(ctx context.Context, q *protocol.PackRequest) (*prot
 		a.release(&blob{tried: stripe.RefsOf(extents)}, nil)
 		err = ctx.Err()
 	}
-	if a.Registry.Refuse(context.WithoutCancel(ctx), l, extents[0]) != nil {
+	if a.Registry.Refuse(context.WithoutCancel(ctx), l) != nil {
 		return &protocol.Packed{Stray: true}, nil
 	}
 	return nil, err

@@ -110,7 +110,7 @@ func (*partGateway) NewBlob(_ context.Context, group stripe.Group) (stripe.Blob,
 func (*partGateway) Renew(context.Context, stripe.Blob) error    { return nil }
 func (*partGateway) Release(context.Context, []stripe.Ref) error { return nil }
 
-func (g *partGateway) Refuse(ctx context.Context, _ stripe.Label, _ stripe.Extent) error {
+func (g *partGateway) Refuse(ctx context.Context, _ stripe.Label) error {
 	g.verdicts++
 	return errors.Join(ctx.Err(), g.refusal)
 }

@@ -74,7 +74,7 @@ func (s *server) giveUp(label stripe.Label, w stripe.Written, cause error) error
 		return unrecorded{cause}
 	}
 	var both errgroup.Group
-	both.Go(func() error { return s.Catalog.Refuse(s.ctx, label.Bucket, label.Key) })
+	both.Go(func() error { return s.Catalog.Refuse(s.ctx, label) })
 	both.Go(func() error { return s.Catalog.Release(s.ctx, stripe.RefsOf(extents)) })
 	if err := both.Wait(); err != nil {
 		return fmt.Errorf("%w: the write was refused (%v), but that could not be recorded: %v", catalog.ErrUnknown, cause, err)

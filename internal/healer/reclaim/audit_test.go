@@ -97,7 +97,6 @@ func newSite(tb testing.TB, objects, volumes int) (s *site, uncommitted []stripe
 	s.config = Config{
 		Cluster: func() *topology.Cluster { return file }, Self: &topology.Process{Name: "healer"}, Site: s,
 		Map: clustermap.New(etcd, log), Catalog: cat, Clock: clock.New(clock.Config{}), Log: log,
-		BackedUp: func(context.Context) (time.Time, error) { return time.Now(), nil },
 	}
 	var tasks sync.WaitGroup
 	tb.Cleanup(tasks.Wait)

@@ -119,11 +119,8 @@ func TestACommitDoesNotTakeARestoresRecordForItsOwn(t *testing.T) {
 					found = Entry{Bucket: bucket, Upload: u, Parts: []Part{{Number: 1, Size: 100, Extents: attempts[:1]}}}
 				}
 				merge := sync.OnceFunc(func() {
-					w.must(w.home().fence.Fence(ctx, 0, "for a merge"))
-					r, err := w.BeginRestore(ctx, []bool{true})
+					_, err := w.hold().put(ctx, w.home(), found.Rows(), nil)
 					w.must(err)
-					w.must(r.Apply(ctx, adding([]Entry{found})))
-					w.must(r.Finish(ctx))
 				})
 				if when == "before the commit" {
 					merge()

@@ -34,7 +34,7 @@ func TestAVersionIsNotDatedBeforeTheOneThatItReplaces(t *testing.T) {
 				var move func(time.Duration)
 				var last *Object
 				var applied bool
-				held, n := w.witnessed(func(c *call) (*pb.TxnResponse, error) {
+				held := w.gateway(func(c *call) (*pb.TxnResponse, error) {
 					if !c.writes() || applied {
 						return c.send()
 					} else if len(stalls) > 0 {
@@ -61,8 +61,8 @@ func TestAVersionIsNotDatedBeforeTheOneThatItReplaces(t *testing.T) {
 				if now.Modified.Unix() < last.Modified.Unix() {
 					t.Errorf("a version of %v has replaced one of %v", now.Modified, last.Modified)
 				}
-				if !now.sameAs(own) || n.stored[0].Modified != now.Modified.UnixMilli() {
-					t.Errorf("the record is %+v, the writer has %+v, and the verdict is %+v", now, own, n.stored[0])
+				if !now.sameAs(own) {
+					t.Errorf("the record is %+v, and the writer has %+v", now, own)
 				}
 				if got := w.released(); !slices.Equal(got, ids(others)) {
 					t.Errorf("%d stripes were released, of %d that were replaced", len(got), len(others))

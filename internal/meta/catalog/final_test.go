@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
 // confirmAll does what Watch does every few seconds, and has c see the bucket.
@@ -55,7 +56,7 @@ func TestOnlyAWriteOnceObjectIsReadWithoutAQuorum(t *testing.T) {
 	}
 
 	w.confirmAll(c)
-	w.must(w.groupOf(bucket, "k").fence.Fence(ctx, 0, "a test"))
+	w.must(w.groupOf(bucket, "k").writeAll(ctx, []clientv3.Op{clientv3.OpDelete(stampKey)}))
 	w.wantFinal(c, "k", nil)
 }
 

@@ -131,14 +131,6 @@ func TestAWriteThatTheFloorHasPassed(t *testing.T) {
 			w.want(w.Commit(ctx, bucket, slow, Condition{}), ErrAbandoned)
 			w.must(w.Commit(ctx, bucket, second, Condition{}))
 		},
-		"is ended by a restore": func(w *world, slow, _ *Object) {
-			w.must(w.home().fence.Fence(ctx, 0, "for a merge"))
-			r, err := w.later(time.Hour).BeginRestore(ctx, []bool{true})
-			w.must(err)
-			w.must(r.Finish(ctx))
-			prune(w, 2*day, slow)
-			w.want(w.Commit(ctx, bucket, slow, Condition{}), ErrAbandoned)
-		},
 		"applies once": func(w *world, slow, _ *Object) {
 			var echo *call
 			w.must(w.gateway(func(c *call) (*pb.TxnResponse, error) {

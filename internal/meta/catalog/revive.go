@@ -63,9 +63,9 @@ func markedSince(cell *keyValue, t time.Time) bool {
 	return cell != nil && (len(cell.Value) == 0 || string(cell.Value) >= timeKey("", t.Add(-clocksDiffer)))
 }
 
-// Refuse records that a write of this key, which may have been stored in full, will never be committed.
-func (c *Catalog) Refuse(ctx context.Context, bucket, key string) error {
-	return c.groupOf(bucket, key).writeAll(ctx, []clientv3.Op{c.markCell(refusalCellOf(bucket, key))})
+// Refuse records that a write, which may have been stored in full, will never be committed.
+func (c *Catalog) Refuse(ctx context.Context, l stripe.Label) error {
+	return c.groupOf(l.Bucket, l.Key).writeAll(ctx, []clientv3.Op{c.markCell(refusalCellOf(l.Bucket, l.Key))})
 }
 
 // outlives says that something was written to a bucket of this name which has been deleted since. life is that bucket's

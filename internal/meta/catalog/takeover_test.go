@@ -32,7 +32,7 @@ func TestLedgersAreGivenEveryRowThatTheyNeed(t *testing.T) {
 	w.must(age(w.Catalog))
 	w.wantDead(w.Catalog, deleted, deleted)
 	want, stored := make(map[string]string), map[string]string{"N": "a tally", "n" + bucket: "a total", "2o": ""}
-	w.must(w.home().walk(ctx, 0, span{from: "\x00", to: fenceSpace}, func(kv *keyValue) error {
+	w.must(w.home().walk(ctx, 0, span{from: "\x00", to: "\xff"}, func(kv *keyValue) error {
 		want[string(kv.Key)] = string(kv.Value)
 		return nil
 	}))

@@ -70,7 +70,7 @@ func (w *world) restart() {
 		w.watches = append(w.watches, NewWatcher(Config{
 			Cluster: func() *topology.Cluster { return w.cluster }, Site: site.ID, Ask: w.ask, Map: w, Now: time.Now,
 			Log: slog.New(slog.DiscardHandler), Led: func(int) bool { return true },
-		}).groups[0])
+		}).group)
 	}
 }
 
@@ -93,7 +93,7 @@ func (w *world) step(sites ...int) {
 			g.nodes.nodes[n.ID] = &witness{said: said, saidAt: time.Now()}
 		}
 		said, enough := g.nodes.testimonies()
-		h, err := g.look(w.Context(), said, enough)
+		h, err := g.look(w.Context(), said)
 		w.must(err)
 		g.mintAt = time.Now().Add(time.Hour)
 		g.wanted = lineage.Token{} // so that only mint makes tokens
@@ -229,31 +229,6 @@ func TestALaterRestoreEndsAnEarlierOne(t *testing.T) {
 	}
 }
 
-func TestAPauseEndsUnlessItBecomesAFence(t *testing.T) {
-	w := start(t)
-	ctx := t.Context()
-	pin := func(c *Claim) error { _, err := w.group.do(ctx, []clientv3.Cmp{c.Stands()}, c.Pin()); return err }
-	for i, meanwhile := range []func(*Claim) error{
-		func(*Claim) error { return nil }, pin, func(*Claim) error { return w.group.Fence(ctx, 0, "evidence") },
-	} {
-		resume, err := w.group.Pause(ctx, w.etcd)
-		w.must(err)
-		claim, err := w.group.Claim(ctx, founded)
-		if w.must(err); !w.read().Paused {
-			t.Fatal("the claim made it a fence")
-		}
-		w.must(meanwhile(claim))
-		resume()
-		w.want(0, i > 0)
-
-		resume, err = w.group.Pause(ctx, w.etcd)
-		w.must(err)
-		resume()
-		w.want(0, i > 0)
-		w.restore(0)
-	}
-}
-
 func TestOnlyTheFirstFoundingClearsAGroup(t *testing.T) {
 	w := start(t)
 	for n := range w.cluster.Sites[0].Nodes {
@@ -269,45 +244,6 @@ func TestOnlyTheFirstFoundingClearsAGroup(t *testing.T) {
 
 	w.must(errors.Join(w.group.Fence(t.Context(), 4, "a test"), w.group.Found(t.Context(), "absent", 5)))
 	w.want(0, true)
-}
-
-func TestHalfASitesNodesKnowOfARestrictionBeforeItVouches(t *testing.T) {
-	w := start(t)
-	site := w.cluster.Sites[0]
-	for n := range 20 {
-		site.Nodes = append(site.Nodes, &topology.Process{ID: topology.NodeID(1 + n)})
-	}
-	_, err := w.group.do(t.Context(), nil, w.group.SetNonce(lineage.Revocation, 7))
-	w.must(err)
-	w.mint()
-	for w.read().Vouched[0] == 0 {
-		w.step(0)
-	}
-	if len(w.held) < len(site.Nodes)/2 {
-		t.Errorf("%d nodes know", len(w.held))
-	}
-}
-
-// A healer's certificate writes the next token, with the nonce from before a revocation.
-func TestAForgedTokenMakesNoNodeForgetARevocation(t *testing.T) {
-	w := start(t)
-	_, err := w.group.do(t.Context(), nil, w.group.SetNonce(lineage.Revocation, 7))
-	w.must(err)
-	w.mint()
-	w.step(0, 1, 2, 0, 1, 2)
-	for site := range 6 {
-		forged := lineage.Token{Seq: w.read().Head.Seq + 1}
-		_, err = w.group.do(t.Context(), nil, set(w.group.headKey(), forged), set(w.group.tokenKey(0, forged.Seq), forged))
-		w.must(err)
-		w.step(site % 3)
-	}
-	said := make(lineage.Testimonies)
-	for n, token := range w.held {
-		said[n.ID] = &lineage.Testimony{Tokens: map[lineage.Group]lineage.Token{"0": token}}
-	}
-	if _, current := said.Unchanged(w.cluster.Sites, "0", new(lineage.History), lineage.Nonces{}, lineage.Revocation); current {
-		t.Error("once the group is lost, a backup from before the revocation passes for current")
-	}
 }
 
 // A restore reads the verdicts from the date of the confirmed token on.

@@ -107,14 +107,9 @@ func (g *watch) act(ctx context.Context, h *lineage.History, said lineage.Testim
 		return g.etcd.object(ctx, g.Site, h.Head.Era, why)
 	case !enough || g.standingBy():
 		return nil
-	case h.Head.Seq > 0 && h.Head.Nonces != h.Nonces:
-		// It is from before a restriction, or forged. On the nodes it could outrank the tokens that show the restriction.
-		return g.etcd.mint(ctx, h, g.Now())
 	case g.Now().UnixMilli() > 0 && h.Head.Time().Sub(g.Now()) > mostAhead:
 		// A restore takes a group to lack nothing from before its confirmed token's date.
 		return g.etcd.mint(ctx, h, g.Now())
-	case !g.nodes.inform(ctx, g.id, h, said):
-		return nil
 	}
 	witnessed := said.Witnessed(g.id, h)
 	if max(witnessed.Seq, h.Vouched[g.Site]) < h.Head.Seq && g.nodes.hand(ctx, g.id, h, said) {

@@ -124,23 +124,6 @@ func (w *witnesses) testimonies() (said lineage.Testimonies, enough bool) {
 	return said, w.half(len(said), said)
 }
 
-// inform says whether half the nodes have a token with the nonces of h's Head. If not, it sends that to all the others.
-func (w *witnesses) inform(ctx context.Context, g lineage.Group, h *lineage.History, said lineage.Testimonies) bool {
-	all := w.Cluster().Sites[w.Site].Nodes
-	informed := func(t *lineage.Testimony) bool { return t.Tokens[g].Nonces == h.Head.Nonces }
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if h.Head.Seq == 0 || w.half(said.Count(informed), said) {
-		return true
-	}
-	for _, p := range all {
-		if t := said[p.ID]; t != nil && !informed(t) && !h.Lacks(t.Tokens[g]) && w.nodes[p.ID].calls == 0 {
-			w.call(ctx, p, g, t.Tokens[g], h.Head, func(*lineage.Testimony) {})
-		}
-	}
-	return false
-}
-
 // hand gives h's Head to the next few nodes, and says whether enough soon have it on their disks.
 // A node that holds what h lacks keeps that.
 func (w *witnesses) hand(ctx context.Context, g lineage.Group, h *lineage.History, said lineage.Testimonies) bool {

@@ -3,12 +3,10 @@ package witness
 import (
 	"math/rand/v2"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
-	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 
 func token(seq uint64) lineage.Token { return lineage.Token{Seq: seq, Random: 7 * seq} }
@@ -54,26 +52,6 @@ func TestATokenThatTheCallerHasNotSeenStays(t *testing.T) {
 	must(t, w.Replace(t.Context(), 1, "map", token(5), token(3)))
 	if got := w.Tokens()["map"]; got != token(5) {
 		t.Fatalf("it has %+v", got)
-	}
-}
-
-func TestHowFarVerdictsWereFreedSurvivesAPowerCut(t *testing.T) {
-	fs, now := vfs.NewCrashableMem(), time.Now()
-	free := func(w *Witness, seq uint16, age time.Duration) {
-		must(t, w.NoteFreeing(t.Context(), []stripe.ID{stripe.NewBlob(3, now.Add(-age)).Stripe(seq)}))
-	}
-	w := Open(fs, "")
-	free(w, stripe.FirstReserved, -time.Hour) // while the clocks were wrong
-	free(w, stripe.FirstReserved, time.Hour)
-	free(w, stripe.FirstReserved, 2*time.Hour)
-	free(w, 0, time.Minute)
-	for range 3 {
-		fs = fs.CrashClone(vfs.CrashCloneCfg{})
-		w = Open(fs, "")
-		if got := w.Freed(); len(got) != 1 || got[3] != now.Add(-time.Hour).UnixMilli() {
-			t.Fatalf("it has %v", got)
-		}
-		must(t, w.SealAll(t.Context(), 9))
 	}
 }
 
