@@ -24,7 +24,7 @@ type benchFaultsCmd struct {
 	// Copies is for changes to CopyObject or to conditional commits.
 	Copies bool `help:"Have the clients copy objects too, also onto the same key."`
 	// Merge is for changes to the restore, which must then alter no answer.
-	Merge bool    `help:"After each round, restore into the catalog, which has lost nothing."`
+	Merge bool    `help:"After each round, seek lost objects, of which there are none."`
 	Rate  float64 `default:"100" help:"Requests a second."`
 	// Rest is for changes to recoding, which runs only in calm.
 	Rest time.Duration `help:"Calm after each round. With 30s, the next round meets recoding." placeholder:"DURATION"`

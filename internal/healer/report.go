@@ -46,8 +46,8 @@ func (h *leader) report(ctx context.Context, q *protocol.StatusRequest) (*protoc
 	for _, v := range h.snapshot.Volumes {
 		usage, all := data[v.ID], h.core.Fullest(v)
 		usage.Stripes, usage.Bytes = min(usage.Stripes, all.Stripes), min(usage.Bytes, all.Bytes)
-		r.Site.Verdicts.Stripes += all.Stripes - usage.Stripes
-		r.Site.Verdicts.Bytes += (all.Bytes - usage.Bytes) * int64(v.Width())
+		r.Site.Log.Stripes += all.Stripes - usage.Stripes
+		r.Site.Log.Bytes += (all.Bytes - usage.Bytes) * int64(v.Width())
 		entry := protocol.VolumeReport{Volume: v.ID, Stripes: usage.Stripes, Bytes: usage.Bytes, Lost: v.Lost()}
 		for p := range h.missing(v, asked).All() {
 			entry.Missing = append(entry.Missing, byte(p))
@@ -59,7 +59,7 @@ func (h *leader) report(ctx context.Context, q *protocol.StatusRequest) (*protoc
 	return r, nil
 }
 
-// clientsData gives the fullest slot of each volume, leaving out verdicts.
+// clientsData gives the fullest slot of each volume, leaving out the ledgers' files.
 func (h *leader) clientsData() map[volume.ID]protocol.SlotUsage {
 	fullest := make(map[volume.ID]protocol.SlotUsage)
 	for _, n := range h.cluster.Sites[h.site].Nodes {

@@ -89,7 +89,6 @@ func TestAFlippedRevisionInOneMemberLosesNoAcknowledgedWrite(t *testing.T) {
 	go near.Watch(ctx)
 	first, second := &catalog.Object{Key: key, MD5: [16]byte{1}}, &catalog.Object{Key: key, MD5: [16]byte{2}}
 	must(0, far.Commit(ctx, bucket, first, catalog.Condition{}))
-	time.Sleep(3 * time.Second) // for Watch to have read the era
 
 	g.await("the member has the flipped revision", func() bool {
 		_ = near.Delete(ctx, bucket, "another", catalog.Condition{}) // so that the record leaves the member's buffers
@@ -179,6 +178,7 @@ func TestAMemberWithARottenRecordGivesNoStaleAnswer(t *testing.T) {
 			g, ctx := startGroup(t, 0), t.Context()
 			rotten := 1 + g.leader()%3
 			near, far := g.dial(g.members[rotten].Site), g.dial(0)
+			id := g.id(rotten)
 			revision := must(far.Put(ctx, key, canary)).Header.Revision
 			must(near.Get(ctx, key))
 			for range 10 { // for the record to leave the member's buffers

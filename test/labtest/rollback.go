@@ -13,29 +13,52 @@ import (
 
 // CopyGroup stops an etcd group's members, copies their folders, and starts them. Each call of rollBack stops them
 // again and starts them on the copies.
+// With the group that orders the ledgers' log, they all go back too.
 func (c *Cluster) CopyGroup(group string) (rollBack func()) {
 	c.t.Helper()
 	members := slices.DeleteFunc(c.Processes("meta", ""), func(p Process) bool { return !strings.HasPrefix(p.Name, group+"-") })
-	names, copies := Names(members), c.t.TempDir()
+	var ledgers []Process
+	if group != "map" {
+		ledgers = c.Processes("ledger", "")
+	}
+	names := Names(slices.Concat(members, ledgers))
 	c.Lab("kill", names...)
 	defer c.Lab("start", names...)
-	if c.Sim != nil {
-		revision := c.Sim.Etcd(group).Revision()
-		return func() {
-			c.Lab("kill", names...)
+	var goBack func()
+	if c.Sim == nil {
+		goBack = c.copyFolders(slices.Concat(members, ledgers))
+	} else {
+		revision, putBack := c.Sim.Etcd(group).Revision(), c.copyFolders(ledgers)
+		goBack = func() {
 			c.Sim.Etcd(group).RollBack(revision)
-			c.Lab("start", names...)
+			putBack()
 		}
 	}
-	for _, p := range members {
+	return func() {
+		c.Lab("kill", names...)
+		goBack()
+		c.Lab("start", names...)
+	}
+}
+
+// copyFolders is for processes that are stopped.
+func (c *Cluster) copyFolders(of []Process) (putBack func()) {
+	if len(of) == 0 {
+		return func() {}
+	} else if c.Sim != nil && c.Sim.InMemory() {
+		goBack, err := c.Sim.Copy(Names(of)...)
+		c.Must(err)
+		return func() { c.Must(goBack()) }
+	}
+	copies := c.t.TempDir()
+	for _, p := range of {
 		c.Must(os.CopyFS(filepath.Join(copies, p.Name), os.DirFS(p.Dir)))
 	}
 	return func() {
-		c.Lab("destroy", names...)
-		for _, p := range members {
+		c.Lab("destroy", Names(of)...)
+		for _, p := range of {
 			c.Must(os.CopyFS(p.Dir, os.DirFS(filepath.Join(copies, p.Name))))
 		}
-		c.Lab("start", names...)
 	}
 }
 

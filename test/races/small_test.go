@@ -36,7 +36,7 @@ func meter[Q, A any](c *cluster, e wire.Endpoint[Q, A], crossed *atomic.Int64) {
 	})
 }
 
-// putTiny stores objects whose fragments have about 300 bytes, as those of 10 kB do in a code of the usual width. Each has a verdict.
+// putTiny stores objects whose fragments have about 300 bytes, as those of 10 kB do in a code of the usual width.
 func (c *cluster) putTiny(objects int) {
 	var puts errgroup.Group
 	puts.SetLimit(16)
@@ -54,7 +54,7 @@ func (c *cluster) putTiny(objects int) {
 				c.want[v.key] = v.data
 				c.mu.Unlock()
 			}
-			return c.sites[siteA].archive.WriteVerdicts(c.ctx, 0, stripe.Label{}, []byte("verdict"))
+			return nil
 		})
 	}
 	c.must(puts.Wait())

@@ -177,11 +177,11 @@ type Site struct {
 	ClockSkew    int64        `json:"clock_skew_ms"`
 	Unreferenced Unreferenced `json:"unreferenced"`
 	Audit        Audit        `json:"audit"`
-	Verdicts     Verdicts     `json:"verdicts"`
+	Log          Log          `json:"log"`
 }
 
-// Verdicts are the stripes in which a site keeps the catalog's recent decisions for a restore. They count as no client's data.
-type Verdicts struct {
+// Log is the stripes in which a site keeps the ledgers' log and checkpoints. They count as no client's data.
+type Log struct {
 	Stripes int64 `json:"stripes"`
 	Bytes   int64 `json:"bytes"`
 }

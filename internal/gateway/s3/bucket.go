@@ -39,6 +39,9 @@ func (s *server) createBucket(r *request) error {
 			return s3err.GetInvalidLocationConstraintErr(c)
 		}
 	}
+	if err := s.ration(r, ""); err != nil { // which bounds its deletes too
+		return err
+	}
 	if err := s.Catalog.CreateBucket(r.commit, r.bucket, false); err != nil {
 		return err
 	}

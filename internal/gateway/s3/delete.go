@@ -17,10 +17,24 @@ func (s *server) deleteObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	if err := s.Catalog.Delete(r.commit, r.bucket, r.key, condition); err != nil {
+	if err := s.deleteKey(r, r.key, condition); err != nil {
 		return err
 	}
 	return r.noContent()
+}
+
+// deleteKey is never refused for its ration if it frees something. Such deletes are no more than the writes that were counted.
+func (s *server) deleteKey(r *request, key string, condition catalog.Condition) error {
+	refusal := s.ration(r, key)
+	mustExist := refusal != nil && condition.IfMatch == ""
+	if mustExist { // in the transaction itself, so that only one of many at once is logged
+		condition.IfMatch = "*"
+	}
+	err := s.Catalog.Delete(r.commit, r.bucket, key, condition)
+	if mustExist && errors.Is(err, catalog.ErrNoSuchKey) {
+		return refusal
+	}
+	return err
 }
 
 // deletions is a batch delete. Its text is shielded.
@@ -118,7 +132,7 @@ func (s *server) deleteAll(r *request, keys []deletion) []error {
 		}
 		errs[i] = catalog.ErrUnavailable
 		if !down.Load() {
-			errs[i] = s.Catalog.Delete(r.commit, r.bucket, keys[i].Key, catalog.Condition{IfMatch: keys[i].ifMatch()})
+			errs[i] = s.deleteKey(r, keys[i].Key, catalog.Condition{IfMatch: keys[i].ifMatch()})
 		}
 		if errors.Is(errs[i], catalog.ErrUnavailable) || errors.Is(errs[i], catalog.ErrUnknown) {
 			down.Store(true)

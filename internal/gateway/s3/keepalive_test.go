@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -18,29 +17,38 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/ledger/etcdapi"
+	"github.com/regrow-archive/regrow/internal/ledger/kv"
 	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
-// slowNodes store no verdict, and so end no change, until the test says how that has gone.
+// slowNodes are a ledger that applies changes, and answers none until the test says how the storing of its log has gone.
 type slowNodes struct {
-	slow   atomic.Bool
-	ended  chan struct{}
-	err    error
-	status atomic.Int64 // that was last observed
+	etcdapi.Ledger
+	slow    atomic.Bool
+	waiting atomic.Int64
+	ended   chan struct{}
+	err     error
+	status  atomic.Int64 // that was last observed
 }
 
-func (*slowNodes) AwaitRoom(context.Context, bool) error { return nil }
+func newSlowNodes(t *testing.T) (*slowNodes, *catalog.Catalog) {
+	n := &slowNodes{Ledger: ledgertest.Alone(t), ended: make(chan struct{})}
+	return n, catalog.New([]*clientv3.Client{ledgertest.Serve(t, n)})
+}
 
-func (n *slowNodes) WriteVerdicts(ctx context.Context, _ stripe.Group, _ []byte) error {
-	if !n.slow.Load() {
-		return nil
+func (n *slowNodes) Commit(ctx context.Context, c kv.Command) (kv.Result, error) {
+	r, err := n.Ledger.Commit(ctx, c)
+	if err != nil || !n.slow.Load() {
+		return r, err
 	}
+	n.waiting.Add(1)
 	select {
 	case <-n.ended:
-		return n.err
+		return r, n.err
 	case <-ctx.Done():
-		return ctx.Err()
+		return r, ctx.Err()
 	}
 }
 
@@ -54,10 +62,9 @@ var fromSDK = []string{"User-Agent", "aws-cli/2.36.47", "Origin", "https://maps.
 // startSlow gives a request of each kind that may take long, by the root of its answer.
 func startSlow(t *testing.T, headers ...string) (*fixture, *slowNodes, map[string]*http.Request) {
 	t.Parallel()
-	n := &slowNodes{ended: make(chan struct{})}
+	n, slow := newSlowNodes(t)
 	f := start(t, func(o *Options) {
-		o.Catalog = catalog.New([]*clientv3.Client{ledgertest.Start(t)})
-		o.Catalog.RequireVerdicts(n)
+		o.Catalog = slow
 		o.Observe = func(_ string, status int, _ time.Duration) { n.status.Store(int64(status)) }
 	})
 	f.want(200, "PUT", "?cors", []byte("<CORSConfiguration><CORSRule><AllowedOrigin>*</AllowedOrigin>"+
@@ -150,10 +157,7 @@ func TestABatchThatFailsAsAWholeAfterItsAnswerHasBegunBreaksTheConnection(t *tes
 	// This takes most places in catalog.InBulk, so some of the next batch's keys have to wait.
 	defer f.awaitSpaces(f.Options().HTTPClient.Do(f.request("POST", "?delete", batchOf(1000), fromSDK...))).Body.Close()
 	answer := f.awaitSpaces(f.Options().HTTPClient.Do(f.request("POST", "-new?delete", batchOf(longBatch), fromSDK...)))
-	var deleting sync.WaitGroup
-	defer deleting.Wait()
-	deleting.Go(func() { f.answers(root, 204, "DELETE -new") }) // whose verdict waits behind the batch's
-	f.eventually("the bucket is gone", func() bool { return f.send(f.request("HEAD", "-new", nil)).StatusCode == 404 })
+	f.must(catalog.New([]*clientv3.Client{ledgertest.Serve(t, nodes.Ledger)}).DeleteBucket(t.Context(), bucket+"-new"))
 	nodes.end(nil)
 	if body, err := io.ReadAll(answer.Body); !errors.Is(err, io.ErrUnexpectedEOF) || bytes.Contains(body, []byte("<Error")) {
 		t.Errorf("got %q, %v", body, err)

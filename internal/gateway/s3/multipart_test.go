@@ -11,15 +11,12 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"sync/atomic"
 	"testing"
 
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
-	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
@@ -249,29 +246,13 @@ func TestAPartThatChangesDuringTheCompletionFailsIt(t *testing.T) {
 	f.want(404, "GET", "/k", nil)
 }
 
-// witness takes every verdict, and has a hook just before a change that has stored nothing.
-type witness struct{ before atomic.Pointer[func() error] }
-
-func (*witness) WriteVerdicts(context.Context, stripe.Group, []byte) error { return nil }
-
-func (w *witness) AwaitRoom(context.Context, bool) error {
-	if hook := w.before.Swap(nil); hook != nil {
-		return (*hook)()
-	}
-	return nil
-}
-
 func TestARepeatedCompletionThatIsOvertakenIsToldThatTheUploadHasEnded(t *testing.T) {
-	w := new(witness)
-	f := start(t, func(o *Options) {
-		o.Catalog = catalog.New([]*clientv3.Client{ledgertest.Start(t)})
-		o.Catalog.RequireVerdicts(w)
-	})
+	f := start(t)
 	u := f.createUpload("k", "", "")
 	u.put(1, []byte("part"))
 	f.must(second(u.complete()))
 	f.must(second(u.complete()))
-	w.before.Store(new(func() error { return f.catalog.Delete(t.Context(), bucket, "k", catalog.Condition{}) }))
+	f.must(f.catalog.Delete(t.Context(), bucket, "k", catalog.Condition{}))
 	f.refused("NoSuchUpload", second(u.complete()))
 }
 

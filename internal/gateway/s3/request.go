@@ -20,6 +20,7 @@ import (
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 
+	"github.com/regrow-archive/regrow/internal/cluster/bill"
 	"github.com/regrow-archive/regrow/internal/gateway/admission"
 	"github.com/regrow-archive/regrow/internal/logbook"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
@@ -187,15 +188,28 @@ func (s *server) answer(r *request) (err error) {
 			r.releaseXML()
 		}
 	}()
-	r.ctx = admission.WithKey(r.ctx, r.caller.ID)
+	r.ctx = bill.To(admission.WithKey(r.ctx, r.caller.ID), r.account(op))
 	if err := s.prepareLog(r, op); err != nil {
 		return err
 	}
 	if r.body.wire != nil {
 		r.ctx = admission.WithSender(r.ctx, r.body.wire)
 	}
+	if op.needs == add && op.method != http.MethodDelete {
+		if err := s.ration(r, r.key); err != nil {
+			return err
+		}
+	}
 	r.began = op.changes()
 	return op.run(s, r)
+}
+
+func (r *request) account(op *operation) bill.Account {
+	a := bill.Account{Cause: bill.Reads, Bucket: r.bucket, Key: r.who}
+	if op.changes() {
+		a.Cause = bill.Writes
+	}
+	return a
 }
 
 // path is decoded, and keeps its dots and double slashes.

@@ -82,6 +82,7 @@ type Options struct {
 	Observe     func(op string, status int, took time.Duration) // as each outcome is known; may be nil
 	Record      func(logbook.Kind, ...logbook.Entry)            // likewise
 	Counter     *Counter                                        // may be nil
+	Rations     *Rations                                        // may be nil
 	Log         *slog.Logger
 
 	timeout, idle time.Duration // for tests

@@ -157,37 +157,17 @@ func TestBytesThatHaveArrivedAreNeverLate(t *testing.T) {
 
 // A client that has closed only for sending still hears the answer, and would take a 4xx to mean that nothing has changed.
 func TestAChangeInDoubtIsNotRefusedForItsClientsClose(t *testing.T) {
-	w := &failingWitness{begun: make(chan struct{}), fail: make(chan struct{})}
-	f := start(t, func(o *Options) {
-		o.Catalog = catalog.New([]*clientv3.Client{ledgertest.Start(t)})
-		o.Catalog.RequireVerdicts(w)
-	})
-	w.armed.Store(true)
+	nodes, slow := newSlowNodes(t)
+	f := start(t, func(o *Options) { o.Catalog = slow })
+	nodes.slow.Store(true)
 	c := f.dial(f.request("DELETE", "/k", nil))
-	<-w.begun
+	f.eventually("it has applied", func() bool { return nodes.waiting.Load() > 0 })
 	f.hangUp(c)
 	time.Sleep(2 * watchAfter)
-	close(w.fail)
+	nodes.end(stripe.ErrNoPlacement)
 	if r := f.answerOn(c); r.StatusCode != 503 {
 		t.Errorf("got %s", r.Status)
 	}
-}
-
-// failingWitness fails one verdict, once it is armed.
-type failingWitness struct {
-	armed       atomic.Bool
-	begun, fail chan struct{}
-}
-
-func (*failingWitness) AwaitRoom(context.Context, bool) error { return nil }
-
-func (w *failingWitness) WriteVerdicts(context.Context, stripe.Group, []byte) error {
-	if !w.armed.Load() {
-		return nil
-	}
-	close(w.begun)
-	<-w.fail
-	return stripe.ErrNoPlacement
 }
 
 // brokenOff is an Archive whose writes fail when the nodes have them. With no error of its own, it waits for the request's end.
@@ -206,22 +186,20 @@ func (b brokenOff) Write(ctx context.Context, g stripe.Group, l stripe.Label, bo
 	return w, ctx.Err()
 }
 
-func TestAWriteThatTheNodesMayHaveIsRefusedOnlyAfterItsVerdict(t *testing.T) {
+func TestAWriteThatTheNodesMayHaveIsRefusedOnlyOnceThatIsRecorded(t *testing.T) {
 	for _, cause := range []error{nil, stripe.ErrNoSpace} {
-		w, sent := &failingWitness{begun: make(chan struct{}), fail: make(chan struct{})}, make(chan struct{})
-		f := start(t, func(o *Options) {
-			o.Catalog, o.Archive = catalog.New([]*clientv3.Client{ledgertest.Start(t)}), brokenOff{o.Archive, cause, sent}
-			o.Catalog.RequireVerdicts(w)
-		})
-		w.armed.Store(true)
-		close(w.fail)
+		nodes, slow := newSlowNodes(t)
+		sent := make(chan struct{})
+		f := start(t, func(o *Options) { o.Catalog, o.Archive = slow, brokenOff{o.Archive, cause, sent} })
+		nodes.end(stripe.ErrNoPlacement)
+		nodes.slow.Store(true)
 		c := f.dial(f.request("PUT", "/k", []byte("body")))
 		f.must(second(c.Write([]byte("body"))))
 		if <-sent; cause == nil {
 			f.hangUp(c)
 		}
 		if r := f.answerOn(c); r.StatusCode != 503 {
-			t.Errorf("after %v, and with no verdict, it got %s", cause, r.Status)
+			t.Errorf("after %v, and with no record of that, it got %s", cause, r.Status)
 		}
 	}
 }

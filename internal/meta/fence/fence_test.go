@@ -80,7 +80,7 @@ func (w *world) ask(_ context.Context, n *topology.Process, _ lineage.Group, old
 	if w.held[n] == old && later.After(old) {
 		w.held[n] = later
 	}
-	return &lineage.Testimony{Tokens: map[lineage.Group]lineage.Token{"0": w.held[n]}}, nil
+	return &lineage.Testimony{Tokens: map[lineage.Group]lineage.Token{topology.MapGroup: w.held[n]}}, nil
 }
 
 // step has each of these sites ask its nodes, look at the group, and act.

@@ -90,7 +90,7 @@ func bestLie(v *volume.Volume, honest code.Set) []protocol.Fingerprint {
 
 func TestANodeThatHangsIsNotWaitedForAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, began := wholeStock(fourSites(), 5), time.Now()
+		s, began := wholeVolume(fourSites()), time.Now()
 		r := reader{stalls: new(stalls), ask: func(ctx context.Context, n topology.NodeID, q *protocol.VouchRequest) (*map[stripe.ID]protocol.Fingerprint, error) {
 			if n == s.Nodes[0] {
 				<-ctx.Done()
@@ -99,7 +99,7 @@ func TestANodeThatHangsIsNotWaitedForAgain(t *testing.T) {
 			return &map[stripe.ID]protocol.Fingerprint{q.Stripes[0]: {}}, nil
 		}}
 		for range 100 {
-			if said := r.vouch(t.Context(), source{volume: s}, s.held); len(said) != len(s.Nodes)-1 {
+			if said := r.vouch(t.Context(), source{volume: s}, s.Everywhere()); len(said) != len(s.Nodes)-1 {
 				t.Fatalf("%d nodes have answered", len(said))
 			}
 		}

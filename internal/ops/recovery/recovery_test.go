@@ -91,15 +91,21 @@ func TestLayOutFollowsTheNodes(t *testing.T) {
 	}
 }
 
-var name0 = name{Bucket: "b", Key: "k"}
+func wholeVolume(c *topology.Cluster) *volume.Volume {
+	var holdings []census.Holding
+	for i := range 40 {
+		holdings = append(holdings, holding(c.Sites[i/10].Nodes[i%10], i, 7))
+	}
+	return must2(layOut(c, census.Census{}, shape, holdings, nil))
+}
 
 func must2[T, U any](v T, _ U, err error) T { return must(v, err) }
 
 func TestEachGenerationPassesTheLast(t *testing.T) {
-	s := stockOf(fourSites())
+	s := wholeVolume(fourSites())
 	s.Epoch = 40
-	was := clustermap.Saved{Volumes: map[volume.ID]*volume.Volume{5: s.Volume}, NextVolume: 3}
-	first, second := newGeneration(was, inventory{5: s}.volumes(), firstEpoch(was, 0, at(0))), newGeneration(was, inventory{5: s}.volumes(), firstEpoch(was, 0, at(1)))
+	was := clustermap.Saved{Volumes: map[volume.ID]*volume.Volume{5: s}, NextVolume: 3}
+	first, second := newGeneration(was, was.Volumes, firstEpoch(was, 0, at(0))), newGeneration(was, was.Volumes, firstEpoch(was, 0, at(1)))
 	if a, b := first.Volumes[5].Epoch, second.Volumes[5].Epoch; a < 1e6 || b < a+1e6 || first.NextVolume < 60_000 {
 		t.Fatalf("epochs %d and %d, next volume %d", a, b, first.NextVolume)
 	}

@@ -49,7 +49,7 @@ func TestGroupsAreReformedAfterLosingASiteAndMore(t *testing.T) {
 	deleted := fixture.PutSmall(t, c, "deleted", 200)
 	c.Stored = c.Stored[:20]
 	_, keyed := fixture.NewKey(t, c)
-	if _, err := c.Try("reform", "--all"); err == nil || c.Logged("re-formed") > 0 {
+	if _, err := c.Try("reform", "--all"); err != nil || c.Logged("re-formed") > 0 {
 		t.Fatalf("sound groups were re-formed, or the error is %v", err)
 	}
 	for _, o := range deleted {
@@ -78,7 +78,7 @@ func TestGroupsAreReformedAfterLosingASiteAndMore(t *testing.T) {
 		c.Must(err)
 		return json.Unmarshal(out, &r)
 	})
-	if len(r.MergedGroups) != 2 || r.FromFragments < 50 || r.AccessKeys != 0 {
+	if !r.Remapped() {
 		t.Fatalf("%+v", r)
 	}
 	check := func(clients load.Clients) {

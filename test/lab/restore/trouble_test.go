@@ -2,10 +2,8 @@ package restore_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -13,7 +11,8 @@ import (
 	"sync"
 	"syscall"
 	"testing"
-	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
@@ -25,29 +24,34 @@ import (
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
-// A paused node holds each run up for some seconds after it has closed the group.
-func TestAnInterruptedRestoreLeavesASoundGroupOpen(t *testing.T) {
+// A paused node holds each run up for some seconds after it has stopped the erasing.
+func TestAnInterruptedRestoreStopsNeitherClientsNorErasing(t *testing.T) {
 	c := labtest.Start(t, strings.Fields(fixture.SmallAndSlowToFree)...)
 	kept := fixture.PutSmall(t, c, "kept", 20)[0]
 	_, keyed := fixture.NewKey(t, c)
+	etcd := fixture.DialAs(c, "admin", 1)
+	defer etcd.Close()
+	holds := func(want int) error {
+		r, err := etcd.Get(t.Context(), "h", clientv3.WithPrefix())
+		if err == nil && len(r.Kvs) != want {
+			err = fmt.Errorf("there are %d holds", len(r.Kvs))
+		}
+		return err
+	}
 	c.Lab("pause", c.Nodes("b")[0])
 	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
-		cmd := exec.Command(labtest.Binary(t), "restore", "--no-backup", "--group", "catalog1", "--group", "map", "--dir", c.Dir)
+		cmd := exec.Command(labtest.Binary(t), "restore", "--lost-objects", "--dir", c.Dir)
 		c.Must(cmd.Start())
-		c.Eventually("the group is closed", func() error {
-			if err := c.Clients[0].Get(t.Context(), kept); load.StatusOf(err) != http.StatusServiceUnavailable {
-				return fmt.Errorf("a read gives %v", err)
-			}
-			return nil
-		})
+		c.Eventually("the erasing is held", func() error { return holds(1) })
+		c.Must(c.Clients[0].Get(t.Context(), kept))
 		if c.Must(cmd.Process.Signal(signal)); cmd.Wait() == nil {
 			t.Fatal("the restore finished")
 		}
-		c.Await("every group is open", fixture.MembersUp(5))
+		c.Eventually("the erasing goes on", func() error { return holds(0) })
 		fixture.PutSmall(t, c, signal.String(), 5)
 	}
 	c.Lab("resume", c.Nodes("b")[0])
-	if r := fixture.RestoreMetadata(c, "--no-backup", "--group", "catalog1"); r.AccessKeys != 0 || r.Kept < len(c.Stored) {
+	if r := fixture.RestoreMetadata(c, "--no-backup", "--group", "catalog1"); r.FromFragments > 0 {
 		t.Fatalf("%+v", r)
 	}
 	c.Healed()
@@ -66,23 +70,18 @@ func TestKeysStillWorkIfNoRevocationWasLost(t *testing.T) {
 	c.Run("backup", backup)
 	rollBack := c.CopyGroup("catalog1")
 	kept := fixture.PutSmall(t, c, "lost", 20)[0]
-	erase := func() { fixture.EraseMembers(c, "catalog1") }
+	erase := func() { fixture.EraseMembers(c, "catalog") }
 	for i, step := range []struct {
-		lose        func()
-		file        string
-		unconfirmed int
-	}{{rollBack, old, 0}, {erase, backup, 0}, {func() {}, old, 1}} {
+		lose func()
+		file string
+	}{{rollBack, old}, {erase, backup}, {func() {}, old}} {
 		step.lose()
 		c.Await("", func(s *report.Status) bool { return s.Metadata[1].Quorum })
-		// By the last step the group has forgotten the revoked key, and the old backup brings it back.
-		if r := fixture.RestoreMetadata(c, step.file, "--group", "catalog1"); r.AccessKeys != step.unconfirmed {
-			t.Fatalf("step %d: %+v", i, r)
-		}
+		fixture.RestoreMetadata(c, step.file, "--group", "catalog1")
 		c.Eventually("the good key works", func() error { return good.Get(ctx, kept) })
 		if err := revoked.Get(ctx, kept); load.StatusOf(err) != http.StatusForbidden {
 			t.Fatalf("step %d: the revoked key gets %v", i, err)
 		}
-		c.Run("bucket", "write-once", labtest.Bucket, "--yes") // which waits until the nodes have a token of the new era
 	}
 }
 
@@ -123,7 +122,7 @@ func TestARestoreLiftsAFenceWhoseEvidenceWasWiped(t *testing.T) {
 	foreign, era := slices.Concat(c.Nodes("a")[:2], c.Nodes("b")[:2]), c.Map().Era
 	c.Must(fixture.WithMetadata(t, c, func(cluster recovery.Cluster) error {
 		for _, name := range foreign {
-			node, q := cluster.File.Process(name), &protocol.WitnessRequest{Group: "catalog1", New: lineage.Token{Era: era, Seq: 1 << 40}}
+			node, q := cluster.File.Process(name), &protocol.WitnessRequest{Group: "map", New: lineage.Token{Era: era, Seq: 1 << 40}}
 			for q.Old != q.New {
 				said, err := protocol.Witness.Call(t.Context(), cluster.Via(node.Site), wire.Control, node, q)
 				if err != nil {
@@ -134,10 +133,10 @@ func TestARestoreLiftsAFenceWhoseEvidenceWasWiped(t *testing.T) {
 		}
 		return nil
 	}))
-	c.AwaitFence("catalog1")
+	c.AwaitFence("map")
 	c.Lab("destroy", foreign...)
 	c.Lab("start", foreign...)
-	if r := fixture.RestoreMetadata(c, "--no-backup"); r.Gone+r.SetAside+r.AccessKeys != 0 {
+	if r := fixture.RestoreMetadata(c, "--no-backup"); !r.Remapped() {
 		t.Fatalf("%+v", r)
 	}
 	c.Healed()
@@ -145,22 +144,20 @@ func TestARestoreLiftsAFenceWhoseEvidenceWasWiped(t *testing.T) {
 	c.Must(keyed.Get(t.Context(), kept))
 }
 
-// The first run loses half a site before it lists, the rest before it reads, and is then broken off.
-func TestARestoreOutlivesNodesAndResumes(t *testing.T) {
+// The first run loses half a site while it lists, the rest before it reads, and is then broken off.
+func TestARestoreOutlivesNodesAndIsRunAgain(t *testing.T) {
 	c := labtest.Start(t, append(strings.Fields(fixture.SmallAndSlowToFree), "--catalog-groups", "2")...)
 	fixture.PutSmall(t, c, "before", 20)
-	rollBack := c.CopyGroup("catalog2")
 	fixture.PutSmall(t, c, "lost", 100)
 	c.Fill(20e6, labtest.Mixed)
-	rollBack()
-	c.AwaitFence("catalog2")
+	fixture.LoseRecords(t, c, "lost/", false)
 
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	var listing, reading sync.Once
-	o := recovery.Options{Resume: filepath.Join(c.Dir, "restoring"), Progress: func(step string, done, total int) {
+	o := recovery.Options{LostObjects: true, Progress: func(step string, done, total int) {
 		switch {
-		case step == "finding the volumes" && done == total:
+		case step == "listing the volumes" && done == 1:
 			listing.Do(func() { c.Lab("kill", c.Nodes("a")[:3]...) })
 		case step == "listing the volumes" && done == total:
 			reading.Do(func() { c.Lab("kill", c.Nodes("a")[3:]...) })
@@ -176,50 +173,19 @@ func TestARestoreOutlivesNodesAndResumes(t *testing.T) {
 	if ctx.Err() == nil || err == nil || first.ReadBytes == 0 || len(first.Doubts) > 0 {
 		t.Fatalf("%+v, error %v", first, err)
 	}
-	if r := fixture.RestoreMetadata(c, "--no-backup"); r.ReadBytes != 0 || r.FromFragments != first.FromFragments {
-		t.Fatalf("%+v, after %+v", r, first)
-	}
-	if _, err := os.Stat(o.Resume); !errors.Is(err, os.ErrNotExist) {
-		t.Errorf("what was read is still kept, or %v", err)
-	}
+	fixture.RestoreMetadata(c, "--lost-objects")
 	c.Verify(c.Clients)
 }
 
-func TestTheClusterTakesItsOwnBackups(t *testing.T) {
+func TestKeysAndTheTopologyAreRestoredWithNothingSetUp(t *testing.T) {
 	c := labtest.Start(t, strings.Fields(fixture.SmallAndSlowToFree)...)
 	kept := fixture.PutSmall(t, c, "kept", 20)[0]
 	_, keyed := fixture.NewKey(t, c)
-	c.Await("there is one by default", func(s *report.Status) bool { return s.Backup != nil })
-	dir := t.TempDir()
-	c.Must(os.WriteFile(filepath.Join(dir, "b-gateway1"), nil, 0o600)) // in the place of its folder
-	c.Must(os.WriteFile(filepath.Join(dir, "b-gateway2"), nil, 0o600))
-	schedule := fmt.Sprintf("\nbackups: {every: 2s, keep: 2, dir: %q}\n", dir)
-	fixture.ApplyEdit(c, func(text string) string { return text + schedule })
-
-	seen := make(map[string]bool)
-	c.Await("a site has taken four, and the one that fails is named", func(s *report.Status) bool {
-		files, _ := filepath.Glob(filepath.Join(dir, "a-gateway1", "regrow-*"))
-		if len(files) > 3 { // the oldest goes once the newest is whole
-			t.Fatalf("it keeps %v", files)
-		}
-		for _, file := range files {
-			seen[file] = true
-		}
-		failed := slices.ContainsFunc(s.Problems, func(p report.Problem) bool { return p.Kind == report.NoRecentBackup && p.Subject == "b" })
-		return len(seen) >= 4 && failed && s.Backup != nil && s.Backup.AgeSeconds < time.Minute.Seconds()
-	})
-	fixture.ApplyEdit(c, func(text string) string { return strings.Replace(text, "every: 2s", "every: 2h", 1) })
-	c.Lab("restart", labtest.Names(c.Processes("gateway", ""))...)
-	latest := c.Await("", func(s *report.Status) bool { return s.Backup != nil }).Backup.File
-	if text := string(c.Run("status")); !strings.Contains(text, "The last backup began") {
-		t.Errorf("the status is\n%s", text)
-	}
-
+	fixture.ApplyEdit(c, func(text string) string { return text + "\nhour_worth: 17\n" })
+	fixture.AwaitEdition(t, c, 2)
 	fixture.EraseMembers(c, "")
-	if r := fixture.RestoreMetadata(c, latest); r.FromBackup < 20 || r.FromFragments != 0 {
-		t.Fatalf("%+v", r)
-	}
+	fixture.RestoreMetadata(c)
 	c.Eventually("the S3 key works", func() error { return keyed.Get(t.Context(), kept) })
-	fixture.AwaitEdition(t, c, 3) // no backup has it
+	fixture.AwaitEdition(t, c, 2)
 	c.Verify(c.Clients)
 }

@@ -25,7 +25,7 @@ type healerOfA struct {
 	t                *testing.T
 	c                *labtest.Cluster
 	healer, operator *clientv3.Client
-	open             clientv3.Cmp // the group is not fenced
+	open             clientv3.Cmp // the group is in use
 }
 
 func (h healerOfA) get(key string) (kv *mvccpb.KeyValue) {
@@ -74,7 +74,7 @@ func (h healerOfA) mayNotRevoke(key string) {
 func TestAHealerChangesOnlyWhatConcernsItsSite(t *testing.T) {
 	c := labtest.Start(t, strings.Fields("--sites 3 --nodes-per-site 4 --racks-per-site 4 --fragments-per-site 4 --profile mbr "+
 		"--gateways-per-site 1 --rtt 0 --node-memory 512MB --dead-after 5m")...)
-	open := []clientv3.Cmp{clustermap.FenceOf(nil).Open(), catalog.FenceOf(nil).Open()}
+	open := []clientv3.Cmp{clustermap.FenceOf(nil).Open(), clientv3.Compare(clientv3.CreateRevision("g"), ">", 0)}
 	for group, try := range []func(healerOfA){healerOfA.tryTheMap, healerOfA.tryTheCatalog} {
 		h := healerOfA{t, c, fixture.DialAs(c, "a-healer1", group), fixture.DialAs(c, "admin", group), open[group]}
 		defer h.healer.Close()
@@ -122,24 +122,14 @@ func (h healerOfA) tryTheMap() {
 }
 
 func (h healerOfA) tryTheCatalog() {
-	const fenceKey = "~s/fence"
-	history := catalog.FenceOf(h.operator)
-	resume, err := history.Pause(h.t.Context(), h.operator)
+	hold, err := catalog.New([]*clientv3.Client{h.operator}).Hold(h.t.Context(), 0)
 	h.c.Must(err)
-	defer resume()
-	reason := h.get(fenceKey).Value
-	h.mayNotRevoke(fenceKey)
-
-	past, err := history.Read(h.t.Context(), nil)
+	defer hold.End()
+	held, err := h.operator.Get(h.t.Context(), "h", clientv3.WithPrefix())
 	h.c.Must(err)
-	h.c.Must(catalog.FenceOf(h.healer).Fence(h.t.Context(), past.Head.Era, "a test"))
-	if h.get(fenceKey).Lease != 0 {
-		h.t.Error("a healer's fence has not replaced the pause")
-	}
-	_, err = h.healer.Put(h.t.Context(), fenceKey, string(reason))
-	h.denied("to put a fence in the place of another", err)
-	h.denied("to found the group, as if it were erased", catalog.FenceOf(h.healer).Found(h.t.Context(), "g", past.Head.Era+1))
+	h.mayNotRevoke(string(held.Kvs[0].Key))
+	h.mayNotPut("a hold", "h1", nil)
 	h.mayNotPut("the stamp", "g", h.get("g").Value)
-	h.mayNotPut("site b's objection", "~h/a/o/1", append(reason[:1:1], "\x63why"...))
-	h.mayNotDelete("~h/a/o/0", "~h/a/o/1", "~h/a/v/1", "~h/a/head", "g")
+	h.mayNotPut("the date of a delete", "Ndeleted00", nil)
+	h.mayNotDelete(string(held.Kvs[0].Key), "Ndeleted00", "g")
 }

@@ -2,23 +2,24 @@ package ledger_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
-// No restore would open it again.
-func TestAHealerCannotFenceTheLedgers(t *testing.T) {
+// Either could close a catalog group of 0.1 in this way.
+func TestNeitherAHealerNorAGatewayCanFenceTheLedgers(t *testing.T) {
 	labtest.Simulate(t, fixture.TinySites, func(t *testing.T, c *labtest.Cluster) {
-		c.Stored = fixture.PutEach(t, c, "kept/", 1)
-		healer := fixture.DialAs(c, "a-healer1", 1)
-		defer healer.Close()
-		history := catalog.FenceOf(healer)
-		h, err := history.Read(t.Context(), nil)
-		c.Must(err)
-		if history.Fence(t.Context(), h.Head.Era, "a theft") == nil {
-			t.Fatal("it has fenced them")
+		for name, mayWrite := range map[string]bool{"a-healer1": false, "a-gateway1": true} {
+			thief := fixture.DialAs(c, name, 1)
+			defer thief.Close()
+			if err := catalog.FenceOf(thief).Fence(t.Context(), 0, "a theft"); (err == nil) != mayWrite {
+				t.Fatalf("%s gets %v", name, err)
+			}
+			time.Sleep(5 * time.Second)
+			c.Stored = append(c.Stored, fixture.PutEach(t, c, name, len(c.Clients))...)
 		}
 		c.Verify(c.Clients)
 	})

@@ -43,7 +43,6 @@ func TestARestoreEndsTheGapOfADeletedObject(t *testing.T) {
 	labtest.Simulate(t, fixture.TinySites+" --reclaim-after 1s --dead-after 1h", func(t *testing.T, c *labtest.Cluster) {
 		deleted, remember := recordGapOfADeletedObject(t, c)
 		remember()
-		fixture.AwaitFence(t, c, "catalog1")
 		fixture.RestoreMetadata(c, "--no-backup")
 		if err := fixture.SettledRead(t, c, c.Clients[0], deleted); load.StatusOf(err) != http.StatusNotFound {
 			t.Fatalf("the deleted object gives %v", err)

@@ -35,7 +35,6 @@ func TestASiteThatWasCutOffDeniesNoWriteThatARollbackLost(t *testing.T) {
 		}
 
 		c.Lab("start", others...)
-		fixture.AwaitFence(t, c, "catalog1")
 		fixture.RestoreMetadata(c, "--no-backup")
 		c.Healed()
 		c.Verify(c.Clients)

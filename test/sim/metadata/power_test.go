@@ -43,7 +43,6 @@ func TestWhatClientsWereToldOutlastsAPowerCutThatTakesTheCatalog(t *testing.T) {
 
 		fixture.EraseMembers(c, "catalog")
 		c.Lab("start", c.Sites...)
-		c.AwaitFence("catalog1")
 		fixture.RestoreMetadata(c, "--no-backup")
 		for i, o := range objects {
 			if err := fixture.SettledRead(t, c, client, o); i%2 == 0 && load.StatusOf(err) != http.StatusNotFound || i%2 == 1 && err != nil {

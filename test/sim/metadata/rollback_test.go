@@ -88,7 +88,6 @@ func TestACatalogGoesBackAndTakesMoreWritesThanItLost(t *testing.T) {
 		}
 		remember()
 		c.Lab("start", labtest.Names(c.Processes("healer", ""))...)
-		fixture.AwaitFence(t, c, "catalog1")
 		time.Sleep(fixture.ChanceForHarm)
 		for _, err := range []error{client.Get(ctx, straddling), client.Put(ctx, deleted)} {
 			if load.StatusOf(err) != http.StatusServiceUnavailable {
@@ -112,7 +111,6 @@ func TestACatalogGoesBackAndTakesMoreWritesThanItLost(t *testing.T) {
 		again := c.CopyGroup("catalog1")
 		fixture.PutSmall(t, c, "lost-again", 50)
 		again()
-		fixture.AwaitFence(t, c, "catalog1")
 		fixture.RestoreMetadata(c, "--no-backup")
 		time.Sleep(fixture.ChanceForHarm)
 		c.Healed()
@@ -133,7 +131,6 @@ func TestACatalogGoesBackBetweenTwoTokens(t *testing.T) {
 			t.Errorf("a gateway that has lost a write answers %v", err)
 		}
 		c.Lab("start", healers...)
-		fixture.AwaitFence(t, c, "catalog1")
 		fixture.RestoreMetadata(c, "--no-backup")
 		c.Healed()
 		c.Verify(c.Clients)
@@ -172,7 +169,6 @@ func TestACatalogGoesBackWhileTheHealersAreDown(t *testing.T) {
 					t.Fatalf("a lost object was overwritten with error %v, and read with %v", overwrite, read)
 				}
 			}
-			fixture.AwaitFence(t, c, "catalog1")
 			fixture.RestoreMetadata(c, "--no-backup")
 			c.Lab("start", healers...)
 			c.Healed()
@@ -320,10 +316,9 @@ func TestWhatIsChangedJustAfterARollbackStays(t *testing.T) {
 		c.Stored = append(c.Stored, lost, rewritten, revived)
 		remember()
 		c.Lab("start", labtest.Names(c.Processes("healer", ""))...)
-		c.AwaitFence("catalog1")
 		for _, restore := range []string{"first", "second"} {
 			if restore == "second" {
-				fixture.EraseMembers(c, "catalog1")
+				fixture.EraseMembers(c, "catalog")
 			}
 			fixture.RestoreMetadata(c, "--no-backup")
 			if err := fixture.SettledRead(t, c, client, deleted); load.StatusOf(err) != http.StatusNotFound {
@@ -360,7 +355,7 @@ func TestADeleteInACrowdedGroupOutlastsAPutThatWasLostUnnoticed(t *testing.T) {
 					c.Stored = nil // it stands for every change up to its revision, so some of the lost ones are set aside
 					fallthrough
 				default:
-					fixture.EraseMembers(c, "catalog1")
+					fixture.EraseMembers(c, "catalog")
 				}
 				fixture.RestoreMetadata(c, args...)
 				if err := fixture.SettledRead(t, c, client, deleted); load.StatusOf(err) != http.StatusNotFound {
@@ -413,7 +408,7 @@ func TestABackupOfALostHistoryHidesNoLaterChange(t *testing.T) {
 		c.Stored = append(c.Stored, rewritten)
 		fixture.PutSmall(t, c, "later", 3)
 
-		fixture.EraseMembers(c, "catalog1")
+		fixture.EraseMembers(c, "catalog")
 		fixture.RestoreMetadata(c, backup)
 		if err := fixture.SettledRead(t, c, client, deleted); load.StatusOf(err) != http.StatusNotFound {
 			t.Errorf("the deleted object gives %v", err)
@@ -443,7 +438,6 @@ func TestAGroupThatReturnsToItsFirstHistoryKeepsTheWritesOfBoth(t *testing.T) {
 		c.Lab("kill", members...)
 		putBack()
 		c.Lab("start", append(members, labtest.Names(c.Processes("healer", ""))...)...)
-		c.AwaitFence("catalog1")
 		fixture.RestoreMetadata(c, "--no-backup")
 		if err := fixture.SettledRead(t, c, client, deleted); load.StatusOf(err) != http.StatusNotFound {
 			t.Errorf("the deleted object gives %v", err)
@@ -463,7 +457,7 @@ func TestABackupOfALostHistoryHidesNoChangeFromAClockThatIsBehind(t *testing.T) 
 		c.Run("backup", backup)
 		fixture.GoBackUnnoticed(c, rollBack)
 		c.Eventually("", func() error { return client.Put(t.Context(), o) })
-		fixture.EraseMembers(c, "catalog1")
+		fixture.EraseMembers(c, "catalog")
 		fixture.RestoreMetadata(c, backup)
 		c.Must(fixture.SettledRead(t, c, client, o))
 	})
@@ -484,7 +478,7 @@ func TestABucketThatALostHistoryDeletedKeepsItsLaterObjects(t *testing.T) {
 		fixture.PutSmall(t, c, "more", 50) // so that the backup is past the delete's revision
 		time.Sleep(20 * time.Second)
 		c.Run("backup", backup)
-		fixture.EraseMembers(c, "catalog1")
+		fixture.EraseMembers(c, "catalog")
 		fixture.RestoreMetadata(c, backup)
 		c.Must(fixture.SettledRead(t, c, client, o))
 	})

@@ -222,7 +222,7 @@ func TestARestoreBringsBackNoPutThatWasToldToSlowDown(t *testing.T) {
 		}
 		close(late)
 		t.Logf("%d were given up late", len(late))
-		fixture.EraseMembers(c, "catalog1")
+		fixture.EraseMembers(c, "catalog")
 		fixture.RestoreMetadata(c, backup)
 		for o := range late {
 			if err := fixture.SettledRead(t, c, client, o); load.StatusOf(err) != http.StatusNotFound {

@@ -34,8 +34,8 @@ func deleteInBatch(t *testing.T, client *load.Client, keys int, key func(int) st
 	}
 }
 
-// Neither a delete of an absent key nor an overwrite adds to a bucket's usage, but each leaves a verdict for a day or two.
-func TestOneKeysVerdictsDoNotFillTheDisks(t *testing.T) {
+// Neither a delete of an absent key nor an overwrite adds to a bucket's usage, but each is in the log on the nodes.
+func TestOneKeysChangesDoNotFillTheDisks(t *testing.T) {
 	t.Parallel()
 	name := strings.Repeat("x", 1000)
 	for what, flood := range map[string]func(*testing.T, *load.Client, int){
@@ -71,7 +71,7 @@ func TestOneKeysVerdictsDoNotFillTheDisks(t *testing.T) {
 				}
 				time.Sleep(5 * time.Second)
 				site := labtest.Site(c.Status(), "b")
-				fixture.AtMost(t, "the verdicts' share of a site's disks", float64(site.Verdicts.Bytes)/float64(site.Capacity), 0.05)
+				fixture.AtMost(t, "the log's share of a site's disks", float64(site.Log.Bytes)/float64(site.Capacity), 0.05)
 
 				c.Must(client.Delete(t.Context(), "own"))
 				c.Stored = fixture.PutEach(t, c, "another key's/", 5)
@@ -102,6 +102,6 @@ func TestMakingABucketAgainAndAgainDoesNotFillTheDisks(t *testing.T) {
 		}
 		time.Sleep(5 * time.Second)
 		site := labtest.Site(c.Status(), "b")
-		fixture.AtMost(t, "the verdicts' share of a site's disks", float64(site.Verdicts.Bytes)/float64(site.Capacity), 0.05)
+		fixture.AtMost(t, "the log's share of a site's disks", float64(site.Log.Bytes)/float64(site.Capacity), 0.05)
 	})
 }

@@ -65,9 +65,8 @@ func TestThreeSiteWritesAreRecodedToFour(t *testing.T) {
 
 		// The backup names stripes that are gone now.
 		fixture.EraseMembers(c, "catalog")
-		if r := fixture.RestoreMetadata(c, backup); r.Gone+r.SetAside+r.Uploads > 0 {
-			t.Errorf("%+v", r)
-		}
+		fixture.RestoreMetadata(c, backup)
+		c.Healed()
 		if got := heads(t, c, objects); !maps.Equal(got, described) {
 			t.Fatalf("the objects were\n%v\nand after a restore are\n%v", described, got)
 		}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"compress/gzip"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -16,14 +15,8 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/regrow-archive/regrow/code"
-	"github.com/regrow-archive/regrow/internal/backup"
-	"github.com/regrow-archive/regrow/internal/cluster/report"
-	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
-	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -40,8 +33,7 @@ func TestFormerHoldersOfAnEmptiedVolumeMisleadNoRestore(t *testing.T) {
 				c.Run("backup", backup)
 				former := replaceMostHolders(t, c, deleted.Key)
 				c.Eventually("", func() error { return client.Delete(ctx, deleted.Key) })
-				now := time.Now()
-				c.Await("none of its verdicts", func(*report.Status) bool { return !fixture.KeepsVerdictsBefore(t, c, now, 4) })
+				time.Sleep(time.Minute) // in which all garbage is freed
 
 				fixture.EraseMembers(c, groups)
 				c.Lab("start", former...)
@@ -55,8 +47,8 @@ func TestFormerHoldersOfAnEmptiedVolumeMisleadNoRestore(t *testing.T) {
 	}
 }
 
-// A slow PUT replaces a version that was written after it began. The catalog is lost when its verdict has been freed.
-func TestARestoreKeepsAnObjectsDateWithoutAVerdict(t *testing.T) {
+// A slow PUT replaces a version that was written after it began.
+func TestARestoreKeepsAnObjectsDate(t *testing.T) {
 	labtest.Simulate(t, fixture.FreesSoon+" --abandon-after 20s", func(t *testing.T, c *labtest.Cluster) {
 		ctx, client := t.Context(), c.Clients[0]
 		first, last := load.Object{Key: "scene", Seed: 1, Size: 100e3}, load.Object{Key: "scene", Seed: 2, Size: 300e3}
@@ -76,10 +68,9 @@ func TestARestoreKeepsAnObjectsDateWithoutAVerdict(t *testing.T) {
 		c.Must(finish())
 		want, err := date(nil)
 		c.Must(err)
-		now := time.Now()
-		c.Await("none of those verdicts", func(*report.Status) bool { return !fixture.KeepsVerdictsBefore(t, c, now, 4) })
+		time.Sleep(time.Minute) // in which all garbage is freed
 
-		fixture.EraseMembers(c, "catalog1")
+		fixture.EraseMembers(c, "catalog")
 		fixture.RestoreMetadata(c, "--no-backup")
 		c.Must(fixture.SettledRead(t, c, client, last))
 		if got, err := date(http.Header{"If-Modified-Since": {cached}}); got != want {
@@ -95,7 +86,7 @@ func TestWhatWasDeletedLongBeforeTheBackupStaysDeleted(t *testing.T) {
 		c.Must(client.Put(t.Context(), deleted))
 		former := replaceMostHolders(t, c, deleted.Key)
 		c.Eventually("", func() error { return client.Delete(t.Context(), deleted.Key) })
-		awaitVerdictsFreed(t, c)
+		time.Sleep(time.Minute) // in which all garbage is freed
 		etcd := fixture.DialAs(c, "admin", 1)
 		defer etcd.Close()
 		trimmed, err := etcd.Delete(t.Context(), "l", clientv3.WithPrefix())
@@ -127,11 +118,6 @@ func replaceMostHolders(t *testing.T, c *labtest.Cluster, key string) (former []
 	return former
 }
 
-func awaitVerdictsFreed(t *testing.T, c *labtest.Cluster) {
-	now := time.Now()
-	c.Await("none of the verdicts so far", func(*report.Status) bool { return !fixture.KeepsVerdictsBefore(t, c, now, 4) })
-}
-
 func TestABucketAndAnUploadThatEndedLongAfterTheBackupStayEnded(t *testing.T) {
 	labtest.Simulate(t, fixture.FreesSoon, func(t *testing.T, c *labtest.Cluster) {
 		ctx, file, other := t.Context(), filepath.Join(t.TempDir(), "backup"), fixture.ClientOf(c, "ended", load.Credentials{})
@@ -140,28 +126,10 @@ func TestABucketAndAnUploadThatEndedLongAfterTheBackupStayEnded(t *testing.T) {
 		c.Must(errors.Join(err, other.CreateBucket(ctx)))
 		c.Run("backup", file)
 		c.Must(errors.Join(u.Abort(ctx), fixture.SendAndClose(ctx, other, load.Request{Method: http.MethodDelete})))
-		awaitVerdictsFreed(t, c)
-		fixture.EraseMembers(c, "catalog1")
+		time.Sleep(time.Minute) // in which all garbage is freed
+		fixture.EraseMembers(c, "catalog")
 
-		gateways := labtest.Names(c.Processes("gateway", ""))
-		c.Lab("kill", gateways...)
-		if _, err := c.Try("restore", file); !strings.Contains(fmt.Sprint(err), "Start the gateways") {
-			t.Fatalf("with no later backup in reach, the restore gives %v", err)
-		}
-		for _, g := range c.Processes("gateway", "")[:3] {
-			files, _ := filepath.Glob(filepath.Join(g.Dir, "backups", "*"))
-			for _, rotten := range files {
-				data, err := os.ReadFile(rotten)
-				c.Must(err)
-				data[30] ^= 4 // in the group's section
-				c.Must(os.WriteFile(rotten, data, 0o600))
-			}
-		}
-		c.Lab("start", gateways...)
-		time.Sleep(time.Second)
-		if r := fixture.RestoreMetadata(c, file); !strings.HasSuffix(r.Backup, gateways[3]) {
-			t.Errorf("it started from %s", r.Backup)
-		}
+		fixture.RestoreMetadata(c, file)
 		_ = fixture.SettledRead(t, c, c.Clients[0], load.Object{Key: "absent"})
 		err = fixture.SendAndClose(ctx, other, load.Request{Method: http.MethodHead})
 		if open := fixture.CountOpenUploads(t, c.Clients[0]); open > 0 || load.StatusOf(err) != http.StatusNotFound {
@@ -170,54 +138,22 @@ func TestABucketAndAnUploadThatEndedLongAfterTheBackupStayEnded(t *testing.T) {
 	})
 }
 
-// The scheduled backups lack the record, so only the older one can give the object its key back.
-func TestATrustedBackupBringsBackARecordThatWasLostSince(t *testing.T) {
+func TestARecordThatWasLostBeforeTheCatalogWasComesBack(t *testing.T) {
 	labtest.Simulate(t, fixture.FreesSoon+" --grace-period 1h", func(t *testing.T, c *labtest.Cluster) {
 		lost, file := fixture.PutEach(t, c, "lost/", 1)[0], filepath.Join(t.TempDir(), "backup")
 		c.Run("backup", file)
-		fixture.PutEach(t, c, "later/", len(c.Clients)) // or a gateway would miss its last write, and fence the group
-		awaitVerdictsFreed(t, c)
+		time.Sleep(time.Minute) // in which all garbage is freed
 		fixture.LoseRecords(t, c, "lost/", true)
 		time.Sleep(10 * time.Second)
-		fixture.EraseMembers(c, "catalog1")
-		if r := fixture.RestoreMetadata(c, file, "--trust-backup"); r.Backup != file || len(r.Warnings) != 1 {
-			t.Errorf("it started from %s, and warns of %q", r.Backup, r.Warnings)
-		}
+		fixture.EraseMembers(c, "catalog")
+		fixture.RestoreMetadata(c, file, "--lost-objects")
 		c.Must(fixture.SettledRead(t, c, c.Clients[0], lost))
 	})
 }
 
-func TestVerdictsWaitForTheBackupsOfTwoSites(t *testing.T) {
-	labtest.Simulate(t, fixture.FreesSoon, func(t *testing.T, c *labtest.Cluster) {
-		gateways := c.Processes("gateway", "")
-		fixture.LoseBackups(c, gateways[1:]...)
-		began := time.Now()
-		fixture.PutSmall(t, c, "scene", 1)
-		ended := time.Now()
-		count := func() (copies int) {
-			fixture.FreeAsHealers(t, c, func(id stripe.ID, _ topology.SiteID, _ code.Position) bool {
-				if fixture.VerdictBefore(id, ended) && !fixture.VerdictBefore(id, began) {
-					copies++
-				}
-				return false
-			})
-			return copies
-		}
-		before := count()
-		time.Sleep(time.Minute)
-		if after, s := count(), c.Status(); before == 0 || after < before || !fixture.Warns(s, report.NoRecentBackup) {
-			t.Fatalf("with one site's backups, %d of %d copies are left, and the problems are %+v", after, before, s.Problems)
-		}
-		c.Must(os.Remove(filepath.Join(gateways[1].Dir, "backups")))
-		awaitVerdictsFreed(t, c)
-	})
-}
-
-// No verdict tells of an S3 key or a quota, and the next scheduled backup is a day away.
-func TestNewSettingsAreBackedUpAtOnceAndWithNoSecretInTheClear(t *testing.T) {
+func TestNewSettingsAreRestoredAndNoBackupHasASecretInTheClear(t *testing.T) {
 	labtest.Simulate(t, fixture.FreesSoon+" --audit-every 24h", func(t *testing.T, c *labtest.Cluster) {
 		ctx, o := t.Context(), fixture.PutSmall(t, c, "scene", 1)[0]
-		c.Await("the first backup", func(s *report.Status) bool { return s.Backup != nil })
 		key := catalog.NewAccessKey("", map[string]catalog.Access{labtest.Bucket: catalog.ReadOnly})
 		for _, change := range []func(recovery.Cluster) error{
 			func(r recovery.Cluster) error { return r.Catalog.CreateAccessKey(ctx, key) },
@@ -228,17 +164,13 @@ func TestNewSettingsAreBackedUpAtOnceAndWithNoSecretInTheClear(t *testing.T) {
 			c.Must(fixture.WithSimulatedMetadata(t, c, change))
 			time.Sleep(15 * time.Second)
 		}
-		if text := inflate(c, c.Status().Backup.File); strings.Contains(text, key.Secret) || !strings.Contains(text, "Buckets") {
+		file := filepath.Join(t.TempDir(), "backup")
+		c.Run("backup", file)
+		if text := inflate(c, file); strings.Contains(text, key.Secret) || !strings.Contains(text, "Buckets") {
 			t.Errorf("the backup holds %q", text)
 		}
 		fixture.EraseMembers(c, "")
 
-		rootKey := pki.RootKeyFile(c.PKI())
-		c.Must(errors.Join(os.Rename(rootKey, rootKey+".old"), os.WriteFile(rootKey, []byte(`{"version": 1, "access_key": "A", "secret_key": "B"}`), 0o600)))
-		if _, err := c.Try("restore"); !strings.Contains(fmt.Sprint(err), backup.ErrOtherRootKey.Error()) {
-			t.Fatalf("with another root key, the restore gives %v", err)
-		}
-		c.Must(os.Rename(rootKey+".old", rootKey))
 		fixture.RestoreMetadata(c)
 		keyed := fixture.ClientOf(c, labtest.Bucket, load.Credentials{AccessKey: key.ID, SecretKey: key.Secret})
 		defer keyed.Close()

@@ -13,7 +13,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
@@ -63,19 +62,10 @@ func TestBucketsAndUploadsThatHoldNothingAreAsClientsWereTold(t *testing.T) {
 			}
 		},
 		"the groups go back": func(_ *testing.T, c *labtest.Cluster) func() {
-			revisions := []int64{c.Sim.Etcd("catalog1").Revision(), c.Sim.Etcd("catalog2").Revision()}
+			rollBack := c.CopyGroup("catalog1")
 			return func() {
 				time.Sleep(10 * time.Second)
-				rollBackCatalog(c, revisions...)
-				fixture.RestoreMetadata(c, "--no-backup")
-			}
-		},
-		"their first verdicts have been freed": func(t *testing.T, c *labtest.Cluster) func() {
-			return func() {
-				now := time.Now()
-				c.Await("none of them", func(*report.Status) bool { return !fixture.KeepsVerdictsBefore(t, c, now, 4) })
-				fixture.LoseBackups(c, c.Processes("gateway", "")...)
-				fixture.EraseMembers(c, "catalog")
+				rollBack()
 				fixture.RestoreMetadata(c, "--no-backup")
 			}
 		},
@@ -133,7 +123,7 @@ func TestBucketsAndUploadsThatHoldNothingAreAsClientsWereTold(t *testing.T) {
 // A key that may only add begins an upload in the lost time. Its last part has no bytes.
 func TestAnUploadGoesOnAfterARestoreAsItsClientLeftIt(t *testing.T) {
 	t.Parallel()
-	for _, when := range []string{"at once", "once the first verdicts are freed"} {
+	for _, when := range []string{"at once", "later"} {
 		t.Run(when, func(t *testing.T) {
 			labtest.Simulate(t, fixture.FreesSoon+" --abandon-after 20s", func(t *testing.T, c *labtest.Cluster) {
 				ctx, o, backup := t.Context(), load.Object{Key: "scene", Size: 5 << 20}, filepath.Join(t.TempDir(), "backup")
@@ -146,10 +136,10 @@ func TestAnUploadGoesOnAfterARestoreAsItsClientLeftIt(t *testing.T) {
 				u, err := adder.StartUpload(ctx, o)
 				c.Must(err)
 				c.Must(errors.Join(u.SendPart(ctx, o.Size), u.SendPart(ctx, 0)))
-				if now := time.Now(); when != "at once" {
-					c.Await("none of them", func(*report.Status) bool { return !fixture.KeepsVerdictsBefore(t, c, now, 4) })
+				if when != "at once" {
+					time.Sleep(time.Minute) // in which all garbage is freed
 				}
-				fixture.EraseMembers(c, "catalog1")
+				fixture.EraseMembers(c, "catalog")
 				fixture.RestoreMetadata(c, backup)
 				_ = fixture.SettledRead(t, c, adder, o)
 				c.Must(u.Complete(ctx))
@@ -234,7 +224,7 @@ func TestAnUploadWhoseCompletionWasCutShortGoesOnAfterARestore(t *testing.T) {
 					time.Sleep(30 * time.Second)
 				}
 
-				fixture.EraseMembers(c, "catalog1")
+				fixture.EraseMembers(c, "catalog")
 				fixture.RestoreMetadata(c, backup)
 				if err := fixture.SettledRead(t, c, adder, o); load.StatusOf(err) != http.StatusNotFound {
 					t.Fatalf("the deleted key gives %v", err)
@@ -257,7 +247,7 @@ func TestAnUploadWithChecksumsGoesOnAfterARestore(t *testing.T) {
 		for _, u := range uploads {
 			c.Must(u.send(ctx))
 		}
-		fixture.EraseMembers(c, "catalog1")
+		fixture.EraseMembers(c, "catalog")
 		fixture.RestoreMetadata(c, backup)
 		for _, u := range uploads {
 			_ = fixture.SettledRead(t, c, client, u.o)
@@ -309,7 +299,7 @@ func TestAWriteOnceBucketThatWasMadeInTheLostTimeIsNotOpened(t *testing.T) {
 			labtest.Simulate(t, flags, func(t *testing.T, c *labtest.Cluster) {
 				ctx, o, locked := t.Context(), load.Object{Key: "scene", Size: 1e3}, fixture.ClientOf(c, "locked", load.Credentials{})
 				defer locked.Close()
-				from, lose := "--no-backup", func() { fixture.EraseMembers(c, "catalog1") }
+				from, lose := "--no-backup", func() { fixture.EraseMembers(c, "catalog") }
 				switch how {
 				case "an earlier backup":
 					from = filepath.Join(t.TempDir(), "backup")

@@ -52,13 +52,13 @@ func TestAMergeStopsIfMostObjectsAreOnNoNode(t *testing.T) {
 				}
 				c.Lab("start", labtest.Names(nodes)...)
 				if erase {
-					fixture.EraseMembers(c, "catalog1")
+					fixture.EraseMembers(c, "catalog")
 				}
 				time.Sleep(5 * time.Second)
 				if out, err := c.Try("restore", backup, "--group", "catalog1"); err == nil {
 					var r recovery.Report
 					c.Must(json.Unmarshal(out, &r))
-					t.Errorf("the restore deleted the records of %d of %d objects, with doubts %q", r.Gone, len(c.Stored), r.Doubts)
+					t.Errorf("the restore deleted records, with doubts %q", r.Doubts)
 				}
 			})
 		})
@@ -113,10 +113,9 @@ func TestARestoreKeepsAnObjectOfWhichAPartWasSentTwice(t *testing.T) {
 				c.Must(client.Get(ctx, o))
 
 				rollBack()
-				c.AwaitFence("catalog1")
 				r := fixture.RestoreMetadata(c, backup)
 				if err := fixture.SettledRead(t, c, client, o); err != nil {
-					t.Errorf("the acknowledged object gives %v, after a restore with doubts %q, %d gone and %d open uploads", err, r.Doubts, r.Gone, r.Uploads)
+					t.Errorf("the acknowledged object gives %v, after a restore with doubts %q", err, r.Doubts)
 					time.Sleep(fixture.ChanceForHarm)
 					fixture.RestoreMetadata(c, "--no-backup", "--group", "catalog1")
 					t.Logf("a second restore, %v later, leaves it at: %v", fixture.ChanceForHarm, fixture.SettledRead(t, c, client, o))
@@ -220,7 +219,7 @@ func TestARestoreBringsBackSmallObjectsFromTheCopiesThatAreLeft(t *testing.T) {
 				c.Lab("start", lost...)
 				r := fixture.RestoreMetadata(c, backup)
 				if err := fixture.SettledRead(t, c, client, k.object); err != nil {
-					t.Errorf("the acknowledged object gives %v, after a restore with doubts %q, %d set aside and %d open uploads", err, r.Doubts, r.SetAside, r.Uploads)
+					t.Errorf("the acknowledged object gives %v, after a restore with doubts %q", err, r.Doubts)
 				}
 			})
 		})
@@ -298,7 +297,6 @@ func TestThreeSilentNodesAndAHalfFreedObjectStopNoRestore(t *testing.T) {
 		c.Lab("kill", c.Nodes("b")[:3]...)
 		rollBack()
 		c.Lab("start", late...)
-		c.AwaitFence("catalog1")
 		if _, err := c.Try("restore", backup); err != nil {
 			t.Fatalf("three nodes are down, of the ten that may be, and the archive stays closed: %v", err)
 		}
@@ -327,7 +325,6 @@ func TestAVolumesFirstWriteThatWasCutShortStopsNoRestore(t *testing.T) {
 		c.Lab("kill", slices.Concat(gateway, c.Nodes("c"), c.Nodes("d"))...)
 		rollBack()
 		c.Lab("start", slices.Concat(gateway, c.Nodes("c"))...)
-		c.AwaitFence("catalog1")
 		if _, err := c.Try("restore", "--no-backup"); err != nil {
 			t.Fatalf("one site is out, no data is lost, and the archive stays closed: %v", err)
 		}
@@ -358,7 +355,6 @@ func TestARestoreLeavesAFreedSmallObjectDeleted(t *testing.T) {
 				time.Sleep(time.Minute) // in which it is freed
 
 				fixture.EraseMembers(c, "catalog")
-				c.AwaitFence("catalog1")
 				c.Lab("start", holder)
 				time.Sleep(5 * time.Second)
 				r := fixture.RestoreMetadata(c, backup)
@@ -390,7 +386,6 @@ func TestAfterARestoreNoDeletedObjectIsCalledLost(t *testing.T) {
 		})
 		rollBack()
 		c.Lab("start", late...)
-		c.AwaitFence("catalog1")
 		c.Run("restore", backup)
 
 		for range 12 {
@@ -450,12 +445,13 @@ func TestASoundGroupKeepsTheRecordsOfLostObjects(t *testing.T) {
 		c.Lab("destroy", lost...)
 		c.Lab("start", lost...)
 		c.Must(fixture.WithSimulatedMetadata(t, c, func(cluster recovery.Cluster) error {
-			r, err := recovery.Restore(t.Context(), cluster, recovery.Options{Merge: []string{"catalog1"}, AcceptLoss: true, Progress: func(string, int, int) {}})
+			r, err := recovery.Restore(t.Context(), cluster, recovery.Options{Groups: []string{"catalog1"}, AcceptLoss: true, Progress: func(string, int, int) {}})
 			c.Must(err)
-			if r.Gone != 0 || r.Damaged != len(objects) {
-				t.Errorf("%+v", r)
+			for _, o := range objects {
+				if _, err := cluster.Catalog.Lookup(t.Context(), labtest.Bucket, o.Key); err != nil {
+					t.Errorf("after %+v, %s gives %v", r, o.Key, err)
+				}
 			}
-			_, err = cluster.Catalog.Lookup(t.Context(), labtest.Bucket, objects[0].Key)
 			return err
 		}))
 	})
@@ -624,7 +620,7 @@ func TestARestoreKeepsAWholeWriteOverAHalfWrittenCopy(t *testing.T) {
 					}
 					healer.Close()
 				}
-				fixture.EraseMembers(c, "catalog1")
+				fixture.EraseMembers(c, "catalog")
 				r := fixture.RestoreMetadata(c, backup)
 				c.Lab("start", labtest.Names(c.Processes("gateway", ""))...)
 				if err := fixture.SettledRead(t, c, client, o); err != nil {
@@ -779,7 +775,7 @@ func TestObjectsThatWereDeletedSinceTheBackupStopNoRestore(t *testing.T) {
 		c.Must(errors.Join(client.Put(ctx, replaced), c.Clients.DeleteAll(ctx, objects[2:], labtest.Batch).Err()))
 		c.Stored = []load.Object{replaced, objects[1]}
 		c.Await("they are freed", func(s *report.Status) bool { return s.StoredBytes < 2e6 })
-		fixture.EraseMembers(c, "catalog1")
+		fixture.EraseMembers(c, "catalog")
 		fixture.RestoreMetadata(c, backup)
 		if err := fixture.SettledRead(t, c, client, objects[2]); load.StatusOf(err) != http.StatusNotFound {
 			t.Errorf("a deleted object gives %v", err)
@@ -828,7 +824,7 @@ func TestATornWriteInAVolumeThatTheMapLacksIsLeftOut(t *testing.T) {
 	})
 }
 
-// Most of a volume's holders were replaced, and come back for the restore with what has since been freed, verdicts too.
+// Most of a volume's holders were replaced, and come back for the restore with what has since been freed.
 func TestFormerHoldersOfWhatWasFreedStopNoRestore(t *testing.T) {
 	labtest.Simulate(t, fixture.FreesSoon+" --grace-period 10s", func(t *testing.T, c *labtest.Cluster) {
 		ctx, client, deleted := t.Context(), c.Clients[0], load.Object{Key: "deleted", Size: 3000}
@@ -851,11 +847,10 @@ func TestFormerHoldersOfWhatWasFreedStopNoRestore(t *testing.T) {
 			former = append(former, site[:2]...)
 		}
 		c.Eventually("", func() error { return client.Delete(ctx, deleted.Key) })
-		now := time.Now()
-		c.Await("none of its verdicts", func(*report.Status) bool { return !fixture.KeepsVerdictsBefore(t, c, now, 4) })
+		time.Sleep(time.Minute) // in which all garbage is freed
 		fixture.PutSmall(t, c, "kept", 1)
 
-		fixture.EraseMembers(c, "catalog1")
+		fixture.EraseMembers(c, "catalog")
 		c.Lab("start", former...)
 		time.Sleep(5 * time.Second)
 		fixture.RestoreMetadata(c, backup)

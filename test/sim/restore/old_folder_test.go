@@ -18,7 +18,7 @@ import (
 func TestARestoreFromAnOldPKIFolderLosesNothing(t *testing.T) {
 	t.Parallel()
 	for name, lose := range map[string]func(*labtest.Cluster, *recovery.Options){
-		"a sound group": func(_ *labtest.Cluster, o *recovery.Options) { o.Backup, o.Merge = "", []string{"catalog1"} },
+		"a sound group": func(_ *labtest.Cluster, o *recovery.Options) { o.Backup, o.Groups = "", []string{"catalog1"} },
 		"erased groups": func(c *labtest.Cluster, _ *recovery.Options) { fixture.EraseMembers(c, "") },
 		"erased groups, and only the nodes know": func(c *labtest.Cluster, _ *recovery.Options) {
 			c.Lab("kill", fixture.GatewaysAndHealers(c)...)

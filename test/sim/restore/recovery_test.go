@@ -26,7 +26,7 @@ func TestABackupFromAClockThatIsAheadHidesNoLaterDelete(t *testing.T) {
 		}))
 		c.Lab("start", gateways...)
 		c.Eventually("", func() error { return client.Delete(ctx, deleted.Key) })
-		fixture.EraseMembers(c, "catalog1")
+		fixture.EraseMembers(c, "catalog")
 		fixture.RestoreMetadata(c, backup)
 		if err := fixture.SettledRead(t, c, client, deleted); load.StatusOf(err) != http.StatusNotFound {
 			t.Errorf("the deleted object gives %v", err)

@@ -105,7 +105,6 @@ func TestARestoreDoesNotReplaceAWriteOnceObjectByTheWriteThatLost(t *testing.T) 
 		time.Sleep(30 * time.Second) // far longer than reclaim_after
 
 		rollBack()
-		c.AwaitFence("catalog1")
 		c.Run("restore", "--no-backup")
 		c.Healed()
 		c.Eventually("reads work", func() error { return client.Get(ctx, load.Object{Key: "other", Size: 1e3}) })
@@ -147,7 +146,6 @@ func TestARestoreKeepsTheAcknowledgedWriteCurrent(t *testing.T) {
 				time.Sleep(10 * time.Second)
 
 				rollBack()
-				c.AwaitFence("catalog1")
 				c.Run("restore", "--no-backup")
 				c.Healed()
 				c.Eventually("reads work", func() error { return client.Get(ctx, other) })
@@ -197,7 +195,6 @@ func TestARestoreKeepsDeletedWhatWasDeletedInTheLostTime(t *testing.T) {
 			rollBack := c.CopyGroup("catalog1")
 			return func() {
 				rollBack()
-				c.AwaitFence("catalog1")
 				fixture.RestoreMetadata(c, "--no-backup")
 			}
 		},
@@ -205,8 +202,7 @@ func TestARestoreKeepsDeletedWhatWasDeletedInTheLostTime(t *testing.T) {
 			backup := filepath.Join(t.TempDir(), "backup")
 			c.Run("backup", backup)
 			return func() {
-				fixture.EraseMembers(c, "catalog1")
-				c.AwaitFence("catalog1")
+				fixture.EraseMembers(c, "catalog")
 				fixture.RestoreMetadata(c, backup)
 			}
 		},
@@ -334,7 +330,6 @@ func TestARestoreGivesBackWhatClientsWereTold(t *testing.T) {
 				time.Sleep(10 * time.Second)
 
 				lose()
-				c.AwaitFence("catalog1")
 				fixture.RestoreMetadata(c, backup)
 				c.Must(fixture.SettledRead(t, c, client, o))
 				if now := describe(); now != told {
@@ -389,14 +384,14 @@ func TestAVersionThatWasSetAsideDoesNotReturnInTheNextRestore(t *testing.T) {
 					c.Must(client.Put(ctx, o))
 				}
 				fixture.PutSmall(t, c, "kept", 5)
-				lose := func() { fixture.EraseMembers(c, "catalog1") }
+				lose := func() { fixture.EraseMembers(c, "catalog") }
 				switch from {
 				case "an old backup":
 					backup = filepath.Join(t.TempDir(), "backup")
 					c.Run("backup", backup)
 				case "an old copy":
 					rollBack := c.CopyGroup("catalog1")
-					lose = func() { rollBack(); c.AwaitFence("catalog1") }
+					lose = func() { rollBack() }
 				}
 				for _, o := range deleted {
 					c.Eventually("", func() error { return client.Delete(ctx, o.Key) })
@@ -441,7 +436,6 @@ func TestARestoreKeepsASlowPutThatWasAcknowledgedInTheLostTime(t *testing.T) {
 				c.Lab("kill", members...)
 				c.Sim.Etcd("catalog1").RollBack(revision)
 				c.Lab("start", members...)
-				c.AwaitFence("catalog1")
 				fixture.RestoreMetadata(c, "--no-backup")
 				if err := fixture.SettledRead(t, c, client, o); err != nil {
 					t.Errorf("the acknowledged object gives %v", err)
@@ -472,7 +466,7 @@ func TestARestoreKeepsThePartThatWasAcknowledgedLast(t *testing.T) {
 		send("a", first)
 		manifest := fmt.Sprintf("<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>%s</ETag></Part></CompleteMultipartUpload>", send("b", second))
 
-		fixture.EraseMembers(c, "catalog1")
+		fixture.EraseMembers(c, "catalog")
 		fixture.RestoreMetadata(c, "--no-backup")
 		c.Eventually("", func() error { return c.Clients[0].Put(ctx, load.Object{Key: "other", Size: 1}) })
 		c.Must(fixture.SendAndClose(ctx, c.Clients[0], load.Request{
@@ -531,7 +525,7 @@ func TestARestoreDoesNotReopenAnUploadThatWasCompleted(t *testing.T) {
 				time.Sleep(20 * time.Second)
 				c.Await("it is freed", func(s *report.Status) bool { return s.StoredBytes == 0 })
 				if loss == "erased" {
-					fixture.EraseMembers(c, "catalog1")
+					fixture.EraseMembers(c, "catalog")
 				} else {
 					rollBackCatalog(c, revision)
 				}
@@ -559,7 +553,7 @@ func TestARestoreTakesTheLaterBucketOfANameFromTheBackup(t *testing.T) {
 		rollBackCatalog(c, revision)
 		fixture.RestoreMetadata(c, backup)
 		c.Eventually("a write after the restore", func() error { return client.Put(ctx, after) })
-		fixture.EraseMembers(c, "catalog1")
+		fixture.EraseMembers(c, "catalog")
 		fixture.RestoreMetadata(c, backup)
 		c.Must(errors.Join(fixture.SettledRead(t, c, client, before), fixture.SettledRead(t, c, client, after)))
 	})
@@ -578,7 +572,7 @@ func TestADeletedBucketsUploadStaysOutOfTheNextThroughTwoRestores(t *testing.T) 
 		c.Must(errors.Join(err, u.SendPart(ctx, 0)))
 		c.Must(errors.Join(fixture.SendAndClose(ctx, client, load.Request{Method: http.MethodDelete}), client.CreateBucket(ctx), client.Put(ctx, o)))
 		for round := range 2 {
-			fixture.EraseMembers(c, "catalog1")
+			fixture.EraseMembers(c, "catalog")
 			fixture.RestoreMetadata(c, backup)
 			c.Must(fixture.SettledRead(t, c, client, o))
 			if n := fixture.CountOpenUploads(t, client); n > 0 {

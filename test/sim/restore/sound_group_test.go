@@ -46,8 +46,7 @@ func TestAMergeKeepsTheWinnerOfAConditionalRace(t *testing.T) {
 		}
 	}
 
-	// Nothing fails here: it is the restore's own pause that gives the loser its 503.
-	t.Run("the loser hears 503", func(t *testing.T) {
+	t.Run("the loser ends meanwhile", func(t *testing.T) {
 		labtest.Simulate(t, fixture.SmallAndSlowToFree, func(t *testing.T, c *labtest.Cluster) {
 			c.Lab("pause", c.Nodes("b")[0]) // so that the restore takes some seconds between closing the group and listing
 			time.Sleep(10 * time.Second)
@@ -61,17 +60,8 @@ func TestAMergeKeepsTheWinnerOfAConditionalRace(t *testing.T) {
 				_, err := c.Try("restore", "--no-backup", "--group", "catalog1")
 				restored <- err
 			}()
-			c.Must(fixture.WithSimulatedMetadata(t, c, func(cluster recovery.Cluster) error {
-				c.Eventually("the group is closed", func() error {
-					h, err := cluster.Catalog.Fences()[0].Read(t.Context(), nil)
-					if err == nil && !h.Paused {
-						err = errors.New("it is open")
-					}
-					return err
-				})
-				return nil
-			}))
-			if err := finishLoser(); load.StatusOf(err) != http.StatusServiceUnavailable {
+			time.Sleep(time.Second)
+			if err := finishLoser(); load.StatusOf(err) != http.StatusPreconditionFailed {
 				t.Fatalf("the loser got %v", err)
 			}
 			c.Must(<-restored)
@@ -294,7 +284,6 @@ func TestARestoreKeepsAKeyDeletedThatItsGroupKnowsAsDeleted(t *testing.T) {
 			rollBack := c.CopyGroup("catalog1")
 			fixture.PutSmall(t, c, "lost", 5)
 			rollBack()
-			c.AwaitFence("catalog1")
 			fixture.RestoreMetadata(c, "--no-backup")
 		},
 	} {
@@ -341,9 +330,9 @@ func restoreAfterANewBucket(t *testing.T, erase bool) {
 				c.Run("backup", backup) // so that half come from there, and half from their fragments
 			}
 		}
-		lose := func() { fixture.EraseMembers(c, "catalog2") }
+		lose := func() { fixture.EraseMembers(c, "catalog") }
 		if !erase {
-			lose = c.CopyGroup("catalog2")
+			lose = c.CopyGroup("catalog1")
 			time.Sleep(10 * time.Second)
 		}
 		c.Eventually("emptied", func() error { return c.Clients.DeleteAll(ctx, secrets, labtest.Batch).Err() })
@@ -353,7 +342,6 @@ func restoreAfterANewBucket(t *testing.T, erase bool) {
 
 		fixture.PutSmall(t, c, "published", 16)
 		lose()
-		c.AwaitFence("catalog2")
 		fixture.RestoreMetadata(c, backup)
 		stranger := &http.Client{Transport: &http.Transport{DialContext: c.Sim.DialS3(c.Sites[0])}}
 		defer stranger.CloseIdleConnections()
@@ -374,7 +362,7 @@ func restoreAfterANewBucket(t *testing.T, erase bool) {
 	})
 }
 
-// An object of over 256 parts keeps its extents in part records, which a healer's certificate may delete. In a
+// An object of over 256 parts keeps its extents in part records, which a gateway's certificate may delete. In a
 // write-once bucket, a merge is to record every object's stripes again.
 func TestAMergeMendsALargeObjectWhosePartRecordsWereDeleted(t *testing.T) {
 	labtest.Simulate(t, fixture.SmallAndSlowToFree+" --squeeze --link 0", func(t *testing.T, c *labtest.Cluster) {
@@ -392,19 +380,19 @@ func TestAMergeMendsALargeObjectWhosePartRecordsWereDeleted(t *testing.T) {
 		}
 		c.Must(readSome())
 
-		etcd := fixture.DialAs(c, "a-healer1", 1)
+		etcd := fixture.DialAs(c, "a-gateway1", 1)
 		defer etcd.Close()
 		_, err = etcd.Delete(ctx, "p", clientv3.WithPrefix())
 		c.Must(err)
 		r := fixture.RestoreMetadata(c, "--no-backup", "--group", "catalog1")
 		_ = fixture.SettledRead(t, c, client, load.Object{Key: "absent"})
 		if err := readSome(); err != nil {
-			t.Errorf("the object gives %v, after a restore that counted %d as kept, %d set aside and doubts %q", err, r.Kept, r.SetAside, r.Doubts)
+			t.Errorf("the object gives %v, after a restore that counted %d as mended, %d set aside and doubts %q", err, r.Mended, r.SetAside, r.Doubts)
 		}
 	})
 }
 
-// A catalog group loses one key, its stamp, which a healer's certificate may delete. It still has every record, and
+// A catalog group loses one key, its stamp, which a gateway's certificate may delete. It still has every record, and
 // the only ones of the S3 keys. A restore must not erase them.
 func TestARestoreKeepsTheRecordsOfAGroupThatLacksOnlyItsStamp(t *testing.T) {
 	labtest.Simulate(t, fixture.SmallAndSlowToFree, func(t *testing.T, c *labtest.Cluster) {
@@ -415,7 +403,7 @@ func TestARestoreKeepsTheRecordsOfAGroupThatLacksOnlyItsStamp(t *testing.T) {
 		c.Must(client.Put(ctx, deleted))
 		c.Must(client.Delete(ctx, deleted.Key))
 
-		etcd := fixture.DialAs(c, c.Processes("healer", "a")[0].Name, 1)
+		etcd := fixture.DialAs(c, "a-gateway1", 1)
 		defer etcd.Close()
 		gone, err := etcd.Delete(ctx, "g")
 		if c.Must(err); gone.Deleted != 1 {
@@ -473,7 +461,7 @@ func TestAMergeSetsNothingAsideThatIsBeingErased(t *testing.T) {
 			if len(calls) == 0 {
 				t.Fatal("the refused write is on no node")
 			}
-			_, err := recovery.Restore(ctx, cluster, recovery.Options{Merge: []string{"catalog1"}, Progress: func(step string, _, _ int) {
+			_, err := recovery.Restore(ctx, cluster, recovery.Options{Groups: []string{"catalog1"}, Progress: func(step string, _, _ int) {
 				for ; step == "filling the catalog" && len(calls) > 0; calls = calls[1:] {
 					calls[0]()
 				}

@@ -1,24 +1,18 @@
 package security_test
 
 import (
-	"errors"
-	"fmt"
-	"net/http"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/code"
-	"github.com/regrow-archive/regrow/internal/base/versioned"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
-	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
@@ -145,22 +139,22 @@ func TestASwapForgedDuringAPutLosesNothingAcknowledged(t *testing.T) {
 	})
 }
 
-// In an archive of large objects, the volumes of copies hold nothing but verdicts.
-func TestAForgedSwapErasesNoVerdicts(t *testing.T) {
+// In an archive of large objects, the volumes of copies hold nothing but the ledgers' log.
+func TestAForgedSwapErasesNoSegments(t *testing.T) {
 	labtest.Simulate(t, fixture.TinySites+" --rtt 0", func(t *testing.T, c *labtest.Cluster) {
 		for i := range 5 {
 			c.Must(c.Clients[0].Put(t.Context(), load.Object{Key: "large", Seed: uint64(i), Size: 1e6}))
 		}
 		time.Sleep(3 * time.Second)
-		before := labtest.Site(c.Status(), "b").Verdicts.Stripes
+		before := labtest.Site(c.Status(), "b").Log.Stripes
 		for _, v := range c.Map().Volumes {
 			if v.Shape.Whole() {
 				fixture.ForgeRotation(t, c, v)
 			}
 		}
 		time.Sleep(20 * time.Second)
-		if s := c.Status(); labtest.Site(s, "b").Verdicts.Stripes < before {
-			t.Errorf("site b has %d of %d stripes of verdicts left, and the problems are %v", labtest.Site(s, "b").Verdicts.Stripes, before, s.Problems)
+		if s := c.Status(); labtest.Site(s, "b").Log.Stripes < before {
+			t.Errorf("site b has %d of %d stripes of the log left, and the problems are %v", labtest.Site(s, "b").Log.Stripes, before, s.Problems)
 		}
 	})
 }
@@ -198,85 +192,5 @@ func TestAForgedVolumeGathersNoSiteOnOneDisk(t *testing.T) {
 			}
 		}
 		c.Verify(c.Clients)
-	})
-}
-
-// A site's records say when its quarantine ends and which verdicts it may free. A group's era orders all verdicts, and its
-// nonces tell a restore that a key was revoked. This needs the embedded etcd, since the simulated one checks no roles.
-func TestATokenWithAForgedDateUndoesNoDeleteInARestore(t *testing.T) {
-	labtest.Simulate(t, fixture.SmallAndSlowToFree+" --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
-		ctx, client, deleted := t.Context(), c.Clients[0], load.Object{Key: "deleted", Size: 3000}
-		c.Must(client.Put(ctx, deleted))
-		thief := fixture.DialAs(c, "a-healer1", 1)
-		defer thief.Close()
-		history := catalog.FenceOf(thief)
-		c.Eventually("", func() error {
-			h, err := history.Read(ctx, nil)
-			c.Must(err)
-			forged := h.Head
-			forged.Seq, forged.Millis = forged.Seq+1, time.Now().AddDate(1, 0, 0).UnixMilli()
-			log, value := strings.TrimSuffix(history.VouchPrefix(), "a/v/"), string(versioned.Format{Version: 1}.Encode(forged))
-			key := fmt.Sprintf("%st/%016x%016x", log, forged.Era, forged.Seq)
-			done, err := thief.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision(key), "=", 0)).
-				Then(clientv3.OpPut(key, value), clientv3.OpPut(log+"a/head", value)).Commit()
-			if err == nil && !done.Succeeded {
-				err = errors.New("another has made that token")
-			}
-			return err
-		})
-		time.Sleep(20 * time.Second)
-		rollBack := c.CopyGroup("catalog1")
-		c.Eventually("", func() error { return client.Delete(ctx, deleted.Key) })
-		time.Sleep(20 * time.Second)
-		rollBack()
-		c.AwaitFence("catalog1")
-		fixture.RestoreMetadata(c, "--no-backup")
-		if err := fixture.SettledRead(t, c, client, deleted); load.StatusOf(err) != http.StatusNotFound {
-			t.Errorf("the deleted object gives %v", err)
-		}
-	})
-}
-
-// A key is deleted, and is written again while a thief keeps verdicts off. Once the group has forgotten the delete's receipt,
-// the thief fences it and dates all its tokens long ago.
-func TestBackdatedTokensHaveNoRestoreRepeatAnOldDelete(t *testing.T) {
-	labtest.Simulate(t, fixture.SmallAndSlowToFree+" --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
-		ctx, client, o := t.Context(), c.Clients[0], load.Object{Key: "again", Size: 3000}
-		c.Must(errors.Join(client.Put(ctx, o), client.Delete(ctx, o.Key)))
-		inMap, thief := fixture.DialAs(c, "d-healer1", 0), fixture.DialAs(c, "d-healer1", 1)
-		defer inMap.Close()
-		defer thief.Close()
-		c.Lab("kill", labtest.Names(c.Processes("healer", "d"))...)
-		c.Must(clustermap.SiteRecords(inMap, 3).Set(ctx, map[string]any{"progress": struct{ Served time.Duration }{time.Hour}}))
-		time.Sleep(10 * time.Second)
-		o.Seed++
-		c.Must(client.Put(ctx, o))
-
-		c.Must(c.Sim.Skew(8*time.Hour, c.Sites...))
-		c.Lab("restart", labtest.Names(c.Processes("gateway", ""))...) // which then prune at once
-		time.Sleep(30 * time.Second)
-		history := catalog.FenceOf(thief)
-		h, err := history.Read(ctx, nil)
-		c.Must(err)
-		c.Must(history.Fence(ctx, h.Head.Era, "a theft"))
-		h, err = history.Read(ctx, nil)
-		c.Must(err)
-		log := strings.TrimSuffix(history.VouchPrefix(), "a/v/")
-		for _, token := range h.Tokens {
-			keys := []string{fmt.Sprintf("%st/%016x%016x", log, token.Era, token.Seq)}
-			if token == h.Head {
-				keys = append(keys, log+"a/head")
-			}
-			token.Millis = 1
-			for _, key := range keys {
-				_, err := thief.Do(ctx, clientv3.OpPut(key, string(versioned.Format{Version: 1}.Encode(token))))
-				c.Must(err)
-			}
-		}
-		c.AwaitFence("catalog1")
-		fixture.RestoreMetadata(c, "--no-backup")
-		if err := fixture.SettledRead(t, c, client, o); err != nil {
-			t.Errorf("the object that was written since the delete gives %v", err)
-		}
 	})
 }

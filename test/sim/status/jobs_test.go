@@ -2,7 +2,6 @@ package status_test
 
 import (
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -18,26 +17,25 @@ func TestABackgroundJobIsPausedEverywhereAndOutlivesItsGateway(t *testing.T) {
 		operator, err := c.Admin()
 		c.Must(err)
 		defer operator.Close()
-		if err := operator.PauseJob(t.Context(), "backups", true); !strings.Contains(fmt.Sprint(err), "backup, certificates") {
+		if err := operator.PauseJob(t.Context(), "checks", true); !strings.Contains(fmt.Sprint(err), "certificates, check") {
 			t.Errorf("a wrong name gives %v", err)
 		}
-		backupsOf := func(gateway int) []string {
-			files, _ := filepath.Glob(filepath.Join(c.Processes("gateway", "a")[gateway].Dir, "backups", "regrow-*"))
-			return files
-		}
-		time.Sleep(5 * time.Second)
-		c.Must(operator.PauseJob(t.Context(), "backup", true))
+		c.Must(operator.PauseJob(t.Context(), "check", true))
 		time.Sleep(20 * time.Second)
-		if s := c.Status(); s.Backup.AgeSeconds < 18 || !fixture.Warns(s, report.JobPaused) || len(backupsOf(0)) == 0 || len(backupsOf(1)) > 0 {
-			t.Fatalf("the latest is %+v, the problems are %+v, and the second gateway has %v", s.Backup, s.Problems, backupsOf(1))
+		paused := c.Status().ShardsOf("check")
+		fixture.PutSmall(t, c, "scene", 1)
+		time.Sleep(2 * time.Minute)
+		same := func(a, b report.Shard) bool { return a.Finished == b.Finished }
+		if s := c.Status(); !slices.EqualFunc(s.ShardsOf("check"), paused, same) || !fixture.Warns(s, report.JobPaused) {
+			t.Fatalf("the job was %+v and is %+v, and the problems are %+v", paused, s.ShardsOf("check"), s.Problems)
 		}
 
 		c.Lab("kill", "a-gateway1")
-		c.Must(operator.PauseJob(t.Context(), "backup", false))
-		time.Sleep(10 * time.Second)
-		if s := c.Status(); s.ShardsOf("backup")[0].Owner != "a-gateway2" || fixture.Warns(s, report.JobPaused) || len(backupsOf(1)) == 0 {
-			t.Errorf("the jobs are %+v, and the second gateway has %v", s.Jobs, backupsOf(1))
-		}
+		c.Must(operator.PauseJob(t.Context(), "check", false))
+		c.Await("the second gateway goes on", func(s *report.Status) bool {
+			now := s.ShardsOf("check")
+			return len(now) > 0 && now[0].Owner == "a-gateway2" && now[0].Finished > paused[0].Finished && !fixture.Warns(s, report.JobPaused)
+		})
 	})
 }
 

@@ -69,7 +69,7 @@ func TestShorterWordsAreRestoredFromTheirFragments(t *testing.T) {
 		erased := append(c.Nodes("a")[:3], c.Nodes("b")[:3]...)
 		c.Lab("destroy", erased...)
 		c.Lab("start", erased...)
-		fixture.RestoreMetadata(c, "--no-backup", "--trust-backup")
+		fixture.RestoreMetadata(c, "--no-backup")
 		c.Lab("start", fixture.GatewaysAndHealers(c)...)
 		c.Healed()
 		c.VerifyAtTolerance("a")

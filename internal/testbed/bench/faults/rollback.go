@@ -91,12 +91,12 @@ func fenced(s *report.Status) (groups []string) {
 	return groups
 }
 
-// restore tries again while nodes are starting, as an operator would. It also merges into the groups that are named.
+// restore tries again while nodes are starting, as an operator would. It also seeks lost objects in the groups that are named.
 func (r *run) restore(ctx context.Context, merge []string) error {
 	r.step("restoring")
 	for began := time.Now(); ; pace.Sleep(ctx, pollEvery) {
 		err := r.admin.WithMetadata(ctx, func(c recovery.Cluster) error {
-			restored, err := recovery.Restore(ctx, c, recovery.Options{Merge: merge, Progress: func(string, int, int) {}})
+			restored, err := recovery.Restore(ctx, c, recovery.Options{Groups: merge, Progress: func(string, int, int) {}})
 			r.history.note("restore: %+v, error %v", restored, err)
 			return err
 		})
