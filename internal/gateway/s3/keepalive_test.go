@@ -150,15 +150,17 @@ func TestAClientThatMayLookOnlyAtTheStatusWaitsForIt(t *testing.T) {
 
 // Older SDKs would read an Error document as a batch in which no key has failed.
 func TestABatchThatFailsAsAWholeAfterItsAnswerHasBegunBreaksTheConnection(t *testing.T) {
-	f, nodes, _ := startSlow(t)
-	nodes.slow.Store(false)
+	f := start(t, func(o *Options) { _, o.Catalog = newSlowNodes(t) })
 	f.answers(root, 200, "PUT -new")
-	nodes.slow.Store(true)
-	// This takes most places in catalog.InBulk, so some of the next batch's keys have to wait.
-	defer f.awaitSpaces(f.Options().HTTPClient.Do(f.request("POST", "?delete", batchOf(1000), fromSDK...))).Body.Close()
+	// This takes all places in catalog.InBulk, so the batch's keys have to wait.
+	const places = 1024
+	var taken atomic.Int64
+	free := make(chan struct{})
+	go f.options.Catalog.InBulk(places, func(int) { taken.Add(1); <-free })
+	f.eventually("all are taken", func() bool { return taken.Load() == places })
 	answer := f.awaitSpaces(f.Options().HTTPClient.Do(f.request("POST", "-new?delete", batchOf(longBatch), fromSDK...)))
-	f.must(catalog.New([]*clientv3.Client{ledgertest.Serve(t, nodes.Ledger)}).DeleteBucket(t.Context(), bucket+"-new"))
-	nodes.end(nil)
+	f.answers(root, 204, "DELETE -new")
+	close(free)
 	if body, err := io.ReadAll(answer.Body); !errors.Is(err, io.ErrUnexpectedEOF) || bytes.Contains(body, []byte("<Error")) {
 		t.Errorf("got %q, %v", body, err)
 	}

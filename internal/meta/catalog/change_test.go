@@ -166,8 +166,12 @@ func TestWhatFreesNothingWritesNothingToACrowdedGroup(t *testing.T) {
 	w.must(setRules(crowded, ""))
 	w.must(crowded.Configure(ctx, bucket, func(s *Settings) { s.Quota = 1 }))
 
-	before := revision()
+	receipts := w.count(markSpace) + w.count(logSpace)
 	w.must(crowded.Delete(ctx, bucket, "absent", Condition{}))
+	if w.count(markSpace)+w.count(logSpace) != receipts {
+		t.Error("a delete has left more than the date in its cell, of which there is a fixed number")
+	}
+	before := revision()
 	w.want(crowded.Delete(ctx, "none", "absent", Condition{}), ErrNoSuchBucket)
 	w.must(setRules(crowded, ""))
 	w.want(setRules(crowded, "new"), ErrFull)
