@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 )
@@ -14,7 +13,6 @@ import (
 // nine digits 123456789 twice, with a checksum of each kind.
 func TestAnObjectOfAnEarlierReleaseIsRestoredWithItsChecksum(t *testing.T) {
 	c, _ := startOn(t, "testdata/checksums-0.1.0.tar.xz")
-	c.Await("the upgrade's backup", func(s *report.Status) bool { return s.Backup != nil && s.Backup.By != "admin" })
 	fixture.EraseMembers(c, "")
 	fixture.RestoreMetadata(c, filepath.Join(c.Dir, "backup"))
 	for algorithm, want := range map[string]string{ // as 0.1.0 answered

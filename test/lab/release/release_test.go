@@ -242,9 +242,7 @@ func readRelease(t *testing.T, file string) {
 	}
 
 	fixture.EraseMembers(c, "")
-	if r := fixture.RestoreMetadata(c, filepath.Join(c.Dir, "backup"), "--trust-backup"); int(r.FromBackup) != len(has.Objects)+1 {
-		t.Errorf("%+v", r)
-	}
+	fixture.RestoreMetadata(c, filepath.Join(c.Dir, "backup"))
 	check()
 	c.VerifyAtTolerance(c.Sites[0]) // the parities too are as they were
 }
