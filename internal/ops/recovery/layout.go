@@ -92,25 +92,6 @@ func positionsIn(sites []topology.SiteID, width int, holdings []census.Holding) 
 	return have.Len()
 }
 
-// settled gives the positions that are where the record has them, and that it does not show as being rebuilt or incomplete.
-func settled(v, was *volume.Volume) (s code.Set) {
-	if was == nil {
-		return s
-	}
-	for p, n := range v.Nodes {
-		rebuilds := func(in volume.Intent) bool {
-			return slices.Contains(in.Moves, volume.Move{Position: code.Position(p), To: n})
-		}
-		if n == was.Nodes[p] && !slices.ContainsFunc(was.Intents, rebuilds) {
-			s = s.With(code.Position(p))
-		}
-	}
-	for _, g := range was.Gaps {
-		s = s.Minus(g.Positions)
-	}
-	return s.Minus(was.Guessed)
-}
-
 // sitesOf finds the real site behind each of the code's. One that holds nothing gets the spare site in which its
 // slots are likeliest to turn up. Any other would have to rebuild them over the links.
 func sitesOf(c *topology.Cluster, nodes census.Census, coder *code.Code, holdings []census.Holding, all shares) ([]topology.SiteID, error) {

@@ -228,7 +228,7 @@ func migrateBackup(t *testing.T, file string) {
 }
 
 func readRelease(t *testing.T, file string) {
-	c, has, check := openRelease(t, file)
+	c, _, check := openRelease(t, file)
 	check()
 	// Repair would hide a disk that could not be read. But the healers compare the disks while the deleted object and old verdicts are
 	// being freed and the probes written, and may rightly rebuild one of those. No coded object that is stored has fragments as small.

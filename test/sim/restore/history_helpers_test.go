@@ -302,19 +302,6 @@ func (s *story) race(r *rand.Rand) {
 	}
 }
 
-// scribble puts and deletes, and reads nothing.
-func (s *story) scribble(r *rand.Rand) {
-	s.blind = true
-	defer func() { s.blind = false }()
-	for range 12 {
-		if via, key := oneOf(r, s.clients[plainBucket]...), fmt.Sprint("key", r.IntN(6)); r.IntN(3) == 0 {
-			s.delete(via, plainBucket, key)
-		} else {
-			s.put(r, via, plainBucket, key)
-		}
-	}
-}
-
 // churn empties a bucket, deletes it and makes it again.
 func (s *story) churn(r *rand.Rand) {
 	via := oneOf(r, s.clients[churnedBucket]...)
