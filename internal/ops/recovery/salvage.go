@@ -91,7 +91,9 @@ func (s *salvage) count(n *int) {
 	*n++
 }
 
-func (s *salvage) wasWriteOnce(bucket string) bool { return s.writeOnce.HasAny(stripe.HashBucket(bucket)) }
+func (s *salvage) wasWriteOnce(bucket string) bool {
+	return s.writeOnce.HasAny(stripe.HashBucket(bucket))
+}
 
 // read gives the writes in some blobs that may be wanted.
 func (s *salvage) read(ctx context.Context, blobs map[stripe.Blob][]source) (map[catalog.Name][]*write, error) {

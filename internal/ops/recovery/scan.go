@@ -26,15 +26,12 @@ import (
 	"github.com/regrow-archive/regrow/internal/stripeio/gather"
 )
 
-
 const (
 	readsAtOnce = 256
 	readMemory  = 2 << 30 // for the stripes that are being decoded, and coded again
 	vouchLimit  = 30 * time.Second
 	stalledFor  = 20 * vouchLimit // a node that took longer is not asked
 )
-
-
 
 // run is one labelled piece of a stripe.
 type run struct {
@@ -59,8 +56,8 @@ type write struct {
 	md5      [md5.Size]byte
 	checksum catalog.Checksum // if its label names an algorithm
 	trace    []byte           // its bytes, if it is a catalog.Trace
-	from []source // of each extent
-	released bool // the catalog's log names one of them
+	from     []source         // of each extent
+	released bool             // the catalog's log names one of them
 }
 
 func (w *write) some(test func(source) bool) bool { return slices.ContainsFunc(w.from, test) }
