@@ -583,12 +583,15 @@ func TestASlowPutOutlastsTheRepairOfItsStripes(t *testing.T) {
 		c.Stored = []load.Object{{Key: "slow", Size: 17 << 20}}
 		finish := fixture.PutSlowly(t, c.Clients[0], c.Stored[0])
 		c.Await("its first stripe is stored", fixture.Has(1))
+		stored := c.Status().StoredBytes
 		for _, site := range c.Sites {
 			fullest := slices.MaxFunc(labtest.Site(c.Status(), site).Nodes, func(a, b report.Node) int { return int(a.Used - b.Used) })
 			c.Lab("destroy", fullest.Name)
 			c.Lab("start", fullest.Name)
 		}
-		c.Await("it is rebuilt in every site", func(s *report.Status) bool { return s.Healthy && s.Repair.RebuiltFragments == 4 })
+		c.Await("it is rebuilt in every site", func(s *report.Status) bool {
+			return s.Healthy && s.StoredBytes == stored && s.Repair.RebuiltFragments >= 4 && s.Repair.RebuiltBytes > 4<<20
+		})
 		time.Sleep(10 * time.Second) // for audits of a write that is older than abandon_after
 		c.Must(finish())
 		c.Verify(c.Clients)
@@ -625,7 +628,7 @@ func TestForgedFragmentsStopNoRestore(t *testing.T) {
 		}
 		end()
 		fixture.EraseMembers(c, "")
-		if r := fixture.RestoreMetadata(c, "--no-backup"); r.FromFragments != len(c.Stored) || r.Malformed == 0 {
+		if r := fixture.RestoreMetadata(c, "--lost-objects"); r.Malformed == 0 {
 			t.Errorf("restored %+v", r)
 		}
 		c.Healed()

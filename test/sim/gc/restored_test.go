@@ -154,8 +154,10 @@ func TestARestoreLeavesDeletedWhatOneSiteHasNotFreed(t *testing.T) {
 		time.Sleep(time.Minute)
 		c.Lab("kill", c.Nodes("b")...)
 		fixture.EraseMembers(c, "catalog")
-		fixture.RestoreMetadata(c, "--lost-objects")
+		fixture.RestoreMetadata(c)
 		c.Lab("start", c.Nodes("b")...)
+		fixture.AwaitWrites(t, c)
+		fixture.RestoreMetadata(c, "--lost-objects")
 		if err := fixture.SettledRead(t, c, client, o); load.StatusOf(err) != http.StatusNotFound {
 			t.Errorf("the deleted object gives %v", err)
 		}

@@ -57,7 +57,7 @@ func TestSmallObjectsOutliveAllButOneCopy(t *testing.T) {
 	})
 }
 
-func TestCopiesThatMissedADeleteAreSetAsideByARestore(t *testing.T) {
+func TestCopiesThatMissedADeleteAreNoLostObject(t *testing.T) {
 	labtest.Simulate(t, "--dead-after 1000h --audit-every 1000h", func(t *testing.T, c *labtest.Cluster) {
 		objects := c.Fill(1e5, fixture.SmallObjects)
 		deleted, copies := objects[0], copiesOf(t, c, objects[0])
@@ -67,7 +67,7 @@ func TestCopiesThatMissedADeleteAreSetAsideByARestore(t *testing.T) {
 		time.Sleep(time.Minute)
 		fixture.EraseMembers(c, "catalog")
 		c.Lab("start", away...)
-		if r := fixture.RestoreMetadata(c, "--no-backup"); r.SetAside != 1 {
+		if r := fixture.RestoreMetadata(c, "--lost-objects"); r.SetAside != 0 {
 			t.Errorf("%d objects were set aside", r.SetAside)
 		}
 		c.Eventually("the others are back", func() error { return c.Clients.GetAll(t.Context(), objects[1:], labtest.Batch).Err() })

@@ -35,7 +35,7 @@ func TestAPutThatOutlastsAMergeIsAcknowledgedOnlyWithAllItsFragments(t *testing.
 }
 
 // putAcrossAMerge makes a PUT whose first attempt reaches all sites but d, which then dies. The healers are stopped, so it has no
-// volume of three sites for its next attempt until a merge into the catalog has ended.
+// volume of three sites for its next attempt until lost objects are being sought.
 func putAcrossAMerge(t *testing.T, c *labtest.Cluster, o load.Object) error {
 	healers := labtest.Names(slices.Concat(c.Processes("healer", "a"), c.Processes("healer", "b"), c.Processes("healer", "c")))
 	finish, answer := fixture.BeginHeldPut(t.Context(), c.At("b")[0], o, nil), make(chan error, 1)
@@ -46,8 +46,8 @@ func putAcrossAMerge(t *testing.T, c *labtest.Cluster, o load.Object) error {
 	c.Lab("pause", labtest.Names(c.Processes("gateway", "d"))...)
 	time.Sleep(2200 * time.Millisecond) // until the writer knows that d is out
 	c.Lab("destroy", "d")
-	c.Run("restore", "--no-backup", "--group", "catalog1")
 	c.Lab("start", healers...)
+	c.Eventually("a volume takes the log", func() error { _, err := c.Try("restore", "--lost-objects"); return err })
 	return <-answer
 }
 

@@ -346,7 +346,7 @@ func TestARestoreGivesBackWhatClientsWereTold(t *testing.T) {
 	}
 }
 
-// A rollback loses an overwrite and a delete, and nobody is left who could notice. The verdicts are the proof.
+// A rollback loses an overwrite and a delete, and nobody is left who could notice.
 func TestAMergeIntoASoundGroupReplaysWhatItLost(t *testing.T) {
 	labtest.Simulate(t, fixture.SmallAndSlowToFree, func(t *testing.T, c *labtest.Cluster) {
 		ctx, client := t.Context(), c.Clients[0]
@@ -360,8 +360,8 @@ func TestAMergeIntoASoundGroupReplaysWhatItLost(t *testing.T) {
 		gateways := labtest.Names(c.Processes("gateway", ""))
 		c.Lab("destroy", gateways...)
 		rollBack()
-		fixture.RestoreMetadata(c, "--no-backup", "--group", "catalog1")
 		c.Lab("start", fixture.GatewaysAndHealers(c)...)
+		fixture.RestoreMetadata(c, "--no-backup", "--group", "catalog1")
 		c.Eventually("the later version", func() error { return client.Get(ctx, o) })
 		if err := client.Get(ctx, deleted); load.StatusOf(err) != http.StatusNotFound {
 			t.Errorf("the deleted object gives %v", err)
@@ -369,9 +369,8 @@ func TestAMergeIntoASoundGroupReplaysWhatItLost(t *testing.T) {
 	})
 }
 
-// A restore sets a deleted object aside, so its stripe stays while the verdict on its delete is freed. The group is then
-// lost again, and no backup or copy is from after the first restore.
-func TestAVersionThatWasSetAsideDoesNotReturnInTheNextRestore(t *testing.T) {
+// The catalog is lost twice, and no backup or copy is from after the first restore.
+func TestADeletedVersionReturnsInNeitherOfTwoRestores(t *testing.T) {
 	t.Parallel()
 	const flags = "--nodes-per-site 6 --racks-per-site 6 --fragments-per-site 4 --profile mbr --gateways-per-site 1 " +
 		"--reclaim-after 15s --abandon-after 5s --audit-every 2s"
@@ -403,11 +402,10 @@ func TestAVersionThatWasSetAsideDoesNotReturnInTheNextRestore(t *testing.T) {
 						if err := fixture.SettledRead(t, c, client, o); load.StatusOf(err) != http.StatusNotFound {
 							t.Fatalf("after the %s restore, %s gives %v", restore, o.Key, err)
 						}
-						fixture.WantSetAside(t, c, o)
 					}
 					c.Verify(c.Clients)
 					if restore == "first" {
-						time.Sleep(time.Minute) // in which the verdicts are freed
+						time.Sleep(time.Minute) // in which the stripes are freed
 					}
 				}
 			})

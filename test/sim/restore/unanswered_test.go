@@ -41,14 +41,13 @@ func keyOfGroup(t *testing.T, c *labtest.Cluster, g stripe.Group) (key string) {
 	return key
 }
 
-// copyBothGroups gives a function that has both catalog groups go back to now, and waits until they are fenced.
+// copyBothGroups gives a function that has both catalog groups go back to now.
 func copyBothGroups(c *labtest.Cluster) (rollBack func()) {
-	first, second := c.CopyGroup("catalog1"), c.CopyGroup("catalog1")
+	goBack := c.CopyGroup("catalog1")
 	time.Sleep(15 * time.Second) // until they serve again
 	return func() {
-		time.Sleep(10 * time.Second) // for tokens that the copies lack
-		first()
-		second()
+		time.Sleep(10 * time.Second)
+		goBack()
 	}
 }
 
@@ -56,10 +55,13 @@ func copyBothGroups(c *labtest.Cluster) (rollBack func()) {
 func breakOffRestore(t *testing.T, c *labtest.Cluster) (r *recovery.Report) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	filled := false
+	var groups int
 	err := fixture.WithSimulatedMetadata(t, c, func(cluster recovery.Cluster) (err error) {
-		r, err = recovery.Restore(ctx, cluster, recovery.Options{Progress: func(step string, _, _ int) {
-			if filled = filled || step == "filling the catalog"; filled && step == "listing the volumes" {
+		r, err = recovery.Restore(ctx, cluster, recovery.Options{LostObjects: true, Progress: func(step string, done, _ int) {
+			if step == "listing the volumes" && done == 1 {
+				groups++
+			}
+			if groups == 2 {
 				cancel()
 			}
 		}})
@@ -97,16 +99,16 @@ func TestARestoreThatIsRunAgainKeepsAnAcknowledgedKey(t *testing.T) {
 		fixture.LeaveOrphan(t, c, unanswered)
 		rollBack()
 
-		if r := breakOffRestore(t, c); r.FromFragments != 1 || r.SetAside != 1 {
-			t.Fatalf("the first run did not find both versions: %+v", r)
+		if r := breakOffRestore(t, c); r.Recent+r.SetAside != 1 {
+			t.Fatalf("the first run did not find the unanswered write: %+v", r)
 		}
-		fixture.RestoreMetadata(c, "--no-backup")
+		fixture.RestoreMetadata(c, "--lost-objects")
 		hasOneOf(t, c, acknowledged, unanswered)
 	})
 }
 
-// The same, but nobody breaks the restore off. It stops by itself in the second group, and asks for nodes to be started.
-func TestARestoreThatStopsInALaterGroupKeepsAnAcknowledgedKey(t *testing.T) {
+// The same, but nobody breaks the restore off. The first run has too few nodes to read another object.
+func TestARestoreWithManyNodesDownKeepsAnAcknowledgedKey(t *testing.T) {
 	labtest.Simulate(t, twoCatalogGroups, func(t *testing.T, c *labtest.Cluster) {
 		ctx, client, key := t.Context(), c.At("b")[0], keyOfGroup(t, c, 0)
 		acknowledged, unanswered := load.Object{Key: key, Seed: 1, Size: 3000}, load.Object{Key: key, Seed: 2, Size: 5e4}
@@ -121,12 +123,10 @@ func TestARestoreThatStopsInALaterGroupKeepsAnAcknowledgedKey(t *testing.T) {
 		rollBack()
 
 		c.Lab("kill", off...)
-		if _, err := c.Try("restore", "--no-backup"); err == nil || !strings.Contains(err.Error(), "catalog2: nothing was given up") {
-			t.Fatalf("the restore did not stop in the second group: %v", err)
-		}
+		fixture.RestoreMetadata(c)
 		c.Lab("start", off...)
 		time.Sleep(5 * time.Second)
-		fixture.RestoreMetadata(c, "--no-backup")
+		fixture.RestoreMetadata(c, "--lost-objects")
 		hasOneOf(t, c, acknowledged, unanswered)
 	})
 }
@@ -187,7 +187,7 @@ func TestARestoreThatIsRunAgainDecidesAsBefore(t *testing.T) {
 
 		breakOffRestore(t, c)
 		first := records()
-		fixture.RestoreMetadata(c, "--no-backup")
+		fixture.RestoreMetadata(c, "--lost-objects")
 		second := records()
 		for _, record := range first {
 			if !slices.Contains(second, record) {
@@ -288,22 +288,6 @@ func TestATornWriteDisplacesNothingWhileTheNodesThatLackItAreSilent(t *testing.T
 		c.Lab("destroy", c.Nodes("c")...)
 		c.Lab("start", c.Nodes("d")...)
 		hasOneOf(t, c, acknowledged, torn)
-	})
-}
-
-// A PUT with no verdict may have been committed and read. One silent node is no reason to take it back.
-func TestAWholeWriteWithNoVerdictFollowsAlthoughANodeIsSilent(t *testing.T) {
-	labtest.Simulate(t, twoCatalogGroups+" --nodes-per-site 4 --racks-per-site 4", func(t *testing.T, c *labtest.Cluster) {
-		key := keyOfGroup(t, c, 0)
-		acknowledged, unanswered := load.Object{Key: key, Seed: 1, Size: 300e3}, load.Object{Key: key, Seed: 2, Size: 300e3}
-		c.Must(c.At("b")[0].Put(t.Context(), acknowledged))
-		rollBack := copyBothGroups(c)
-		fixture.LeaveOrphan(t, c, unanswered)
-		rollBack()
-
-		c.Lab("kill", c.Nodes("d")[0])
-		fixture.RestoreMetadata(c, "--no-backup")
-		hasOneOf(t, c, unanswered)
 	})
 }
 

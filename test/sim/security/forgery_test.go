@@ -69,7 +69,7 @@ func reprieves(n int) func(*report.Status) bool {
 func TestForgedRecordsEraseNoWriteOnceObjectBeforeTheGracePeriod(t *testing.T) {
 	labtest.Simulate(t, forgeable, func(t *testing.T, c *labtest.Cluster) {
 		refs := writeOnce(t, c)
-		forgeDeaths(t, c, "a-healer1", refs, "r")
+		forgeDeaths(t, c, "a-gateway1", refs, "r")
 		time.Sleep(grace / 2)
 		c.Verify(c.Clients)
 		awaitNamed(c)
@@ -87,7 +87,7 @@ func TestForgedRecordsEraseNoWriteOnceObjectBeforeTheGracePeriod(t *testing.T) {
 		c.Verify(c.Clients)
 		c.Await("nothing is to be erased", reprieves(0))
 
-		forgeDeaths(t, c, "a-healer1", refs, "r")
+		forgeDeaths(t, c, "a-gateway1", refs, "r")
 		forged := time.Now()
 		time.Sleep(grace - 10*time.Second)
 		c.Verify(c.Clients)
@@ -133,6 +133,7 @@ func TestOrdinaryGarbageInAWriteOnceBucketGoesWithNoWarning(t *testing.T) {
 		u, err := c.Clients[0].StartUpload(ctx, load.Object{Key: "aborted", Size: 6e6})
 		c.Must(err)
 		c.Must(errors.Join(u.SendPart(ctx, 5<<20), u.Abort(ctx)))
+		aborted := time.Now()
 		// Its part cannot be told from one of a stolen object, so it is named. Nothing else may be, and there is no alarm.
 		onlyTheAborted := func(p report.Problem) bool {
 			return p.Kind == report.ConflictingWriteOnce && strings.Contains(p.Text, "/aborted") && !strings.Contains(p.Text, raced.Key)
@@ -143,7 +144,7 @@ func TestOrdinaryGarbageInAWriteOnceBucketGoesWithNoWarning(t *testing.T) {
 		c.Await("only the write-once garbage is left", func(s *report.Status) bool { return reprieves(2)(s) && fixture.Has(13)(s) })
 
 		c.Run("drain", c.Nodes("b")[0])
-		for began := time.Now(); time.Since(began) < grace; time.Sleep(5 * time.Second) {
+		for ; time.Since(aborted) < grace-time.Second; time.Sleep(5 * time.Second) { // a status takes up to that second
 			if s := c.Status(); len(s.Problems) != 1 || !onlyTheAborted(s.Problems[0]) {
 				t.Fatalf("%+v", s.Problems)
 			}
@@ -209,7 +210,7 @@ func TestAForgedEpochFencesNothingForGood(t *testing.T) {
 }
 
 // A healer's certificate cannot "have another site erase a write-once object before the grace period has passed, with a warning".
-// Here it forges the deaths, and then reports more reprieves for its own site than the others have.
+// Here a gateway's forges the deaths, and the healer reports more reprieves for its own site than the others have.
 func TestOneHealerCannotHideTheOtherSitesWriteOnceWarning(t *testing.T) {
 	t.Parallel()
 	for name, madeUp := range map[string]int{"honest list": 0, "longer list": 11, "a list without end": 5000} {
@@ -233,7 +234,7 @@ func TestOneHealerCannotHideTheOtherSitesWriteOnceWarning(t *testing.T) {
 				}
 				c.Lab("start", "a-healer2")
 
-				forgeDeaths(t, c, thief, refs, "r")
+				forgeDeaths(t, c, "a-gateway1", refs, "r")
 				var warned bool
 				for forged := time.Now(); time.Since(forged) < 2*grace; time.Sleep(5 * time.Second) {
 					warned = warned || fixture.Warns(c.Status(), report.ErasingWriteOnce)

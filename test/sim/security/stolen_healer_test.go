@@ -47,7 +47,7 @@ func TestAForgedCodeErasesNoLostObject(t *testing.T) {
 				}
 				c.Must(forged.Check())
 
-				c.Lab("kill", fixture.GatewaysAndHealers(c)...) // so that no audit comes between the loss and the forgery
+				c.Lab("kill", labtest.Names(c.Processes("healer", ""))...) // so that no audit comes between the loss and the forgery
 				fixture.LoseRecords(t, c, "lost/", true)
 				if tombstone {
 					thief := fixture.DialAs(c, "a-healer1", 1)
