@@ -18,7 +18,7 @@ import (
 const serveLimit = 15 * time.Minute
 
 // Reform re-forms those of the named etcd groups that have lost their majority, or with no names of all groups. It returns
-// once they answer, with the member that each was re-formed from. They are fenced until a restore has run.
+// once the map answers, with the member that each was re-formed from. The map is fenced until a restore has run.
 func (c *Client) Reform(ctx context.Context, names []string) (from map[string]string, _ error) {
 	if _, err := c.askAround(ctx); err != nil {
 		return nil, err
@@ -37,7 +37,10 @@ func (c *Client) Reform(ctx context.Context, names []string) (from map[string]st
 		all.Go(func() error {
 			survivor, err := meta.Reform(ctx, c.Cluster(), g, c.identity)
 			if err == nil {
-				survivors[i], err = survivor, c.awaitGroup(ctx, g, c.Cluster().Process(survivor).Site)
+				survivors[i] = survivor
+			}
+			if err == nil && g.Name == topology.MapGroup { // the ledgers may answer only once the map is restored
+				err = c.awaitGroup(ctx, g, c.Cluster().Process(survivor).Site)
 			}
 			if err != nil && !errors.Is(err, meta.ErrViable) {
 				return fmt.Errorf("group %s: %w", g.Name, err)

@@ -167,7 +167,7 @@ func migrateAfterTornRuns(t *testing.T) {
 	c.Await("the old release's verdicts are freed", func(*report.Status) (gone bool) {
 		gone = true
 		fixture.FreeAsHealers(t, c, func(id stripe.ID, _ topology.SiteID, _ code.Position) bool {
-			gone = gone && (!id.Verdict() || id.Ledger())
+			gone = gone && (!id.Reserved() || id.Ledger())
 			return false
 		})
 		return gone

@@ -128,8 +128,10 @@ func (h healerOfA) tryTheCatalog() {
 	held, err := h.operator.Get(h.t.Context(), "h", clientv3.WithPrefix())
 	h.c.Must(err)
 	h.mayNotRevoke(string(held.Kvs[0].Key))
-	h.mayNotPut("a hold", "h1", nil)
-	h.mayNotPut("the stamp", "g", h.get("g").Value)
-	h.mayNotPut("the date of a delete", "Ndeleted00", nil)
-	h.mayNotDelete(string(held.Kvs[0].Key), "Ndeleted00", "g")
+	_, err = h.healer.Grant(h.t.Context(), 600)
+	h.denied("to take a lease", err)
+	for _, key := range []string{"g", string(held.Kvs[0].Key), "Ndeleted00", "~s/fence"} {
+		h.mayNotPut(key, key, h.get("g").Value)
+		h.mayNotDelete(key)
+	}
 }
