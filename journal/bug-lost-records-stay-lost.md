@@ -1,13 +1,21 @@
-# On ledgers, nothing brings back an object whose record was lost or forged
+# On ledgers, nothing brought back an object whose record was lost or forged
 
-**Open.** If a bug, a slip of the hand or a gateway's stolen certificate deletes or changes an object's record, its stripes are quarantined and the status names it, as with etcd.
-But the warning's remedy, `regrow restore --no-backup --group NAME`, is refused on ledgers. **The object is erased when its grace period ends,** even in a write-once bucket, unless so many are lost that the erasing stops.
-No failure of machines leads here, since the log has all that was acknowledged.
+**Fixed.** If a bug or a gateway's stolen certificate deleted or changed an object's record, the status named it, but its remedy was refused. The object was erased when its grace period ended.
 
-- **Found by:** reading the [simulations that fail on ledgers](ledger-role.md#the-existing-simulations-on-ledgers). Four of them demand this.
-- **Cause:** the log faithfully keeps the wrong change too, and a restore on ledgers only replays it. Only the restore of an etcd group reads the stripes' labels.
-  Nor does it lift a fence on the catalog. A gateway's certificate can set one, and so does a gateway that finds the receipt of its last write gone.
-- **Fix to try:** a command that takes the quarantined stripes, reads their labels, and commits each whole object under its key or into `regrow-set-aside`. It needs no verdicts. And the restore should lift the fence.
-  So the reading of labels must outlive the old restore.
-- **Until then:** mend the cause, and upload the named objects again.
-- **Test:** `TestTheWarningsRemedyBringsLostObjectsBackOnLedgers` in test/sim/ledger, marked as expected to fail.
+- **Found by:** reading the [simulations that failed on ledgers](ledger-role.md#the-existing-simulations-on-ledgers).
+- **Cause:** the log keeps the wrong change too, and a restore only replayed it. Nor did it lift a fence that a gateway had set on the catalog.
+- **Fix:** `regrow restore --lost-objects` reads the stripes that no record keeps, while clients work (`recovery/salvage.go`). The catalog has no fence any more.
+- **Tests:** `TestTheWarningsRemedyBringsLostObjectsBackOnLedgers`, `TestALostObjectUndoesNothingThatAClientWasTold`, and the four in that table.
+
+| question | chosen | instead of, and why |
+|---|---|---|
+| Which stripes are read | All that the nodes list and no record keeps | The quarantine holds only 524,288, is up to a day late, and lacks reprieved stripes. |
+| How erasing is kept away | A leased key that healers look for before they erase, and then the nodes' permits | Closing the group, as before, gave clients 503 for as long as the command ran. |
+| How a loss is told from a delete | The log of releases, and the date in the key's cell, which each delete, abort and refusal writes | A reference that has outlived its record says neither, so the old restore set all those aside. A row for each delete would be exact, but must be kept for weeks and pruned (not tried). |
+| Which of two versions gets the key | Whatever has it keeps it | Only clocks could order them. |
+
+**The price of the cells.** A group has 65,536 for deletes, shared by all keys. At one delete a second, 73% are written within a day (computed). So in a cluster that deletes steadily, most lost objects come back in `regrow-set-aside`, and must be copied to their keys.
+
+**What 0.1 left.** Its refusals wrote no cell. In a write-once bucket, a write that 0.1 stored and refused within the last grace period gets its key if that is absent.
+
+**A wrong guess.** A healer's local read seemed enough before erasing, since a dead stripe never comes alive. Now one can, so the healer first waits for its ledger to be current.

@@ -84,13 +84,11 @@ func TestAFlippedRevisionInOneMemberLosesNoAcknowledgedWrite(t *testing.T) {
 	g, ctx := startGroup(t, 0), t.Context()
 	near, far := g.catalogAt(g.members[rotten].Site), g.catalogAt(2)
 	g.await("there is a bucket", func() bool {
-		return far.Format(ctx, 1) == nil && errors.Is(far.CreateBucket(ctx, bucket, false), catalog.ErrBucketExists)
+		return far.Format(ctx) == nil && errors.Is(far.CreateBucket(ctx, bucket, false), catalog.ErrBucketExists)
 	})
 	go near.Watch(ctx)
 	first, second := &catalog.Object{Key: key, MD5: [16]byte{1}}, &catalog.Object{Key: key, MD5: [16]byte{2}}
 	must(0, far.Commit(ctx, bucket, first, catalog.Condition{}))
-	id := g.id(rotten)
-	time.Sleep(3 * time.Second) // for Watch to have read the era
 
 	g.await("the member has the flipped revision", func() bool {
 		_ = near.Delete(ctx, bucket, "another", catalog.Condition{}) // so that the record leaves the member's buffers
@@ -106,15 +104,6 @@ func TestAFlippedRevisionInOneMemberLosesNoAcknowledgedWrite(t *testing.T) {
 		t.Errorf("a write was acknowledged, and a later read at another site gives the version before it")
 	}
 
-	for began := time.Now(); time.Since(began) < deadline/2; time.Sleep(time.Second) {
-		if g.status(rotten).GetHeader().GetMemberId() != id {
-			break // it has found the flip
-		}
-	}
-	time.Sleep(5 * time.Second)
-	if h := must(far.Fences()[0].Read(ctx, nil)); h.Fence != "" {
-		t.Errorf("one flipped bit in one member has fenced the group: %s", h.Fence)
-	}
 }
 
 // rotRevisionOf changes one bit of a key's revision number in a member's database, and leaves its key and value alone.
@@ -145,7 +134,7 @@ func TestARottenRevisionInOneMemberLosesNoAcknowledgedCommit(t *testing.T) {
 	ctx := t.Context()
 	rotten := 1 + g.leader()%3 // a follower, and its site's only member
 	near, far := g.catalogAt(topology.SiteID(rotten)), g.catalogAt(0)
-	must(0, far.Format(ctx, 0))
+	must(0, far.Format(ctx))
 	must(0, far.CreateBucket(ctx, bucket, false))
 	commit := func(key string) error {
 		extent := stripe.Extent{Stripe: stripe.NewBlob(0, time.Now()).Stripe(0), Volume: 7, PartSize: 9, Length: 100}

@@ -119,11 +119,8 @@ func TestACommitDoesNotTakeARestoresRecordForItsOwn(t *testing.T) {
 					found = Entry{Bucket: bucket, Upload: u, Parts: []Part{{Number: 1, Size: 100, Extents: attempts[:1]}}}
 				}
 				merge := sync.OnceFunc(func() {
-					w.must(w.home().fence.Fence(ctx, 0, "for a merge"))
-					r, err := w.BeginRestore(ctx, []bool{true})
+					_, err := w.hold().put(ctx, w.home(), found.Rows(), nil)
 					w.must(err)
-					w.must(r.Apply(ctx, adding([]Entry{found})))
-					w.must(r.Finish(ctx))
 				})
 				if when == "before the commit" {
 					merge()
@@ -169,8 +166,12 @@ func TestWhatFreesNothingWritesNothingToACrowdedGroup(t *testing.T) {
 	w.must(setRules(crowded, ""))
 	w.must(crowded.Configure(ctx, bucket, func(s *Settings) { s.Quota = 1 }))
 
-	before := revision()
+	receipts := w.count(markSpace) + w.count(logSpace)
 	w.must(crowded.Delete(ctx, bucket, "absent", Condition{}))
+	if w.count(markSpace)+w.count(logSpace) != receipts {
+		t.Error("a delete has left more than the date in its cell, of which there is a fixed number")
+	}
+	before := revision()
 	w.want(crowded.Delete(ctx, "none", "absent", Condition{}), ErrNoSuchBucket)
 	w.must(setRules(crowded, ""))
 	w.want(setRules(crowded, "new"), ErrFull)

@@ -49,7 +49,7 @@ func TestGroupsAreReformedAfterLosingASiteAndMore(t *testing.T) {
 	deleted := fixture.PutSmall(t, c, "deleted", 200)
 	c.Stored = c.Stored[:20]
 	_, keyed := fixture.NewKey(t, c)
-	if _, err := c.Try("reform", "--all"); err == nil || c.Logged("re-formed") > 0 {
+	if _, err := c.Try("reform", "--all"); err != nil || c.Logged("re-formed") > 0 {
 		t.Fatalf("sound groups were re-formed, or the error is %v", err)
 	}
 	for _, o := range deleted {
@@ -78,7 +78,7 @@ func TestGroupsAreReformedAfterLosingASiteAndMore(t *testing.T) {
 		c.Must(err)
 		return json.Unmarshal(out, &r)
 	})
-	if len(r.MergedGroups) != 2 || r.FromFragments < 50 || r.AccessKeys != 0 {
+	if !r.Remapped() {
 		t.Fatalf("%+v", r)
 	}
 	check := func(clients load.Clients) {
@@ -158,7 +158,7 @@ func awaitStripeIn(t *testing.T, c *labtest.Cluster, site string, after time.Tim
 			for _, h := range census.Take(t.Context(), []*topology.Site{own}, cluster.Via).Holdings {
 				q := &protocol.ListRequest{Slot: h.Slot, After: from}
 				l, err := protocol.List.Call(t.Context(), cluster.Via(own.ID), wire.Control, h.Node, q)
-				if err == nil && slices.ContainsFunc(l.Entries, func(e stripe.Entry) bool { return !e.ID.Verdict() }) {
+				if err == nil && slices.ContainsFunc(l.Entries, func(e stripe.Entry) bool { return !e.ID.Reserved() }) {
 					return nil
 				}
 			}
