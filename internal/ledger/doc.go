@@ -13,8 +13,8 @@
 //   - A command is answered only once it is synced by a majority of the voters, which spans two sites, and is applied at most once.
 //   - A command that fails with ErrBusy or ErrNotReady, or is refused as invalid, was not logged and never will apply.
 //     After any other error it may have applied, or may yet.
-//   - A linearizable read waits for an entry that was proposed after it began. It does not ask etcd how far the log has
-//     come, since a group that has gone back would answer that too.
+//   - A linearizable read asks a majority of the ledgers where their logs end, and waits until it has applied that. It does not
+//     ask etcd, since a group that has gone back would answer that too.
 //   - After a start, a ledger answers nothing until it has applied an entry of its own, and so all that came before.
 //   - If etcd is lost, calls that were under way are proposed again in the next epoch. Their callers see only a delay.
 //   - A ledger stops if its disk fails, if its log conflicts with another's, or if the others outvote its store's digest.

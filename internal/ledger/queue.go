@@ -19,7 +19,7 @@ const (
 
 	// patience is how long a call waits for a log to go into, and then for its entry.
 	patience = 10 * time.Second
-	// etcd loses proposals when its leader changes. Readers can safely have another.
+	// etcd loses proposals when its leader changes. Probes can safely have another.
 	askAgainAfter = 250 * time.Millisecond
 )
 
@@ -31,7 +31,7 @@ type call struct {
 	queued    time.Time
 }
 
-// barrier is shared by the reads that began between two batches. The second releases it when it is applied, as does any later one.
+// barrier is shared by the probes that began between two batches. The second releases it when it is applied, as does any later one.
 type barrier struct {
 	batch uint64
 	began time.Time
@@ -119,8 +119,8 @@ func (q *queue) take() *batch {
 		}
 		calls = append(calls, c)
 	}
-	readsAreLate := len(q.barriers) > 0 && time.Since(q.lastTaken) >= askAgainAfter
-	if len(calls) == 0 && !q.hasNewBarrier() && !readsAreLate {
+	probesAreLate := len(q.barriers) > 0 && time.Since(q.lastTaken) >= askAgainAfter
+	if len(calls) == 0 && !q.hasNewBarrier() && !probesAreLate {
 		return nil
 	}
 	q.batches, q.lastTaken = q.batches+1, time.Now()

@@ -20,6 +20,7 @@ func (l *Ledger) upkeep(ctx context.Context) error {
 	var terms leaseTerms
 	for pace.Sleep(ctx, upkeepEvery) == nil {
 		l.queue.expire(time.Now().Add(-patience))
+		l.reads.expire(time.Now().Add(-patience))
 		revisions = append(revisions, l.store.Revision())
 		if len(revisions) > int(keptPast/upkeepEvery) {
 			l.store.Forget(revisions[0])

@@ -55,4 +55,10 @@
 //  9. Joint consensus. One entry names both the voters and their successors, and from there on a majority is needed of
 //     both. Once that entry is stable, a second names only the successors. A ledger goes by the last such entry in its
 //     log. It counts vouches only from that entry on, and only if it is among that entry's voters.
+//
+// # Reading
+//
+//  10. Polls. A ledger has every entry that was stable before its poll, once a majority of stable voters have answered that, and the
+//     ends of their logs are stable in its own. One of them had vouched for each such entry. A recovering ledger's answer does not count.
+//     This rule changes no log, and is not in the model. The package's random histories check it.
 package consensus

@@ -57,6 +57,9 @@ type Machine struct {
 	campaign *campaign // nil unless this ledger is asking for promises
 	fetcher  fetcher
 
+	polls, polled uint64 // the last that was begun, and answered
+	own           answers
+
 	out Output
 	err error
 }
@@ -97,7 +100,9 @@ func (m *Machine) Output() (Output, error) {
 	m.advanceCampaign()
 	m.follow()
 	m.recoverFromAll()
+	m.matchAnswers()
 	m.advanceStable()
+	m.countAnswers()
 	m.fetch()
 	m.report()
 	if m.err != nil {
@@ -112,6 +117,7 @@ func (m *Machine) Output() (Output, error) {
 type Status struct {
 	End, Stable Position
 	Members     Members // as of Stable
+	Polled      uint64  // see Poll
 	Recovering  bool
 	Following   bool // its own watch feeds its log
 	Open        bool // its log is in the latest epoch that it knows of, so a proposal can succeed
@@ -122,7 +128,7 @@ type Status struct {
 // Status is up to date after Output.
 func (m *Machine) Status() Status {
 	return Status{
-		End: m.end(), Stable: m.log.stable.Position, Members: m.log.stable.Members,
+		End: m.end(), Stable: m.log.stable.Position, Members: m.log.stable.Members, Polled: m.polled,
 		Recovering: m.recovering, Following: m.following(), Open: m.open(), Stranded: m.stranded(),
 		Connected: m.members().majority(m.available),
 	}

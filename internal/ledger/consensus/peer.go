@@ -21,11 +21,13 @@ func (s State) vouches() bool { return !s.Recovering && s.Promised == s.End.Epoc
 
 // Report is the one message that ledgers send unasked. It vouches, asks for a promise, and gives one.
 type Report struct {
-	From  ID    `cbor:"1,keyasint"`
-	To    ID    `cbor:"2,keyasint"`
-	Nonce Nonce `cbor:"3,keyasint"`
-	Echo  Nonce `cbor:"4,keyasint"` // the last Nonce that came the other way
-	State State `cbor:"5,keyasint"`
+	From    ID     `cbor:"1,keyasint"`
+	To      ID     `cbor:"2,keyasint"`
+	Nonce   Nonce  `cbor:"3,keyasint"`
+	Echo    Nonce  `cbor:"4,keyasint"` // the last Nonce that came the other way
+	State   State  `cbor:"5,keyasint"`
+	Poll    uint64 `cbor:"6,keyasint,omitempty"` // the sender's latest
+	Answers uint64 `cbor:"7,keyasint,omitempty"` // the Poll that came with Echo
 }
 
 // peer is what is known of another ledger since its last start.
@@ -38,6 +40,8 @@ type peer struct {
 	firstEnd     *Position // where its log ended in the first report that counted
 	vouched      claims
 	stable       claims
+	asks         uint64 // the poll that came with theirs
+	answers      answers
 	failed       int // when a fetch from it last brought nothing
 
 	sent   Report
@@ -99,7 +103,7 @@ func (m *Machine) Receive(r Report) {
 		// Boots have no order, so this may be a late report from an earlier one. But that cannot echo a new nonce.
 		*p = peer{id: p.id, ours: m.nonce(), heard: m.now}
 	}
-	p.theirs = r.Nonce
+	p.theirs, p.asks = r.Nonce, r.Poll
 	if r.Echo != p.ours {
 		return
 	}
@@ -112,6 +116,7 @@ func (m *Machine) Receive(r Report) {
 		p.vouched.add(r.State.End)
 	}
 	p.stable.add(r.State.Stable)
+	p.answers.add(r.Answers, r.State)
 }
 
 func (m *Machine) state() State {
@@ -121,7 +126,7 @@ func (m *Machine) state() State {
 // report tells each peer what is news to it, and repeats that at every tick.
 func (m *Machine) report() {
 	for _, p := range m.peers {
-		r := Report{From: m.config.Self, To: p.id, Nonce: p.ours, Echo: p.theirs, State: m.state()}
+		r := Report{From: m.config.Self, To: p.id, Nonce: p.ours, Echo: p.theirs, State: m.state(), Poll: m.polls, Answers: p.asks}
 		if slices.Contains(m.members().Voters, p.id) {
 			p.sent.State.Stable = r.State.Stable // no news to a voter, which counts for itself
 		}

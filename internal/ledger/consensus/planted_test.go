@@ -41,6 +41,10 @@ var planted = []struct{ name, file, rule, weaker, test string }{
 	{"no joint quorum", "members.go", " && (!m.changing() || enough(m.Next))", "", "OldVotersOpen"},
 	{"a change ends before it is stable", "members.go", "now.changing() && m.log.membersAreStable()", "now.changing()", "OldAndNewVoters"},
 	{"a change replaces any members", "watch.go", " && p.Members.Index == m.members().Index", "", "ALateChange"},
+	{"any report answers a poll", "peer.go", "add(r.Answers,", "add(m.polls,", "NoPollMisses"},
+	{"answering while recovering", "poll.go", "s.Recovering || ", "", "NoPollMisses"},
+	{"an answer need not be stable", "poll.go", "<= m.log.stable.Index", "<= m.end().Index", "NoPollMisses"},
+	{"a ledger answers its own poll", "poll.go", "covered[id] >= poll", "true", "NoPollMisses"},
 }
 
 var brokenPromise = regexp.MustCompile(`.*broken promise.*`)

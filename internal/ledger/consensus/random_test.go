@@ -156,6 +156,10 @@ func (s storm) step(l *ledger) {
 		s.propose(l)
 	case 3:
 		l.copies = append(l.copies[max(0, len(l.copies)-3):], l.disk.clone())
+	case 4, 5:
+		if s.reading {
+			s.read(l)
+		}
 	}
 	s.carry(nil)
 	s.carry(l)

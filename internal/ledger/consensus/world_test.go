@@ -58,6 +58,7 @@ type ledger struct {
 	delivered int
 	deaf      bool // its watch delivers nothing for now
 	fetches   int
+	owed      []uint64 // by poll, from the first since its start
 }
 
 // packet is anything on its way.
@@ -76,6 +77,7 @@ type world struct {
 	packets []packet
 	cut     map[[2]ID]bool // packets wait, from one to the other
 	boots   uint64
+	reading bool              // ledgers poll at random
 	mayFork bool              // a watch has outlived a rollback
 	tangled bool              // that happened twice, or a disk was old, or the voters changed
 	made    map[Position]Hash // by epoch and index
@@ -120,7 +122,7 @@ func (w *world) start(l *ledger) {
 	if err != nil {
 		w.t.Fatal(err)
 	}
-	l.Machine, l.watched = m, nil
+	l.Machine, l.watched, l.owed = m, nil, nil
 }
 
 func (l *ledger) stop() { l.Machine, l.watched = nil, nil }
@@ -179,6 +181,7 @@ func (w *world) act(l *ledger) {
 		w.opened[l.promised] = l.disk.clone()
 	}
 	w.checkKept()
+	w.checkReads(l)
 	for _, r := range out.Reports {
 		to := w.ledger(r.To)
 		w.packets = append(w.packets, packet{from: l, to: to, arrive: func() { to.Receive(r) }})

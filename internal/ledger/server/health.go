@@ -67,7 +67,7 @@ func (s *server) watchVitals(ctx context.Context) error {
 	jobs.Go(func() { s.makeRoom(ctx) })
 	pace.Every(ctx, pulseEvery, func() {
 		s.asked.CompareAndSwap(nil, new(time.Now()))
-		if _, err := l.Latest(ctx); err == nil {
+		if l.Probe(ctx) == nil {
 			s.asked.Store(nil)
 		}
 	})
