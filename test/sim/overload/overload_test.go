@@ -131,7 +131,7 @@ func TestAWriteOnceObjectIsReadWithoutAQuorum(t *testing.T) {
 			}
 			return most
 		}
-		t.Logf("before: %.2f round trips for a small object, and %.2f for a range", trips(small), trips(large))
+		fixture.AtMost(t, "round trips for a read in an ordinary bucket", max(trips(small), trips(large)), 1.1)
 		c.Run("bucket", "write-once", labtest.Bucket, "--yes")
 		near, far := trips(small), trips(large)
 		if t.Logf("after: %.2f and %.2f", near, far); near > 0.1 || far > 1.1 {
