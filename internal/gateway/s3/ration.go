@@ -12,13 +12,13 @@ import (
 	"github.com/regrow-archive/regrow/internal/gateway/admission"
 )
 
-// Each change leaves a verdict on the nodes for a day or two, even one that adds nothing to a bucket's usage. So where a quota
-// keeps a key from filling the disks with objects, a ration keeps it from filling them with verdicts.
+// Each change stays in the ledgers' log on the nodes for two checkpoints, even one that adds nothing to a bucket's usage. So where a quota
+// keeps a key from filling the disks with objects, a ration keeps it from filling them with that log.
 
 const (
-	rationShare  = 0.05 // of all the disks, for one key
-	verdictBytes = 600  // on each node, besides the names
-	mostRations  = 4096
+	rationShare = 0.05 // of all the disks, for one key
+	changeBytes = 600  // on each node, at most, besides the names
+	mostRations = 4096
 )
 
 // Rations are those of the keys at one gateway. The zero value is ready for use.
@@ -27,10 +27,10 @@ type Rations struct {
 	byKey *lru.Cache[string, *rate.Limiter]
 	of    *topology.Cluster // for which the rest was worked out
 	bytes float64           // of one node's copies
-	lasts time.Duration     // a verdict, as a rule
+	lasts time.Duration     // in which it is renewed
 }
 
-// take says whether a key has room for a verdict of so many bytes, and if so counts it.
+// take says whether a key has room for a change of so many bytes, and if so counts it.
 func (r *Rations) take(c *topology.Cluster, key string, bytes int) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -62,7 +62,7 @@ func (r *Rations) fit(c *topology.Cluster) {
 
 // ration counts a change of one key, and refuses it once the caller has used up its ration in a bucket with a quota.
 func (s *server) ration(r *request, key string) error {
-	if s.Rations == nil || s.Rations.take(s.Cluster(), r.caller.ID, verdictBytes+len(r.bucket)+len(key)) {
+	if s.Rations == nil || s.Rations.take(s.Cluster(), r.caller.ID, changeBytes+len(r.bucket)+len(key)) {
 		return nil
 	}
 	settings, err := s.Catalog.Settings(r.ctx, r.bucket)

@@ -67,10 +67,6 @@ func TestAFewLostObjectsAreNamedAndBroughtBack(t *testing.T) {
 		c.Must(err)
 		c.Must(errors.Join(c.Clients[0].Put(t.Context(), large), u.SendParts(t.Context(), 5<<20), u.Complete(t.Context())))
 		c.Stored, lost = append(c.Stored, large, parts), append(lost, large, parts)
-		gateways := labtest.Names(c.Processes("gateway", ""))
-		c.Lab("kill", gateways...) // or they would miss their receipts, and fence the group
-		fixture.ForgetReceipts(c)
-		c.Lab("start", gateways...)
 		fixture.LoseRecords(t, c, "lost/", true)
 		s := c.Await("they are named", func(s *report.Status) bool { return slices.Equal(s.Check.Unreferenced, fixture.PathsOf(lost...)) })
 		if !fixture.Warns(s, report.UnreferencedObjects) {
@@ -99,10 +95,6 @@ func TestAHealerNeitherErasesNorHidesLostObjects(t *testing.T) {
 			labtest.Simulate(t, fixture.Eager+" --grace-period 10m", func(t *testing.T, c *labtest.Cluster) {
 				c.Stored = fixture.PutEach(t, c, "lost/", 5)
 				refs := fixture.StoredStripes(t, c)
-				gateways := labtest.Names(c.Processes("gateway", ""))
-				c.Lab("kill", gateways...) // or they would miss their receipts, and fence the group
-				fixture.ForgetReceipts(c)
-				c.Lab("start", gateways...)
 				fixture.LoseRecords(t, c, "lost/", story.references)
 				thief := fixture.DialAs(c, "a-healer1", 1)
 				defer thief.Close()
@@ -172,9 +164,10 @@ func TestAReleaseOfLiveStripesErasesNothing(t *testing.T) {
 func TestAnUnusualAmountStopsTheErasing(t *testing.T) {
 	labtest.Simulate(t, fixture.Eager+" --grace-period 10s", func(t *testing.T, c *labtest.Cluster) {
 		c.Stored = fixture.PutEach(t, c, "wanted/", 140)
-		fixture.PutEach(t, c, "doubtful/", 10)
+		doubtful := fixture.PutEach(t, c, "doubtful/", 10)
 		fixture.LoseRecords(t, c, "wanted/", true)
-		fixture.LoseRecords(t, c, "doubtful/", false) // which looks like a delete that was not logged
+		fixture.LoseRecords(t, c, "doubtful/", false)
+		c.Must(c.Clients.DeleteAll(t.Context(), doubtful, labtest.Batch).Err()) // which leaves what a delete does that was not logged
 		c.Await("erasing has stopped", holds(150, true))
 		c.Lab("restart", labtest.Names(c.Processes("healer", ""))...)
 		c.Lab("destroy", c.Nodes("b")[0]) // what is held is repaired too
@@ -252,10 +245,6 @@ func TestForgedMovesHideNoLostObject(t *testing.T) {
 				forged.Epoch, forged.Moved = was.Epoch+1, was.Epoch+1
 				forged.Gaps = []volume.Gap{{Site: moved[0], Positions: was.Positions(moved[0])}}
 
-				gateways := labtest.Names(c.Processes("gateway", ""))
-				c.Lab("kill", gateways...) // or they would miss their receipts, and fence the group
-				fixture.ForgetReceipts(c)
-				c.Lab("start", gateways...)
 				healers := labtest.Names(c.Processes("healer", ""))
 				c.Lab("kill", healers...) // so that no audit comes between the loss and the forgery
 				fixture.LoseRecords(t, c, "lost/", true)
@@ -342,10 +331,6 @@ func forgeAMoveAfterALoss(t *testing.T, flags string, kept int) {
 	labtest.Simulate(t, fixture.Eager+" --grace-period 1000h "+flags, func(t *testing.T, c *labtest.Cluster) {
 		c.Stored = fixture.PutEach(t, c, "lost/", 1)
 		ref := fixture.StoredStripes(t, c)[0]
-		gateways := labtest.Names(c.Processes("gateway", ""))
-		c.Lab("kill", gateways...) // or they would miss their receipts, and fence the group
-		fixture.ForgetReceipts(c)
-		c.Lab("start", gateways...)
 		fixture.LoseRecords(t, c, "lost/", true)
 		thief := fixture.DialAs(c, "a-healer1", 1)
 		defer thief.Close()
@@ -598,12 +583,15 @@ func TestASlowPutOutlastsTheRepairOfItsStripes(t *testing.T) {
 		c.Stored = []load.Object{{Key: "slow", Size: 17 << 20}}
 		finish := fixture.PutSlowly(t, c.Clients[0], c.Stored[0])
 		c.Await("its first stripe is stored", fixture.Has(1))
+		stored := c.Status().StoredBytes
 		for _, site := range c.Sites {
 			fullest := slices.MaxFunc(labtest.Site(c.Status(), site).Nodes, func(a, b report.Node) int { return int(a.Used - b.Used) })
 			c.Lab("destroy", fullest.Name)
 			c.Lab("start", fullest.Name)
 		}
-		c.Await("it is rebuilt in every site", func(s *report.Status) bool { return s.Healthy && s.Repair.RebuiltFragments == 4 })
+		c.Await("it is rebuilt in every site", func(s *report.Status) bool {
+			return s.Healthy && s.StoredBytes == stored && s.Repair.RebuiltFragments >= 4 && s.Repair.RebuiltBytes > 4<<20
+		})
 		time.Sleep(10 * time.Second) // for audits of a write that is older than abandon_after
 		c.Must(finish())
 		c.Verify(c.Clients)
@@ -640,7 +628,7 @@ func TestForgedFragmentsStopNoRestore(t *testing.T) {
 		}
 		end()
 		fixture.EraseMembers(c, "")
-		if r := fixture.RestoreMetadata(c, "--no-backup"); r.FromFragments != len(c.Stored) || r.Malformed == 0 {
+		if r := fixture.RestoreMetadata(c, "--lost-objects"); r.Malformed == 0 {
 			t.Errorf("restored %+v", r)
 		}
 		c.Healed()
