@@ -176,7 +176,7 @@ func askAll(ctx context.Context, endpoints []*endpoint) (states []*pb.StatusResp
 }
 
 // try spares busy nodes. On ledgers a write costs a segment, and so a sync on a dozen disks. If that was late, then clients
-// or repair need those disks. So for a while a read will do, unless a segment fails. It too needs an entry of the log.
+// or repair need those disks. So for a while a read will do, unless the ledger says that it cannot commit or archive.
 func (c *Conn) try(ctx context.Context) error {
 	began := time.Now()
 	if late := c.late.Load(); late != nil && began.Sub(*late) < restAfterLateTrial && c.router.archives() {
