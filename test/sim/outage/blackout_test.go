@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/ops/recovery"
+	"github.com/regrow-archive/regrow/internal/stripeio/census"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -30,21 +33,43 @@ func blackOut(c *labtest.Cluster, sites ...string) {
 	c.AwaitState("dead", nodes...)
 }
 
+// logIn weighs the log in each volume of copies that has a share in site c, as the links would carry it from the fullest slot.
+func logIn(t *testing.T, c *labtest.Cluster, site string) (sum int64) {
+	const manifest = 1000
+	volumes, fullest := c.Map().Volumes, make(map[volume.ID]int64)
+	c.Must(fixture.WithSimulatedMetadata(t, c, func(cluster recovery.Cluster) error {
+		for _, h := range census.Take(t.Context(), []*topology.Site{cluster.File.Site(site)}, cluster.Via).Holdings {
+			if v := volumes[h.Slot.Volume]; v != nil && v.Shape.Whole() && v.Index(cluster.File.Site("c").ID) >= 0 {
+				fullest[v.ID] = max(fullest[v.ID], h.Bytes+h.Stripes*manifest)
+			}
+		}
+		return nil
+	}))
+	for _, bytes := range fullest {
+		sum += bytes
+	}
+	return sum
+}
+
+// Until a gateway hears of the blackout, its attempts at a segment reach only the other sites. No disk of c has those, so they may cross.
 func TestRacksThatReturnOneByOneCostTheLinksNothing(t *testing.T) {
 	for name, sites := range map[string][]string{"one site": {"c"}, "all sites": {"a", "b", "c", "d"}} {
 		t.Run(name, func(t *testing.T) {
 			labtest.Simulate(t, blackoutLab, func(t *testing.T, c *labtest.Cluster) {
 				c.Fill(10e6, load.Sizes{Large: 500e3})
 				c.Healed()
+				had := logIn(t, c, "c")
 				blackOut(c, sites...)
+				missed := max(0, logIn(t, c, "a")-had)
+				fixture.AtMost(t, "bytes of the log that c has missed", float64(missed), 20e3) // far less than a fragment of any object
 				for rack := range blackoutRacks {
 					for _, site := range sites {
 						c.Lab("start", c.Rack(site, rack)...)
 					}
 					time.Sleep(blackoutDeadAfter / 2)
 				}
-				if r := c.Healed().Repair; r.CrossSiteBytes > 0 {
-					t.Errorf("with every disk intact, repair counts %+v", r.Totals)
+				if r := c.Healed().Repair; r.CrossSiteBytes > missed {
+					t.Errorf("with every disk intact, and %d bytes of the log missed, repair counts %+v", missed, r.Totals)
 				}
 				c.Verify(c.Clients)
 			})
