@@ -23,6 +23,8 @@ repair_share: 0.5        # of each link's rate, until `regrow repair limit --lin
 hour_worth: 0            # the dollars that repair may spend on links to end an hour sooner, round a slow disk (default)
 # scrub_rate: 20MB       # what each node reads a second to find rot (default: the largest disk in 12 days)
 cache: 32GiB             # of memory: each gateway's part of its site's cache of other sites' data (default: 0, none)
+# disk_cache: 4TB        # of SSD: the same, under that in memory; it survives restarts (default: 0, none)
+# disk_cache_dir: /mnt/cache   # where that SSD is mounted (default: the gateway's own folder)
 node_memory: 3GB         # the most that a node uses, with its index; 512MB or more (default)
 gateway_memory: 16GiB    # the most that a gateway uses beside its cache, and only under load; 2GiB or more (default)
 access_log: 8GiB         # of each gateway's disk, for its logs of requests and commands; 100MB or more (default)
@@ -69,11 +71,12 @@ workload:
   # disk_access: 8ms       # what a seek costs; about 100us for solid-state disks
   # price_per_tb_month: 4  # dollars for a raw terabyte
 
-# The names and the order of sites cannot change later. Racks and processes may come and go.
+# List from 3 to 8 sites. A new one goes last, and a retired one keeps its entry. Racks and processes may come and go.
 # A process listens on its addr, and the others dial it there. Any process may also have
 # a metrics address, where Prometheus can scrape it.
 sites:
   - name: harbor
+    # state: draining        # and then retired; `regrow drain harbor` sets these
     # proxy: 10.1.0.1:3128   # if this site reaches the others through an HTTP CONNECT proxy
 
     # Gateways serve S3 and carry all data between sites. With two, losing one cuts nothing off.

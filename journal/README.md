@@ -37,6 +37,8 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [open-ranges](open-ranges.md) | A range up to an object's end is fetched in steps, since its client may hang up early. |
 | [long-answers](long-answers.md) | A long copy's answer is kept alive with spaces, but only for clients that then look for a failure in its body. |
 | [cache](cache.md) | A site's gateways share one cache, in which each stripe has one owner. |
+| [disk-cache](disk-cache.md) | The cache on a gateway's SSD is set-associative, keeps its index on the disk, and trusts nothing there. |
+| [bill](bill.md) | The end that dials counts each connection between sites, and its site's gateways keep the counts. |
 | [write-once-reads](write-once-reads.md) | A read in a write-once bucket trusts the site's own replica of the catalog. |
 | [gateway-memory](gateway-memory.md) | One setting is divided into fixed shares of a gateway's memory. Stripes grow to 64 MiB. |
 | [overload](overload.md) | A gateway refuses excess requests at once, and admits as many as can finish in their usual time. |
@@ -111,6 +113,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [recovery](recovery.md) | A restore merges a backup of the records with what the fragments say about themselves. |
 | [rollback](rollback.md) | Nodes remember tokens from each etcd group, so a group that goes back in time is noticed and closed. |
 | [ledger-archive](ledger-archive.md) | Ledgers answer a change once their log is on the nodes, so a restore only replays it. |
+| [erased-in-mid-repair](erased-in-mid-repair.md) | Repair forgets the stripes that are erased after it has listed them. |
 | [verdicts](verdicts.md) | No client hears of a decision until it is on the nodes, so that a restore gives back what clients were told. |
 | [backups-cover-verdicts](backups-cover-verdicts.md) | Backups are always on, no verdict is freed until they cover it, and a restore fetches one if it must. |
 | [out-of-trouble](out-of-trouble.md) | A restore works one group at a time and resumes, and a group can be re-formed from one member. |
@@ -133,6 +136,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | entry | decision |
 |---|---|
 | [topology](topology.md) | The cluster's description is signed, kept in the metadata, and reviewed before each change. |
+| [sites](sites.md) | The list of sites only grows, each has a state, and clients of the metadata follow its members with no restart. |
 | [maintenance](maintenance.md) | Nodes in maintenance do not count as dead, and only slots that a volume cannot spare are rebuilt. |
 | [logbook](logbook.md) | Each gateway keeps the access log in its own files, and one command searches them all. |
 | [background-jobs](background-jobs.md) | The gateways' background work shares one runner, which chooses owners by who answers. |
@@ -324,7 +328,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [wrong-archive-key](bug-wrong-archive-key.md) | fixed | One ledger with a wrong archive key could make the whole log on the nodes unreadable. |
 | [healer-fences-ledgers](bug-healer-fences-ledgers.md) | fixed | A healer's certificate could close the ledgers' catalog for good. |
 | [dying-gateways-raise-the-bill](bug-dying-gateways-raise-the-bill.md) | **open** | Gateways that keep dying make a site's rebuild send more between sites than promise 5 allows. |
-| [restarting-targets-raise-the-bill](bug-restarting-targets-raise-the-bill.md) | **open** | So, now and then, do nodes that restart in the site that is rebuilt. |
+| [restarting-targets-raise-the-bill](bug-restarting-targets-raise-the-bill.md) | fixed | Nodes that restarted in a site that was rebuilt had some stripes cross twice. |
 | [lost-records-stay-lost](bug-lost-records-stay-lost.md) | **open** | On ledgers, an object whose record was lost or forged is named, but nothing brings it back. |
 
 ## With a stolen key or certificate

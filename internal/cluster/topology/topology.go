@@ -1,7 +1,7 @@
 // Package topology describes a cluster: its sites, racks, processes, links and prices.
 //
-// A Cluster is immutable once parsed. Sites are numbered in the order of the cluster file and
-// never reordered. A node's id follows from its name, so adding nodes renumbers nothing.
+// A Cluster is immutable once parsed. Sites are numbered in the order of the cluster file. That list only grows at its
+// end, and keeps the sites that have retired. A node's id follows from its name, so adding nodes renumbers nothing.
 //
 // The cluster file is YAML, and deploy/cluster.yaml shows every setting. Names and addresses
 // may hold ranges, as in node{001..300}; the ranges of one entry advance together. Every error
@@ -95,8 +95,15 @@ type Cluster struct {
 	Quota         int64 // bytes that the database of each etcd member may take
 	ScrubRate     int64 // bytes a second that each node reads to find rot
 
+	// DiskCacheBytes (`disk_cache`) is each gateway's cache on an SSD, under that in memory. With a tenth of the data cached and Zipf 1.1,
+	// it takes four fifths off the bytes that reads send between sites. It is zero without the setting because it needs an SSD
+	// with that much room. Set it if more is read often than fits in memory. See journal/disk-cache.md.
+	DiskCacheBytes int64
+	DiskCacheDir   string // in which each gateway has a folder; if empty, it uses its own
+
 	Edition Edition // that it was parsed from, if any
 	Network Network // not in the file; nil is TCP
+	Meter   Meter   // nor this; nil counts nothing
 
 	byName map[string]*Process
 	byID   map[NodeID]*Process

@@ -26,6 +26,9 @@ func format(c *topology.Cluster) []byte {
 		c.Profile, c.PerSite, code.UsualParities+c.Extra, units.Exact(c.CopiesUpTo))
 	fmt.Fprintf(w, "placement: %v\n", c.Placement)
 	fmt.Fprintf(w, "repair_share: %v\nscrub_rate: %s\ncache: %s\n", c.RepairShare, units.Exact(c.ScrubRate), units.Exact(c.CacheBytes))
+	if c.DiskCacheBytes != 0 {
+		fmt.Fprintf(w, "disk_cache: %s\n", units.Exact(c.DiskCacheBytes))
+	}
 	fmt.Fprintf(w, "gateway_memory: %s\nnode_memory: %s\nhour_worth: %v\n", units.Exact(c.GatewayMemory), units.Exact(c.NodeMemory), c.HourWorth)
 	fmt.Fprintf(w, "timing: {dead_after: %v, reclaim_after: %v, abandon_after: %v, grace_period: %v, audit_every: %v}\n",
 		t.DeadAfter, t.ReclaimAfter, t.AbandonAfter, t.Grace, t.AuditEvery)
@@ -64,7 +67,14 @@ func formatLinks(w io.Writer, c *topology.Cluster) {
 }
 
 func formatSite(w io.Writer, s *topology.Site) {
-	fmt.Fprintf(w, "  - name: %s\n    proxy: %q\n    gateways:\n", s.Name, s.Proxy)
+	fmt.Fprintf(w, "  - name: %s\n    proxy: %q\n", s.Name, s.Proxy)
+	if s.State != topology.Active {
+		fmt.Fprintf(w, "    state: %v\n", s.State)
+	}
+	if s.State == topology.Retired {
+		return
+	}
+	fmt.Fprintln(w, "    gateways:")
 	for _, p := range s.Gateways {
 		fmt.Fprintf(w, "      - {%s}\n", formatProcess(p))
 	}
