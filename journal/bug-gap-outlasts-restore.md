@@ -1,6 +1,6 @@
 # The gap of a deleted object outlasts the restore
 
-**Open.** Between a rollback and its fence, repair can record a deleted object's stripe as lost. After the restore, the status still reports `lost-stripes` until `dead_after` has passed. Nothing is lost.
+**Fixed** by the ledgers, which answer nothing from an old state. This was the fault in 0.1.1. Between a rollback and its fence, repair can record a deleted object's stripe as lost. After the restore, the status still reports `lost-stripes` until `dead_after` has passed. Nothing is lost.
 
 - **Found by:** [random history 7405](random-histories.md#after-those-fixes).
 - **Cause:** as the logs had suggested. Some sites have freed the stripe, and the old catalog calls it alive, so those sites record a gap. No disk needs to fail.
@@ -12,7 +12,4 @@
 | `dead_after` at 20 s | 3 |
 | the healers are restarted after the restore | 3 |
 
-- **Fix to try:** make every gap due when a catalog group begins a new era. The healer's `fence.Watcher` sees that, and internal/healer/core needs an event for it.
-  To confirm the history before recording a gap would prevent it, but one group that is down could then keep a repair from finishing.
-- **Until then:** restart the healers after the restore. A new leader tries every gap at once.
-- **Test:** `TestARestoreEndsTheGapOfADeletedObject` in test/sim/metadata, marked as expected to fail. It holds the fence off by hiding the nodes' tokens.
+- **Test:** `TestARollbackLeavesNoGapOfADeletedObjectAndNothingToSetAside` in test/sim/metadata.
