@@ -30,7 +30,7 @@ func config(fs vfs.FS, size int64) Config {
 	return Config{FS: fs, Dir: "/cache", Size: size, Memory: 1 << 20, Secret: "secret", Log: slog.New(slog.DiscardHandler)}
 }
 
-// start is for a bubble.
+// start is for a bubble. Every test runs in one, or a stall of the machine would pass for a late disk.
 func start(t *testing.T, config Config) (_ *Cache, stop func()) {
 	c := New(config)
 	ctx, cancel := context.WithCancel(t.Context())
@@ -137,37 +137,41 @@ func TestPopularBlocksOutlastAPowerCutAndThenAScan(t *testing.T) {
 }
 
 func TestWhateverIsDoneToTheFilesIsAMissAndIsMended(t *testing.T) {
-	slot := func(stored []byte, n int) []byte { return stored[directoryBytes+n*slotBytes:][:slotBytes] }
-	for name, spoil := range map[string]func(stored []byte){
-		"a bit of a block":       func(b []byte) { slot(b, 3)[100] ^= 1 },
-		"a bit of the directory": func(b []byte) { b[40] ^= 1 },
-		"another block":          func(b []byte) { copy(slot(b, 1), slot(b, 2)) },
-		"another object":         func(b []byte) { copy(b[directoryBytes:], b[directoryBytes+objectBlocks*slotBytes:]) },
-		"zeros":                  func(b []byte) { clear(b[directoryBytes:]) },
-		"noise":                  func(b []byte) { copy(b, noise()) },
-	} {
-		c := New(config(vfs.NewMem(), smallCache))
-		read(t, c, 0)
-		read(t, c, 1)
-		edit(t, c, spoil)
-		if first, second := read(t, c, 0), read(t, c, 0); first || !second {
-			t.Errorf("%s: the first read hit: %v; the second: %v", name, first, second)
+	synctest.Test(t, func(t *testing.T) {
+		slot := func(stored []byte, n int) []byte { return stored[directoryBytes+n*slotBytes:][:slotBytes] }
+		for name, spoil := range map[string]func(stored []byte){
+			"a bit of a block":       func(b []byte) { slot(b, 3)[100] ^= 1 },
+			"a bit of the directory": func(b []byte) { b[40] ^= 1 },
+			"another block":          func(b []byte) { copy(slot(b, 1), slot(b, 2)) },
+			"another object":         func(b []byte) { copy(b[directoryBytes:], b[directoryBytes+objectBlocks*slotBytes:]) },
+			"zeros":                  func(b []byte) { clear(b[directoryBytes:]) },
+			"noise":                  func(b []byte) { copy(b, noise()) },
+		} {
+			c := New(config(vfs.NewMem(), smallCache))
+			read(t, c, 0)
+			read(t, c, 1)
+			edit(t, c, spoil)
+			if first, second := read(t, c, 0), read(t, c, 0); first || !second {
+				t.Errorf("%s: the first read hit: %v; the second: %v", name, first, second)
+			}
 		}
-	}
+	})
 }
 
 func TestAnotherClusterCanReadNothing(t *testing.T) {
-	own := config(vfs.NewMem(), smallCache)
-	read(t, New(own), 0)
-	other := own
-	other.Secret = "another"
-	if c := New(other); has(t, c, 0) != 0 || c.Report().DamagedBlocks != objectBlocks {
-		t.Errorf("with another key: %+v", c.Report())
-	}
-	edit(t, New(own), func(stored []byte) {
-		if bytes.Contains(stored, noise()[:32]) {
-			t.Error("the file has the object's bytes")
+	synctest.Test(t, func(t *testing.T) {
+		own := config(vfs.NewMem(), smallCache)
+		read(t, New(own), 0)
+		other := own
+		other.Secret = "another"
+		if c := New(other); has(t, c, 0) != 0 || c.Report().DamagedBlocks != objectBlocks {
+			t.Errorf("with another key: %+v", c.Report())
 		}
+		edit(t, New(own), func(stored []byte) {
+			if bytes.Contains(stored, noise()[:32]) {
+				t.Error("the file has the object's bytes")
+			}
+		})
 	})
 }
 
@@ -314,8 +318,10 @@ func missesUnderZipf(objects, blocks, perRead, reads int, memory int64) (got, be
 }
 
 func TestATenthCachedMissesLittleMoreThanTheBestCacheWould(t *testing.T) {
-	got, best := missesUnderZipf(200, 100, 8, 4000, 1<<20)
-	if t.Logf("missed %.3f, and the best would %.3f", got, best); got > 1.15*best {
-		t.Fail()
-	}
+	synctest.Test(t, func(t *testing.T) {
+		got, best := missesUnderZipf(200, 100, 8, 4000, 1<<20)
+		if t.Logf("missed %.3f, and the best would %.3f", got, best); got > 1.15*best {
+			t.Fail()
+		}
+	})
 }
