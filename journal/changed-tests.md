@@ -729,3 +729,8 @@ A tester who wrote none of them read each beside today's tests.
 | `TestARestoreRefusesWhatItCannotBeSureOf` | Kept in two parts: `TestEmptyLedgersDoNotStartInAUsedClusterWithNoLog` and `TestAFileOfALaterReleaseStopsARestore`. A folder in use is now mended and no longer refused, which `TestALedgerMendsItsOwnFolder` covers. |
 | `TestPagesAddUpToTheNaiveListing` | Kept. Its call is gone. `TestAFoldedRangeAgreesWithANaiveOne` judges single pages of the same keys, and the catalog's `TestListAgreesWithANaiveOne` adds pages up. |
 | `TestTwoHistoriesAreNeverMixedOrChosenBetween` | Changed with the design, since a late segment of a lost history would have blocked every restore. `TestASegmentOfALostHistoryDoesNoHarm` demands exactly the acknowledged history, and that a ledger of the other is told so. It relies on a new epoch storing a segment before it acknowledges anything. |
+
+## A blackout on ledgers
+
+`TestRacksThatReturnOneByOneCostTheLinksNothing` demanded that no byte cross. It now allows the measured size of the segments that never reached the dark site, which is [a few kilobytes](occasional-failures.md).
+A second reader found it as strict: no object's fragment fits under that limit.

@@ -14,6 +14,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/meta/access"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/node/store"
 	"github.com/regrow-archive/regrow/internal/testbed/lab"
@@ -35,6 +36,7 @@ func (r *run) audit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	ctx = access.Unarchived(ctx) // a background change that came after the kill can never be archived
 	live := map[stripe.ID]*holding{}
 	err = r.admin.WithCatalog(func(c *catalog.Catalog) error {
 		for g := range stripe.Group(len(r.admin.Cluster().Groups) - 1) {
