@@ -176,15 +176,6 @@ groups:
           summary: "Ledger {{ $labels.process }} has used {{ $value | humanizePercentage }} of its room."
           runbook: docs/runbook.md#regrowledgerfilling
 
-      - alert: RegrowNoRecentBackup
-        # Ledgers keep their log in the archive, and take no backups.
-        expr: regrow_cluster_up == 1 unless on (cluster) (regrow_backup_age_seconds < 2 * 86400 or regrow_metadata_members{group="ledgers"})
-        for: 3h
-        labels: {severity: ticket}
-        annotations:
-          summary: The metadata has not been backed up for two days.
-          runbook: docs/runbook.md#regrownorecentbackup
-
       - alert: RegrowCertificateExpiring
         expr: min by (cluster) (regrow_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         for: 1h

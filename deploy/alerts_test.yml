@@ -237,26 +237,6 @@ tests:
               summary: "There is still margin, but it is shrinking: quota-low. `regrow status` says what to run."
               runbook: docs/runbook.md#regrowwarning
 
-  - interval: 1m
-    input_series:
-      - {series: 'regrow_cluster_up{cluster="old"}', values: 1x240}
-      - {series: 'regrow_cluster_up{cluster="never"}', values: 1x240}
-      - {series: 'regrow_cluster_up{cluster="recent"}', values: 1x240}
-      - {series: 'regrow_cluster_up{cluster="on ledgers"}', values: 1x240}
-      - {series: 'regrow_metadata_members{cluster="on ledgers", group="ledgers"}', values: 5x240}
-      - {series: 'regrow_backup_age_seconds{cluster="old"}', values: 172800+60x240}
-      - {series: 'regrow_backup_age_seconds{cluster="recent"}', values: 86400+60x240}
-    alert_rule_test:
-      - alertname: RegrowNoRecentBackup
-        eval_time: 4h
-        exp_alerts:
-          - exp_labels: {severity: ticket, cluster: old}
-            exp_annotations: &no_backup
-              summary: The metadata has not been backed up for two days.
-              runbook: docs/runbook.md#regrownorecentbackup
-          - exp_labels: {severity: ticket, cluster: never}
-            exp_annotations: *no_backup
-
   - interval: 1m # maintenance explains what it stops, and no more
     input_series:
       - {series: 'regrow_problems{cluster="t", kind="maintenance", severity="warning"}', values: 2x90}

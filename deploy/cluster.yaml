@@ -36,13 +36,6 @@ timing:
   grace_period: 7d       # how long data that nothing refers to is kept before it is erased (default)
   audit_every: 24h       # how often stored fragments are compared with the catalog (default)
 
-# One gateway of each site saves the metadata, also without this section.
-backups:
-  every: 24h             # (default, or audit_every if that is shorter)
-  keep: 7                # files in each gateway's folder (default)
-  # dir: /mnt/backups    # each gateway writes to DIR/NAME (default: "backups" in its own folder)
-  # The user regrow-gateway must own it. For another path, add it to ReadWritePaths in the gateways' systemd unit.
-
 links:
   rate: 40Gbit           # each way between each pair of sites (default: no cap)
   price_per_gb: 0.02     # dollars; repair and reads prefer the cheaper links (default)

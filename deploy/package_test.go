@@ -2,10 +2,8 @@ package deploy_test
 
 import (
 	"encoding/json"
-	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"testing"
 
@@ -45,30 +43,5 @@ func TestThePackageHasThisReleaseAndUnitsThatSystemdAccepts(t *testing.T) {
 	// It only warns of a setting that it does not know.
 	if warnings := output(t, append([]string{"systemd-analyze", "verify", "--root", root}, units...)...); warnings != "" {
 		t.Error(warnings)
-	}
-}
-
-// ProtectSystem=strict makes all but a unit's own state folder read-only. The cluster file offers another folder for
-// the gateways' backups, so either the unit must open that, or the operator must be told how to.
-func TestTheGatewaysUnitCanWriteToTheFolderThatIsOfferedForBackups(t *testing.T) {
-	read := func(paths ...string) (text string) {
-		for _, path := range paths {
-			data, err := os.ReadFile(path)
-			if err != nil {
-				t.Fatal(err)
-			}
-			text += string(data)
-		}
-		return text
-	}
-	unit := read("systemd/regrow-gateway@.service")
-	offered := regexp.MustCompile(`(?m)^\s*#? *dir: (/\S+)`).FindStringSubmatch(read("cluster.yaml"))
-	if offered == nil || !strings.Contains(unit, "\nProtectSystem=strict") {
-		return
-	}
-	opened := regexp.MustCompile(`(?m)^ReadWritePaths=.*` + regexp.QuoteMeta(offered[1])).MatchString(unit)
-	told := strings.Contains(read("cluster.yaml", "README.md", "../docs/recovery.md", "../docs/operations.md"), "ReadWritePaths")
-	if !opened && !told {
-		t.Errorf("under its unit a gateway cannot write to %s, and no document says so", offered[1])
 	}
 }

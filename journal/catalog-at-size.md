@@ -94,7 +94,7 @@ and so kept clients that it could not serve. Now it closes its port until it has
 ## Re-forming a full group
 
 With three of the five members killed, `regrow reform GROUP` had the group of 10 million answering again, fenced, after **201 s**. The survivor needed 9.9 GB of memory and 12 GB of disk.
-The restore that follows was not run, since there were no nodes. It has to read the group's records, which is [projected](../docs/recovery.md#how-long-it-takes) at over two minutes more.
+The restore that follows was not run, since there were no nodes. It has to read the group's records, which is [projected](../docs/recovery.md) at over two minutes more.
 
 ## Projection to 300 million
 

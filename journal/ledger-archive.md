@@ -1,7 +1,7 @@
 # The ledgers' log lies in the archive
 
 **Decision.** On [ledgers](ledger.md), no change is acknowledged and nothing is erased until its entry, and all before it, is in a segment on the nodes. So the metadata survives what the data does,
-and a restore replays a log instead of judging fragments. Verdicts, the catalog's tokens and scheduled backups are off there. Operators read [recovery.md](../docs/recovery.md#on-ledgers).
+and a restore replays a log instead of judging fragments. Verdicts, the catalog's tokens and scheduled backups are off there. Operators read [recovery.md](../docs/recovery.md#restore).
 
 ## How
 

@@ -40,7 +40,7 @@ Measured once each, on 8 cores of a machine whose load average was between 200 a
 | a whole restore of 50 lost objects of 60 MB | 7.4 s, 3.9 GB resident | a default lab: write them, put back copies of `catalog1`, `regrow restore --no-backup` |
 | and of 5,000 of 20 kB | 2.7 s | the same |
 
-The benchmark has no network, no node's index and no replication. [recovery.md](../docs/recovery.md#how-long-it-takes) adds these up to about 4 minutes for an average hour, against a goal of 5.
+The benchmark has no network, no node's index and no replication. [recovery.md](../docs/recovery.md) adds these up to about 4 minutes for an average hour, against a goal of 5.
 **An hour at the peak rate misses it**, at about 26 minutes: an ETag is the MD5 of all the bytes, and no fragment records it, so every lost byte passes through one machine.
 
 ## A fence on a lease

@@ -574,7 +574,7 @@ C also had the restore's (`c266aa4`) and the one judgement of a change (`e0c5feb
 **The first form of `--partial` was too weak**, and passed twice on 0.1.0. Its nodes died while the healer's last word was still fresh, and its members hung under writes, which shows a hang by luck.
 It now waits 6 s, hangs members while no client writes, and demands eight coded writes at once. Its read-only disks still do not fail on 0.1.0, which notices them after 30 s in a lab of this size.
 
-**`restore 59005` was flagged for service**, and was not run again. Its only catalog group was restored twice with no backup, so the buckets [refused overwrites until confirmed](../docs/recovery.md#a-restore-never-widens-access).
+**`restore 59005` was flagged for service**, and was not run again. Its only catalog group was restored twice with no backup, so the buckets [refused overwrites until confirmed](../docs/recovery.md).
 The probe of service always writes the same key, and runs before the confirmation. The first time it created the key, and the second time it got 403 for 90 s. No other check failed.
 The probe should write a new key each time. It does so since the check below.
 
@@ -843,7 +843,7 @@ Someone who wrote none of the code ran the outside check, unchanged. Nothing was
 | `7582d27` | `access` | 74210 | mbr | 7 | 15,846 | 2,372 | held |
 | `7582d27` | `churn` | 74211 | local | 58 | 12,107 | 1,881 | held |
 
-**In `resumed 74107`, 20 completions got 403 `InvalidAccessKeyId`.** The seed chose a restore with no backup, and S3 keys are [only in a backup](../docs/recovery.md#what-only-a-backup-has). The scenario went on signing with one that was gone.
+**In `resumed 74107`, 20 completions got 403 `InvalidAccessKeyId`.** The seed chose a restore with no backup, and S3 keys are [only in a backup](../docs/recovery.md). The scenario went on signing with one that was gone.
 The root key's uploads all completed. The scenario is not mended, and the seed was not run again.
 
 Not run on these builds: `upgrade`, `twice`, `brim`, `removal`, `patient`, `flood`, `calm`, `traffic`, `crumbs`, `bench faults`, other shapes, and wrong clocks but for the scripts above.

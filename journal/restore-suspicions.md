@@ -17,7 +17,7 @@ Each of these had been read in the code, or seen once, and not shown.
 | A dozen dead nodes that are left in the cluster file make a restore of the map ask for `--accept-loss`. | So it is, by reading, if each site has three. That is right: they could be the twelve holders of a volume, and with no map nothing says that they never returned. It is among the [limits](../docs/recovery.md#limits). |
 | A delete without a receipt can lose to a PUT that an unnoticed rollback has lost. | Real, and [fixed](bug-crowded-delete-loses-to-lost-put.md). |
 | Writers can pass a tiny catalog quota, and deletes then get 503. | Real, and [mended later](bug-writers-pass-a-tiny-quota.md). |
-| A bucket that was made in the lost time comes back without its settings, and so may be less safe. | It is not. It is private, and if it was write-once it refuses changes: `TestAWriteOnceBucketThatWasMadeInTheLostTimeIsNotOpened`. Only its quota and CORS rules are gone, as [the guide](../docs/recovery.md#what-only-a-backup-has) says. |
+| A bucket that was made in the lost time comes back without its settings, and so may be less safe. | It is not. It is private, and if it was write-once it refuses changes: `TestAWriteOnceBucketThatWasMadeInTheLostTimeIsNotOpened`. Only its quota and CORS rules are gone, as [the guide](../docs/recovery.md) says. |
 | The copies of a verdict can dwindle unseen. | Real, and [fixed](bug-audit-misses-verdict.md). |
 
 The bucket that `labtest` makes has no verdict until the first `audit_every` is over, so most cluster tests do not exercise one. With it made through a gateway instead, all 77 simulated tests that restore passed, once each.

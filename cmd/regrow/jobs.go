@@ -18,7 +18,7 @@ type jobsCmd struct {
 }
 
 func (*jobsCmd) Help() string {
-	return "The gateways share some background work, such as backups and recoding. `regrow status` lists the jobs.\n\n" +
+	return "The gateways share some background work, such as checks and recoding. `regrow status` lists the jobs.\n\n" +
 		example("regrow jobs pause recode --cluster cluster.yaml")
 }
 

@@ -34,7 +34,7 @@ type Archive interface {
 }
 
 // duplicates finds out, in the background, which doomed runs hold only what their keys still have. It reads both from
-// the nodes, since a thief can forge any record, hash, label or verdict that says so.
+// the nodes, since a thief can forge any record, hash or label that says so.
 type duplicates struct {
 	checker *Checker
 	archive Archive

@@ -27,7 +27,7 @@ type Node struct {
 type Disk struct {
 	Full      bool `json:"full,omitempty" cbor:"11,keyasint,omitzero"`      // it has no room for objects
 	ReadOnly  bool `json:"read_only,omitempty" cbor:"12,keyasint,omitzero"` // its writes fail, and room would not help
-	Exhausted bool `json:"exhausted,omitempty" cbor:"13,keyasint,omitzero"` // for either reason, it takes not even a verdict's few bytes
+	Exhausted bool `json:"exhausted,omitempty" cbor:"13,keyasint,omitzero"` // for either reason, it takes not even the few bytes of the ledgers' log
 }
 
 // TakesObjects says that nothing keeps clients' data off the disk.

@@ -123,7 +123,7 @@ func (h *Health) ForLog() *Health {
 	return other
 }
 
-// LogKind is the kind of volume that takes verdicts: Copies, unless the cluster keeps none.
+// LogKind is the kind of volume that takes the ledgers' log: Copies, unless the cluster keeps none.
 func LogKind(c *topology.Cluster) Kind {
 	if c.CopiesUpTo == 0 {
 		return Coded

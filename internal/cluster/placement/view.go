@@ -65,7 +65,7 @@ const (
 	full
 	leaving  // it gets no new slots, and writes only for want of others
 	stopping // it is read from, but its site must do without it for writes
-	spent    // it is full, and refuses verdicts too
+	spent    // it is full, and refuses the ledgers' log too
 	broken   // it is spent, and room would not help
 
 	gone = down | stopping // as far as writes are concerned

@@ -26,7 +26,7 @@ type Watch struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	leave           func() // the line of writes, in which it stays until its verdict too is stored
+	leave           func() // the line of writes, in which it stays until its entry of the log too is stored
 	timer           *time.Timer
 	lines           []*line       // that it last joined
 	turn            chan struct{} // while it is held. It is closed when the write may go to the disks
@@ -190,7 +190,7 @@ func JoinWrites(ctx context.Context) (stored func()) {
 }
 
 // AwaitDisks keeps a small write that has joined its line until the disks can soon store it. A flood cannot be told from a burst until
-// its writes are late, and a pile at the disks could not be taken back then: the verdicts of all before it would wait behind it.
+// its writes are late, and a pile at the disks could not be taken back then: the entries of all before it would wait behind it.
 //
 // Only coded writes count: a pile of whole copies costs its few disks hardly more than one does. But those keep their place
 // behind the others, or their being on time would hide the overload.
@@ -238,7 +238,7 @@ func Piled(ctx context.Context) (piled bool) {
 	return piled
 }
 
-// lateAgain is for a write whose stripe was stored late, one more allowance after that. Its verdict is a second write to the same disks, behind
+// lateAgain is for a write whose stripe was stored late, one more allowance after that. Its entry of the log is a second write to the same disks, behind
 // all that a flood has brought meanwhile, so it would finish, and show the overload, only much later. A stall holds up only one of the two.
 func (w *Watch) lateAgain() {
 	g := w.ticket.gate

@@ -14,7 +14,7 @@ import (
 
 // handOver has a slot's holder copy those of the stray's stripes that no record keeps, if the site's other nodes show that they count:
 //
-//   - A verdict that another node has too. Any other was never acknowledged, has been freed, or is the stray's own invention.
+//   - A file of the ledgers that another node has too. Any other was never acknowledged, has been freed, or is the stray's own invention.
 //   - A dead stripe that most holders have. It has not been freed, so it is for the audit to judge.
 //   - One that most positions have only with their former holders, unless the log names it, if the other sites have it too.
 //     If they do not, or do not say, the stray is in doubt. It is then kept until the stripe has been through the quarantine.

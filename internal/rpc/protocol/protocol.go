@@ -182,7 +182,7 @@ type Announcement struct {
 }
 
 // PackRequest has an upload's owner store a part. The payload is its run, with room for the label and the checksums.
-// It must not be sent twice, since the answer would then hide a copy that has no verdict.
+// It must not be sent twice, since the answer would then hide a copy that is never released.
 type PackRequest struct {
 	wire.Payload `cbor:"-"`
 	Group        stripe.Group `cbor:"1,keyasint,omitzero"`
@@ -193,7 +193,7 @@ type PackRequest struct {
 // Packed says where a part was stored.
 type Packed struct {
 	Extent stripe.Extent `cbor:"1,keyasint"`
-	Stray  bool          `cbor:"2,keyasint,omitempty"` // it was not, but the nodes may have a whole copy with no verdict
+	Stray  bool          `cbor:"2,keyasint,omitempty"` // it was not, but the nodes may have a whole copy that nobody releases
 }
 
 // InstallRequest hands rebuilt fragments, laid end to end, to the node that is to hold them.

@@ -136,10 +136,8 @@ func reformAfterCutWrites(t *testing.T, fillAll bool) {
 	c.Lab("kill", slices.Concat(labtest.Names(c.Processes("", site)), c.Nodes(others[1]), membersIn(c, "catalog1", others[2]))...)
 	c.Lab("start", c.Nodes(others[1])...)
 
-	out, err := c.Try("reform", "--all", "--json")
-	c.Must(err)
-	var r recovery.Report
-	c.Must(json.Unmarshal(out, &r))
+	c.Run("reform", "--all")
+	r := fixture.RestoreMetadata(c, "--lost-objects", "--dry-run")
 	if c.Stored = append(c.Stored, writing.Stop().Acknowledged()...); r.Partial == 0 {
 		t.Errorf("no write was cut short: %+v", r)
 	}

@@ -27,6 +27,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 	"github.com/regrow-archive/regrow/internal/stripeio/census"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
@@ -737,7 +738,7 @@ func TestDisksOfAnEarlierClusterBringNoObjectsIntoARestore(t *testing.T) {
 }
 
 // All the metadata is lost, with no backup, when two sites have freed a volume's only stripe. So nobody is a witness.
-func TestAHalfFreedStripeWhoseDeleteHasAVerdictStopsNoRestore(t *testing.T) {
+func TestAHalfFreedStripeStopsNoRestore(t *testing.T) {
 	labtest.Simulate(t, fixture.SmallAndSlowToFree+" --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
 		ctx, deleted := t.Context(), load.Object{Key: "deleted", Size: 1e6}
 		c.Must(c.Clients[0].Put(ctx, deleted))
@@ -759,9 +760,10 @@ func TestAHalfFreedStripeWhoseDeleteHasAVerdictStopsNoRestore(t *testing.T) {
 			healer.Close()
 		}
 		fixture.EraseMembers(c, "")
-		if r := fixture.RestoreMetadata(c, "--no-backup"); r.Partial == 0 || r.FromFragments < len(c.Stored) {
-			t.Errorf("%+v", r)
-		}
+		fixture.RestoreMetadata(c, "--no-backup")
+		c.Lab("start", fixture.GatewaysAndHealers(c)...)
+		c.Healed()
+		c.Verify(c.Clients)
 	})
 }
 
@@ -784,7 +786,7 @@ func TestObjectsThatWereDeletedSinceTheBackupStopNoRestore(t *testing.T) {
 	})
 }
 
-// A PUT is cut short in a volume that holds nothing else, and the map is restored while the two nodes that have it are off.
+// A PUT is cut short in a volume that holds no object, and the map is restored while the two nodes that have it are off.
 func TestATornWriteInAVolumeThatTheMapLacksIsLeftOut(t *testing.T) {
 	labtest.Simulate(t, fixture.SmallAndSlowToFree+" --gateways-per-site 1 --grace-period 1h", func(t *testing.T, c *labtest.Cluster) {
 		ctx, reader := t.Context(), c.At("b")[0]
@@ -795,16 +797,17 @@ func TestATornWriteInAVolumeThatTheMapLacksIsLeftOut(t *testing.T) {
 		has := make(map[topology.SiteID]bool)
 		fixture.FreeAsHealers(t, c, func(id stripe.ID, site topology.SiteID, _ code.Position) (frees bool) {
 			if id.Reserved() || id.Blob().Time().Before(began.Add(-time.Millisecond)) {
-				return id.Reserved() // which lie in the volumes of copies too
+				return false
 			}
 			frees, has[site] = has[site] || site > 1, true
 			return frees
 		})
 		var off []string
-		volumes := c.Map().Volumes
 		c.Must(fixture.WithSimulatedMetadata(t, c, func(cluster recovery.Cluster) error {
 			for _, h := range census.Take(ctx, cluster.File.Sites, cluster.Via).Holdings {
-				if volumes[h.Slot.Volume].Shape.Whole() {
+				q := &protocol.ListRequest{Slot: h.Slot, After: stripe.NewBlob(0, began.Add(-time.Millisecond)).Stripe(0), Limit: 1}
+				l, err := protocol.List.Call(ctx, cluster.Via(h.Node.Site), wire.Control, h.Node, q)
+				if c.Must(err); len(l.Entries) > 0 && !l.Entries[0].ID.Reserved() {
 					off = append(off, h.Node.Name)
 				}
 			}
