@@ -151,6 +151,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 |---|---|
 | [promise-checks](promise-checks.md) | Someone who did not write the code checks what clients saw against the promises. Every run is listed. |
 | [changed-tests](changed-tests.md) | Every change to what a test demands, with a second person's verdict on it. |
+| [dropped-tests](dropped-tests.md) | What became of the tests of verdicts and of the old restore. |
 | [model](model.md) | A model checker tries every order of writes, repair and erasing on a small volume. |
 | [races](races.md) | A proxy holds single calls, to force races without hooks in the product. |
 | [simulator](simulator.md) | The healer's real core runs in a simulated cluster, and a seed replays a run exactly. |

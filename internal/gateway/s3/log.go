@@ -24,7 +24,14 @@ func (s *server) prepareLog(r *request, op *operation) error {
 		return nil
 	}
 	adds := op.method != http.MethodDelete && op.selector != "delete"
-	switch err := s.LogRoom(r.ctx, adds); {
+	err := s.LogRoom(r.ctx, adds)
+	if makesBucket := op.target == onBucket && op.method == http.MethodPut && op.selector == ""; makesBucket && errors.Is(err, stripe.ErrNoSpace) {
+		// Tools such as rclone make their bucket first, and go on only if they hear that it exists.
+		if _, absent := s.Catalog.Bucket(access.Unarchived(r.ctx), r.bucket); absent == nil {
+			return nil
+		}
+	}
+	switch {
 	case err == nil || adds && errors.Is(err, stripe.ErrNoSpace):
 		return err
 	case errors.Is(err, stripe.ErrNoSpace): // whose own advice is to delete objects

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"errors"
 	"strings"
 	"sync"
 	"testing"
@@ -97,5 +98,17 @@ func TestASetAsideKeyStaysInItsGroup(t *testing.T) {
 	w.wantDead(w.Catalog, ids(f.Object.Extents), nil)
 	if page, err := w.List(ctx, AsideBucket, Query{Limit: 2}); err != nil || len(page.Entries) != 1 || len(page.Entries[0].Key) > 1024 {
 		t.Errorf("set aside as %+v: %v", page, err)
+	}
+}
+
+func TestAWriteDoesNotOutliveItsBucket(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	a, err := w.Admit(ctx, bucket, "k", Condition{})
+	w.must(err)
+	w.must(w.DeleteBucket(ctx, bucket))
+	w.must(w.CreateBucket(ctx, bucket, false))
+	if err := a.Commit(ctx, &Object{Key: "k"}); !errors.Is(err, ErrAbandoned) {
+		t.Fatalf("a write that was admitted to the earlier bucket got %v", err)
 	}
 }

@@ -300,7 +300,7 @@ func TestADeleteInACrowdedGroupOutlastsAPutThatWasLostUnnoticed(t *testing.T) {
 				rollBack := c.CopyGroup("catalog1")
 				fixture.PutSmall(t, c, "lost", 50)
 				c.Must(client.Put(ctx, deleted))
-				c.Sim.Etcd("catalog1").SetCrowded(true)
+				crowdLedgers(c)
 				fixture.GoBackUnnoticed(c, rollBack)
 				time.Sleep(20 * time.Second)
 				c.Eventually("", func() error { return client.Delete(ctx, deleted.Key) })
@@ -334,7 +334,7 @@ func TestAMergeRepeatsADeleteThatHasNoReceipt(t *testing.T) {
 		deleted, later := load.Object{Key: "deleted", Size: 3000}, load.Object{Key: "later", Size: 100e3}
 		c.Must(client.Put(ctx, deleted))
 		finishLater := fixture.PutHeldAtItsEnd(t, client, later, nil)
-		c.Sim.Etcd("catalog1").SetCrowded(true)
+		crowdLedgers(c)
 		time.Sleep(5 * time.Second)
 		c.Must(errors.Join(client.Delete(ctx, later.Key), finishLater()))
 		c.Stored = append(c.Stored, later)

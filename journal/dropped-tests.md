@@ -1,0 +1,46 @@
+# The tests of verdicts and of the old restore
+
+When [the ledgers' log](ledger-archive.md) replaced verdicts, each test that demands something for a client had to keep that demand. This lists what was changed or dropped.
+
+## Carried over with the same demands
+
+Most tests of test/sim/restore, metadata and gc, and of their labs, changed only in their premise. To erase a catalog group, or start it on an old copy, now does that to all the ledgers and to their log's group. Nothing waits for the catalog's fence, or for verdicts to be freed.
+Tests with "verdict" in their names were renamed. `TestAnErasedGroupAnswersNothing`, `TestOnlyAGroupWithNoStampAndNoRecordsIsBlank` and `TestAWriteDoesNotOutliveItsBucket` moved to other files.
+
+## Changed
+
+| test, by its old name | change | why |
+|---|---|---|
+| `TestAnUnusualAmountStopsTheErasing` | The ten doubtful keys are also deleted. | A loss with no delete now gets its key back. |
+| `TestRandomHistories`, `...OnLedgers` | One test, with both sets of faults, broken-off restores and searches for lost objects. No backups, and no fork. An aborted upload may never be open again. | Ledgers cannot fork. |
+| `TestARestoreThatIsRunAgain...` (two) | The run that is broken off seeks lost objects. | Nothing else has steps for each group. |
+| `TestARestoreThatStopsInALaterGroup...` | The first run must succeed. | It reads no object. |
+| `TestAVersionThatWasSetAside...`, `TestCopiesThatMissedADelete...`, `TestACatalogGoesBackAndTakesMoreWritesThanItLost` | No deleted or replaced version is expected in `regrow-set-aside`. | The log knows of those. |
+| `TestARestoreKeepsWhatItDisplaces` | The first version's record is lost before the key is written again. | The same. |
+| That last rollback test, `TestACatalogGoesBackBetweenTwoTokens`, `TestARollbackThatLosesNoToken...`, `TestARestoreNeverWidensAccess`, `TestKeysStillWork...` | The right answer may come in the place of a fence, a 503 or a key to confirm. | Ledgers catch up by themselves. |
+| `TestABucketThatALostHistoryDeleted...` | The bucket is made again. | Its delete is no longer lost. |
+| `TestOneSiteCannotFenceAGroup`, `TestHealersAloneFence...`, `TestARestoreLiftsAFence...`, `TestAHealerStopsNoOtherSitesClients` | They aim at the map. The last still fails, and [stays marked](bug-healer-stops-writes.md). | Only that has a fence. |
+| `TestARestoreEndsTheGap...`, `TestAMergeSetsNothingAsideThatWasDeletedAndFreed` | One plain test, `TestARollbackLeavesNoGap...`. | No gap arises. |
+| `TestAMergeKeepsTheWinner...`, `TestAnInterruptedRestore...`, `TestAPutThatOutlastsAMerge...` (two) | The loser gets 412, reads go on, and the healers start before the search. | It closes nothing, and must write. |
+| `TestARestoreOutlivesNodesAndResumes` | **Weaker:** the second run may read stripes again. | What was revived stays, and nothing else is kept. |
+| `TestATrustedBackupBringsBack...`, `...ItsChecksumWithoutAVerdict`, `TestOneNodesForgedCopies...`, `TestAVerdictOutlastsAnOlderOrphan` | They use `--lost-objects`. | Only that reads labels. |
+| `TestNewSettingsAreBackedUpAtOnce...`, `TestTheClusterTakesItsOwnBackups`, `TestABucketAndAnUploadThatEnded...`, `TestBackupsAreOn...` | The same comes back with no scheduled backup. An old schedule must parse. | There are none. |
+| `TestForgedRecordsErase...`, `TestOneHealerCannotHide...`, two in sound_group_test.go | A gateway's certificate forges the records. | Ledgers refuse a healer that, also in simulations. |
+| Those in [this table](ledger-role.md#the-existing-simulations-on-ledgers) | As it says. | |
+| The tests of keepalive_test.go and socket_linux_test.go | A ledger holds its answer back, in the place of a verdict. | |
+| `TestDeletesOfAbsentKeysDoNotFillACrowdedGroup`, `TestWhatFreesNothingWritesNothing...` | They count rows, and allow the key's cell. The first is now simulated. | Cells are a fixed number, and keep a lost object from undoing the delete. |
+| `TestADeleteThatFindsNoRoom...`, `TestABucketThatExistsIsToldSo...` | `TestNodesWithNoRoomForTheLog...` | On ledgers the second demand was broken, and is fixed. |
+| Counts of objects kept, gone or taken from a backup | Left out. The objects are still read. | The report has none. |
+
+## Dropped
+
+| tests | why | what holds the demand |
+|---|---|---|
+| `TestAWholeWriteWithNoVerdictFollows...` | It demanded that a write which was never committed becomes current. | `TestARestoreKeepsWhatWasReadBeforeItsVerdict` |
+| `TestOneNodesForgedVerdictsMisleadNoRestore` | The log is encrypted and authenticated. | test/sim/replay/files_test.go, and `ledger/archive` |
+| `TestBackdatedTokens...`, `TestATokenWithAForgedDate...`, and the fence's three on pauses and restrictions | The catalog has no tokens. | `TestNeitherAHealerNorAGatewayCanFenceTheLedgers`, `TestARestoreNeverWidensAccess` |
+| `TestVerdictsStayBounded...`, `TestTheStatusSaysWhenVerdictsPileUp`, `TestVerdictsWaitForTheBackups...`, three of `reclaim` and one of `witness` on freeing them | No verdicts. | `TestTheLogStaysBounded...`, and test/lab/release for old ones |
+| `TestDeletesGoOnWhenManyWritersHaveFilledATinyCatalog` | etcd refused all writes at its quota. A ledger does not stop at its `capacity`. | `TestDeletesGoOnWhenMostLedgersAreFull` |
+| The rest of the catalog's verdict, restore and rollback tests, and those of `receipts` | They tested deleted code. | `TestAllThatWasAcknowledgedOutlivesAllTheMetadata`, `TestARollbackOfAllTheMetadataAtOnceIsUndone`, test/sim/restore |
+| `TestWhatABucketOutlives`, and `recovery`'s on verdicts, witnesses, listings and versions | The same. | `TestWhichObjectsSomeWritesMake`, `TestALostObjectUndoesNothingThatAClientWasTold` |
+| Five on the schedule of backups, and one on their folder in systemd | No schedule. | |
