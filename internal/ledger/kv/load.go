@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -70,45 +71,75 @@ func writeRows(table *sstable.Writer, rows []Row) error {
 }
 
 // Begin makes a store that has been loaded the result of a log's entry, whose hash follows from the rows. Its revision is the
-// last that any row has. visit sees each key. An account's keys must not lie among another's.
-func (s *Store) Begin(ctx context.Context, at consensus.Prefix, visit func(key []byte)) error {
+// last that any row has. count is shown each key, from several goroutines, and says whether that
+// is one to count. An account's keys must not lie among another's.
+func (s *Store) Begin(ctx context.Context, at consensus.Prefix, count func(key []byte) bool) (rows, counted int64, _ error) {
 	v, err := s.acquire()
 	if err != nil {
-		return err
+		return 0, 0, err
 	}
 	defer s.release(v)
 	loaded := &view{disk: s.db.NewSnapshot()}
 	defer loaded.disk.Close()
 	b := &batch{state: state{Revision: 1}, base: v, written: newTree()}
-	var total Total
-	var failure error
-	saveTotal := func() {
-		if total.Keys > 0 {
-			stored := binary.AppendUvarint(binary.AppendUvarint(nil, total.Keys), total.Amount)
-			failure = errors.Join(failure, s.db.Set([]byte(totalSpace+total.Account), stored, pebble.NoSync))
+	var mu sync.Mutex
+	shared := make(map[string]Total)
+	err = s.inPieces(ctx, func(ctx context.Context, piece span) error {
+		sum, err := s.sumUp(ctx, loaded, piece, count)
+		mu.Lock()
+		defer mu.Unlock()
+		b.Rows, b.Revision, rows, counted = b.Rows+sum.hash, max(b.Revision, sum.revision), rows+sum.rows, counted+sum.counted
+		for _, t := range sum.edges {
+			before := shared[t.Account]
+			shared[t.Account] = Total{t.Account, before.Keys + t.Keys, before.Amount + t.Amount}
 		}
-	}
-	err = loaded.scanDisk(everything, func(r *row) bool {
-		b.Rows, b.Revision = b.Rows+r.hash(), max(b.Revision, r.ModRevision)
-		if account := r.Key[:r.weight.Account]; len(account) > 0 {
-			if !bytes.Equal(account, []byte(total.Account)) {
-				saveTotal()
-				total = Total{Account: string(account)}
-			}
-			total.Keys, total.Amount = total.Keys+1, total.Amount+r.weight.Amount
-		}
-		visit(r.Key)
-		return failure == nil && ctx.Err() == nil
-	})
-	saveTotal()
-	if err := cmp.Or(err, failure, ctx.Err()); err != nil {
 		return err
+	})
+	for _, t := range shared {
+		err = cmp.Or(err, s.saveTotal(t))
+	}
+	if err != nil {
+		return 0, 0, err
 	}
 	b.Applied = at
 	b.Applied.Hash = consensus.Entry{Position: at.Position, Data: binary.BigEndian.AppendUint64(nil, b.digest())}.HashAfter(consensus.Hash{})
 	if err := b.save(s.db.NewBatch()); err != nil {
-		return err
+		return 0, 0, err
 	}
 	s.publish(b)
-	return nil
+	return rows, counted, nil
+}
+
+// pieceSum is what some loaded rows add up to.
+type pieceSum struct {
+	hash                    uint64
+	revision, rows, counted int64
+	edges                   []Total // of its first and its last account, which may go on in other pieces
+}
+
+// sumUp saves the totals of the accounts between the edges.
+func (s *Store) sumUp(ctx context.Context, loaded *view, piece span, count func(key []byte) bool) (sum pieceSum, _ error) {
+	var failure error
+	err := loaded.scanDisk(piece, func(r *row) bool {
+		sum.hash, sum.revision, sum.rows = sum.hash+r.hash(), max(sum.revision, r.ModRevision), sum.rows+1
+		if count(r.Key) {
+			sum.counted++
+		}
+		if account := r.Key[:r.weight.Account]; len(account) > 0 {
+			if n := len(sum.edges); n == 0 || sum.edges[n-1].Account != string(account) {
+				if n == 2 {
+					failure, sum.edges = s.saveTotal(sum.edges[1]), sum.edges[:1]
+				}
+				sum.edges = append(sum.edges, Total{Account: string(account)})
+			}
+			last := &sum.edges[len(sum.edges)-1]
+			last.Keys, last.Amount = last.Keys+1, last.Amount+r.weight.Amount
+		}
+		return failure == nil && ctx.Err() == nil
+	})
+	return sum, cmp.Or(err, failure, ctx.Err())
+}
+
+func (s *Store) saveTotal(t Total) error {
+	return s.db.Set([]byte(totalSpace+t.Account), binary.AppendUvarint(binary.AppendUvarint(nil, t.Keys), t.Amount), pebble.NoSync)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -37,12 +38,20 @@ func (s *Store) Verify(ctx context.Context) error {
 		return (h.Hi|1)*keys + (h.Lo|1)*amount
 	}
 	var rows, unaccounted uint64
-	rowsErr := v.scanDisk(everything, func(r *row) bool {
-		rows += r.hash()
-		if r.weight.Account != 0 {
-			unaccounted += fingerprint(r.Key[:r.weight.Account], 1, r.weight.Amount)
-		}
-		return ctx.Err() == nil
+	var mu sync.Mutex
+	rowsErr := s.inPieces(ctx, func(ctx context.Context, piece span) error {
+		var hashes, weights uint64
+		err := v.scanDisk(piece, func(r *row) bool {
+			hashes += r.hash()
+			if r.weight.Account != 0 {
+				weights += fingerprint(r.Key[:r.weight.Account], 1, r.weight.Amount)
+			}
+			return ctx.Err() == nil
+		})
+		mu.Lock()
+		defer mu.Unlock()
+		rows, unaccounted = rows+hashes, unaccounted+weights
+		return err
 	})
 	totalsErr := v.walk(totalSpace, everything, func(account, stored []byte) (bool, error) {
 		t, err := decodeTotal(string(account), stored)

@@ -194,11 +194,8 @@ func build(ctx context.Context, c *topology.Cluster, from source, store *kv.Stor
 		return err
 	}
 	first := consensus.Prefix{Position: consensus.Position{Epoch: 1, Index: 1}, Members: consensus.Members{Index: 1, Voters: server.Voters(c)}}
-	err = store.Begin(ctx, first, func(key []byte) {
-		if report.Rows++; catalog.IsObject(key[len(meta.LedgerNamespace(0)):]) {
-			report.Objects++
-		}
-	})
+	prefix := len(meta.LedgerNamespace(0))
+	report.Rows, report.Objects, err = store.Begin(ctx, first, func(key []byte) bool { return catalog.IsObject(key[prefix:]) })
 	if err == nil && want >= 0 && want != report.Objects {
 		err = fmt.Errorf("the groups count %d objects, and %d were read", want, report.Objects)
 	}
