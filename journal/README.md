@@ -114,6 +114,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [recovery](recovery.md) | A restore merges a backup of the records with what the fragments say about themselves. |
 | [rollback](rollback.md) | Nodes remember tokens from each etcd group, so a group that goes back in time is noticed and closed. |
 | [ledger-archive](ledger-archive.md) | Ledgers answer a change once their log is on the nodes, so a restore only replays it. |
+| [ledger-reads](ledger-reads.md) | A read asks a majority of the ledgers, in one round trip and with no sync. |
 | [erased-in-mid-repair](erased-in-mid-repair.md) | Repair forgets the stripes that are erased after it has listed them. |
 | [verdicts](verdicts.md) | No client hears of a decision until it is on the nodes, so that a restore gives back what clients were told. |
 | [backups-cover-verdicts](backups-cover-verdicts.md) | Backups are always on, no verdict is freed until they cover it, and a restore fetches one if it must. |
@@ -323,14 +324,14 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [slow-put-set-aside](bug-slow-put-set-aside.md) | fixed | A PUT that took over five hours, and was acknowledged in the time that a rollback lost, gave 404 after the restore. |
 | [restore-believes-one-node](bug-restore-believes-one-node.md) | fixed | A node that had been taken over could have a restore release acknowledged objects, or record other bytes as theirs. |
 | [cut-off-site-believes-rollback](bug-cut-off-site-believes-rollback.md) | fixed | A site that was cut off for all the time that a rollback lost answered `NoSuchKey` for the lost writes. |
-| [merge-sets-aside-freed-object](bug-merge-sets-aside-freed-object.md) | **open** | After a rollback that nobody noticed, `regrow restore --group` can set aside a deleted object, which the status then reports as unreadable. Nothing is lost. |
-| [gap-outlasts-restore](bug-gap-outlasts-restore.md) | **open** | After a rollback and its restore, the status can report a deleted object's stripe as lost, until `dead_after` has passed or the healers restart. Nothing is lost. |
+| [merge-sets-aside-freed-object](bug-merge-sets-aside-freed-object.md) | fixed | After a rollback that nobody noticed, `regrow restore --group` can set aside a deleted object, which the status then reports as unreadable. Nothing is lost. |
+| [gap-outlasts-restore](bug-gap-outlasts-restore.md) | fixed | After a rollback and its restore, the status can report a deleted object's stripe as lost, until `dead_after` has passed or the healers restart. Nothing is lost. |
 | [slow-site-fails-writes](bug-slow-site-fails-writes.md) | fixed | On ledgers, writes failed with 503 while all of one site's nodes answered 5 s late. |
 | [wrong-archive-key](bug-wrong-archive-key.md) | fixed | One ledger with a wrong archive key could make the whole log on the nodes unreadable. |
 | [healer-fences-ledgers](bug-healer-fences-ledgers.md) | fixed | A healer's certificate could close the ledgers' catalog for good. |
 | [dying-gateways-raise-the-bill](bug-dying-gateways-raise-the-bill.md) | **open** | Gateways that keep dying make a site's rebuild send more between sites than promise 5 allows. |
 | [restarting-targets-raise-the-bill](bug-restarting-targets-raise-the-bill.md) | fixed | Nodes that restarted in a site that was rebuilt had some stripes cross twice. |
-| [lost-records-stay-lost](bug-lost-records-stay-lost.md) | **open** | On ledgers, an object whose record was lost or forged is named, but nothing brings it back. |
+| [lost-records-stay-lost](bug-lost-records-stay-lost.md) | fixed | On ledgers, an object whose record was lost or forged is named, but nothing brings it back. |
 
 ## With a stolen key or certificate
 
@@ -377,7 +378,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [write-once-pieces-unwarned](bug-write-once-pieces-unwarned.md) | fixed | A gateway's certificate could take a write-once object's key away, and have all its stripes but the last erased with no warning. |
 | [junk-passes-the-check](bug-junk-passes-the-check.md) | fixed | Junk that a hostile node had stored with a manifest to match passed `regrow check --read`. |
 | [write-once-replaced-unwarned](bug-write-once-replaced-unwarned.md) | fixed | A gateway's certificate could point a write-once key at other bytes. The true ones went after the grace period, with no warning. |
-| [healer-stops-writes](bug-healer-stops-writes.md) | **open** | A healer's certificate can fence a group for no reason, which stops every site's clients. |
+| [healer-stops-writes](bug-healer-stops-writes.md) | **open** | A healer's certificate can fence the map for no reason, which stops every site's writes. |
 | [missed-deletes-look-lost](bug-missed-deletes-look-lost.md) | fixed | If most holders were replaced in three sites while objects were deleted, a new leader named those as lost, and the erasing stopped. |
 | [forged-move-erases-thinned-object](bug-forged-move-erases-thinned-object.md) | fixed | A forged move had a site erase an object that the catalog had lost, if the site lacked a quarter of its fragments. |
 | [all-holders-missed-deletes](bug-all-holders-missed-deletes.md) | fixed | Deletes that nearly all holders had missed in three sites looked like lost objects when those returned. |

@@ -1,7 +1,6 @@
 package meta
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -176,28 +175,28 @@ func askAll(ctx context.Context, endpoints []*endpoint) (states []*pb.StatusResp
 	return states, hung
 }
 
-// lateTrials are trial writes in a row that ledgers took long over.
-type lateTrials struct {
-	count int
-	last  time.Time
-}
-
-// try spares busy nodes. On ledgers a write costs a segment, and so a sync on a dozen disks. If two in a row were late, then
-// clients or repair need those disks. So for a while a read will do, unless a segment fails. It too needs most ledgers.
+// try spares busy nodes. On ledgers a write costs a segment, and so a sync on a dozen disks. If that was late, then clients
+// or repair need those disks. So for a while a read will do, unless the ledger says that it cannot commit or archive.
 func (c *Conn) try(ctx context.Context) error {
-	began, late := time.Now(), cmp.Or(c.late.Load(), new(lateTrials))
-	if late.count >= 2 && began.Sub(late.last) < restAfterLateTrial && c.router.archives() {
+	began, last := time.Now(), c.lastTrial.Load()
+	if last != nil && last.late && began.Sub(last.began) < restAfterLateTrial && c.router.archives() {
 		if _, err := c.Get(access.Unarchived(ctx), trialKey); err == nil {
 			return nil
 		}
 	}
-	err := c.tryWrite(ctx)
-	if err == nil && c.router.ledgers && time.Since(began) > lateTrial {
-		c.late.Store(&lateTrials{late.count + 1, began})
-	} else {
-		c.late.Store(nil)
+	if err := c.tryWrite(ctx); err != nil || !c.router.ledgers {
+		c.lastTrial.Store(nil)
+		return err
 	}
-	return err
+	// The first after a start or an outage is late for other reasons.
+	c.lastTrial.Store(&trial{began, last != nil && time.Since(began) > lateTrial})
+	return nil
+}
+
+// trial is a write that ledgers have taken.
+type trial struct {
+	began time.Time
+	late  bool
 }
 
 // tryWrite sends a put under a condition that never holds. It passes the quota, the alarms and a quorum's logs

@@ -149,9 +149,9 @@ func TestAnErasedSiteIsRebuiltWithinTheBudget(t *testing.T) {
 		everything := labtest.Names(c.Processes("", site))
 		c.Lab("destroy", everything...)
 		time.Sleep(2 * fixture.DeadAfter)
+		readings := []labtest.Reading{fixture.RepairReading(c)} // the next status may take seconds
 		c.Lab("start", everything...)
 
-		var readings []labtest.Reading
 		s := c.Await("healthy", func(s *report.Status) bool {
 			readings = append(readings, fixture.RepairReading(c))
 			return s.Healthy

@@ -131,7 +131,7 @@ func TestAWriteOnceObjectIsReadWithoutAQuorum(t *testing.T) {
 			}
 			return most
 		}
-		t.Logf("before: %.2f round trips for a small object, and %.2f for a range", trips(small), trips(large))
+		fixture.AtMost(t, "round trips for a read in an ordinary bucket", max(trips(small), trips(large)), 1.1)
 		c.Run("bucket", "write-once", labtest.Bucket, "--yes")
 		near, far := trips(small), trips(large)
 		if t.Logf("after: %.2f and %.2f", near, far); near > 0.1 || far > 1.1 {
@@ -222,7 +222,7 @@ func TestARestoreBringsBackNoPutThatWasToldToSlowDown(t *testing.T) {
 		}
 		close(late)
 		t.Logf("%d were given up late", len(late))
-		fixture.EraseMembers(c, "catalog1")
+		fixture.EraseMembers(c, "catalog")
 		fixture.RestoreMetadata(c, backup)
 		for o := range late {
 			if err := fixture.SettledRead(t, c, client, o); load.StatusOf(err) != http.StatusNotFound {
