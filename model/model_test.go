@@ -35,6 +35,7 @@ var worlds = []world{
 	repairs("a standby takes over", 1, 2, 1, 1, []string{"TERM_GUARD", "WAIT_TO_RECORD"}),
 	repairs("every site repairs", 3, 3, 0, 0, []string{"WITNESS_GUARD", "NAMES"}),
 	repairs("two sites repair and a disk is old", 2, 3, 1, 0, nil),
+	{"a share passes to another site", "takeover.pml", "-DSEALS=2", []string{"SEALING_THE_REST", "SAME_TAKEOVER", "SPARING_TARGETS", "RETURN_GUARD"}},
 	{"a group goes back", "rollback.pml", "-DTOKENS=2 -DROLLBACKS=1 -DERASING=1", []string{
 		"RANDOM", "TWO_SITES", "LATER_TOKEN", "SAME_HISTORY", "COMPARE", "NODES_FIRST", "UNBURY",
 	}},
