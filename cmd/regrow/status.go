@@ -219,6 +219,12 @@ func printMargins(w io.Writer, s *report.Status) {
 }
 
 func printProgress(w io.Writer, r report.Repair) {
+	if r.SharesToMove > 0 {
+		fmt.Fprintf(w, "Moving between sites: %s left, in %s volumes\n", units.Bytes(r.BytesToMove), units.Count(r.SharesToMove))
+	}
+	if r.TakenBytes > 0 {
+		fmt.Fprintf(w, "Moved between sites: %s, for %s on the links\n", units.Bytes(r.TakenBytes), units.Bytes(r.TakenCrossSiteBytes))
+	}
 	if r.RemainingBytes == 0 && len(r.Queue) == 0 {
 		return
 	}

@@ -144,6 +144,7 @@ func compose(c *topology.Cluster, m *clustermap.Snapshot, sites *survey) *report
 func addRepair(sum, r *report.Repair) {
 	sum.Totals = sum.Totals.Plus(r.Totals)
 	estimated := (sum.RemainingBytes == 0 || sum.SecondsLeft > 0) && r.SecondsLeft > 0
+	sum.SharesToMove, sum.BytesToMove = sum.SharesToMove+r.SharesToMove, sum.BytesToMove+r.BytesToMove
 	sum.RemainingBytes += r.RemainingBytes
 	sum.Queue, sum.Done = append(sum.Queue, r.Queue...), append(sum.Done, r.Done...)
 	if sum.LimitedBy == "" {

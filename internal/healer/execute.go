@@ -24,6 +24,13 @@ func (h *leader) execute(command core.Command) {
 	switch q := command.(type) {
 	case core.Seal:
 		h.update(q.Call, q.Volume, func(v *volume.Volume) (*volume.Volume, error) { return q.Apply(v, h.site), nil })
+	case core.Take:
+		h.update(q.Call, q.Volume, func(v *volume.Volume) (*volume.Volume, error) { return v.Take(h.site, q.Donor, q.Moves), nil })
+	case core.CallOff:
+		h.call(q.Call, func(ctx context.Context) core.Event {
+			err := h.term.Update(ctx, q.Volume, func(v *volume.Volume) (*volume.Volume, error) { return v.CallOff(q.Taker), nil })
+			return core.Done{Call: q.Call, Err: err}
+		})
 	case core.Swap:
 		h.update(q.Call, q.Volume, func(v *volume.Volume) (*volume.Volume, error) { return v.Swap(h.site, q.Listed, q.Findings) })
 	case core.Record:

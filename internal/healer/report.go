@@ -247,6 +247,7 @@ func (h *leader) reportWeak(r *protocol.SiteReport, p *topology.Process) {
 
 func (h *leader) reportRepair(r *report.Repair, detail bool) {
 	r.Totals, r.BytesPerSecond, r.SecondsLeft = h.totals, h.speed.rate(), h.core.SecondsLeft(h.estimate.SecondsLeft())
+	r.SharesToMove, r.BytesToMove = h.core.Incoming()
 	queue, running := h.core.Queue(), false
 	for _, j := range queue {
 		r.RemainingBytes += j.Bytes
@@ -338,7 +339,7 @@ func (s *speedometer) note(now time.Time, t report.Totals) {
 	if n := len(s.samples); n > 0 && now.Sub(s.samples[n-1].at) < tickEvery {
 		return
 	}
-	s.samples = append(s.samples, sample{now, t.RebuiltBytes + t.MovedBytes})
+	s.samples = append(s.samples, sample{now, t.RebuiltBytes + t.MovedBytes + t.TakenBytes})
 	// Idle time before the work began is not part of its rate.
 	for len(s.samples) > 2 && (now.Sub(s.samples[0].at) > speedWindow || s.samples[0].bytes == s.samples[1].bytes) {
 		s.samples = s.samples[1:]

@@ -98,3 +98,8 @@ func (h *leader) Inspect(ctx context.Context, v *volume.Volume, ids []stripe.ID)
 	h.mu.Unlock()
 	return h.lookAt(ctx, v, sites, ids)
 }
+
+// InspectIn is part of reclaim.Site.
+func (h *leader) InspectIn(ctx context.Context, site topology.SiteID, v *volume.Volume, ids []stripe.ID) map[stripe.ID]reclaim.Presence {
+	return h.lookAt(ctx, v, []topology.SiteID{site}, ids)
+}

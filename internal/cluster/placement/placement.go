@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	leastSites = 3
-	mostSites  = 4
+	leastSites = topology.LeastSites
+	mostSites  = topology.StripeSites
 )
 
 // Health is the whole cluster as seen from one place.
@@ -63,7 +63,7 @@ func newHealth(c *topology.Cluster, views map[topology.SiteID]View, maintenance,
 				h.trouble[n.ID] |= full
 			}
 		}
-		if ok && len(h.nodes(site.ID, gone)) >= h.width {
+		if ok && site.State == topology.Active && len(h.nodes(site.ID, gone)) >= h.width {
 			h.in = append(h.in, site.ID)
 		}
 	}
@@ -116,7 +116,7 @@ func (h *Health) ForVerdicts() *Health {
 	}
 	for sites := h.Sites(); sites >= leastSites; sites-- {
 		other.in, other.width = h.in, other.shape(sites).Width()
-		if other.in = other.roomy(); len(other.in) >= sites {
+		if other.in = other.Roomy(); len(other.in) >= sites {
 			break
 		}
 	}
@@ -177,7 +177,7 @@ func (h *Health) Bottlenecks(v *volume.Volume) (s code.Set) {
 }
 
 // FullWidth is the number of sites that a stripe is on, unless one was out when it was written.
-func FullWidth(c *topology.Cluster) int { return min(len(c.Sites), mostSites) }
+func FullWidth(c *topology.Cluster) int { return c.Width() }
 
 // Sites is how many sites a write goes to now.
 func (h *Health) Sites() int { return min(len(h.in), mostSites) }
@@ -267,14 +267,15 @@ func (h *Health) Refusal() error {
 		return fmt.Errorf("%w: it needs %d sites with %d nodes whose disks can be written in each, and has %d",
 			stripe.ErrNoPlacement, leastSites, h.width, len(sound))
 	}
-	if roomy := h.roomy(); len(roomy) < h.Sites() {
+	if roomy := h.Roomy(); len(roomy) < h.Sites() {
 		return fmt.Errorf("%w: a write needs %d sites with %d nodes that have room in each, and has %d; "+
 			"a site keeps room to rebuild a rack, so delete objects, or add or replace nodes", stripe.ErrNoSpace, h.Sites(), h.width, len(roomy))
 	}
 	return nil
 }
 
-func (h *Health) roomy() []topology.SiteID {
+// Roomy are the sites that can take a new volume.
+func (h *Health) Roomy() []topology.SiteID {
 	return slices.DeleteFunc(slices.Clone(h.in), func(s topology.SiteID) bool {
 		return len(h.nodes(s, gone|full)) < h.width
 	})

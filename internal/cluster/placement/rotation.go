@@ -34,14 +34,17 @@ func (r *Rotation) Together(c *topology.Cluster, fragmentBytes int, now time.Tim
 	}
 	r.sent += int64(max(fragmentBytes, disktime.LeastFragment))
 
-	nodes, gateways, sharing := 0, 0, disktime.CodedWrites
+	sites, nodes, gateways, sharing := 0, 0, 0, disktime.CodedWrites
 	for _, s := range c.Sites {
 		nodes, gateways = nodes+len(s.Nodes), gateways+len(s.Gateways)
+		if s.State != topology.Retired {
+			sites++
+		}
 	}
 	if r.Kind == Copies {
 		sharing = disktime.CopyWrites
 	}
-	few := sharing.Volumes(nodes / len(c.Sites))
+	few := sharing.Volumes(nodes / sites)
 	needed := int(max(r.sent, r.last)*int64(gateways)/disktime.TurnBytes) + 1
 	return int(r.turn)*few + r.Apart()%max(few, needed)
 }

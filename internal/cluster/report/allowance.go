@@ -46,6 +46,7 @@ func (a *Allowance) Admit(claim Totals, term time.Duration, highestPrice float64
 		ReedSolomonBytes:      within(claim.ReedSolomonBytes, dearest*rebuilt),
 		ReedSolomonSumsBytes:  within(claim.ReedSolomonSumsBytes, dearest*rebuilt),
 		MovedBytes:            spend(claim.MovedBytes, &a.made, a.ordered),
+		TakenBytes:            spend(claim.TakenBytes, &a.made, a.ordered),
 		SameSiteBytes:         spend(claim.SameSiteBytes, &a.carried, traffic),
 		DiskBytes:             spend(claim.DiskBytes, &a.carried, traffic),
 		PricedBytes:           within(claim.PricedBytes, rebuilt),

@@ -30,7 +30,7 @@ type Mark int64
 
 // Mark names these totals.
 func (t Totals) Mark() Mark {
-	return Mark(t.RebuiltBytes + t.CrossSiteBytes + t.SameSiteBytes + t.DiskBytes + t.MovedBytes)
+	return Mark(t.RebuiltBytes + t.CrossSiteBytes + t.SameSiteBytes + t.DiskBytes + t.MovedBytes + t.TakenBytes + t.TakenCrossSiteBytes)
 }
 
 // Offer says that a reading is part of totals that are about to be saved. It comes first because

@@ -64,6 +64,11 @@ type Totals struct {
 	RebuiltFragments     int64 `json:"rebuilt_fragments"`
 	MovedBytes           int64 `json:"moved_bytes"` // copied by drains and rebalancing, not rebuilt
 
+	// TakenBytes are the fragments that a site has copied from another, to fill itself or to empty that one. TakenCrossSiteBytes is
+	// what that sent between sites. It is not part of CrossSiteBytes.
+	TakenBytes          int64 `json:"taken_over_bytes"`
+	TakenCrossSiteBytes int64 `json:"taken_over_cross_site_bytes"`
+
 	// OffloadedReads are clients' reads of lost fragments that other sites decoded, to spare the disks of a site under repair.
 	// OffloadedBytes is what that added between sites. It is part of CrossSiteBytes.
 	OffloadedReads int64 `json:"offloaded_reads"`
@@ -105,6 +110,8 @@ func (t Totals) combine(u Totals, sign int64) Totals {
 	t.ReedSolomonSumsBytes += sign * u.ReedSolomonSumsBytes
 	t.DiskBytes += sign * u.DiskBytes
 	t.RebuiltFragments += sign * u.RebuiltFragments
+	t.TakenBytes += sign * u.TakenBytes
+	t.TakenCrossSiteBytes += sign * u.TakenCrossSiteBytes
 	t.MovedBytes += sign * u.MovedBytes
 	t.OffloadedReads += sign * u.OffloadedReads
 	t.OffloadedBytes += sign * u.OffloadedBytes
@@ -125,6 +132,10 @@ type Repair struct {
 	LimitedBy      string  `json:"limited_by,omitempty"`
 	Queue          []Job   `json:"queue,omitempty"` // the most urgent few, with the Detail option
 	Done           []Job   `json:"done,omitempty"`  // the latest few, with the Detail option
+
+	// SharesToMove are the volumes' shares that have yet to pass to another site, and BytesToMove is what is left of them.
+	SharesToMove int   `json:"shares_to_move"`
+	BytesToMove  int64 `json:"bytes_to_move"`
 }
 
 // Job is one site's repair of one volume. Times are Unix milliseconds.

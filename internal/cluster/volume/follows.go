@@ -13,8 +13,12 @@ func (v *Volume) Unused() bool {
 }
 
 // Follows says that one step of a site can have made v of old. Both have passed Check. A site changes nothing that concerns
-// another, and moves a slot only under a new epoch.
+// another, but that it may take one share if it has none. It moves a slot only under a new epoch.
 func (v *Volume) Follows(old *Volume, site topology.SiteID) bool {
+	return v.equal(old) || old.Index(site) >= 0 && v.followsRepair(old, site) || v.followsTakeover(old, site)
+}
+
+func (v *Volume) followsRepair(old *Volume, site topology.SiteID) bool {
 	stepped := v.Epoch == old.Epoch+1
 	moved := stepped && v.Moved == v.Epoch
 	unmoved := v.Moved == old.Moved && slices.Equal(v.Nodes, old.Nodes)

@@ -19,6 +19,8 @@
 // holds a slot, or is about to, has its own epoch. So an order to drop a slot can name the epoch
 // at which the node had no part in the volume, and a node that was sealed since then refuses it.
 //
+// A site can also take over another's positions, all at once: see takeover.go.
+//
 // Only after a restore can a slot change hands without a swap: see Adopt.
 //
 // A Volume is never changed in place.
@@ -55,7 +57,7 @@ type Intent struct {
 	Moves []Move          `cbor:"3,keyasint,omitzero"`
 }
 
-// Move hands a position to another node of the same site.
+// Move hands a position to a node of the intent's site.
 type Move struct {
 	Position  code.Position   `cbor:"1,keyasint,omitzero"`
 	To        topology.NodeID `cbor:"2,keyasint,omitzero"`
@@ -77,6 +79,12 @@ func (v *Volume) Check() error {
 		}
 	}
 	for _, in := range v.Intents {
+		if v.Index(in.Site) < 0 {
+			if !v.wholeShare(in.Moves) {
+				return fmt.Errorf("volume %d passes something other than a whole share to site %d", v.ID, in.Site)
+			}
+			continue
+		}
 		for _, m := range in.Moves {
 			if m.Position < 0 || int(m.Position) >= len(v.Nodes) || v.SiteOf(m.Position) != in.Site {
 				return fmt.Errorf("volume %d moves a position that its site does not have", v.ID)
@@ -175,12 +183,25 @@ func (v *Volume) Destined(site topology.SiteID) []topology.NodeID {
 }
 
 // Seal gives a site a new intent, which voids its last one. The moves may have been chosen before a
-// swap, so those to a node that has a position by now are left out.
+// swap, so those to a node that has a position by now are left out, and a site that has lost its share changes nothing.
 func (v *Volume) Seal(site topology.SiteID, moves []Move) *Volume {
+	if v.Index(site) < 0 {
+		return new(*v)
+	}
+	return v.intend(site, moves)
+}
+
+// voiding drops a site's intent, and remembers its targets.
+func (v *Volume) voiding(site topology.SiteID) *Volume {
 	next := v.without(site)
 	if voided := v.IntentOf(site); voided != nil {
 		next.Former = v.formerAfter(voided.Moves, v.Destined(site))
 	}
+	return next
+}
+
+func (v *Volume) intend(site topology.SiteID, moves []Move) *Volume {
+	next := v.voiding(site)
 	moves = slices.DeleteFunc(slices.Clone(moves), func(m Move) bool { return slices.Contains(v.Nodes, m.To) })
 	next.Intents = append(next.Intents, Intent{Site: site, Epoch: next.Epoch, Moves: moves})
 	return next
@@ -195,6 +216,7 @@ func (v *Volume) Swap(site topology.SiteID, listed Epoch, found Findings) (*Volu
 	if in == nil || in.Epoch > listed || v.Moved > listed {
 		return nil, fmt.Errorf("volume %d at epoch %d: %w", v.ID, listed, ErrVoided)
 	}
+	v = v.SeenBy(site)
 	next := v.without(site)
 	next.Gaps = v.gapsAfter(site, found)
 	if len(in.Moves) > 0 {

@@ -90,9 +90,10 @@ func (r *Relay) reaches(site topology.SiteID) bool {
 func (r *Relay) carried(q *protocol.SumRequest) (_ *volume.Volume, carried code.Set, _ error) {
 	v := r.Map.Snapshot().Volumes[q.Batch.Volume]
 	source, err := code.ParseSource(q.Source)
-	if err != nil || v == nil || v.Index(r.Site) < 0 || v.Index(q.To) < 0 || q.To == r.Site {
+	if err != nil || v == nil || v.SeenBy(q.To).Index(r.Site) < 0 || !v.Touches(q.To) || q.To == r.Site {
 		return nil, carried, errors.New("the map has no such volume in this site and the asker's")
 	}
+	v = v.SeenBy(q.To)
 	carried = gather.Helpers(source).Intersect(v.Positions(q.To))
 	whole := q.Batch.Fold == nil && q.Slack == code.Slack{} && q.Batch.Parts == v.Code().Parts()
 	if whole && !carried.Empty() && q.Batch.Class == pace.Repair {

@@ -30,6 +30,21 @@ func (q Seal) Apply(v *volume.Volume, site topology.SiteID) *volume.Volume {
 	return v.Seal(site, q.Moves)
 }
 
+// Take applies volume.Volume.Take to the map's record, if this healer still leads. Done answers it.
+type Take struct {
+	Call   Call
+	Volume volume.ID
+	Donor  topology.SiteID
+	Moves  []volume.Move
+}
+
+// CallOff does the same with volume.Volume.CallOff.
+type CallOff struct {
+	Call   Call
+	Volume volume.ID
+	Taker  topology.SiteID
+}
+
 // List seals the volume's nodes at Epoch, and takes one page of the union of their lists. Listed answers it.
 type List struct {
 	Call     Call
@@ -119,6 +134,8 @@ type Log struct {
 }
 
 func (Seal) isCommand()        {}
+func (Take) isCommand()        {}
+func (CallOff) isCommand()     {}
 func (List) isCommand()        {}
 func (ListSurplus) isCommand() {}
 func (Sift) isCommand()        {}

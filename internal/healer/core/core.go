@@ -52,6 +52,7 @@ type Core struct {
 	drained   []topology.NodeID // for being weak, likewise
 	space     Space             // likewise
 	history   history
+	takeovers
 
 	// The present step.
 	now     time.Time
@@ -107,6 +108,7 @@ func (c *Core) Stale() bool { return c.stale }
 func (e MapChanged) applyTo(c *Core) {
 	before := c.world.Cluster
 	c.world, c.stale = e, true
+	c.recorded, c.world.Volumes = e.Volumes, c.seenHere(e.Volumes)
 	if e.Cluster != before {
 		c.enrol()
 	}
@@ -121,12 +123,16 @@ func (Tick) applyTo(c *Core) {
 	if !c.history.begun {
 		return
 	}
-	situation := c.situation()
+	c.forgetDeparted()
+	elsewhere := c.elsewhere()
+	situation := c.situation(elsewhere)
 	c.space = c.measure(situation.Volumes)
 	for i := range situation.Volumes {
 		c.tendSalvages(situation.Volumes[i].Volume)
 	}
+	c.addTakeovers(situation, elsewhere)
 	c.follow(schedule.Decide(situation))
+	c.callOffOrphans()
 	c.dispatch()
 	c.record()
 }

@@ -67,6 +67,10 @@ type GatewayPolled struct {
 // Unled lists the sites in which no healer leads now.
 type Unled struct{ Sites []topology.SiteID }
 
+// Measured gives the bytes in one slot of each volume in which this site has no share, as the other sites have them.
+// Until the first, the site begins no takeover.
+type Measured struct{ SlotBytes map[volume.ID]int64 }
+
 // FoundLacking says that a holder was found to lack a live stripe without knowing it.
 type FoundLacking struct {
 	Volume volume.ID

@@ -83,9 +83,9 @@ func (c *Core) hopeless(j *job, f failure) bool {
 // excuse lets the job go on without the stripes that too few fragments remain of. One whose helpers are
 // only absent delays the swap, but not the other stripes.
 func (c *Core) excuse(j *job) {
-	p, left := j.pass, 0
+	p, left, takeover := j.pass, 0, j.order.Takeover()
 	for _, f := range p.failures {
-		if !f.spared && c.hopeless(j, f) {
+		if !f.spared && c.hopeless(j, f) && (takeover == nil || takeover.LeavesGaps) {
 			p.findings.Add(p.volume, volume.Stripe{ID: f.ID, Length: f.Length}, f.wanted)
 			continue
 		}

@@ -102,10 +102,14 @@ func (c *Core) follow(orders schedule.Orders) {
 		}
 	}
 	for _, s := range orders.Seals {
-		if j := c.jobOf(s.Volume); j.state == Waiting || j.state == Resting && !c.now.Before(j.retry) {
+		if j := c.jobOf(s.Volume); c.maySeal(j) {
 			j.pass = nil // its lists were final only under the old intent
 			c.enter(j, Sealing)
-			c.send(Seal{c.begin(j, new(call)), s.Volume, s.Moves, s.Claims})
+			if s.Takeover != nil {
+				c.send(Take{c.begin(j, new(call)), s.Volume, s.Takeover.Donor, s.Moves})
+			} else {
+				c.send(Seal{c.begin(j, new(call)), s.Volume, s.Moves, s.Claims})
+			}
 		}
 	}
 	for _, j := range start {
@@ -114,6 +118,10 @@ func (c *Core) follow(orders schedule.Orders) {
 			c.start(j)
 		}
 	}
+}
+
+func (c *Core) maySeal(j *job) bool {
+	return j.state == Waiting || j.state == Resting && !c.now.Before(j.retry)
 }
 
 // takeQueue gives each job its order, and forgets those that are no longer needed.

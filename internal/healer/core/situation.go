@@ -47,7 +47,9 @@ func (c *Core) sizeOf(v *volume.Volume) size {
 		slices.Sort(sound)
 		s.usual = sound[len(sound)/2]
 	}
-	if fullest == 0 && v.Where(c.present).Empty() {
+	if c.recorded[v.ID].TakenBy(c.site) {
+		s.complete, s.usual = c.measured[v.ID], c.measured[v.ID]
+	} else if fullest == 0 && v.Where(c.present).Empty() {
 		s.complete = c.guessSize(v)
 	}
 	c.sizes[v.ID] = s
@@ -70,7 +72,7 @@ func (c *Core) guessSize(v *volume.Volume) (bytes int64) {
 const leastShare = 0.1
 
 // situation is the schedule's input.
-func (c *Core) situation() *schedule.Site {
+func (c *Core) situation(elsewhere troubles) *schedule.Site {
 	past := &c.history
 	past.troubledAt = cmp.Or(past.troubledAt, c.now)
 	s := &schedule.Site{
@@ -86,7 +88,7 @@ func (c *Core) situation() *schedule.Site {
 			Room: n.room, Capacity: n.Capacity, Rate: rate * max(1-n.clients, leastShare),
 		})
 	}
-	elsewhere, volumes := c.elsewhere(), c.volumes()
+	volumes := c.volumes()
 	s.Volumes = make([]schedule.Volume, len(volumes))
 	for i, v := range volumes {
 		sv := &s.Volumes[i]
@@ -180,7 +182,7 @@ func (c *Core) elsewhere() troubles {
 	views, known := c.Views()
 	t.catchingUp = c.laggards(views)
 	for _, site := range c.world.Cluster.Sites {
-		if site.ID == c.site {
+		if site.ID == c.site || site.State == topology.Retired {
 			continue
 		}
 		// A gateway's word may be older than its first contact with a site. So a site, like a node, has a while to answer.

@@ -20,6 +20,7 @@ const (
 	BlocksLinks
 	GatewayHung
 	AnswerLost
+	ShareGone
 
 	SealFailed
 	ListFailed
@@ -54,6 +55,7 @@ var reasons = [...]struct {
 	BlocksLinks:    {"it keeps a more urgent job off the links", cancel, false},
 	GatewayHung:    {"a gateway may have lost its calls", cancel, false},
 	AnswerLost:     {"a worker no longer has its batch", cancel, false},
+	ShareGone:      {"the share is another site's", cancel, false},
 
 	SealFailed:     {"cannot seal", finish, true},
 	ListFailed:     {"cannot list", finish, true},

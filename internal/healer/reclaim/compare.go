@@ -121,6 +121,10 @@ func (r *Reclaimer) compareOn(ctx context.Context, s sighting, last comparison) 
 			return found, err
 		}
 	}
+	departed, handOver := s.departed(r.Self.Site), r.handOver
+	if departed {
+		handOver = r.stillKept
+	}
 	for lone := 0; q.After != listing.End; {
 		if lone >= lonePages {
 			found.after, found.lacksLive = q.After, lacksLive
@@ -131,9 +135,18 @@ func (r *Reclaimer) compareOn(ctx context.Context, s sighting, last comparison) 
 		if page.Reached.Len() < len(q.Holders) {
 			return found, errors.New("a stray slot cannot be compared with its holder's")
 		}
+		var heldThere map[stripe.ID]bool
+		if departed {
+			if heldThere, err = r.heldThere(ctx, s, page.Stripes); err != nil {
+				return found, err
+			}
+		}
 		var all, only []stripe.ID
 		var unlisted []stripe.Entry
 		for _, entry := range page.Stripes {
+			if heldThere[entry.ID] {
+				continue
+			}
 			all = append(all, entry.ID) // even if the page says that the stray lacks it: it may have another length there
 			if !entry.Has.Has(holder) {
 				only, unlisted = append(only, entry.ID), append(unlisted, entry.Entry)
@@ -156,7 +169,7 @@ func (r *Reclaimer) compareOn(ctx context.Context, s sighting, last comparison) 
 		}
 		dead = withVerdicts(append(dead, buried...), only) // and files, which handOver judges
 		lacksLive = lacksLive || len(dead) < len(only)
-		inDoubt, err := r.handOver(ctx, s, slices.DeleteFunc(unlisted, func(e stripe.Entry) bool {
+		inDoubt, err := handOver(ctx, s, slices.DeleteFunc(unlisted, func(e stripe.Entry) bool {
 			_, isDead := slices.BinarySearchFunc(dead, e.ID, stripe.ID.Compare)
 			return !isDead
 		}))
@@ -171,7 +184,7 @@ func (r *Reclaimer) compareOn(ctx context.Context, s sighting, last comparison) 
 		}
 		q.After = page.Through
 	}
-	if lacksLive && !s.ours(r.Self.Site) { // a volume never changes its sites
+	if lacksLive && !s.ours(r.Self.Site) {
 		r.Log.Error("keeping a slot with live stripes, though its volume's record has no place for it in this site; the record may be forged",
 			"volume", s.Slot.Volume, "position", s.Slot.Position)
 	} else if lacksLive {

@@ -205,7 +205,8 @@ func (r *Reclaimer) eraseOnce(ctx context.Context, refs []stripe.Ref, spareRenew
 	frees.SetLimit(freesAtOnce)
 	for id, stripes := range byVolume {
 		frees.Go(func() error {
-			if v := r.Map.Snapshot().Volumes[id]; v != nil && v.Index(r.Self.Site) >= 0 {
+			if v := r.Map.Snapshot().Volumes[id]; v != nil && v.Touches(r.Self.Site) {
+				v = v.SeenBy(r.Self.Site)
 				r.noteFreed(v, stripes)
 				r.noteMissed(v)
 				outcome := r.free(ctx, v, stripes, before)

@@ -87,6 +87,8 @@ type Site interface {
 	Copy(_ context.Context, _ *volume.Volume, _ code.Position, from topology.NodeID, _ []stripe.Entry) error
 	// Inspect asks a volume's holders, in every site that answers, whether they have some stripes.
 	Inspect(context.Context, *volume.Volume, []stripe.ID) map[stripe.ID]Presence
+	// InspectIn asks only those in one site.
+	InspectIn(context.Context, topology.SiteID, *volume.Volume, []stripe.ID) map[stripe.ID]Presence
 }
 
 // Config is what a Reclaimer needs from outside.

@@ -9,7 +9,7 @@ import (
 // them: its other lasting losses leave it volume.SafeMargin.
 func (job *Job) GainsByAwaiting(returning code.Set) bool {
 	wanted, later := job.wanted.Intersect(job.Unusable), job.Unusable.Minus(returning).Minus(job.Absent)
-	if returning.Empty() || wanted.Empty() || job.from.Code().Margin(later) < volume.SafeMargin {
+	if job.Takeover().Copies() || returning.Empty() || wanted.Empty() || job.from.Code().Margin(later) < volume.SafeMargin {
 		return false
 	}
 	planner := job.site.Plans.For(job.site.Cluster, job.site.ID, job.from.Volume)

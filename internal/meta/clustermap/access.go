@@ -87,9 +87,9 @@ func decodeVolume(value []byte) *volume.Volume {
 
 // placed says that each position has a node of its own in the right site, and will have after the healer's swap.
 func (h healerOf) placed(v *volume.Volume) bool {
-	destined := v.Destined(h.site)
+	destined, seen := v.Destined(h.site), v.SeenBy(h.site)
 	for p := range v.Everywhere().All() {
-		if !h.mayBeIn(v.SiteOf(p), v.Nodes[p]) || !h.mayBeIn(v.SiteOf(p), destined[p]) {
+		if !h.mayBeIn(v.SiteOf(p), v.Nodes[p]) || !h.mayBeIn(seen.SiteOf(p), destined[p]) {
 			return false
 		}
 	}

@@ -73,7 +73,7 @@ func SiteFiles(ctx context.Context, site *topology.Site, m Layout, ask AskFiles)
 		}
 		for _, s := range answer.Slots {
 			var by code.Set
-			if v, p := m.Volumes[s.Slot.Volume], int(s.Slot.Position); v != nil && p < len(v.Nodes) && v.Nodes[p] == n.ID {
+			if v, p := m.Volumes[s.Slot.Volume], int(s.Slot.Position); v != nil && p < len(v.Nodes) && holds(v, code.Position(p), n) {
 				by = code.SetOf(code.Position(p))
 			} else if v != nil {
 				continue
@@ -89,6 +89,15 @@ func SiteFiles(ctx context.Context, site *topology.Site, m Layout, ask AskFiles)
 		said.Held = append(said.Held, protocol.HeldFile{Volume: k.volume, Entry: k.entry, By: by})
 	}
 	return said
+}
+
+// holds is true for both sides of a takeover, since the asker's map may be before its swap while this one is after, or the reverse.
+// The asker heeds a site only for the positions that its own map has there.
+func holds(v *volume.Volume, p code.Position, n *topology.Process) bool {
+	if v.Index(n.Site) >= 0 {
+		return v.Nodes[p] == n.ID
+	}
+	return v.Destined(n.Site)[p] == n.ID || v.Explains(p, n.ID)
 }
 
 // Files puts together what the sites have said. One that has not is left out. The error says why a segment that was stored may be missing.

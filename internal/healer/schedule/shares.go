@@ -1,0 +1,145 @@
+package schedule
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+)
+
+// A site begins to fill itself from the others once it is under fillFrom of the mean fullness, and goes on up to fillTo.
+// Chance and deletes keep sites a little uneven, and what lies between the two is not worth the links' price.
+const fillFrom, fillTo = 0.75, 0.95
+
+// SiteStanding is what the choice of takeovers knows of a site.
+type SiteStanding struct {
+	Limit   int64 // the bytes that clients may fill
+	Takes   bool  // it is active, led, within reach, and has nodes enough
+	Vacates bool  // it is draining or lost, so its shares are to go elsewhere
+}
+
+// Sized is a volume, with the bytes in one of its shares.
+type Sized struct {
+	*volume.Volume
+	Share int64
+	Sound bool // all its nodes answer
+}
+
+// Offer is a share that a site should take over.
+type Offer struct {
+	Sized
+	Donor topology.SiteID
+}
+
+// Shares is how the volumes lie on the sites.
+type Shares struct {
+	Sites   []SiteStanding // by id
+	Volumes []Sized        // in the order of their ids
+
+	held []int64 // by site, once the takeovers that are under way or chosen are done
+}
+
+// For gives all the shares that a site should take over and has not begun to. Those of sites that vacate come first.
+// Every site deals those out in the same way, so each gets one taker without any agreement.
+// filling is the last call's stillFilling, or true at the first: the last leader may not have finished.
+func (s Shares) For(taker topology.SiteID, filling bool) (offers []Offer, stillFilling bool) {
+	s.held = make([]int64, len(s.Sites))
+	var staying []Sized
+	for _, v := range s.Volumes {
+		for _, site := range v.Sites {
+			s.held[site] += v.Share
+		}
+		if donor, taker, underWay := v.Takeover(); underWay {
+			s.pass(v, donor, taker)
+		} else {
+			staying = append(staying, v)
+		}
+	}
+	for _, v := range staying {
+		if donor, found := s.vacating(v); found {
+			if to, found := s.emptiest(v); found {
+				s.pass(v, donor, to)
+				if to == taker {
+					offers = append(offers, Offer{v, donor})
+				}
+			}
+		}
+	}
+	if !s.Sites[taker].Takes {
+		return offers, filling
+	}
+	mean := s.mean()
+	filling = filling || s.fill(taker, 0) < fillFrom*mean
+	for _, v := range staying {
+		if !filling || s.fill(taker, 0) >= fillTo*mean {
+			break
+		}
+		if donor, found := s.fullest(v, taker); found {
+			s.pass(v, donor, taker)
+			offers = append(offers, Offer{v, donor})
+		}
+	}
+	return offers, filling && (len(offers) > 0 || s.fill(taker, 0) < fillTo*mean && s.anyUnsound())
+}
+
+func (s Shares) anyUnsound() bool {
+	return slices.ContainsFunc(s.Volumes, func(v Sized) bool { return !v.Sound || !v.Open() })
+}
+
+func (s Shares) pass(v Sized, donor, taker topology.SiteID) {
+	s.held[donor] -= v.Share
+	s.held[taker] += v.Share
+}
+
+// fill is how full a site would be with so many more bytes.
+func (s Shares) fill(site topology.SiteID, more int64) float64 {
+	return float64(s.held[site]+more) / float64(max(s.Sites[site].Limit, 1))
+}
+
+// mean counts the sites that are out for the moment, so that an outage moves nothing.
+func (s Shares) mean() float64 {
+	var held, limit int64
+	for id, site := range s.Sites {
+		if !site.Vacates {
+			held, limit = held+s.held[id], limit+site.Limit
+		}
+	}
+	return float64(held) / float64(max(limit, 1))
+}
+
+func (s Shares) vacating(v Sized) (_ topology.SiteID, found bool) {
+	for _, site := range v.Sites {
+		if s.Sites[site].Vacates {
+			return site, true
+		}
+	}
+	return 0, false
+}
+
+// emptiest is the site that is to get a share of v which must move.
+func (s Shares) emptiest(v Sized) (best topology.SiteID, found bool) {
+	for id, standing := range s.Sites {
+		site := topology.SiteID(id)
+		if !standing.Takes || v.Index(site) >= 0 || s.fill(site, v.Share) > 1 {
+			continue
+		}
+		if !found || s.fill(site, v.Share) < s.fill(best, v.Share) {
+			best, found = site, true
+		}
+	}
+	return best, found
+}
+
+// fullest is the site from which to take a share of v only to even the sites out. It stays at least as full as the taker, so no share
+// comes back. Whole copies stay, since they cost the links most for each byte of data. So does what is to be recoded onto more sites.
+func (s Shares) fullest(v Sized, taker topology.SiteID) (_ topology.SiteID, found bool) {
+	_, leaves := s.vacating(v)
+	worthMoving := v.Share > 0 && !v.Shape.Whole() && len(v.Sites) >= topology.StripeSites
+	atRest := v.Sound && v.Open() && len(v.Gaps) == 0
+	if leaves || !worthMoving || !atRest || v.Index(taker) >= 0 {
+		return 0, false
+	}
+	donor := slices.MaxFunc(v.Sites, func(a, b topology.SiteID) int { return cmp.Compare(s.fill(a, -v.Share), s.fill(b, -v.Share)) })
+	return donor, s.fill(donor, -v.Share) >= s.fill(taker, v.Share)
+}
