@@ -13,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/control/edition"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/ops/change"
@@ -93,6 +94,10 @@ func (c *Client) Review(ctx context.Context, ch Change) (*Reviewed, error) {
 	if err != nil {
 		return nil, err
 	}
+	return c.review(ctx, ch, next)
+}
+
+func (c *Client) review(ctx context.Context, ch Change, next *topology.Cluster) (*Reviewed, error) {
 	if _, err := c.Fetch(ctx); err != nil {
 		return nil, err
 	}
@@ -111,6 +116,7 @@ func (c *Client) Review(ctx context.Context, ch Change) (*Reviewed, error) {
 		return nil, fmt.Errorf("%w. If the map cannot come back without this change, use --offline", unread)
 	case !ch.Offline:
 		r.seen, p.Volumes, p.Draining = seen, seen.Volumes, seen.Draining
+		p.Budget = func(from, to topology.SiteID) int64 { return seen.Budget(next, clustermap.Link{From: from, To: to}) }
 	case unread == nil && !r.onlyServers:
 		return nil, errors.New("the cluster map can be read; leave out --offline")
 	case !c.most(c.Trade(ctx)):
@@ -182,7 +188,7 @@ func (c *Client) running(ctx context.Context, was, is *topology.Cluster) []strin
 	return slices.DeleteFunc(names, func(name string) bool { return name == "" })
 }
 
-func (c *Client) most(sites int) bool { return 2*sites > len(c.Cluster().Sites) }
+func (c *Client) most(sites int) bool { return 2*sites > len(c.Cluster().LiveSites()) }
 
 // loadMap also takes the map's edition, if that is later.
 func (c *Client) loadMap(ctx context.Context) (seen *clustermap.Snapshot, _ error) {
@@ -212,6 +218,9 @@ type Applied struct {
 // outdated says that the map has a drain or a window that the review did not see, or slots on a node that it took for empty and removes.
 func (r *Reviewed) outdated(now *clustermap.Snapshot) bool {
 	for _, site := range r.next.Sites {
+		if site.State == topology.Retired && volume.CountIn(now.Volumes, site.ID) > volume.CountIn(r.seen.Volumes, site.ID) {
+			return true
+		}
 		had := r.seen.Holders(site.ID)
 		for id := range now.Holders(site.ID) {
 			if !had[id] && r.next.Node(id) == nil {
