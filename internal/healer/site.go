@@ -94,8 +94,11 @@ func (h *leader) Inspect(ctx context.Context, v *volume.Volume, ids []stripe.ID)
 		return nil
 	}
 	h.lock()
-	sites := append(h.core.OtherSites(v), h.site)
+	sites := h.core.OtherSites(v)
 	h.mu.Unlock()
+	if v.Index(h.site) >= 0 {
+		sites = append(sites, h.site)
+	}
 	return h.lookAt(ctx, v, sites, ids)
 }
 

@@ -215,6 +215,10 @@ func (m *model) answer(i int, err error) {
 		m.Volumes[q.Volume] = q.Apply(m.Volumes[q.Volume], 0)
 		m.publish()
 		m.step(core.Done{Call: q.Call, Err: err})
+	case core.Take:
+		m.Volumes[q.Volume] = m.Volumes[q.Volume].Take(0, q.Donor, q.Moves)
+		m.publish()
+		m.step(core.Done{Call: q.Call, Err: err})
 	case core.Swap:
 		next, voided := m.Volumes[q.Volume].Swap(0, q.Listed, q.Findings)
 		if voided == nil {
@@ -262,6 +266,32 @@ func (m *model) replaceFar(finish bool) {
 	}
 	m.Volumes[1] = v
 	m.publish()
+}
+
+// giveAway adds a site e, which has taken over site a's share of volume 1.
+func (m *model) giveAway() {
+	c, v := *m.Cluster, m.Volumes[1]
+	site := &topology.Site{ID: topology.SiteID(len(c.Sites)), Name: "e"}
+	var moves []volume.Move
+	for p := range v.Positions(0).All() {
+		name := fmt.Sprint("e", p+1)
+		n := &topology.Process{Name: name, Role: topology.Node, Site: site.ID, ID: topology.NodeIDOf(name), Capacity: 1 << 40}
+		m.nodes[n.ID] = new(*m.nodes[v.Nodes[p]])
+		m.nodes[n.ID].slots = maps.Clone(m.nodes[n.ID].slots)
+		site.Nodes, moves = append(site.Nodes, n), append(moves, volume.Move{Position: p, To: n.ID})
+	}
+	c.Sites = append(slices.Clone(c.Sites), site)
+	c.Links = slices.Repeat([][]topology.Link{slices.Repeat([]topology.Link{{PricePerGB: 0.02}}, len(c.Sites))}, len(c.Sites))
+	v = v.Take(site.ID, 0, moves)
+	m.Volumes[1], _ = v.Swap(site.ID, v.Epoch, volume.Findings{})
+	m.Cluster, m.views[site.ID] = c.Index(), placement.View{}
+	m.publish()
+}
+
+// drainSite also tells the core how large volume 1 is.
+func (m *model) drainSite(name string) {
+	m.Cluster.Site(name).State = topology.Draining
+	m.step(core.Measured{SlotBytes: map[volume.ID]int64{1: int64(m.stripes) * stripeBytes}})
 }
 
 // remove takes a node out of the cluster file.

@@ -133,6 +133,10 @@ func (m *model) do(t *testing.T, verb string, args []string) {
 		each(func(n *modelNode) { n.Stalled = health.AnswerLimit })
 	case "deafen", "hear":
 		each(func(n *modelNode) { n.deaf = verb == "deafen" })
+	case "give-away":
+		m.giveAway()
+	case "drain-site":
+		m.drainSite(args[0])
 	case "remove":
 		m.remove(args[0])
 	case "unreached", "reached":
@@ -308,6 +312,12 @@ func (m *model) describe(command core.Command) (line string) {
 		}
 		for _, claim := range q.Claims {
 			add(true, ", %s gets position %d", m.name(claim.Node), claim.Position)
+		}
+	case core.Take:
+		add(true, "take v%d from %s, onto", q.Volume, m.Cluster.Sites[q.Donor].Name)
+		add(len(q.Moves) == 0, " no node")
+		for _, move := range q.Moves {
+			add(true, " %s", m.name(move.To))
 		}
 	case core.List:
 		add(true, "list v%d", q.Volume.ID)

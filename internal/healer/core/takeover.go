@@ -84,7 +84,7 @@ func (c *Core) judgeSites() {
 // planTakeovers chooses the shares that this site is to take over.
 func (c *Core) planTakeovers(elsewhere troubles) {
 	c.offers = nil
-	if c.measured == nil {
+	if c.measured == nil || len(c.Gateways()) == 0 {
 		return
 	}
 	c.judgeSites()

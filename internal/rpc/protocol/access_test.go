@@ -88,7 +88,7 @@ var doors = []door{
 	opensFor(Redeem, node),
 	opensFor(CensusOf, gateway, healer, farHealer),
 	opensFor(Kept, healer, farHealer),
-	opensFor(Sizes, farHealer),
+	opensFor(Sizes, healer, farHealer),
 	opensFor(CheckIn, node, gateway, healer, member, ledger),
 	opensFor(Trade, admin, console),
 	opensFor(PutFile, ledger, admin),

@@ -100,7 +100,7 @@ var (
 	// Kept is answered by a leader, with those of the stripes that its site has in most positions, on whichever nodes.
 	Kept = endpoint[KeptRequest, []stripe.ID]("kept", healer, farHealer)
 	// Sizes is answered by a leader, with the bytes in one slot of each of its volumes in which the given site has no share.
-	Sizes = endpoint[topology.SiteID, map[volume.ID]int64]("sizes", farHealer)
+	Sizes = endpoint[topology.SiteID, map[volume.ID]int64]("sizes", healer, farHealer)
 
 	// CheckIn is answered with a later edition as soon as there is one, or with none after a while.
 	CheckIn = endpoint[CheckInRequest, topology.Edition]("check-in", node, gateway, healer, member, ledger)

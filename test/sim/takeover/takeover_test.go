@@ -44,7 +44,7 @@ func moved(s *report.Status) bool  { return s.Repair.TakenBytes > 0 && s.Repair.
 // meterMoves lets paused moves run, and gives what the links carry until the donors have erased their shares.
 func meterMoves(c *labtest.Cluster) (crossed float64, _ report.Repair) {
 	c.Await("shares wait", func(s *report.Status) bool { return s.Repair.BytesToMove > 0 })
-	time.Sleep(20 * time.Second)
+	time.Sleep(5 * time.Second)
 	gauge := c.Gauge()
 	if n := c.Status().Repair.TakenBytes; n > 0 {
 		c.Must(fmt.Errorf("%d bytes moved during a pause", n))
@@ -52,7 +52,7 @@ func meterMoves(c *labtest.Cluster) (crossed float64, _ report.Repair) {
 	crossed = gauge.Measure(func() {
 		c.Run("repair", "resume")
 		c.Await("the shares have moved", moved)
-		time.Sleep(20 * time.Second)
+		time.Sleep(9 * time.Second)
 	})
 	return crossed, c.Healed().Repair
 }
@@ -127,12 +127,12 @@ func TestADrainGoesOnWhileEachRoleIsKilled(t *testing.T) {
 }
 
 func TestALostSiteIsRebuiltInTheOthersButABlackoutCostsNothing(t *testing.T) {
-	labtest.Simulate(t, fiveSmallSites, func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, fiveSmallSites+" --dead-after 2s", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(30e6, labtest.Mixed)
 		before := c.Healed().Repair.Totals
 		shares := volume.CountIn(c.Map().Volumes, id(c, "e"))
 		c.Lab("kill", "e")
-		time.Sleep(200 * time.Second) // 40 times dead_after
+		time.Sleep(80 * time.Second) // 40 times dead_after
 		if n := volume.CountIn(c.Map().Volumes, id(c, "e")); n != shares {
 			t.Errorf("%d of %d shares are left after a blackout", n, shares)
 		}
@@ -169,7 +169,7 @@ func TestADeadSiteIsDrained(t *testing.T) {
 func TestATakerThatDiesHoldsUpNoDrain(t *testing.T) {
 	labtest.Simulate(t, fixture.SmallSites+" --sites 8", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(60e6, load.Sizes{Large: 1.5e6})
-		c.Run("repair", "limit", "1")
+		c.Run("repair", "limit", "1B")
 		drain(c, "b")
 		taker := awaitTakeover(c)
 		c.Lab("kill", taker)
