@@ -7,6 +7,7 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/base/buffer"
+	"github.com/regrow-archive/regrow/internal/cluster/bill"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -48,7 +49,8 @@ func (a *Archive) readCached(ctx context.Context, v *volume.Volume, b blocks) (d
 }
 
 func (a *Archive) fetchFromOwner(ctx context.Context, owner *topology.Process, b blocks, framed []byte) error {
-	answer, err := a.Sites.FetchBlocks(ctx, owner, &protocol.BlocksRequest{Extent: b.Extent, First: b.first, Last: b.last})
+	q := &protocol.BlocksRequest{Extent: b.Extent, First: b.first, Last: b.last, Account: bill.Of(ctx)}
+	answer, err := a.Sites.FetchBlocks(ctx, owner, q)
 	if err != nil {
 		return err
 	}
@@ -63,6 +65,15 @@ func (a *Archive) fetchFromOwner(ctx context.Context, owner *topology.Process, b
 // ServeBlocks answers another gateway of this site. It never passes the question on.
 func (a *Archive) ServeBlocks(ctx context.Context, q *protocol.BlocksRequest) (*protocol.Framed, error) {
 	b := blocks{q.Extent, q.First, q.Last}
+	return a.forPeer(bill.To(ctx, q.Account), b, func(ctx context.Context, v *volume.Volume, framed []byte) error {
+		return a.fill(ctx, v, b, a.far(v, b), framed)
+	})
+}
+
+// forPeer checks that the blocks which another process names exist, and has them read into memory that the caller releases.
+func (a *Archive) forPeer(
+	ctx context.Context, b blocks, read func(_ context.Context, _ *volume.Volume, framed []byte) error,
+) (*protocol.Framed, error) {
 	switch {
 	case a.cache == nil:
 		return nil, errors.New("this gateway has no cache")
@@ -87,7 +98,7 @@ func (a *Archive) ServeBlocks(ctx context.Context, q *protocol.BlocksRequest) (*
 	answer := new(protocol.Framed)
 	answer.Chunks = [][]byte{answer.Borrow(length)}
 	answer.OnRelease(release)
-	if err := a.fill(ctx, v, b, a.far(v, b), answer.Bytes()); err != nil {
+	if err := read(ctx, v, answer.Bytes()); err != nil {
 		answer.Release()
 		return nil, err
 	}
@@ -96,14 +107,18 @@ func (a *Archive) ServeBlocks(ctx context.Context, q *protocol.BlocksRequest) (*
 
 // fill gets framed blocks through this gateway's own part of the cache.
 func (a *Archive) fill(ctx context.Context, v *volume.Volume, b blocks, far []bool, framed []byte) error {
-	return a.cache.through(ctx, b, far, framed, func(ctx context.Context, run blocks, into []byte) error {
+	return a.cache.through(ctx, b, far, framed, a.fromNodes(v))
+}
+
+func (a *Archive) fromNodes(v *volume.Volume) fetcher {
+	return func(ctx context.Context, run blocks, into []byte) error {
 		data, memory, err := a.readFramed(ctx, v, run)
 		if err == nil {
 			copy(into, data)
 			buffer.Put(memory)
 		}
 		return err
-	})
+	}
 }
 
 // far says of each block whether this site lacks any of it. The others are not worth a place in the cache.

@@ -74,7 +74,7 @@ func newModel(c *topology.Cluster) *model {
 		m.assume("Each stripe lies in %d of the %d sites, which hold shares by their sizes. Repairs are those of a stripe in the %[1]d smallest.", m.width, len(sites))
 	}
 	m.statePrices()
-	m.addSites(sites, c.CacheBytes)
+	m.addSites(sites, max(c.CacheBytes, c.DiskCacheBytes)) // what is in memory is mostly on the disk too
 	m.completeLoad()
 	return m
 }
