@@ -272,6 +272,13 @@ func (h *leader) reportRepair(r *report.Repair, detail bool) {
 
 // reportStandstill names what keeps lost fragments from being rebuilt, if waiting does not seem to cure it.
 func (h *leader) reportStandstill(r *protocol.SiteReport) {
+	if n := h.core.Stranded(); n > 0 {
+		r.Problems = append(r.Problems, report.Problem{
+			Kind: "repair-stuck", Severity: report.Warning,
+			Text:   fmt.Sprintf("Some volumes must leave a site that is draining or lost, and no other site can take them: %d.", n),
+			Action: "Add nodes or a site if the others lack room, and otherwise start what is down.",
+		})
+	}
 	stuck := slices.DeleteFunc(h.core.Queue(), func(j core.JobStatus) bool { return j.Stuck == "" || j.Order.LowPriority })
 	if len(stuck) > 0 {
 		r.Problems = append(r.Problems, report.Problem{

@@ -65,16 +65,16 @@ func (v *Volume) CallOff(taker topology.SiteID) *Volume {
 
 // Offered is v as a taker plans with it: the share is its own, on nodes that it does not have. It is never stored.
 func (v *Volume) Offered(donor, taker topology.SiteID) *Volume {
-	next := *v
+	next := v.voiding(donor)
+	next.Epoch = v.Epoch
 	next.Sites = slices.Clone(v.Sites)
 	next.Sites[v.Index(donor)] = taker
-	next.Intents = except(v.Intents, func(in Intent) bool { return in.Site == donor })
 	next.Guessed = v.Guessed.Minus(v.Positions(donor))
 	next.Gaps = slices.Clone(v.Gaps)
 	if gap := next.GapOf(donor); gap != nil {
 		gap.Site = taker
 	}
-	return &next
+	return next
 }
 
 // SeenBy is Offered for the taker, and v for any other site.

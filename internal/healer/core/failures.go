@@ -81,11 +81,11 @@ func (c *Core) hopeless(j *job, f failure) bool {
 }
 
 // excuse lets the job go on without the stripes that too few fragments remain of. One whose helpers are
-// only absent delays the swap, but not the other stripes.
+// only absent delays the swap, but not the other stripes. A takeover excuses none, since a donor that seems dead may return with them.
 func (c *Core) excuse(j *job) {
-	p, left, takeover := j.pass, 0, j.order.Takeover()
+	p, left := j.pass, 0
 	for _, f := range p.failures {
-		if !f.spared && c.hopeless(j, f) && (takeover == nil || takeover.LeavesGaps) {
+		if !f.spared && c.hopeless(j, f) && j.order.Takeover() == nil {
 			p.findings.Add(p.volume, volume.Stripe{ID: f.ID, Length: f.Length}, f.wanted)
 			continue
 		}

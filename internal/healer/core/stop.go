@@ -122,6 +122,9 @@ func (c *Core) stop(j *job, why Reason, detail string) {
 		if reason.backsOff {
 			c.backOff(&j.backoff)
 		}
+		if t := j.order.Takeover(); why == StripesLeft && t != nil && !t.Copies() { // as for a gap: each attempt fetches pieces in vain
+			j.retry = c.now.Add(c.deadAfter() << min(j.failedAttempts-1, 4))
+		}
 		if why == BatchPostponed {
 			j.postponed++
 		}

@@ -21,6 +21,7 @@ type takeovers struct {
 	outSince map[topology.SiteID]time.Time
 	standing []schedule.SiteStanding // as of the last Tick, as is the rest
 	offers   []schedule.Offer
+	stranded int
 	filled   bool // see schedule.Shares.For
 }
 
@@ -75,6 +76,7 @@ func (c *Core) judgeSites() {
 		lost := isOut && c.now.Sub(out) >= time.Duration(c.tuning.SiteLostAfter)*c.deadAfter()
 		c.standing[site.ID] = schedule.SiteStanding{
 			Limit: placement.Limit(site, deadCapacity), Vacates: lost || site.State != topology.Active,
+			Out:   isOut || c.sites[site.ID].State() == health.Dead,
 			Takes: !isOut && c.unled[site.ID] == nil && slices.Contains(roomy, site.ID),
 		}
 	}
@@ -83,7 +85,7 @@ func (c *Core) judgeSites() {
 
 // planTakeovers chooses the shares that this site is to take over.
 func (c *Core) planTakeovers(elsewhere troubles) {
-	c.offers = nil
+	c.offers, c.stranded = nil, 0
 	if c.measured == nil || len(c.Gateways()) == 0 {
 		return
 	}
@@ -98,9 +100,11 @@ func (c *Core) planTakeovers(elsewhere troubles) {
 		slot := max(c.measured[id], c.Fullest(v).Bytes)
 		shares.Volumes = append(shares.Volumes, schedule.Sized{Volume: v, Share: slot * int64(v.Width()), Sound: dead.Union(absent).Empty()})
 	}
-	var filling bool
-	c.offers, filling = shares.For(c.site, !c.filled)
-	c.filled = !filling
+	deal := shares.For(c.site, !c.filled)
+	c.offers, c.filled = deal.Offers, !deal.Filling
+	if int(c.site) == slices.IndexFunc(c.standing, func(s schedule.SiteStanding) bool { return !s.Out && !s.Vacates }) {
+		c.stranded = deal.Stranded
+	}
 }
 
 // addTakeovers tells the schedule of those that are under way, and of a few more. Each closes its volume to writes, and has a target
@@ -121,7 +125,7 @@ func (c *Core) addTakeovers(s *schedule.Site, elsewhere troubles) {
 		v := schedule.Volume{
 			Volume: offer.Offered(offer.Donor, c.site), Bytes: c.measured[offer.ID], Takeover: c.describeTakeover(offer.Volume, offer.Donor, elsewhere),
 		}
-		waits := v.Takeover.Copies() && (c.world.Paused || c.repairing())
+		waits := !v.Takeover.Restores() && (c.world.Paused || c.repairing())
 		if places > 0 && !v.Takeover.Needless && !waits {
 			v.DeadElsewhere, v.AbsentElsewhere = elsewhere.of(v.Volume, c.site)
 			s.Volumes, places = append(s.Volumes, v), places-1
@@ -133,18 +137,17 @@ func (c *Core) describeTakeover(v *volume.Volume, donor topology.SiteID, elsewhe
 	dead, absent := elsewhere.of(v, c.site)
 	t := &schedule.Takeover{Recorded: v, Donor: donor, Unusable: dead.Union(absent), Absent: absent}
 	sites := c.world.Cluster.Sites
-	givenUp := sites[donor].State != topology.Active
-	t.LeavesGaps = givenUp && !t.Copies()
-	t.Needless = sites[c.site].State != topology.Active || len(v.Gaps) > 0 && !t.LeavesGaps
+	unlisted := dead.Union(v.Positions(donor)) // the donor is no witness
 	if in := v.IntentOf(c.site); in != nil {
 		t.Optional = in.Moves[0].Rebalance
 	} else {
-		t.Optional = !c.standing[donor].Vacates
+		t.Optional, unlisted = !c.standing[donor].Vacates, unlisted.Union(absent)
 	}
-	// A donor that loses its share meanwhile may well get it back, and otherwise rebuilds it by itself.
-	if t.Optional && !givenUp && v.Positions(donor).Minus(dead).Len() < v.Code().Share() {
-		t.Needless = true
-	}
+	// One that cannot finish would keep the volume from the takeover that mends it. A gap may need the donor's fragments to close.
+	blocked := !v.Code().Decodable(unlisted) || len(v.Gaps) > 0
+	// An active donor that loses its share meanwhile may well get it back, and otherwise rebuilds it by itself.
+	tooDear := t.Optional && sites[donor].State == topology.Active && t.Restores()
+	t.Needless = blocked || tooDear || sites[c.site].State != topology.Active
 	return t
 }
 
@@ -201,6 +204,9 @@ func (c *Core) Incoming() (shares int, bytes int64) {
 	}
 	return shares, bytes
 }
+
+// Stranded counts the shares that must leave their sites, and that no site can take. All sites know that, and only one says so.
+func (c *Core) Stranded() int { return c.stranded }
 
 // fromDonor turns a batch of a takeover into a copy, unless the targets that have its stripes can make the rest.
 func (c *Core) fromDonor(t *schedule.Takeover, b *batch) bool {

@@ -3,6 +3,7 @@ package reclaim
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
@@ -10,9 +11,9 @@ import (
 	"github.com/regrow-archive/regrow/internal/stripeio/listing"
 )
 
-// departed says that the site has no share of the stray's volume, as after a takeover or one that was called off.
+// departed says that the stray's position is in another site, as after a takeover or one that was called off.
 func (s sighting) departed(site topology.SiteID) bool {
-	return s.volume.Index(site) < 0 && int(s.Slot.Position) < len(s.volume.Nodes)
+	return !s.ours(site) && int(s.Slot.Position) < len(s.volume.Nodes)
 }
 
 // heldThere asks the holder of such a position which of the stray's stripes it has.
@@ -27,13 +28,9 @@ func (r *Reclaimer) heldThere(ctx context.Context, s sighting, stripes []listing
 	return held, nil
 }
 
-// stillKept is handOver for such a stray, which can hand nothing over. It stays while most holders may have one of the
-// stripes: that has not been freed, so it may be a file of the ledgers, or an object whose record is lost.
+// stillKept is handOver for such a stray, which can hand nothing over. It stays until the other sites say that they have freed
+// each of the stripes. Any other may be a file of the ledgers, or an object whose record is lost.
 func (r *Reclaimer) stillKept(ctx context.Context, s sighting, unlisted []stripe.Entry) (bool, error) {
-	for _, p := range r.Site.Inspect(ctx, s.volume, entryIDs(unlisted)) {
-		if 2*p.Lacking.Len() <= len(s.volume.Nodes) {
-			return true, nil
-		}
-	}
-	return false, nil
+	_, freed := r.hearOthers(ctx, s.volume, unlisted)
+	return slices.ContainsFunc(unlisted, func(e stripe.Entry) bool { return !freed[e.ID] }), nil
 }

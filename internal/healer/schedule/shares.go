@@ -16,6 +16,7 @@ const fillFrom, fillTo = 0.75, 0.95
 type SiteStanding struct {
 	Limit   int64 // the bytes that clients may fill
 	Takes   bool  // it is active, led, within reach, and has nodes enough
+	Out     bool  // it has been dead for a while
 	Vacates bool  // it is draining or lost, so its shares are to go elsewhere
 }
 
@@ -40,10 +41,16 @@ type Shares struct {
 	held []int64 // by site, once the takeovers that are under way or chosen are done
 }
 
-// For gives all the shares that a site should take over and has not begun to. Those of sites that vacate come first.
-// Every site deals those out in the same way, so each gets one taker without any agreement.
-// filling is the last call's stillFilling, or true at the first: the last leader may not have finished.
-func (s Shares) For(taker topology.SiteID, filling bool) (offers []Offer, stillFilling bool) {
+// Deal is one site's part in evening the sites out.
+type Deal struct {
+	Offers   []Offer // all that it should take over and has not begun to; those of sites that vacate first
+	Filling  bool    // it is on its way to fillTo
+	Stranded int     // the shares, of sites that vacate, which no site can take
+}
+
+// For gives a site's deal. Every site deals out the shares that must move in the same way, so each gets one taker without any agreement.
+// filling is the last deal's, or true at the first: the last leader may not have finished.
+func (s Shares) For(taker topology.SiteID, filling bool) (deal Deal) {
 	s.held = make([]int64, len(s.Sites))
 	var staying []Sized
 	for _, v := range s.Volumes {
@@ -57,17 +64,23 @@ func (s Shares) For(taker topology.SiteID, filling bool) (offers []Offer, stillF
 		}
 	}
 	for _, v := range staying {
-		if donor, found := s.vacating(v); found {
-			if to, found := s.emptiest(v); found {
-				s.pass(v, donor, to)
-				if to == taker {
-					offers = append(offers, Offer{v, donor})
-				}
-			}
+		donor, leaves := s.vacating(v)
+		if !leaves {
+			continue
+		}
+		to, found := s.emptiest(v)
+		if !found {
+			deal.Stranded++
+			continue
+		}
+		s.pass(v, donor, to)
+		if to == taker {
+			deal.Offers = append(deal.Offers, Offer{v, donor})
 		}
 	}
 	if !s.Sites[taker].Takes {
-		return offers, filling
+		deal.Filling = filling
+		return deal
 	}
 	mean := s.mean()
 	filling = filling || s.fill(taker, 0) < fillFrom*mean
@@ -77,10 +90,12 @@ func (s Shares) For(taker topology.SiteID, filling bool) (offers []Offer, stillF
 		}
 		if donor, found := s.fullest(v, taker); found {
 			s.pass(v, donor, taker)
-			offers = append(offers, Offer{v, donor})
+			deal.Offers = append(deal.Offers, Offer{v, donor})
 		}
 	}
-	return offers, filling && (len(offers) > 0 || s.fill(taker, 0) < fillTo*mean && s.anyUnsound())
+	heldUp := s.fill(taker, 0) < fillTo*mean && s.anyUnsound()
+	deal.Filling = filling && (len(deal.Offers) > 0 || heldUp)
+	return deal
 }
 
 func (s Shares) anyUnsound() bool {
@@ -108,13 +123,14 @@ func (s Shares) mean() float64 {
 	return float64(held) / float64(max(limit, 1))
 }
 
-func (s Shares) vacating(v Sized) (_ topology.SiteID, found bool) {
+// vacating is the site that is to give up its share of v next. One that is out goes first: no other share can move without it.
+func (s Shares) vacating(v Sized) (donor topology.SiteID, found bool) {
 	for _, site := range v.Sites {
-		if s.Sites[site].Vacates {
-			return site, true
+		if s.Sites[site].Vacates && (!found || s.Sites[site].Out) {
+			donor, found = site, true
 		}
 	}
-	return 0, false
+	return donor, found
 }
 
 // emptiest is the site that is to get a share of v which must move.

@@ -29,7 +29,7 @@ func settleShares(t *testing.T, s Shares) (held []int64, moved int64) {
 	for before := int64(-1); before != moved; {
 		before = moved
 		for site := range topology.SiteID(len(s.Sites)) {
-			offers, _ := s.For(site, true)
+			offers := s.For(site, true).Offers
 			for _, o := range offers[:min(len(offers), 4)] {
 				gave[o.Donor], took[site] = true, true
 				if gave[site] || took[o.Donor] || o.Index(site) >= 0 {
@@ -73,8 +73,18 @@ func TestASiteThatVacatesMovesOnlyItsOwnShares(t *testing.T) {
 	}
 	s = onFourSites(2, 2, 2, 2, 1)
 	s.Sites[0].Takes, s.Sites[0].Vacates, s.Sites[4].Limit = false, true, 100e3
-	if held, _ := settleShares(t, s); held[4] > 100e3 || held[4] < 99e3 {
+	if held, _ := settleShares(t, s); held[4] > 100e3 || held[4] < 99e3 || s.For(1, false).Stranded == 0 {
 		t.Errorf("a site with room for 100 kB got %d bytes", held[4])
+	}
+}
+
+func TestALostSiteGoesBeforeADrainingOne(t *testing.T) {
+	for out := range topology.SiteID(2) {
+		s := onFourSites(2, 2, 2, 2, 2)
+		s.Sites[0].Vacates, s.Sites[1].Vacates, s.Sites[out].Out = true, true, true
+		if donor := s.For(4, false).Offers[0].Donor; donor != out {
+			t.Errorf("site %d goes before %d", donor, out)
+		}
 	}
 }
 
@@ -83,8 +93,8 @@ func TestASiteThatIsALittleEmptierTakesNothing(t *testing.T) {
 	settleShares(t, s)
 	for limit, takes := range map[int64]bool{12e6: false, 15e6: true} {
 		s.Sites[4].Limit = limit
-		if offers, filling := s.For(4, false); len(offers) > 0 != takes || filling != takes {
-			t.Errorf("grown to %d it takes %d shares", limit, len(offers))
+		if deal := s.For(4, false); len(deal.Offers) > 0 != takes || deal.Filling != takes {
+			t.Errorf("grown to %d it takes %d shares", limit, len(deal.Offers))
 		}
 	}
 }

@@ -14,14 +14,16 @@ type Takeover struct {
 	Unusable, Absent code.Set // as in Job, but of Recorded
 	Optional         bool     // it only evens the sites out
 	Needless         bool     // so it is called off
-	// LeavesGaps lets it finish without the stripes that cannot be rebuilt. Nothing salvages those from another site,
-	// so that takes a donor which is dead, and which an operator has given up.
-	LeavesGaps bool
 }
 
 // Copies says whether the share is read from its donor. Otherwise that has nothing left, and it is rebuilt as a lost site's is.
 func (t *Takeover) Copies() bool {
 	return t != nil && !t.Recorded.Positions(t.Donor).Minus(t.Unusable.Minus(t.Absent)).Empty()
+}
+
+// Restores says that the donor has lost more than it can rebuild by itself, so the takeover is a repair too.
+func (t *Takeover) Restores() bool {
+	return t.Recorded.Positions(t.Donor).Minus(t.Unusable.Minus(t.Absent)).Len() < t.Recorded.Code().Share()
 }
 
 // Takeover is nil for the job of a share that the site has.
@@ -37,7 +39,7 @@ func (t *Takeover) reassess(job *Job) {
 	c := t.Recorded.Code()
 	job.Missing = t.Unusable.Union(job.from.UnverifiedElsewhere)
 	job.Margin, job.LostData = c.Margin(job.Missing), 0
-	job.LowPriority = t.Copies()
+	job.LowPriority = !t.Restores()
 	job.Urgent = !job.LowPriority && c.Margin(t.Unusable) < volume.SafeMargin
 }
 

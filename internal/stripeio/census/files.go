@@ -94,7 +94,7 @@ func SiteFiles(ctx context.Context, site *topology.Site, m Layout, ask AskFiles)
 // holds is true for both sides of a takeover, since the asker's map may be before its swap while this one is after, or the reverse.
 // The asker heeds a site only for the positions that its own map has there.
 func holds(v *volume.Volume, p code.Position, n *topology.Process) bool {
-	if v.Index(n.Site) >= 0 {
+	if v.SiteOf(p) == n.Site {
 		return v.Nodes[p] == n.ID
 	}
 	return v.Destined(n.Site)[p] == n.ID || v.Explains(p, n.ID)

@@ -220,3 +220,19 @@ func TestTheMetadataIsRestoredInTheMiddleOfADrain(t *testing.T) {
 		c.VerifyAtTolerance("b")
 	})
 }
+
+func TestASiteThatDiesDuringAnothersDrainIsRebuiltFirst(t *testing.T) {
+	labtest.Simulate(t, fixture.SmallSites+" --sites 6", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(30e6, load.Sizes{Large: 1.5e6})
+		c.Run("repair", "limit", "1B")
+		drain(c, "b")
+		awaitTakeover(c)
+		c.Lab("destroy", "d")
+		drain(c, "d")
+		c.Eventually("", func() error { _, err := c.Try("repair", "limit", "0"); return err })
+		awaitVacated(c, "d")
+		awaitVacated(c, "b")
+		c.Lab("destroy", slices.Concat(c.Nodes("b"), c.Nodes("c"), c.Nodes("e")[:2])...)
+		c.Verify(c.At("a", "f"))
+	})
+}
