@@ -136,6 +136,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | entry | decision |
 |---|---|
 | [topology](topology.md) | The cluster's description is signed, kept in the metadata, and reviewed before each change. |
+| [takeovers](takeovers.md) | A site takes over another's share of a volume as an ordinary repair job, which copies ten fragments of twelve. |
 | [sites](sites.md) | The list of sites only grows, each has a state, and clients of the metadata follow its members with no restart. |
 | [maintenance](maintenance.md) | Nodes in maintenance do not count as dead, and only slots that a volume cannot spare are rebuilt. |
 | [logbook](logbook.md) | Each gateway keeps the access log in its own files, and one command searches them all. |

@@ -14,6 +14,7 @@ const (
 	Reads    Cause = "reads"
 	Writes   Cause = "writes"
 	Repair   Cause = "repair"
+	Moves    Cause = "moves" // of shares from one site to another
 	Checks   Cause = "checks"
 	Recoding Cause = "recoding"
 	Metadata Cause = "metadata" // the catalog and its archive, the cluster map, heartbeats and handshakes

@@ -29,8 +29,8 @@ func (r *Reclaimer) FreeFiles(ctx context.Context, refs []stripe.Ref) error {
 	frees.SetLimit(freesAtOnce)
 	for id, files := range byVolume {
 		frees.Go(func() error {
-			if v := r.Map.Snapshot().Volumes[id]; v != nil && v.Index(r.Self.Site) >= 0 {
-				r.free(ctx, v, files, r.Site.Permits())
+			if v := r.Map.Snapshot().Volumes[id]; v != nil && v.Touches(r.Self.Site) {
+				r.free(ctx, v.SeenBy(r.Self.Site), files, r.Site.Permits())
 			}
 			return nil
 		})
