@@ -12,13 +12,13 @@ A volume never changed its sites. So a new site got only new data, an old one co
 | rebuild the share from the other three sites (computed) | 0.8 | 2.5 |
 | copy all twelve fragments (computed) | 0.32 | 1.0 |
 | **copy ten, and compute the local parities** (computed) | 0.267 | 0.833 |
-| the same, **measured** | **0.257** | **0.81 to 0.82** |
+| the same, **measured** | **0.252 to 0.257** | **0.81 to 0.82** |
 
 The measurements are the link meter less the idle links, in virtual time, with the default code and 16 nodes a site: `TestAFifthSiteIsFilledByCopying` on 200 MB and
 `TestADrainingSiteSendsOnlyTenFragmentsOfTwelve` on 151 MB. They include the lists, and the donor's questions before it erases. The first is under its roofline because the new site stops
 at 95% of the mean. The second is because some of the data is whole copies, of which one in three crosses. No rate was measured.
 
-A dead donor's share costs what a lost site's does. With 4+2 fragments a site that is 2.0, and the status counted 1.92 with some whole copies.
+A dead donor's share costs what a lost site's does. With 4+2 fragments a site that is 2.0, and the status counted 1.92 to 2.00, depending on the whole copies.
 
 ## The decisions
 

@@ -6,9 +6,6 @@ import (
 	"testing"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
-
-	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -38,7 +35,7 @@ func TestAPutThatOutlastsAMergeIsAcknowledgedOnlyWithAllItsFragments(t *testing.
 }
 
 // putAcrossAMerge makes a PUT whose first attempt reaches all sites but d, which then dies. The healers are stopped, so it has no
-// volume of three sites for its next attempt until a merge into the catalog has ended.
+// volume of three sites for its next attempt until lost objects are being sought.
 func putAcrossAMerge(t *testing.T, c *labtest.Cluster, o load.Object) error {
 	healers := labtest.Names(slices.Concat(c.Processes("healer", "a"), c.Processes("healer", "b"), c.Processes("healer", "c")))
 	finish, answer := fixture.BeginHeldPut(t.Context(), c.At("b")[0], o, nil), make(chan error, 1)
@@ -49,9 +46,8 @@ func putAcrossAMerge(t *testing.T, c *labtest.Cluster, o load.Object) error {
 	c.Lab("pause", labtest.Names(c.Processes("gateway", "d"))...)
 	time.Sleep(2200 * time.Millisecond) // until the writer knows that d is out
 	c.Lab("destroy", "d")
-	c.Run("restore", "--no-backup", "--group", "catalog1")
-	defer keepReferencesLoose(t, c)()
 	c.Lab("start", healers...)
+	c.Eventually("a volume takes the log", func() error { _, err := c.Try("restore", "--lost-objects"); return err })
 	return <-answer
 }
 
@@ -68,24 +64,4 @@ func TestAPutThatOutlastsAMergeIsNotRefusedAsInvalid(t *testing.T) {
 			t.Fatalf("the PUT got %v; it is current all the same: %t", err, client.Get(ctx, o) == nil)
 		}
 	})
-}
-
-// keepReferencesLoose stops a healer that starts from bundling the latest reference before a commit can meet it.
-// References stay as they are beside a bundle that cannot be read.
-func keepReferencesLoose(t *testing.T, c *labtest.Cluster) (undo func()) {
-	etcd := fixture.DialAs(c, "admin", 1)
-	references, err := etcd.Get(t.Context(), "r", clientv3.WithPrefix())
-	c.Must(err)
-	if len(references.Kvs) == 0 {
-		return func() { etcd.Close() }
-	}
-	const blobBytes = len(stripe.Blob{})
-	bundle := "R" + string(references.Kvs[len(references.Kvs)-1].Key[1:][:blobBytes])
-	_, err = etcd.Put(t.Context(), bundle, "unreadable")
-	c.Must(err)
-	return func() {
-		defer etcd.Close()
-		_, err := etcd.Delete(t.Context(), bundle)
-		c.Must(err)
-	}
 }
