@@ -20,6 +20,7 @@ const (
 	BlocksLinks
 	GatewayHung
 	AnswerLost
+	ShareGone
 
 	SealFailed
 	ListFailed
@@ -54,6 +55,7 @@ var reasons = [...]struct {
 	BlocksLinks:    {"it keeps a more urgent job off the links", cancel, false},
 	GatewayHung:    {"a gateway may have lost its calls", cancel, false},
 	AnswerLost:     {"a worker no longer has its batch", cancel, false},
+	ShareGone:      {"the share is another site's", cancel, false},
 
 	SealFailed:     {"cannot seal", finish, true},
 	ListFailed:     {"cannot list", finish, true},
@@ -119,6 +121,9 @@ func (c *Core) stop(j *job, why Reason, detail string) {
 		c.send(Log{reason.backsOff, "a repair stops", args})
 		if reason.backsOff {
 			c.backOff(&j.backoff)
+		}
+		if t := j.order.Takeover(); why == StripesLeft && t != nil && !t.Copies() { // as for a gap: each attempt fetches pieces in vain
+			j.retry = c.now.Add(c.deadAfter() << min(j.failedAttempts-1, 4))
 		}
 		if why == BatchPostponed {
 			j.postponed++
