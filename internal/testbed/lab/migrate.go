@@ -43,7 +43,7 @@ func (s *session) beginMigration(o Options) error {
 }
 
 // finishMigration does what is left of one. The processes have been started.
-func (l *Lab) finishMigration(ctx context.Context, o Options) error {
+func (l *Lab) finishMigration(ctx context.Context, info Info, o Options) error {
 	if _, err := os.Stat(l.migrationFile()); errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
@@ -56,6 +56,10 @@ func (l *Lab) finishMigration(ctx context.Context, o Options) error {
 		return os.Remove(l.migrationFile())
 	}
 	fmt.Fprintln(o.Progress, "Moving the catalog from etcd to the ledgers")
+	// A member checks all of its database before it listens. One that takes too long is left for the migration to name.
+	if _, err := l.awaitReady(ctx, info.Processes, upTimeout, func(p Process) bool { return p.Role != topology.Meta || listening(p.Addr) }); err != nil {
+		return err
+	}
 	quiet := func(string, int, int) {}
 	r, err := migrate.Run(ctx, client, migrate.Options{Dir: filepath.Join(l.Dir, "migrating"), Progress: quiet})
 	if err == nil {

@@ -175,7 +175,7 @@ func (l *Lab) awaitService(ctx context.Context, info Info, isNew bool, o Options
 	} else if err != nil || isNew {
 		return err
 	}
-	if err := l.finishMigration(ctx, o); err != nil {
+	if err := l.finishMigration(ctx, info, o); err != nil {
 		return err
 	}
 	if late, err = waitFor("/healthz", writableTimeout); late != nil {
