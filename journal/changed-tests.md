@@ -695,6 +695,7 @@ every record in each recorded node's files must be listed and read.
 ## The catalog in etcd is gone
 
 [Ledgers](ledgers-only.md) took its place. Tests of verdicts and restores are listed apart. All unit tests of the catalog's users, and `test/races`, now run on a ledger's store.
+A second tester compared the list with the old tests' names, read the migration's tests and this table, and found no demand for a client lost.
 
 | test | change |
 |---|---|
@@ -710,7 +711,7 @@ every record in each recorded node's files must be listed and read.
 | `TestABatchThatFailsAsAWholeAfterItsAnswerHasBegunBreaksTheConnection` | 1,024 keys are now deleted at once, so another batch first takes 1,000 of the places. |
 | `TestAnErasedSiteIsRebuiltWithinTheBudget` | A budget of 5 MB/s instead of 8, and one more reading, before the start. The site was healthy 5.7 s after its start, which left no two readings 5 s apart. The limits are unchanged. |
 | `TestAGroupWithoutItsQuorumIsNotHealthy` | It covers the ledgers too. |
-| `TestAnUpgradeFailsNoRequestAndRepairsNothing` | It upgrades the ledgers too. **Weaker:** repair completes segments that a restart tore, 166 of 633 bytes in one run. So it may count 2 kB for each fragment, and 1 MB in all. That could hide a few of an object's. |
+| `TestAnUpgradeFailsNoRequestAndRepairsNothing` | It upgrades the ledgers too. Repair completes segments that a restart tore, 166 of 633 bytes in one run. A bound on the mean fragment was read as weaker, so repair now counts the log apart, and nothing else may be rebuilt. The links may carry that much, and 20 kB of lists. |
 | `TestAFullCatalogRefusesNewObjectsAndGoesOnDeleting` | It fills the ledgers instead of etcd. |
 | `TestAFullExternalGroupThatTellsNoQuotaRefusesNewObjects` | The refusal is 503 and not 507: it is the log's group that is full, and no delete would help. |
 | `TestTheDashboardAndAlertsAskForWhatIsExported` | One run, with no metric excused. |

@@ -41,6 +41,7 @@ func (a *Allowance) Admit(claim Totals, term time.Duration, highestPrice float64
 	return Totals{
 		RebuiltBytes:          rebuilt,
 		RebuiltFragments:      within(claim.RebuiltFragments, rebuilt),
+		RebuiltLogBytes:       within(claim.RebuiltLogBytes, rebuilt),
 		OptimumCrossSiteBytes: within(claim.OptimumCrossSiteBytes, dearest*rebuilt),
 		PlannedCrossSiteBytes: within(claim.PlannedCrossSiteBytes, dearest*rebuilt),
 		ReedSolomonBytes:      within(claim.ReedSolomonBytes, dearest*rebuilt),

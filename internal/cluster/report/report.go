@@ -61,7 +61,8 @@ type Totals struct {
 	ReedSolomonSumsBytes int64 `json:"reed_solomon_sums_bytes"`
 	DiskBytes            int64 `json:"disk_bytes"` // read by helpers and written by targets
 	RebuiltFragments     int64 `json:"rebuilt_fragments"`
-	MovedBytes           int64 `json:"moved_bytes"` // copied by drains and rebalancing, not rebuilt
+	RebuiltLogBytes      int64 `json:"rebuilt_log_bytes"` // the part of RebuiltBytes that is the ledgers' log, and no object
+	MovedBytes           int64 `json:"moved_bytes"`       // copied by drains and rebalancing, not rebuilt
 
 	// TakenBytes are the fragments that a site has copied from another, to fill itself or to empty that one. TakenCrossSiteBytes is
 	// what that sent between sites. It is not part of CrossSiteBytes.
@@ -111,6 +112,7 @@ func (t Totals) combine(u Totals, sign int64) Totals {
 	t.RebuiltFragments += sign * u.RebuiltFragments
 	t.TakenBytes += sign * u.TakenBytes
 	t.TakenCrossSiteBytes += sign * u.TakenCrossSiteBytes
+	t.RebuiltLogBytes += sign * u.RebuiltLogBytes
 	t.MovedBytes += sign * u.MovedBytes
 	t.OffloadedReads += sign * u.OffloadedReads
 	t.OffloadedBytes += sign * u.OffloadedBytes

@@ -328,9 +328,9 @@ func TestAnUpgradeFailsNoRequestAndRepairsNothing(t *testing.T) {
 	s := c.Healed()
 	t.Logf("rebalancing moved %d bytes", s.Repair.MovedBytes)
 	// A segment of the ledgers' log that meets a node as it stops is stored again elsewhere, and repair completes the first try.
-	// Those have some 600 bytes. A node holds over a megabyte of objects.
-	const segment, node = 2000, 1e6
-	if r := s.Repair; r.RebuiltBytes+r.CrossSiteBytes > min(segment*r.RebuiltFragments, node) || s.ThreeSiteBytes > 0 {
+	// Sites may compare their lists for that.
+	const lists = 20e3
+	if r := s.Repair; r.RebuiltBytes > r.RebuiltLogBytes || r.CrossSiteBytes > r.RebuiltLogBytes+lists || s.ThreeSiteBytes > 0 {
 		t.Errorf("repair counts %+v, and %d bytes are on three sites", s.Repair.Totals, s.ThreeSiteBytes)
 	}
 	c.Verify(c.Clients)
