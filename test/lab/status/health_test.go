@@ -153,7 +153,7 @@ func TestAFullCatalogRefusesNewObjectsAndGoesOnDeleting(t *testing.T) {
 	})
 	awaitHealthz(c, true)
 	c.Verify(c.Clients)
-	stored := func(s *report.Status) int64 { return labtest.Site(s, "a").Used }
+	stored := func(s *report.Status) int64 { return labtest.Site(s, "a").Used - labtest.Site(s, "a").Log.Bytes } // which has the junk
 	before := stored(c.Status())
 	c.Must(upload.Abort(ctx))
 	for _, o := range doomed {
