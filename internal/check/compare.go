@@ -160,7 +160,7 @@ func (d *duplicates) vetExtent(ctx context.Context, e stripe.Extent, want stripe
 		return differs, stripe.ErrUnreadable
 	}
 	s := protocol.QuarantinedStripe{Ref: stripe.Ref{ID: e.Stripe, Volume: v.ID}, Length: e.PartSize * uint32(v.Code().Parts())}
-	runs, err := d.archive.Labels(ctx, s)
+	runs, err := d.archive.Labels(ctx, s, e.Offset)
 	i := slices.IndexFunc(runs, func(r stripe.Labelled) bool { return r.Extent.Offset == e.Offset && r.Extent.Length == e.Length })
 	if i < 0 && err != nil {
 		return differs, err

@@ -94,7 +94,7 @@ func (d *Doomed) Report(ctx context.Context, sites []*protocol.SiteReport, s *re
 		}
 		manyLost = manyLost || len(r.Lost) >= protocol.MostQuarantinedReported
 		wg.Go(func() {
-			whole := slices.DeleteFunc(d.runs(ctx, r.Lost), func(r run) bool { return !r.ends() })
+			whole := d.objectsAmong(ctx, d.runs(ctx, r.Lost))
 			given := d.runs(ctx, r.Reprieved)
 			odd, differing := d.unexplained(ctx, site, given)
 			mu.Lock()
@@ -152,6 +152,21 @@ func (d *Doomed) Report(ctx context.Context, sites []*protocol.SiteReport, s *re
 	}
 }
 
+// objectsAmong leaves out pieces, and the objects that have left a shared stripe. If the catalog cannot say, none has.
+func (d *Doomed) objectsAmong(ctx context.Context, runs []run) []run {
+	var shared []stripe.Extent
+	for _, r := range runs {
+		if r.Extent.Sharers > 1 {
+			shared = append(shared, r.Extent)
+		}
+	}
+	var left map[stripe.Extent]bool
+	if len(shared) > 0 {
+		left, _ = d.checker.Catalog.Vacated(ctx, shared)
+	}
+	return slices.DeleteFunc(runs, func(r run) bool { return !r.ends() || left[r.Extent] })
+}
+
 // unreadable gives those of the stripes whose labels the map's nodes lack, or have not given for long.
 func (d *Doomed) unreadable(stripes []protocol.QuarantinedStripe) map[stripe.Ref]bool {
 	refs := make(map[stripe.Ref]bool)
@@ -167,7 +182,10 @@ func (d *Doomed) unreadable(stripes []protocol.QuarantinedStripe) map[stripe.Ref
 // unexplained leaves out only what loses nothing: bytes that the key has in other stripes, after a second attempt or recoding.
 // A piece whose key is absent is most likely of an aborted upload, but a thief can make a finished object look like one.
 func (d *Doomed) unexplained(ctx context.Context, site int, runs []run) (odd, differing []run) {
-	runs = runs[:min(len(runs), mostNamed)]
+	if len(runs) > mostNamed { // others each minute, so that none can hide behind its stripe's first
+		first := int(d.now().Unix()/60) * mostNamed % len(runs)
+		runs = slices.Concat(runs[first:], runs[:first])[:mostNamed]
+	}
 	names := make([]catalog.Name, len(runs))
 	for i, r := range runs {
 		names[i] = r.name()

@@ -29,7 +29,7 @@ var errUnprotected = errors.New("too few nodes say that the stripe is of its key
 
 // Archive reads stripes.
 type Archive interface {
-	Labels(context.Context, protocol.QuarantinedStripe) ([]stripe.Labelled, error)
+	Labels(context.Context, protocol.QuarantinedStripe, ...uint32) ([]stripe.Labelled, error)
 	Read(ctx context.Context, extents []stripe.Extent, offset, length int64) (io.ReadCloser, error)
 }
 

@@ -39,7 +39,7 @@ func (s shelf) write(key string, pieces ...string) (extents []stripe.Extent) {
 	return extents
 }
 
-func (s shelf) Labels(_ context.Context, q protocol.QuarantinedStripe) ([]stripe.Labelled, error) {
+func (s shelf) Labels(_ context.Context, q protocol.QuarantinedStripe, _ ...uint32) ([]stripe.Labelled, error) {
 	return []stripe.Labelled{s[q.Ref.ID].Labelled}, nil
 }
 

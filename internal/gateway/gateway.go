@@ -114,11 +114,14 @@ func New(c Config) *Gateway {
 	g.serveFiles(background)
 	g.recoder = g.newRecoder(background)
 	g.patrol = g.newPatrol()
-	g.doomed = check.NewDoomed(&g.patrol.Checker, g.archive.Labels, background)
+	labels := func(ctx context.Context, s protocol.QuarantinedStripe) ([]stripe.Labelled, error) {
+		return g.archive.Labels(ctx, s)
+	}
+	g.doomed = check.NewDoomed(&g.patrol.Checker, labels, background)
 	g.certificates = certwatch.Watch{Cluster: c.Cluster, Site: c.Self.Site, HTTPS: c.S3.CertFile != "", Records: c.Map.Records()}
 	g.backups = backup.Schedule{Cluster: g.metadata, Map: c.Map.Snapshot, Self: c.Self, Dir: c.Dir, Now: g.clock.Now}
 	g.backups.Serve(g.server)
-	g.jobs = g.newJobs()
+	g.jobs = g.newJobs(background)
 	g.logbook = g.newLogbook()
 	g.S3.Record = g.logbook.Add
 	g.S3.Cluster, g.S3.Archive, g.S3.Live, g.S3.Ready = c.Cluster, g.archive, g.Live, g.Ready

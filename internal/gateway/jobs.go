@@ -8,6 +8,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/backup"
 	"github.com/regrow-archive/regrow/internal/check"
 	"github.com/regrow-archive/regrow/internal/gateway/certwatch"
+	"github.com/regrow-archive/regrow/internal/gateway/object"
 	"github.com/regrow-archive/regrow/internal/jobs"
 	"github.com/regrow-archive/regrow/internal/meta/access"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
@@ -21,7 +22,7 @@ const (
 )
 
 // newJobs lists the background work that the gateways share.
-func (g *Gateway) newJobs() *jobs.Runner {
+func (g *Gateway) newJobs(background *object.Archive) *jobs.Runner {
 	perSite := func(step jobs.Step) func() []jobs.Shard {
 		return func() []jobs.Shard { return jobs.PerSite(g.Cluster(), step) }
 	}
@@ -40,6 +41,7 @@ func (g *Gateway) newJobs() *jobs.Runner {
 			{Name: backup.JobName, Shards: perSite(g.backups.Step), Rate: g.backups.Rate, Ready: inEtcd},
 			{Name: "certificates", Shards: perSite(g.certificates.Step), Rate: fixed(certwatch.Rate)},
 			{Name: check.JobName, Shards: perSite(g.patrol.Step), Rate: fixed(check.Rate), Ready: founded},
+			g.packJob(background),
 			{Name: "prune", Shards: perSite(g.prune), Rate: fixed(pruneRate), Ready: founded},
 			{Name: "recode", Shards: g.recodeShards, Rate: g.recoder.Rate, Ready: g.recoder.Calm},
 			{Name: "settings", Shards: once(g.mirrorSettings), Rate: fixed(jobs.Every(mirrorEvery)), Ready: founded},

@@ -70,7 +70,7 @@ func StartIn(t *testing.T, prepare func(dir string), flags ...string) *Cluster {
 	c := newCluster(t)
 	prepare(c.Dir)
 	t.Cleanup(c.stop)
-	c.Lab("up", flags...)
+	c.Lab("up", unpackedUnlessAsked(flags)...)
 	c.connect()
 	return c
 }

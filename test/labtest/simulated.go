@@ -33,7 +33,7 @@ func Simulate(t *testing.T, flags string, body func(*testing.T, *Cluster)) {
 	inBubble(t, func(t *testing.T) {
 		c := newCluster(t)
 		o := sim.Options{Seed: Seed(t)}
-		_, err := kong.Must(&o).Parse(append(strings.Fields(flags), "--dir", c.Dir))
+		_, err := kong.Must(&o).Parse(append(unpackedUnlessAsked(strings.Fields(flags)), "--dir", c.Dir))
 		c.Must(err)
 		c.Sim, err = sim.Up(o)
 		c.Must(err)

@@ -94,7 +94,7 @@ func (e Entry) Possible(c *code.Code) bool {
 	return e.Length > 0 && int(e.Length)%c.Parts() == 0 && int(e.Length) <= c.Parts()*c.PartSize(mostData)
 }
 
-// Extent is a run of an object's bytes, stored in one stripe. The parts of an upload may share a stripe,
+// Extent is a run of an object's bytes, stored in one stripe. Small objects may share a stripe, as may the parts of an upload,
 // each at its own Offset.
 type Extent struct {
 	_        struct{} `cbor:",toarray"`
@@ -105,13 +105,17 @@ type Extent struct {
 	Length   uint32 // the object's bytes in the run, without trailers
 	Key      KeyID  // of its MACs
 	Framing  Framing
+	Sharers  uint16 // as in Label
 }
+
+// Ref is the extent's stripe.
+func (e Extent) Ref() Ref { return Ref{ID: e.Stripe, Volume: e.Volume} }
 
 // RefsOf gives each extent's stripe.
 func RefsOf(extents []Extent) []Ref {
 	refs := make([]Ref, len(extents))
 	for i, e := range extents {
-		refs[i] = Ref{ID: e.Stripe, Volume: e.Volume}
+		refs[i] = e.Ref()
 	}
 	return refs
 }
@@ -123,8 +127,10 @@ type Label struct {
 	Upload string `cbor:"3,keyasint,omitempty"` // a multipart upload's id
 	Part   int    `cbor:"4,keyasint,omitempty"` // and the part's number
 	Meta   []byte `cbor:"5,keyasint,omitempty"` // the object's headers, as the catalog encodes them
-	// Origin is set in a copy made by recoding: the first extent of the write that it stands for.
+	// Origin is set in a copy made by recoding or packing: the first extent of the write that it stands for.
 	Origin *Extent `cbor:"9,keyasint,omitempty"`
+	// Modified is set with Origin: the date of the version that was copied, in Unix milliseconds.
+	Modified int64 `cbor:"20,keyasint,omitempty"`
 	// Life tells the bucket from others that have had its name: see catalog.Life. It is zero in such a copy, and in 0.1.0.
 	Life int64 `cbor:"10,keyasint,omitempty"`
 	// Saw is set in an object or a trace that is acknowledged only once its verdict is stored.
@@ -145,4 +151,8 @@ type Label struct {
 	// Received is when the client's gateway had all of a part that may be packed, in Unix milliseconds. The stripe's own
 	// date is that of the upload's owner, which may have been paused until a later part of that number was stored.
 	Received int64 `cbor:"17,keyasint,omitempty"`
+	// Sharers is how many whole objects the stripe was written with, if they are small enough to be packed. Else it is zero.
+	Sharers uint16 `cbor:"21,keyasint,omitempty"`
+	// Directory is set in a run of no bytes, which comes before several such objects.
+	Directory []RunSize `cbor:"22,keyasint,omitempty"`
 }

@@ -41,13 +41,13 @@ func (e Extent) MACTable() (offset, length int) {
 }
 
 // There is an extent for every object, so it is stored as an array. That is in records, backups and stripes, which
-// no one version covers. So its own first byte tells the layout of 0.1.0 and 0.1.1, which ends before Key and Framing.
-const fiveElements, sevenElements = 0x85, 0x87
+// no one version covers. So its own first byte tells the layout of 0.1.0 and 0.1.1, which ends before Key.
+const fiveElements, allElements = 0x85, 0x88
 
 // UnmarshalCBOR reads both layouts.
 func (e *Extent) UnmarshalCBOR(stored []byte) error {
 	if stored[0] == fiveElements {
-		stored = slices.Concat([]byte{sevenElements}, stored[1:], []byte{0, byte(Checksummed)})
+		stored = slices.Concat([]byte{allElements}, stored[1:], []byte{0, byte(Checksummed), 0})
 	}
 	type plain Extent
 	return cbor.Unmarshal(stored, (*plain)(e))

@@ -122,7 +122,7 @@ type parser struct {
 func (p *parser) file(v value) {
 	v = v.only("version", "name", "region", "domains", "profile", "fragments_per_site", "local_parities", "fragments_per_word",
 		"repair_share", "cache", "scrub_rate",
-		"copies_up_to", "gateway_memory", "node_memory", "hour_worth", "timing", "steps", "links", "sites", "etcd", "workload", "backups",
+		"copies_up_to", "pack_up_to", "gateway_memory", "node_memory", "hour_worth", "timing", "steps", "links", "sites", "etcd", "workload", "backups",
 		"placement", "access_log", "ledgers")
 	if !v.need("version", "1").isFormat() {
 		return
@@ -144,6 +144,11 @@ func (p *parser) file(v value) {
 	c.CopiesUpTo = small.size(DefaultCopiesUpTo)
 	if c.CopiesUpTo > mostCopiesUpTo {
 		small.errorf("copies_up_to is %s; use 1MiB or less, since each such object is stored 12 times or more", small.text(""))
+	}
+	packed := v.get("pack_up_to")
+	c.PackUpTo = packed.size(DefaultPackUpTo)
+	if c.PackUpTo > DefaultPackUpTo {
+		packed.errorf("pack_up_to is %s; use 8MiB or less, since larger objects gain little by sharing a stripe", packed.text(""))
 	}
 	c.CacheBytes = v.get("cache").size(0)
 	memory := v.get("gateway_memory")
@@ -167,10 +172,11 @@ func (p *parser) file(v value) {
 		share.errorf("repair_share is %v; use a fraction of a link above 0 and up to 1, such as 0.5", c.RepairShare)
 	}
 	c.HourWorth = v.get("hour_worth").number(0)
-	t := v.get("timing").only("dead_after", "reclaim_after", "abandon_after", "grace_period", "audit_every")
+	t := v.get("timing").only("dead_after", "reclaim_after", "abandon_after", "grace_period", "audit_every", "pack_after")
 	c.Timing = Timing{
 		DeadAfter:    t.get("dead_after").duration(15 * time.Minute),
 		ReclaimAfter: t.get("reclaim_after").duration(15 * time.Minute),
+		PackAfter:    t.get("pack_after").duration(time.Hour),
 		AbandonAfter: t.get("abandon_after").duration(6 * time.Hour),
 		Grace:        t.get("grace_period").duration(7 * 24 * time.Hour),
 		AuditEvery:   t.get("audit_every").duration(24 * time.Hour),

@@ -84,6 +84,7 @@ type Cluster struct {
 	// worth it to you. See journal/weak-disk.md.
 	HourWorth  float64 // the dollars that repair may spend on the links to end an hour sooner
 	CopiesUpTo int64   // the size of the largest object that is kept as whole copies; zero codes them all
+	PackUpTo   int64   // the size of the largest that shares a stripe with others; zero gives each its own
 	// CacheBytes (`cache`) keeps popular ranges from crossing a link again. With a tenth of the data cached and Zipf 1.1, a byte read
 	// cost 0.178 to 0.359 between sites, by the number of objects, against 0.81 with none (single runs). It is zero without the
 	// setting because it takes memory on top of GatewayMemory; the file that `regrow init` writes has 32GiB. Set it if the same data
@@ -132,9 +133,12 @@ const (
 
 // A copy travels and is stored in one piece, among other clients' copies.
 const (
-	DefaultCopiesUpTo = 128 << 10
+	DefaultCopiesUpTo = 1_000_000
 	mostCopiesUpTo    = 1 << 20
 )
+
+// DefaultPackUpTo is also the most: packing sends an object between sites twice more, and larger ones gain little by it.
+const DefaultPackUpTo = 8 << 20
 
 // Site is one data centre.
 type Site struct {
@@ -201,6 +205,7 @@ func (c *Cluster) HighestPrice() (price float64) {
 type Timing struct {
 	DeadAfter    time.Duration // silence after which a node's slots are rebuilt elsewhere
 	ReclaimAfter time.Duration // how long a replaced version stays readable, for reads under way
+	PackAfter    time.Duration // how long a stripe of small objects is left alone, since they may soon be deleted
 	AbandonAfter time.Duration // age at which an uncommitted write counts as abandoned
 	Grace        time.Duration // how long data that nothing refers to is kept before it is erased
 	AuditEvery   time.Duration // how often each volume's lists are compared with the catalog

@@ -2,6 +2,9 @@ package object
 
 import (
 	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/base/buffer"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
@@ -10,11 +13,14 @@ import (
 	"github.com/regrow-archive/regrow/internal/stripeio/gather"
 )
 
-// labelBytes holds any label.
-const labelBytes = 40 << 10
+const (
+	labelBytes   = 40 << 10 // holds any label
+	labelsAtOnce = 128
+)
 
-// Labels says whose bytes a stripe holds, and where, without the catalog. An error comes with the runs before it.
-func (a *Archive) Labels(ctx context.Context, s protocol.QuarantinedStripe) (runs []stripe.Labelled, _ error) {
+// Labels says whose bytes a stripe holds, and where, without the catalog. An error comes with the runs that could be read.
+// If some offsets are given, it may leave out the runs whose blocks begin elsewhere.
+func (a *Archive) Labels(ctx context.Context, s protocol.QuarantinedStripe, at ...uint32) (runs []stripe.Labelled, _ error) {
 	e := stripe.Extent{Stripe: s.Ref.ID, Volume: s.Ref.Volume}
 	v, err := a.volumeOf(ctx, e)
 	if err != nil {
@@ -26,19 +32,45 @@ func (a *Archive) Labels(ctx context.Context, s protocol.QuarantinedStripe) (run
 		most = packRuns
 	}
 	for offset := 0; len(runs) < most; {
-		label, first, err := a.labelAt(ctx, v, e, offset)
+		label, first, err := a.labelAt(ctx, v, e, offset, labelBytes)
 		if label == nil {
 			return runs, err
 		}
 		e = label.Extent(s.Ref, int(e.PartSize), first)
+		if len(label.Directory) > 0 {
+			return a.listed(ctx, v, e, label.Directory, at)
+		}
 		runs, offset = append(runs, stripe.Labelled{Label: *label, Extent: e}), e.End()
 	}
 	return runs, nil
 }
 
+// listed reads the labels of the runs that follow a directory.
+func (a *Archive) listed(ctx context.Context, v *volume.Volume, e stripe.Extent, sizes []stripe.RunSize, at []uint32) ([]stripe.Labelled, error) {
+	runs, next := make([]stripe.Labelled, min(len(sizes), stripe.MaxSharers)), e.End()
+	var reads errgroup.Group
+	reads.SetLimit(labelsAtOnce)
+	for i, size := range sizes[:len(runs)] {
+		offset := next
+		next += int(size.Label) + int(size.Blocks)
+		if len(at) > 0 && !slices.Contains(at, uint32(offset)+size.Label) {
+			continue
+		}
+		reads.Go(func() error {
+			label, first, err := a.labelAt(ctx, v, e, offset, int(size.Label))
+			if label != nil {
+				runs[i] = stripe.Labelled{Label: *label, Extent: label.Extent(e.Ref(), int(e.PartSize), first)}
+			}
+			return err
+		})
+	}
+	err := reads.Wait()
+	return slices.DeleteFunc(runs, func(r stripe.Labelled) bool { return r.Extent.Length == 0 }), err
+}
+
 // labelAt is stripe.ParseRun for the nodes.
-func (a *Archive) labelAt(ctx context.Context, v *volume.Volume, e stripe.Extent, offset int) (_ *stripe.Label, first int, _ error) {
-	length := min(labelBytes, v.Code().DataParts()*int(e.PartSize)-offset)
+func (a *Archive) labelAt(ctx context.Context, v *volume.Volume, e stripe.Extent, offset, most int) (_ *stripe.Label, first int, _ error) {
+	length := min(most, labelBytes, v.Code().DataParts()*int(e.PartSize)-offset)
 	if length <= 0 {
 		return nil, 0, nil
 	}

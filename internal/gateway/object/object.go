@@ -50,6 +50,7 @@ type Registry interface {
 	NewBlob(context.Context, stripe.Group) (stripe.Blob, error)
 	Renew(context.Context, stripe.Blob) error
 	Release(context.Context, []stripe.Ref) error
+	Vacate(context.Context, []stripe.Extent, time.Duration) error
 	Refuse(context.Context, stripe.Label, stripe.Extent) error
 }
 
@@ -75,6 +76,7 @@ type Archive struct {
 	jitter               *rand.Rand
 	tables               *tables
 	packer               *packer
+	company              *company
 	cache                *cache           // nil if there is none
 	uploads, smallWrites *admission.Share // which clients fill at their own pace
 	largeUploads         *buffer.Budget
@@ -120,6 +122,12 @@ func New(c Config) *Archive {
 		longest: func() int { return longestRun(c.Cluster()) }, free: m.Packs, packs: make(map[string]*pack),
 		store: func(group stripe.Group, data []byte, runs []stripe.Label) ([]stripe.Extent, error) {
 			return a.storeRuns(context.Background(), group, data, runs) // no one part's client may end it
+		},
+	}
+	a.company = &company{
+		longest: a.PackSize, lines: make(map[lineKey]*line),
+		store: func(ctx context.Context, group stripe.Group, kind placement.Kind, runs []*Run) ([]stripe.Extent, error) {
+			return a.storeObjects(ctx, new(blob), group, kind, runs)
 		},
 	}
 	if size := c.Cluster().CacheBytes; size > 0 && c.Class == pace.Foreground {

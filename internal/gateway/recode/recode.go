@@ -1,6 +1,7 @@
-// Package recode moves what was written on three sites to four, once the missing site is back.
+// Package recode moves objects to better stripes. A Packer gathers small ones, and a Recoder moves what was written on three
+// sites to four, once the missing site is back.
 //
-// It goes through the catalog, and copies each write (an object, one of its parts, or its trace) that
+// The Recoder goes through the catalog, and copies each write (an object, one of its parts, or its trace) that
 // has a stripe on three sites. One transaction then puts the copy in the write's place, if the object
 // still has that write. So a client's overwrite or delete always wins, and two recoders, or one that
 // dies, can only waste a copy. Whichever stripes lose are released, and freed like any others.
@@ -134,6 +135,18 @@ func (r *Recoder) narrow(extents []stripe.Extent) bool {
 	return slices.ContainsFunc(extents, func(e stripe.Extent) bool { return r.Narrow(e.Volume) })
 }
 
+func labelOfCopy(e catalog.Entry, w catalog.Write) stripe.Label {
+	o := e.Object
+	label := stripe.Label{
+		Bucket: e.Bucket, Key: o.Key, Upload: o.Upload, Part: w.Part, Meta: o.Headers.Encode(),
+		Origin: &w.Extents[0], Modified: o.Modified.UnixMilli(),
+	}
+	if w.Part != catalog.TracePart { // which holds the checksum itself
+		label.Sum = o.Checksum.Algorithm
+	}
+	return label
+}
+
 // recode copies one write, and puts the copy in its place.
 func (r *Recoder) recode(ctx context.Context, e catalog.Entry, w catalog.Write, sums *partSums) error {
 	body, err := r.open(ctx, e, w, sums)
@@ -142,13 +155,7 @@ func (r *Recoder) recode(ctx context.Context, e catalog.Entry, w catalog.Write, 
 	}
 	defer body.Close()
 	o := e.Object
-	label := stripe.Label{
-		Bucket: e.Bucket, Key: o.Key, Upload: o.Upload, Part: w.Part, Meta: o.Headers.Encode(), Origin: &w.Extents[0],
-	}
-	if w.Part != catalog.TracePart { // which holds the checksum itself
-		label.Sum = o.Checksum.Algorithm
-	}
-	written, err := r.Archive.Write(ctx, r.Catalog.Group(e.Bucket, o.Key), label, body, w.Size())
+	written, err := r.Archive.Write(ctx, r.Catalog.Group(e.Bucket, o.Key), labelOfCopy(e, w), body, w.Size())
 	if err != nil {
 		return err
 	}
@@ -161,5 +168,5 @@ func (r *Recoder) recode(ctx context.Context, e catalog.Entry, w catalog.Write, 
 	} else if err = r.Catalog.Relocate(ctx, e.Bucket, o, w, copied); err == nil {
 		return nil
 	}
-	return errors.Join(err, r.Catalog.Release(ctx, stripe.RefsOf(copied)))
+	return errors.Join(err, r.Catalog.GiveUp(ctx, copied))
 }

@@ -34,9 +34,13 @@ func split(groups, workers int) (shards []Shard) {
 }
 
 // Shards deals the catalog out to some gateways.
-func (r *Recoder) Shards(groups int, workers []string) (shards []jobs.Shard) {
+func (r *Recoder) Shards(groups int, workers []string) []jobs.Shard {
+	return deal(groups, workers, r.step)
+}
+
+func deal(groups int, workers []string, work func(context.Context, Shard, []byte) (jobs.Progress, error)) (shards []jobs.Shard) {
 	for n, s := range split(groups, len(workers)) {
-		step := func(ctx context.Context, after []byte) (jobs.Progress, error) { return r.step(ctx, s, after) }
+		step := func(ctx context.Context, after []byte) (jobs.Progress, error) { return work(ctx, s, after) }
 		shards = append(shards, jobs.Shard{Name: s.String(), Candidates: jobs.Rotate(workers, n), Step: step})
 	}
 	return shards

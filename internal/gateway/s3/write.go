@@ -70,12 +70,12 @@ func (s *server) giveUp(label stripe.Label, w stripe.Written, cause error) error
 	}
 	extents := w.Extents
 	if !isRefusal(cause) {
-		go s.Catalog.Release(s.ctx, stripe.RefsOf(extents)) // the healers' audit finds what this misses
+		go s.Catalog.GiveUp(s.ctx, extents) // the healers' audit finds what this misses
 		return unrecorded{cause}
 	}
 	var both errgroup.Group
 	both.Go(func() error { return s.Catalog.Refuse(s.ctx, label, extents[0]) })
-	both.Go(func() error { return s.Catalog.Release(s.ctx, stripe.RefsOf(extents)) })
+	both.Go(func() error { return s.Catalog.GiveUp(s.ctx, extents) })
 	if err := both.Wait(); err != nil {
 		return fmt.Errorf("%w: the write was refused (%v), but that could not be recorded: %v", catalog.ErrUnknown, cause, err)
 	}

@@ -16,6 +16,8 @@
 //	m blob h             a renewal: when its writer last said that it was still going
 //	m blob r             the receipt of a change that brought no stripes
 //	f blob               the floor: no change with a blob at or below it is accepted, but for the slow writes that it lists
+//	x stripe offset      a vacancy: this run of a stripe that objects share has been given up
+//	q bucket blob        the queue of stripes that packing has yet to look at
 //	l blob               the log of released stripes, by time
 //	b bucket             this group's copy of the bucket's record
 //	B bucket             the bucket's record (group 0)

@@ -306,7 +306,7 @@ func (c *Catalog) prepare(ctx context.Context, ch *change, seen snapshot) (txn, 
 		unchanged(ch.receipt, nil),
 		unchanged(blobKey(markSpace, ch.blob), seen.first(seenTombstone)),
 		unchanged(copySpace+ch.bucket, seen.first(seenBucket)))
-	t.then = slices.Concat(t.then, ch.putReceipt(encode(ch.owner)), floors.then)
+	t.then = slices.Concat(t.then, ch.putReceipt(encode(ch.owner)), floors.then, c.occupy(ch.owner.Bucket, ch.extents))
 	if ch.verdict != nil {
 		t.then = append(t.then, clientv3.OpPut(lastKey, encode(hashOf(ch.receipt)), clientv3.WithPrevKV()), clientv3.OpGet(ch.group.fence.EraKey()))
 	}

@@ -175,6 +175,8 @@ type logRecord struct {
 	Refs []stripe.Ref `cbor:"1,keyasint,omitempty"`
 	// Upload stands for all stripes of an upload's parts. Those keys are deleted with this entry.
 	Upload string `cbor:"2,keyasint,omitempty"`
+	// Vacated are runs of stripes that objects share. Each stands for its stripe, if that has no other left.
+	Vacated []stripe.Extent `cbor:"3,keyasint,omitempty"`
 }
 
 func fromMillis(ms int64) time.Time { return time.UnixMilli(ms).UTC() }

@@ -13,17 +13,19 @@ import (
 
 // The first byte of each kind of key. The package comment has the layout.
 const (
-	objectSpace = "o"
-	refSpace    = "r"
-	uploadSpace = "u"
-	partSpace   = "p"
-	markSpace   = "m"
-	floorSpace  = "f"
-	logSpace    = "l"
-	copySpace   = "b"
-	bucketSpace = "B"
-	accessSpace = "k"
-	stampKey    = "g"
+	objectSpace  = "o"
+	refSpace     = "r"
+	uploadSpace  = "u"
+	partSpace    = "p"
+	markSpace    = "m"
+	floorSpace   = "f"
+	logSpace     = "l"
+	queueSpace   = "q"
+	vacancySpace = "x"
+	copySpace    = "b"
+	bucketSpace  = "B"
+	accessSpace  = "k"
+	stampKey     = "g"
 
 	groupSpace  = "N" // what a group records of itself, and of no one bucket or object
 	fillingKey  = groupSpace + "filling"

@@ -308,7 +308,7 @@ func (s *replacement) release(old *Object) []clientv3.Op {
 	case old.paged():
 		return s.c.log(g, logRecord{Refs: stripe.RefsOf(old.Trace), Upload: old.Upload})
 	default:
-		return s.c.log(g, logRecord{Refs: stripe.RefsOf(slices.Concat(old.Extents, old.Trace))})
+		return s.c.giveUp(g, s.bucket, slices.Concat(old.Extents, old.Trace))
 	}
 }
 

@@ -219,14 +219,16 @@ func (g *group) forget(ctx context.Context, since int64, blobs []stripe.Blob, no
 	return err == nil && !contested.Load(), err
 }
 
-// spent gives those of the blobs' references that keep nothing alive.
+// spent gives those of the blobs' references that keep nothing alive, and clears away what else their dead stripes have left.
 func (g *group) spent(ctx context.Context, since int64, blobs []stripe.Blob, now time.Time) (spent []claim, _ error) {
 	histories, _, err := g.histories(ctx, since, blobs)
 	if err != nil {
 		return nil, err
 	}
 	var orphans []string
+	var vacancies []clientv3.Op
 	for _, h := range histories {
+		vacancies = append(vacancies, h.forgetVacancies()...)
 		for _, c := range h.claims {
 			if c.orphan && validUploadID(c.owner.Upload) && !slices.Contains(orphans, c.owner.Upload) {
 				orphans = append(orphans, c.owner.Upload)
@@ -237,7 +239,7 @@ func (g *group) spent(ctx context.Context, since int64, blobs []stripe.Blob, now
 		}
 	}
 	// Only the log leads to an upload's part keys, and its entry may never have been made.
-	if err := g.writeAll(ctx, logUploads(orphans, now)); err != nil {
+	if err := g.writeAll(ctx, append(logUploads(orphans, now), vacancies...)); err != nil {
 		return nil, err
 	}
 	return spent, nil

@@ -19,7 +19,7 @@ const mostUnlogged, mostUnsettled = 16 * maxLogged, 1024
 
 // log returns the operation, if one is needed, that appends r to g's log.
 func (c *Catalog) log(g *group, r logRecord) []clientv3.Op {
-	if len(r.Refs) == 0 && r.Upload == "" {
+	if len(r.Refs)+len(r.Vacated) == 0 && r.Upload == "" {
 		return nil
 	}
 	return []clientv3.Op{clientv3.OpPut(blobKey(logSpace, stripe.NewBlob(g.id, c.now())), encode(r))}
@@ -140,9 +140,10 @@ func (g *group) released(ctx context.Context, at *stripe.Blob, before time.Time,
 		return nil, err
 	}
 	var refs []stripe.Ref
+	var vacated []stripe.Extent
 	for _, kv := range seen.all(0) {
 		r, _ := decode[logRecord](kv.Value) // what an unreadable record would have named, an audit finds
-		refs = append(refs, r.Refs...)
+		refs, vacated = append(refs, r.Refs...), append(vacated, r.Vacated...)
 		if r.Upload != "" {
 			err := g.walk(ctx, seen.revision, under(partSpace+r.Upload), func(kv *keyValue) error {
 				p, _ := decodePart(kv)
@@ -154,9 +155,10 @@ func (g *group) released(ctx context.Context, at *stripe.Blob, before time.Time,
 			}
 		}
 		*at = blobOf(kv.Key)
-		if len(refs) >= limit {
+		if len(refs)+len(vacated) >= limit {
 			break
 		}
 	}
-	return refs, nil
+	vacant, err := g.vacant(ctx, seen.revision, vacated, before)
+	return append(refs, vacant...), err
 }

@@ -71,7 +71,7 @@ func (e Entry) Replace(old Write, copied []stripe.Extent) bool {
 // Relocate moves one of o's writes to a copy of its bytes, and releases the old stripes. Nothing that
 // a client can see changes, so it works in a write-once bucket. It gives ErrPrecondition if the key no
 // longer has that write: stripe ids are never used again, so no other version can. After any error the
-// caller should Release the copy.
+// caller should GiveUp the copy.
 func (c *Catalog) Relocate(ctx context.Context, bucket string, o *Object, old Write, copied []stripe.Extent) error {
 	if err := checkSize(old.Size(), copied); err != nil {
 		return err
@@ -105,7 +105,7 @@ func (c *Catalog) Relocate(ctx context.Context, bucket string, o *Object, old Wr
 		}
 		// The record is written even if only a part changes. That guards the part, and tells readers.
 		t.when = []clientv3.Cmp{unchanged(key, seen.first(0))}
-		t.then = append(c.log(g, logRecord{Refs: stripe.RefsOf(old.Extents)}), clientv3.OpPut(key, encodeObject(now.Object)))
+		t.then = append(c.giveUp(g, bucket, old.Extents), clientv3.OpPut(key, encodeObject(now.Object)))
 		for _, p := range now.Parts {
 			t.then = append(t.then, clientv3.OpPut(partKey(o.Upload, p.Number), encodePart(&p)))
 		}

@@ -33,6 +33,7 @@ type memory struct {
 
 	clerk     clerk
 	unlogged  backlog[stripe.Ref]
+	unvacated backlog[stripe.Extent]
 	unsettled backlog[*change] // may have replaced a version that is not in the log
 }
 
@@ -119,6 +120,7 @@ func (c *Catalog) Watch(ctx context.Context) {
 		wg.Go(func() { pace.Every(ctx, recheckEvery, func() { g.watch(ctx) }) })
 		wg.Go(func() { pace.Every(ctx, confirmEvery, func() { g.confirm(ctx) }) })
 		wg.Go(func() { pace.Every(ctx, recheckEvery, func() { _ = c.release(ctx, g, g.memory.unlogged.take()) }) })
+		wg.Go(func() { pace.Every(ctx, recheckEvery, func() { c.vacateLate(ctx, g) }) })
 		wg.Go(func() { pace.Every(ctx, recheckEvery, func() { g.followUp(ctx) }) })
 		wg.Go(func() { pace.Every(ctx, recheckEvery, func() { g.payOwed(ctx) }) })
 	}

@@ -128,13 +128,23 @@ func (c *Catalog) Current(ctx context.Context, names []Name) (map[Name]Stored, e
 	return current, nil
 }
 
-// eachRecord visits each name's record, or nil, as it is now. Only the first read needs a quorum.
-func (g *group) eachRecord(ctx context.Context, names []Name, visit func(_ Name, _ *keyValue, revision int64) error) (err error) {
+// eachRecord visits each name's record, or nil, as it is now.
+func (g *group) eachRecord(ctx context.Context, names []Name, visit func(_ Name, _ *keyValue, revision int64) error) error {
+	keys := make([]string, len(names))
+	for i, n := range names {
+		keys[i] = objectKey(n.Bucket, n.Key)
+	}
+	return g.eachLatest(ctx, keys, func(i int, kv *keyValue, revision int64) error { return visit(names[i], kv, revision) })
+}
+
+// eachLatest does the same for any keys. Only the first read needs a quorum.
+func (g *group) eachLatest(ctx context.Context, keys []string, visit func(index int, _ *keyValue, revision int64) error) (err error) {
 	var seen snapshot
-	for some := range slices.Chunk(names, maxOps-maxGuards) {
+	done := 0
+	for some := range slices.Chunk(keys, maxOps-maxGuards) {
 		var spans []span
-		for _, n := range some {
-			spans = append(spans, one(objectKey(n.Bucket, n.Key)))
+		for _, key := range some {
+			spans = append(spans, one(key))
 		}
 		if seen.revision == 0 {
 			seen, err = g.read(ctx, linearizable, spans...)
@@ -142,11 +152,12 @@ func (g *group) eachRecord(ctx context.Context, names []Name, visit func(_ Name,
 			seen, err = g.readSince(ctx, seen.revision, spans...)
 		}
 		for i := 0; i < len(some) && err == nil; i++ {
-			err = visit(some[i], seen.first(i), seen.revision)
+			err = visit(done+i, seen.first(i), seen.revision)
 		}
 		if err != nil {
 			return err
 		}
+		done += len(some)
 	}
 	return nil
 }

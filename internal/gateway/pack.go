@@ -1,0 +1,25 @@
+package gateway
+
+import (
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/gateway/recode"
+	"github.com/regrow-archive/regrow/internal/jobs"
+)
+
+// packJob waits while a site is out, since its packs would have to be recoded.
+func (g *Gateway) packJob(archive recode.Packs) jobs.Job {
+	p := &recode.Packer{
+		Catalog: g.S3.Catalog, Archive: archive, Timing: g.recoder.Timing, Now: g.clock.Now, Log: g.Log,
+		Copies: func(id volume.ID) bool {
+			v := g.Map.Snapshot().Volumes[id]
+			return v != nil && v.Shape.Whole()
+		},
+	}
+	shards := func() []jobs.Shard {
+		if c := g.Cluster(); c.PackUpTo > 0 {
+			return p.Shards(len(c.Groups)-1, jobs.Gateways(c.ActiveSites()...))
+		}
+		return nil
+	}
+	return jobs.Job{Name: "pack", Shards: shards, Rate: p.Rate, Ready: func() bool { return g.Map.Snapshot().Founded() && g.recoder.SitesIn() }}
+}

@@ -1,0 +1,99 @@
+package recode
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+)
+
+// This file decides what is packed, with no I/O.
+
+const (
+	// A coded stripe is merged only into a pack so many times its size. So a bucket that fills slowly moves no byte more than a few times.
+	leastGrowth = 4
+	// A stripe is packed again once a quarter of its bytes have been given up.
+	liveToVacant = 3
+	// turn is the span of a busy bucket's writes that one gateway packs.
+	turn = time.Minute
+)
+
+// source is a stripe whose objects may go into a pack.
+type source struct {
+	*catalog.Queued
+	copies bool // whole ones
+}
+
+func (s source) bytes() (n int64) {
+	for _, o := range s.Objects {
+		n += o.Size
+	}
+	return n
+}
+
+func (s source) thin() bool { return !s.copies && s.bytes() < liveToVacant*s.Vacant }
+
+// settled says that packing has nothing to gain from the stripe until it changes.
+func (s source) settled(packSize int64) bool {
+	large := s.bytes() >= packSize/2 || len(s.Objects) >= stripe.MaxSharers/2
+	return len(s.Objects) == 0 || large && !s.copies && !s.thin()
+}
+
+// batch is the makings of one pack, from one bucket.
+type batch struct {
+	size    int64 // of a full pack
+	sources []source
+	bytes   int64
+	objects int
+	full    bool // its last source had more objects than it has kept
+}
+
+func (b *batch) add(s source) {
+	kept := *s.Queued
+	for i, o := range s.Objects {
+		if b.bytes+o.Size > b.size || b.objects == stripe.MaxSharers {
+			kept.Objects, b.full = s.Objects[:i], true
+			break
+		}
+		b.bytes, b.objects = b.bytes+o.Size, b.objects+1
+	}
+	b.sources = append(b.sources, source{&kept, s.copies})
+}
+
+// busyTurn gives the turn in which all of a full batch was written, if there is one.
+func (b *batch) busyTurn() (start time.Time, ok bool) {
+	start = b.sources[0].Blob.Time().Truncate(turn)
+	return start, b.full && b.last().Blob.Time().Before(start.Add(turn))
+}
+
+func (b *batch) last() source { return b.sources[len(b.sources)-1] }
+
+// chosen gives the objects that are worth moving now. The others wait for more of their bucket.
+func (b *batch) chosen() (objects []*catalog.Object) {
+	sources := slices.Clone(b.sources)
+	if !b.full {
+		sources = b.worthMerging()
+	}
+	for _, s := range sources {
+		objects = append(objects, s.Objects...)
+	}
+	return objects
+}
+
+func (b *batch) worthMerging() []source {
+	sources, bytes, objects := slices.Clone(b.sources), b.bytes, b.objects
+	slices.SortStableFunc(sources, func(x, y source) int { return cmp.Compare(y.bytes(), x.bytes()) })
+	sources = slices.DeleteFunc(sources, func(s source) bool {
+		stays := !s.copies && !s.thin() && leastGrowth*s.bytes() > bytes
+		if stays {
+			bytes, objects = bytes-s.bytes(), objects-len(s.Objects)
+		}
+		return stays
+	})
+	if objects >= stripe.Crowd || bytes >= b.size/2 {
+		return sources
+	}
+	return slices.DeleteFunc(sources, func(s source) bool { return !s.thin() })
+}

@@ -1,0 +1,157 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+)
+
+// The queue lists the stripes that packing should look at, by bucket and age. A stripe joins it whenever
+// a small object moves in or out, so packing never has to search the catalog.
+
+// packsPerCall bounds an answer, since a pack has up to stripe.MaxSharers references or vacancies.
+const packsPerCall = 16
+
+func queueKey(bucket string, b stripe.Blob) string { return queueSpace + name(bucket, string(b[:])) }
+
+func (c *Catalog) enqueue(bucket string, e stripe.Extent) clientv3.Op {
+	return clientv3.OpPut(queueKey(bucket, e.Stripe.Blob()), encode(c.now().UnixMilli()))
+}
+
+// Queued is a stripe of small objects.
+type Queued struct {
+	Bucket string
+	Blob   stripe.Blob
+
+	// Occupants fills in these two.
+	Objects []*Object // that are in it now
+	Vacant  int64     // bytes that have been given up
+
+	revision int64
+}
+
+// Place is where the queue has it.
+func (q *Queued) Place() []byte { return []byte(queueKey(q.Bucket, q.Blob)) }
+
+// QueuePlace is before those of a bucket's stripes that were written at a time or later.
+func QueuePlace(bucket string, t time.Time) []byte {
+	return []byte(timeKey(queueSpace+name(bucket, ""), t))
+}
+
+// Queue gives some of the stripes from a place on that have not changed since a time, and the place after them.
+// That is nil at the start and at the end. It crosses no link.
+func (c *Catalog) Queue(ctx context.Context, group stripe.Group, place []byte, since time.Time, n int) (page []*Queued, next []byte, _ error) {
+	seen, err := c.groups[group].read(ctx, local, span{from: max(queueSpace, string(place)), to: beyond(queueSpace), limit: n})
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, kv := range seen.all(0) {
+		next = []byte(after(string(kv.Key)))
+		n := nameOf(kv.Key)
+		if len(n.Key) != blobLen {
+			continue
+		}
+		q := &Queued{Bucket: n.Bucket, Blob: stripe.Blob([]byte(n.Key)), revision: kv.ModRevision}
+		if q.Blob.Time().After(since) { // as are the rest of its bucket
+			return page, []byte(beyond(queueSpace + name(q.Bucket, ""))), nil
+		}
+		if changed, _ := decode[int64](kv.Value); changed <= since.UnixMilli() {
+			page = append(page, q)
+		}
+	}
+	if !seen.more(0) {
+		next = nil
+	}
+	return page, next, nil
+}
+
+// Occupants finds out what is in some of a group's stripes. It crosses no link, so it may be a little behind.
+func (c *Catalog) Occupants(ctx context.Context, group stripe.Group, stripes []*Queued) error {
+	g := c.groups[group]
+	for some := range slices.Chunk(stripes, packsPerCall) {
+		var spans []span
+		var since int64
+		for _, q := range some {
+			spans, since = append(spans, under(blobKey(refSpace, q.Blob)), under(blobKey(vacancySpace, q.Blob))), max(since, q.revision)
+		}
+		seen, err := g.readSince(ctx, since, spans...)
+		if err != nil {
+			return err
+		}
+		var claims []occupant
+		for i, q := range some {
+			for _, kv := range seen.all(2 * i) {
+				if owner, err := decode[reference](kv.Value); err == nil && owner.Bucket == q.Bucket {
+					claims = append(claims, occupant{q, string(kv.Key), owner.Key})
+				}
+			}
+		}
+		if err := g.confirmOccupants(ctx, seen.revision, claims); err != nil {
+			return err
+		}
+		for i, q := range some {
+			q.countVacant(seen.all(2*i + 1))
+		}
+	}
+	return nil
+}
+
+// occupant is a reference to a queued stripe.
+type occupant struct {
+	of             *Queued
+	reference, key string
+}
+
+func (g *group) confirmOccupants(ctx context.Context, since int64, claims []occupant) error {
+	for some := range slices.Chunk(claims, maxOps-maxGuards) {
+		spans := make([]span, len(some))
+		for i, c := range some {
+			spans[i] = one(objectKey(c.of.Bucket, c.key))
+		}
+		seen, err := g.readSince(ctx, since, spans...)
+		if err != nil {
+			return err
+		}
+		for i, c := range some {
+			o, _ := decodeObject(c.key, seen.first(i)) // one that cannot be read stays where it is
+			if o != nil && o.Upload == "" && len(o.Extents) == 1 && refKey(o.Extents[0]) == c.reference {
+				c.of.Objects = append(c.of.Objects, o)
+			}
+		}
+	}
+	return nil
+}
+
+// countVacant leaves out the vacancies in the blob's failed attempts.
+func (q *Queued) countVacant(vacancies []*keyValue) {
+	if len(q.Objects) == 0 {
+		return
+	}
+	own := vacanciesIn(q.Objects[0].Extents[0].Stripe)
+	for _, kv := range vacancies {
+		if key := string(kv.Key); own.from <= key && key < own.to {
+			v, _ := decode[vacancy](kv.Value)
+			q.Vacant += int64(v.Length)
+		}
+	}
+}
+
+// Dequeue takes stripes out of the queue, but for those that have changed since it gave them.
+func (c *Catalog) Dequeue(ctx context.Context, group stripe.Group, stripes []*Queued) error {
+	for some := range slices.Chunk(stripes, maxOps-2*maxGuards) { // which leaves room for the nested ones
+		var t txn
+		for _, q := range some {
+			key := string(q.Place())
+			t.then = append(t.then,
+				clientv3.OpTxn([]clientv3.Cmp{unwrittenSince(one(key), q.revision)}, []clientv3.Op{clientv3.OpDelete(key)}, nil))
+		}
+		if _, err := c.groups[group].write(ctx, t); err != nil {
+			return err
+		}
+	}
+	return nil
+}
