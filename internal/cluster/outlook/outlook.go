@@ -35,14 +35,14 @@ type Outlook struct {
 	Nodes map[topology.NodeID]report.Node // of the sites that report
 
 	readdressed map[string]bool
-	oldMembers  map[string]bool
+	behind      map[string]bool // it runs an earlier topology
 	away        map[string]bool
-	serves      []bool // by site
+	serves      [topology.MaxSiteIDs]bool
 }
 
 // New sorts the facts.
 func New(f Facts) *Outlook {
-	o := &Outlook{Facts: f, Nodes: map[topology.NodeID]report.Node{}, readdressed: map[string]bool{}, oldMembers: map[string]bool{}, away: map[string]bool{}}
+	o := &Outlook{Facts: f, Nodes: map[topology.NodeID]report.Node{}, readdressed: map[string]bool{}, behind: map[string]bool{}, away: map[string]bool{}}
 	for _, site := range f.Status.Sites {
 		for _, n := range site.Nodes {
 			o.Nodes[topology.NodeIDOf(n.Name)] = n
@@ -51,7 +51,7 @@ func New(f Facts) *Outlook {
 			pending := strings.Split(group.Restart, ", ")
 			waits := slices.Contains(pending, "addr") || slices.Contains(pending, "proxy")
 			for _, name := range group.Names {
-				o.readdressed[name], o.oldMembers[name] = waits, slices.Contains(pending, "members") || slices.Contains(pending, "ledgers")
+				o.readdressed[name], o.behind[name] = waits, group.Topology != 0 && topology.Version(group.Topology) < f.Cluster.Edition.Version
 			}
 		}
 	}
@@ -59,7 +59,7 @@ func New(f Facts) *Outlook {
 		o.away[p.Name] = slices.ContainsFunc(f.Away, func(part topology.Part) bool { return part.Takes(p) })
 	}
 	for _, site := range f.Cluster.Sites {
-		o.serves = append(o.serves, o.keepsServers(site))
+		o.serves[site.ID] = o.keepsServers(site)
 	}
 	return o
 }
@@ -81,19 +81,9 @@ func (o *Outlook) Lost(v *volume.Volume) code.Set {
 	})
 }
 
-// site is a site's report, which is empty if it has none.
-func (o *Outlook) site(site *topology.Site) report.Site {
-	for _, s := range o.Status.Sites {
-		if s.Name == site.Name {
-			return s
-		}
-	}
-	return report.Site{}
-}
-
 // Runs says that a gateway or a healer is known to run, and stays.
 func (o *Outlook) Runs(p *topology.Process) bool {
-	now := o.site(o.Cluster.Sites[p.Site])
+	now := o.Status.Site(o.Cluster.Sites[p.Site].Name)
 	return o.Stays(p.Name) && (now.Healer == p.Name || now.Hears(p.Name))
 }
 
@@ -102,7 +92,7 @@ func (o *Outlook) Serves(site topology.SiteID) bool { return o.serves[site] }
 
 // keepsServers says that a site keeps a gateway and a healer. Its nodes are of no use without them.
 func (o *Outlook) keepsServers(site *topology.Site) bool {
-	now := o.site(site)
+	now := o.Status.Site(site.Name)
 	gateways := now.Gateways // the status does not say which answer, so any that goes and still runs may be among them
 	for _, g := range site.Gateways {
 		if !o.Stays(g.Name) && now.Hears(g.Name) {
@@ -146,10 +136,10 @@ func (o *Outlook) Votes(g *topology.Group, member *topology.Process) bool {
 	return reports && now.Has(member.Name) && o.Stays(member.Name)
 }
 
-// KnowsOldMembers names the processes that have started before some members of etcd, or some ledgers, were replaced, and cannot use the new ones.
-func (o *Outlook) KnowsOldMembers() (names []string) {
-	for _, p := range o.Cluster.Processes() {
-		if p.Role != topology.Node && o.oldMembers[p.Name] { // a node has no such client, whatever it says
+// LedgersBehind names the ledgers that are known to run an earlier topology.
+func (o *Outlook) LedgersBehind() (names []string) {
+	for _, p := range o.Cluster.Ledgers.Members {
+		if o.behind[p.Name] {
 			names = append(names, p.Name)
 		}
 	}
