@@ -33,7 +33,7 @@ const (
 type Doomed struct {
 	checker *Checker
 	now     func() time.Time
-	labels  func(context.Context, protocol.QuarantinedStripe) ([]stripe.Labelled, error)
+	labels  func(context.Context, protocol.QuarantinedStripe, ...uint32) ([]stripe.Labelled, error)
 	read    *lru.Cache[protocol.QuarantinedStripe, reading] // not by the stripe alone, since a wrong length makes it unreadable
 
 	duplicates *duplicates
@@ -68,7 +68,7 @@ func (r run) ends() bool {
 }
 
 // NewDoomed takes the function that reads a stripe's labels while a status waits, and an archive for reading in the background.
-func NewDoomed(c *Checker, labels func(context.Context, protocol.QuarantinedStripe) ([]stripe.Labelled, error), background Archive) *Doomed {
+func NewDoomed(c *Checker, labels func(context.Context, protocol.QuarantinedStripe, ...uint32) ([]stripe.Labelled, error), background Archive) *Doomed {
 	read, _ := lru.New[protocol.QuarantinedStripe, reading](labelsKept) // fails only for a size below 1
 	found, _ := lru.New[stripe.Extent, comparison](comparisonsKept)
 	return &Doomed{c, time.Now, labels, read, &duplicates{

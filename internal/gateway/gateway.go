@@ -114,10 +114,7 @@ func New(c Config) *Gateway {
 	g.serveFiles(background)
 	g.recoder = g.newRecoder(background)
 	g.patrol = g.newPatrol()
-	labels := func(ctx context.Context, s protocol.QuarantinedStripe) ([]stripe.Labelled, error) {
-		return g.archive.Labels(ctx, s)
-	}
-	g.doomed = check.NewDoomed(&g.patrol.Checker, labels, background)
+	g.doomed = check.NewDoomed(&g.patrol.Checker, g.archive.Labels, background)
 	g.certificates = certwatch.Watch{Cluster: c.Cluster, Site: c.Self.Site, HTTPS: c.S3.CertFile != "", Records: c.Map.Records()}
 	g.backups = backup.Schedule{Cluster: g.metadata, Map: c.Map.Snapshot, Self: c.Self, Dir: c.Dir, Now: g.clock.Now}
 	g.backups.Serve(g.server)

@@ -61,6 +61,7 @@ func TestAPartWhoseOwnerDiedIsInDoubt(t *testing.T) {
 // partGateway is one whose nodes all store their fragments, but for one that gives another answer.
 type partGateway struct {
 	*refusing
+	Registry
 	archive  *Archive
 	pass     func(*protocol.PackRequest) (stripe.Extent, error) // nil if it owns the upload
 	refusal  error                                              // to store a verdict

@@ -151,7 +151,8 @@ type claim struct {
 	blob    stripe.Blob
 	owner   reference
 	live    []uint16
-	written int64 // the revision of its key
+	sharer  stripe.Extent // the owner's, if it has one of a stripe that objects share
+	written int64         // the revision of its key
 
 	orphan  bool // it is of a part whose key has outlived both its upload and its object
 	garbled bool // it, or its owner's record, cannot be read
@@ -310,6 +311,9 @@ func (g *group) askOwners(ctx context.Context, since int64, claims []*claim) err
 		for _, e := range extents {
 			if e.Stripe.Blob() == c.blob {
 				live[e.Stripe.Seq()] = true
+			}
+			if e.Sharers > 1 && refKey(e) == c.key {
+				c.sharer = e
 			}
 		}
 		c.live = slices.Collect(maps.Keys(live))
