@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"github.com/regrow-archive/regrow/internal/cluster/bill"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/gateway/recode"
 	"github.com/regrow-archive/regrow/internal/jobs"
@@ -21,5 +22,6 @@ func (g *Gateway) packJob(archive recode.Packs) jobs.Job {
 		}
 		return nil
 	}
-	return jobs.Job{Name: "pack", Shards: shards, Rate: p.Rate, Ready: func() bool { return g.Map.Snapshot().Founded() && g.recoder.SitesIn() }}
+	ready := func() bool { return g.Map.Snapshot().Founded() && g.recoder.SitesIn() }
+	return jobs.Job{Name: "pack", Cause: bill.Packing, Shards: shards, Rate: p.Rate, Ready: ready}
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/base/random"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/control/billing"
 	"github.com/regrow-archive/regrow/internal/control/clock"
 	"github.com/regrow-archive/regrow/internal/control/edition"
 	"github.com/regrow-archive/regrow/internal/gateway"
@@ -45,7 +46,7 @@ type Config struct {
 	Dir          string
 	Listen       func(addr string) (net.Listener, error)
 	Network      topology.Network                    // nil is TCP
-	FS           vfs.FS                              // for a node or a ledger; nil is the real disk
+	FS           vfs.FS                              // for a node, a ledger or a gateway's cache; nil is the real disk
 	Wall         clock.Wall                          // nil is the machine's
 	Inventory    func(node.Inventory) node.Inventory // for a node of a full-size lab
 	ProcessorUse func() float32                      // for a node; nil if they take no time
@@ -61,9 +62,10 @@ type Process struct {
 	Identity *pki.Identity
 	Metrics  *metrics.Process
 
-	held *edition.Holder
-	left chan error // why it no longer follows the topology
-	stop context.CancelCauseFunc
+	held    *edition.Holder
+	counter *billing.Counter
+	left    chan error // why it no longer follows the topology
+	stop    context.CancelCauseFunc
 }
 
 // Open reads the process's certificate and the latest topology that its machine has, and follows the topology until
@@ -90,6 +92,11 @@ func Open(ctx context.Context, c Config) (*Process, error) {
 		Cluster: cluster.Name, Site: cluster.Sites[p.Self.Site].Name, Name: c.Name, Role: c.Role,
 		NotAfter: func() time.Time { return p.Identity.FirstNotAfter(p.Cluster()) },
 	})
+	if c.Role != topology.Node { // which talks only to its own site
+		p.counter = billing.NewCounter(p.Cluster, p.Self)
+		cluster.Meter = p.counter
+		go p.counter.Run(ctx, p.Identity)
+	}
 	go func() { p.left <- held.Follow(ctx, cluster, p.Self, p.Identity) }()
 	return p, nil
 }
@@ -191,10 +198,11 @@ func (p *Process) gateway(ctx context.Context) error {
 	}
 	g := gateway.New(gateway.Config{
 		Cluster: p.Cluster, Self: p.Self, Identity: p.Identity, Groups: groups, Map: clusterMap, S3: face, Wall: p.Wall, Log: p.Log,
-		Dir: p.Dir, Seed: p.Seed,
+		Dir: p.Dir, CacheFS: p.FS, Counter: p.counter, Seed: p.Seed,
 	})
 	p.Metrics.SetHealth(g.Ready)
 	p.Metrics.Unlogged(g.Unlogged)
+	p.Metrics.Cache(g.Cache)
 	p.Metrics.Admission(g.S3.Gate.State)
 	p.Metrics.Links(p.Cluster, p.Self.Site, g.Sent)
 	return g.Run(ctx, inside, outside)

@@ -121,9 +121,9 @@ type parser struct {
 
 func (p *parser) file(v value) {
 	v = v.only("version", "name", "region", "domains", "profile", "fragments_per_site", "local_parities", "fragments_per_word",
-		"repair_share", "cache", "scrub_rate",
-		"copies_up_to", "pack_up_to", "gateway_memory", "node_memory", "hour_worth", "timing", "steps", "links", "sites", "etcd", "workload", "backups",
-		"placement", "access_log", "ledgers")
+		"repair_share", "cache", "disk_cache", "disk_cache_dir", "scrub_rate",
+		"copies_up_to", "gateway_memory", "node_memory", "hour_worth", "timing", "steps", "links", "sites", "etcd", "workload", "backups",
+		"pack_up_to", "placement", "access_log", "ledgers")
 	if !v.need("version", "1").isFormat() {
 		return
 	}
@@ -140,17 +140,18 @@ func (p *parser) file(v value) {
 	if err := c.Placement.UnmarshalText([]byte(v.get("placement").text(Spread.String()))); err != nil {
 		v.get("placement").errorf("%v", err)
 	}
-	small := v.get("copies_up_to")
-	c.CopiesUpTo = small.size(DefaultCopiesUpTo)
-	if c.CopiesUpTo > mostCopiesUpTo {
-		small.errorf("copies_up_to is %s; use 1MiB or less, since each such object is stored 12 times or more", small.text(""))
-	}
 	packed := v.get("pack_up_to")
 	c.PackUpTo = packed.size(DefaultPackUpTo)
 	if c.PackUpTo > DefaultPackUpTo {
 		packed.errorf("pack_up_to is %s; use 8MiB or less, since larger objects gain little by sharing a stripe", packed.text(""))
 	}
+	small := v.get("copies_up_to")
+	c.CopiesUpTo = small.size(min(DefaultCopiesUpTo, max(c.PackUpTo, LastingCopiesUpTo)))
+	if c.CopiesUpTo > mostCopiesUpTo {
+		small.errorf("copies_up_to is %s; use 1MiB or less, since each such object is stored 12 times or more", small.text(""))
+	}
 	c.CacheBytes = v.get("cache").size(0)
+	p.diskCache(v.get("disk_cache"), v.get("disk_cache_dir"))
 	memory := v.get("gateway_memory")
 	c.GatewayMemory = memory.size(DefaultGatewayMemory)
 	if c.GatewayMemory < leastGatewayMemory {

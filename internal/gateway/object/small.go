@@ -7,6 +7,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/base/buffer"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/gateway/admission"
 )
 
@@ -42,12 +43,21 @@ func (a *Archive) uploadsFor(size int) *admission.Share {
 	return a.uploads
 }
 
+// copiesUpTo is lower while a site is out. Nothing is packed then, and large copies would fill the disks.
+func (a *Archive) copiesUpTo() int64 {
+	c := a.Cluster()
+	if a.Sites.Health().Sites() < placement.FullWidth(c) {
+		return min(c.CopiesUpTo, topology.LastingCopiesUpTo)
+	}
+	return c.CopiesUpTo
+}
+
 // writeInCompany stores an object with any others that come at the same time.
 func (a *Archive) writeInCompany(
 	ctx context.Context, group stripe.Group, label stripe.Label, in *source, size int,
 ) ([]stripe.Extent, error) {
 	key := lineKey{group, label.Bucket, placement.Copies}
-	if int64(size) > a.Cluster().CopiesUpTo {
+	if int64(size) > a.copiesUpTo() {
 		key.kind = placement.Coded
 		if _, err := a.choose(ctx, key.kind, nil); err != nil {
 			return nil, err

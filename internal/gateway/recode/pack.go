@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/regrow-archive/regrow/internal/cluster/bill"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -119,6 +120,7 @@ func (p *Packer) gather(ctx context.Context, s Shard, place []byte) (b *batch, _
 
 // pack moves some objects into a new stripe, and counts their bytes. One that cannot be read or moved waits for the next pass.
 func (p *Packer) pack(ctx context.Context, group stripe.Group, bucket string, objects []*catalog.Object) (int64, error) {
+	ctx = bill.To(ctx, bill.Account{Cause: bill.Packing, Bucket: bucket})
 	runs := make([]*object.Run, len(objects))
 	p.each(ctx, bucket, objects, readsAtOnce, func(i int, e catalog.Entry) (err error) {
 		if runs[i], err = p.load(ctx, e); err != nil {

@@ -221,7 +221,7 @@ func (g *group) forget(ctx context.Context, since int64, blobs []stripe.Blob, no
 
 // spent gives those of the blobs' references that keep nothing alive, and clears away what else their dead stripes have left.
 func (g *group) spent(ctx context.Context, since int64, blobs []stripe.Blob, now time.Time) (spent []claim, _ error) {
-	histories, _, err := g.histories(ctx, since, blobs)
+	histories, _, err := g.wholeHistories(ctx, since, blobs)
 	if err != nil {
 		return nil, err
 	}

@@ -16,6 +16,9 @@ import (
 // packsPerCall bounds an answer, since a pack has up to stripe.MaxSharers references or vacancies.
 const packsPerCall = 16
 
+// mostNested transactions fit in one, since their own operations count too.
+const mostNested = maxOps - 2*maxGuards
+
 func queueKey(bucket string, b stripe.Blob) string { return queueSpace + name(bucket, string(b[:])) }
 
 func (c *Catalog) enqueue(bucket string, e stripe.Extent) clientv3.Op {
@@ -142,7 +145,7 @@ func (q *Queued) countVacant(vacancies []*keyValue) {
 
 // Dequeue takes stripes out of the queue, but for those that have changed since it gave them.
 func (c *Catalog) Dequeue(ctx context.Context, group stripe.Group, stripes []*Queued) error {
-	for some := range slices.Chunk(stripes, maxOps-2*maxGuards) { // which leaves room for the nested ones
+	for some := range slices.Chunk(stripes, mostNested) {
 		var t txn
 		for _, q := range some {
 			key := string(q.Place())

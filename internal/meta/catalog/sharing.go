@@ -31,10 +31,11 @@ func (c *Catalog) vacate(e stripe.Extent) clientv3.Op {
 	return clientv3.OpPut(vacancyKey(e), encode(vacancy{c.now().UnixMilli(), e.Length}))
 }
 
-// occupy gives what the commit of some extents must do beside writing their reference.
-func (c *Catalog) occupy(bucket string, extents []stripe.Extent) (ops []clientv3.Op) {
+// occupy gives what the commit of some extents must do beside its other operations. No key may be written twice.
+func (c *Catalog) occupy(bucket string, extents []stripe.Extent, others []clientv3.Op) (ops []clientv3.Op) {
 	for _, e := range extents {
-		if e.Sharers > 0 {
+		queues := func(op clientv3.Op) bool { return string(op.KeyBytes()) == queueKey(bucket, e.Stripe.Blob()) }
+		if e.Sharers > 0 && !slices.ContainsFunc(others, queues) {
 			ops = append(ops, c.enqueue(bucket, e))
 		}
 		if e.Sharers > 1 {
@@ -74,8 +75,8 @@ func (c *Catalog) vacateLate(ctx context.Context, g *group) {
 	_ = c.GiveUp(ctx, g.memory.unvacated.take()) // which keeps them if it fails again
 }
 
-// Vacate records that no object has these runs, which are of one group's shared stripes. A commit can still take one, until
-// its stripe is released for having no other. That is not before the wait is over.
+// Vacate records that no object has these runs, which are of one group's shared stripes, unless they were committed.
+// A commit can still take one, until its stripe is released for having no other. That is not before the wait is over.
 //
 // A pack's runs are vacated before it is stored. So if its maker dies, the copies in it cannot pass for lost objects.
 func (c *Catalog) Vacate(ctx context.Context, runs []stripe.Extent, wait time.Duration) error {
@@ -83,10 +84,17 @@ func (c *Catalog) Vacate(ctx context.Context, runs []stripe.Extent, wait time.Du
 	if err := c.checkOwner(b); err != nil {
 		return err
 	}
-	var ops []clientv3.Op
-	for _, e := range runs {
-		ops = append(ops, c.vacate(e))
+	for some := range slices.Chunk(runs, mostNested) {
+		var t txn
+		for _, e := range some { // a commit whose outcome is unknown may have applied
+			committed := clientv3.Compare(clientv3.Value(refKey(e)), "!=", cancelled)
+			t.then = append(t.then, clientv3.OpTxn([]clientv3.Cmp{committed}, nil, []clientv3.Op{c.vacate(e)}))
+		}
+		if _, err := c.groups[b.Group()].write(ctx, t); err != nil {
+			return err
+		}
 	}
+	var ops []clientv3.Op
 	sameStripe := func(a, b stripe.Extent) bool { return a.Stripe == b.Stripe }
 	for some := range slices.Chunk(slices.CompactFunc(slices.Clone(runs), sameStripe), maxLogged) {
 		entry := blobKey(logSpace, stripe.NewBlob(b.Group(), c.now().Add(wait)))
@@ -162,7 +170,7 @@ func (c *Catalog) Vacated(ctx context.Context, runs []stripe.Extent) (map[stripe
 func (c *Catalog) Unaccounted(ctx context.Context, ids []stripe.ID) (short []stripe.ID, _ error) {
 	var mu sync.Mutex
 	_, err := c.eachBatch(ctx, ids, packsPerCall, func(ctx context.Context, g *group, b batch) error {
-		histories, revision, err := g.histories(ctx, 0, b.blobs)
+		histories, revision, err := g.wholeHistories(ctx, 0, b.blobs)
 		for _, h := range histories {
 			var last stripe.Extent
 			accounted := make(map[string]bool)

@@ -1,6 +1,7 @@
-package pack
+package pack_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -46,11 +47,14 @@ func wantGone(t *testing.T, c *labtest.Cluster, objects []load.Object) {
 
 // unpacked keeps packing away from what f does, until all of it is old enough.
 func unpacked(c *labtest.Cluster, f func()) {
-	c.Run("jobs", "pause", "pack")
+	operator, err := c.Admin()
+	c.Must(err)
+	defer operator.Close()
+	c.Must(operator.PauseJob(context.Background(), "pack", true))
 	time.Sleep(2 * time.Second)
 	f()
 	time.Sleep(3 * time.Second)
-	c.Run("jobs", "resume", "pack")
+	c.Must(operator.PauseJob(context.Background(), "pack", false))
 }
 
 // awaitOverhead waits until the nodes hold at most so many times the objects' bytes.
@@ -66,10 +70,10 @@ func TestAChunkIsReadFromOneOrTwoDisksBeforeAndAfterItIsPacked(t *testing.T) {
 	labtest.Simulate(t, "--pack-after 2s --disk hdd --scrub-rate 1kB --audit-every 24h --in-memory", func(t *testing.T, c *labtest.Cluster) {
 		gauge := c.Gauge()
 		read := func(when string) {
-			var accesses float64
-			crossed := gauge.Measure(func() {
-				accesses = fixture.DiskCost(c, func() { c.Must(c.Clients.GetAll(t.Context(), c.Stored, load.Batch{Workers: 2}).Err()) }).Accesses
-			})
+			var crossed float64
+			accesses := fixture.DiskCost(c, func() {
+				crossed = gauge.Measure(func() { c.Must(c.Clients.GetAll(t.Context(), c.Stored, load.Batch{Workers: 2}).Err()) })
+			}).Accesses
 			fixture.AtMost(t, "accesses for a GET of 256 KB "+when, accesses/float64(len(c.Stored)), 2)
 			t.Logf("between sites for each byte read: %.2f", crossed/float64(load.TotalSize(c.Stored)))
 		}

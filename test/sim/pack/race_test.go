@@ -1,4 +1,4 @@
-package pack
+package pack_test
 
 import (
 	"fmt"
@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -36,14 +37,19 @@ func TestPackingUndoesNoOverwriteOrDeleteAndFailsNoRead(t *testing.T) {
 	})
 }
 
+// awaitSending returns when so many bytes of a pack are on their way, or it is clear that they went earlier.
+func awaitSending(c *labtest.Cluster, bytes int64) {
+	for sent, began := c.Meter().Total, time.Now(); c.Meter().Total < sent+bytes && time.Since(began) < 10*time.Second; {
+		time.Sleep(5 * time.Millisecond)
+	}
+}
+
 func TestGatewaysThatDieWhilePackingLoseNothingAndLeaveNothing(t *testing.T) {
 	labtest.Simulate(t, racing+" --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
 		gateways := labtest.Names(c.Processes("gateway", ""))
 		for round := range 5 {
 			unpacked(c, func() { put(t, c, fmt.Sprint(round), 300, 10e3, together) })
-			for sent := c.Meter().Total; c.Meter().Total < sent+1e6; { // until the pack is on its way
-				time.Sleep(5 * time.Millisecond)
-			}
+			awaitSending(c, 1e6)
 			time.Sleep(time.Duration(round) * 80 * time.Millisecond)
 			c.Lab("kill", gateways...)
 			c.Lab("start", gateways...)
@@ -85,9 +91,7 @@ func TestARestoreInTheMidstOfPackingGivesBackWhatWasAcknowledged(t *testing.T) {
 			remove(t, c, objects[:100])
 			put(t, c, "second", 600, 10e3, together)
 		})
-		for sent := c.Meter().Total; c.Meter().Total < sent+7e6; {
-			time.Sleep(5 * time.Millisecond)
-		}
+		awaitSending(c, 7e6)
 		time.Sleep(200 * time.Millisecond)
 		fixture.EraseMembers(c, "")
 		fixture.RestoreMetadata(c)
@@ -100,7 +104,7 @@ func TestARestoreInTheMidstOfPackingGivesBackWhatWasAcknowledged(t *testing.T) {
 
 func TestAWriteOnceBucketIsPackedWithNoWarning(t *testing.T) {
 	labtest.Simulate(t, "--pack-after 1s --grace-period 20s --in-memory", func(t *testing.T, c *labtest.Cluster) {
-		c.Run("bucket", "write-once", labtest.Bucket)
+		fixture.EditCatalog(c, func(cat *catalog.Catalog) error { return cat.SetWriteOnce(t.Context(), labtest.Bucket) })
 		unpacked(c, func() { put(t, c, "chunk", 100, 20e3, together) })
 		var reprieved bool
 		c.Await("the copies freed", func(s *report.Status) bool {

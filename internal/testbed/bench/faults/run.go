@@ -144,6 +144,7 @@ func (o Options) lab() lab.Options {
 	l.Metrics = true                                                                  // which gives each node a line of its own in the cluster file
 	l.GracePeriod = 2 * time.Second
 	l.ReclaimAfter, l.AbandonAfter, l.AuditEvery, l.ScrubRate = 2*time.Second, 15*time.Second, 15*time.Second, 4e6
+	l.PackAfter = 3 * time.Second
 	r := rand.New(rand.NewPCG(o.Seed, 3))
 	l.CatalogGroups = oneOf(r, 1, 1, 2)
 	if r.IntN(2) == 0 {
