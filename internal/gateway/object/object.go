@@ -52,7 +52,7 @@ type Registry interface {
 	Renew(context.Context, stripe.Blob) error
 	Release(context.Context, []stripe.Ref) error
 	Vacate(context.Context, []stripe.Extent, time.Duration) error
-	Refuse(context.Context, stripe.Label, stripe.Extent) error
+	Refuse(context.Context, stripe.Label) error
 }
 
 // Config is what an archive needs from outside.

@@ -126,11 +126,23 @@ func TestAnObjectWhoseRecordIsLostOutlastsTheOthersOfItsPack(t *testing.T) {
 		var lost, others []load.Object
 		unpacked(c, func() { lost, others = put(t, c, "lost", 1, 20e3, alone), put(t, c, "other", 80, 20e3, together) })
 		awaitOverhead(t, c, 1.7)
+		remove(t, c, others[:5])
+		fixture.LoseRecords(t, c, "lost", true)
+		bringBack := func() {
+			if r := fixture.RestoreMetadata(c, "--no-backup", "--group", "catalog1"); r.FromFragments != 1 || r.SetAside != 0 {
+				t.Errorf("the restore reports %+v", r)
+			}
+			c.Verify(c.Clients)
+		}
+		time.Sleep(20 * time.Second) // or its write might still be under way
+		bringBack()
 		fixture.LoseRecords(t, c, "lost", false)
-		remove(t, c, others[:40]) // so the rest are packed again
+		remove(t, c, others[5:40]) // so the rest are packed again
 		s := c.Await("the warning", func(s *report.Status) bool { return len(s.Check.Unreferenced) > 0 })
 		if !slices.Equal(s.Check.Unreferenced, fixture.PathsOf(lost...)) {
 			t.Errorf("the status names %v as lost", s.Check.Unreferenced)
 		}
+		bringBack()
+		wantGone(t, c, others[:40])
 	})
 }

@@ -41,16 +41,13 @@ func keyOfGroup(t *testing.T, c *labtest.Cluster, g stripe.Group) (key string) {
 	return key
 }
 
-// copyBothGroups gives a function that has both catalog groups go back to now, and waits until they are fenced.
+// copyBothGroups gives a function that has both catalog groups go back to now.
 func copyBothGroups(c *labtest.Cluster) (rollBack func()) {
-	first, second := c.CopyGroup("catalog1"), c.CopyGroup("catalog2")
+	goBack := c.CopyGroup("catalog1")
 	time.Sleep(15 * time.Second) // until they serve again
 	return func() {
-		time.Sleep(10 * time.Second) // for tokens that the copies lack
-		first()
-		second()
-		c.AwaitFence("catalog1")
-		c.AwaitFence("catalog2")
+		time.Sleep(10 * time.Second)
+		goBack()
 	}
 }
 
@@ -58,10 +55,13 @@ func copyBothGroups(c *labtest.Cluster) (rollBack func()) {
 func breakOffRestore(t *testing.T, c *labtest.Cluster) (r *recovery.Report) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
-	filled := false
+	var groups int
 	err := fixture.WithSimulatedMetadata(t, c, func(cluster recovery.Cluster) (err error) {
-		r, err = recovery.Restore(ctx, cluster, recovery.Options{Progress: func(step string, _, _ int) {
-			if filled = filled || step == "filling the catalog"; filled && step == "listing the volumes" {
+		r, err = recovery.Restore(ctx, cluster, recovery.Options{LostObjects: true, Progress: func(step string, done, _ int) {
+			if step == "listing the volumes" && done == 1 {
+				groups++
+			}
+			if groups == 2 {
 				cancel()
 			}
 		}})
@@ -99,18 +99,16 @@ func TestARestoreThatIsRunAgainKeepsAnAcknowledgedKey(t *testing.T) {
 		fixture.LeaveOrphan(t, c, unanswered)
 		rollBack()
 
-		if r := breakOffRestore(t, c); r.FromFragments != 1 || r.SetAside != 1 {
-			t.Fatalf("the first run did not find both versions: %+v", r)
+		if r := breakOffRestore(t, c); r.Recent+r.SetAside != 1 {
+			t.Fatalf("the first run did not find the unanswered write: %+v", r)
 		}
-		if r := fixture.RestoreMetadata(c, "--no-backup"); r.Gone > 0 {
-			t.Errorf("the restore says that %v are on no node", r.GoneExamples)
-		}
+		fixture.RestoreMetadata(c, "--lost-objects")
 		hasOneOf(t, c, acknowledged, unanswered)
 	})
 }
 
-// The same, but nobody breaks the restore off. It stops by itself in the second group, and asks for nodes to be started.
-func TestARestoreThatStopsInALaterGroupKeepsAnAcknowledgedKey(t *testing.T) {
+// The same, but nobody breaks the restore off. The first run has too few nodes to read another object.
+func TestARestoreWithManyNodesDownKeepsAnAcknowledgedKey(t *testing.T) {
 	labtest.Simulate(t, twoCatalogGroups, func(t *testing.T, c *labtest.Cluster) {
 		ctx, client, key := t.Context(), c.At("b")[0], keyOfGroup(t, c, 0)
 		acknowledged, unanswered := load.Object{Key: key, Seed: 1, Size: 3000}, load.Object{Key: key, Seed: 2, Size: 5e4}
@@ -125,12 +123,10 @@ func TestARestoreThatStopsInALaterGroupKeepsAnAcknowledgedKey(t *testing.T) {
 		rollBack()
 
 		c.Lab("kill", off...)
-		if _, err := c.Try("restore", "--no-backup"); err == nil || !strings.Contains(err.Error(), "catalog2: nothing was given up") {
-			t.Fatalf("the restore did not stop in the second group: %v", err)
-		}
+		fixture.RestoreMetadata(c)
 		c.Lab("start", off...)
 		time.Sleep(5 * time.Second)
-		fixture.RestoreMetadata(c, "--no-backup")
+		fixture.RestoreMetadata(c, "--lost-objects")
 		hasOneOf(t, c, acknowledged, unanswered)
 	})
 }
@@ -175,7 +171,7 @@ func TestARestoreThatIsRunAgainDecidesAsBefore(t *testing.T) {
 		}
 		records := func() (all []string) {
 			c.Must(fixture.WithSimulatedMetadata(t, c, func(cluster recovery.Cluster) error {
-				return cluster.Catalog.ContentsBehindFence(0).Export(ctx, func(e catalog.Entry) error {
+				return cluster.Catalog.Contents(0).Export(ctx, func(e catalog.Entry) error {
 					all = append(all, fmt.Sprint(e.Bucket, "/", e.Key(), " ", stripe.RefsOf(e.Extents())))
 					return nil
 				})
@@ -191,7 +187,7 @@ func TestARestoreThatIsRunAgainDecidesAsBefore(t *testing.T) {
 
 		breakOffRestore(t, c)
 		first := records()
-		fixture.RestoreMetadata(c, "--no-backup")
+		fixture.RestoreMetadata(c, "--lost-objects")
 		second := records()
 		for _, record := range first {
 			if !slices.Contains(second, record) {
@@ -243,7 +239,7 @@ func catalogMembers(c *labtest.Cluster) []string {
 // takeFromLastSite frees there what clients have written since some time.
 func takeFromLastSite(t *testing.T, c *labtest.Cluster, began time.Time) {
 	fixture.FreeAsHealers(t, c, func(id stripe.ID, site topology.SiteID, _ code.Position) bool {
-		return !id.Verdict() && !id.Blob().Time().Before(began) && int(site) == len(c.Sites)-1
+		return !id.Reserved() && !id.Blob().Time().Before(began) && int(site) == len(c.Sites)-1
 	})
 }
 
@@ -295,22 +291,6 @@ func TestATornWriteDisplacesNothingWhileTheNodesThatLackItAreSilent(t *testing.T
 	})
 }
 
-// A PUT with no verdict may have been committed and read. One silent node is no reason to take it back.
-func TestAWholeWriteWithNoVerdictFollowsAlthoughANodeIsSilent(t *testing.T) {
-	labtest.Simulate(t, twoCatalogGroups+" --nodes-per-site 4 --racks-per-site 4", func(t *testing.T, c *labtest.Cluster) {
-		key := keyOfGroup(t, c, 0)
-		acknowledged, unanswered := load.Object{Key: key, Seed: 1, Size: 300e3}, load.Object{Key: key, Seed: 2, Size: 300e3}
-		c.Must(c.At("b")[0].Put(t.Context(), acknowledged))
-		rollBack := copyBothGroups(c)
-		fixture.LeaveOrphan(t, c, unanswered)
-		rollBack()
-
-		c.Lab("kill", c.Nodes("d")[0])
-		fixture.RestoreMetadata(c, "--no-backup")
-		hasOneOf(t, c, unanswered)
-	})
-}
-
 // While a backup reads the first group, a key of the second is written twice. The later PUT's gateway dies before its verdict,
 // and the earlier PUT's stripes are freed, since it was replaced.
 func TestAWriteWithNoVerdictThatABackupCaughtKeepsItsKey(t *testing.T) {
@@ -320,11 +300,7 @@ func TestAWriteWithNoVerdictThatABackupCaughtKeepsItsKey(t *testing.T) {
 		c.Must(client.Put(ctx, load.Object{Key: keyOfGroup(t, c, 0), Size: 3000}))
 		putAndFree := func(o load.Object, verdicts bool) {
 			time.Sleep(time.Second)
-			began := time.Now().Add(-time.Second / 2)
 			c.Must(client.Put(ctx, o))
-			fixture.FreeAsHealers(t, c, func(id stripe.ID, _ topology.SiteID, _ code.Position) bool {
-				return id.Verdict() == verdicts && id.Blob().Time().After(began)
-			})
 		}
 		meanwhile := sync.OnceFunc(func() {
 			putAndFree(acknowledged, false)
@@ -335,8 +311,8 @@ func TestAWriteWithNoVerdictThatABackupCaughtKeepsItsKey(t *testing.T) {
 			_, err := recovery.Backup(ctx, cluster, backup, func(string, int, int) { meanwhile() })
 			return err
 		}))
-		fixture.EraseMembers(c, "catalog2")
-		fixture.RestoreMetadata(c, backup, "--trust-backup") // the nodes take that verdict for one that an audit has freed
+		fixture.EraseMembers(c, "catalog")
+		fixture.RestoreMetadata(c, backup) // the nodes take that verdict for one that an audit has freed
 		hasOneOf(t, c, unanswered)
 	})
 }
@@ -377,22 +353,18 @@ func TestATornPartDisplacesNoAcknowledgedPart(t *testing.T) {
 	})
 }
 
-// An upload is completed, and its gateway dies before the verdict. The object is then deleted, and its stripes are freed.
-func TestAnUploadWhoseObjectWasDeletedStaysClosedWithoutAVerdict(t *testing.T) {
+// An upload is completed. The object is then deleted, and its stripes are freed.
+func TestAnUploadWhoseObjectWasDeletedStaysClosed(t *testing.T) {
 	labtest.Simulate(t, twoCatalogGroups, func(t *testing.T, c *labtest.Cluster) {
 		ctx, client, o := t.Context(), c.At("b")[0], load.Object{Key: "scene", Size: 3000}
 		u := beginRawUpload(t, c, client, o, nil)
 		c.Must(u.send(ctx))
 		rollBack := copyBothGroups(c)
-		began := time.Now().Add(-time.Second / 2)
 		c.Must(u.complete(ctx))
-		fixture.FreeAsHealers(t, c, func(id stripe.ID, _ topology.SiteID, _ code.Position) bool {
-			return !fixture.VerdictBefore(id, began)
-		})
 		c.Must(client.Delete(ctx, o.Key))
 		rollBack()
 
-		fixture.RestoreMetadata(c, "--no-backup", "--trust-backup") // since the nodes remember that a verdict was freed
+		fixture.RestoreMetadata(c, "--no-backup")
 		time.Sleep(15 * time.Second)
 		if open := fixture.CountOpenUploads(t, client); open > 0 {
 			t.Errorf("it is open again, and to complete it gives %v", u.complete(ctx))
