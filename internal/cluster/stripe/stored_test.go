@@ -16,8 +16,8 @@ func TestAnExtentNamesItsKeyInEitherLayout(t *testing.T) {
 	}{
 		"0.1.0":                        {[]any{Blob{1}.Stripe(7), 2, 3, 40, 5}, false, false, false},
 		"0.1.1":                        {[]any{inBand, 2, 3, 40, 5}, true, true, true},
-		"today":                        {[]any{Blob{1}.Stripe(7), 2, 3, 40, 5, key.ID(), Authenticated}, true, false, false},
-		"today, far into a long write": {[]any{inBand, 2, 3, 40, 5, key.ID(), Authenticated}, true, false, false},
+		"today":                        {[]any{Blob{1}.Stripe(7), 2, 3, 40, 5, key.ID(), Authenticated, 0}, true, false, false},
+		"today, far into a long write": {[]any{inBand, 2, 3, 40, 5, key.ID(), Authenticated, 0}, true, false, false},
 	} {
 		stored, _ := cbor.Marshal(c.stored)
 		var e Extent
@@ -32,7 +32,7 @@ func TestAnExtentNamesItsKeyInEitherLayout(t *testing.T) {
 
 func TestAnUnknownFramingIsRefused(t *testing.T) {
 	for _, framing := range []any{len(trailers), 256, -1, "", nil} {
-		extent, _ := cbor.Marshal([]any{ID{}, 2, 3, 40, 5, 6, framing})
+		extent, _ := cbor.Marshal([]any{ID{}, 2, 3, 40, 5, 6, framing, 0})
 		label, _ := cbor.Marshal(map[int]any{16: framing})
 		if cbor.Unmarshal(extent, new(Extent)) == nil || cbor.Unmarshal(label, new(Label)) == nil {
 			t.Errorf("%#v is taken for a framing", framing)

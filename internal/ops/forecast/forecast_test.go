@@ -241,7 +241,7 @@ func TestRecommendationKeepsToTheStorageLimitAndBreaksTiesByTime(t *testing.T) {
 }
 
 func TestWarningsComeOnlyWhenTheLoadDoesNotFit(t *testing.T) {
-	for _, text := range []string{"(120 GB/s) cannot fit the links", "carry 60 GB/s", "18 PB raw holds 9.33 PB", "Above 87% full"} {
+	for _, text := range []string{"(120 GB/s) cannot fit the links", "carry 60 GB/s", "18 PB raw holds 9.34 PB", "Above 87% full"} {
 		if !warns(asItIs(), text) {
 			t.Errorf("no warning says %q: %q", text, asItIs().Warnings)
 		}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -104,7 +103,7 @@ func TestARestoreInTheMidstOfPackingGivesBackWhatWasAcknowledged(t *testing.T) {
 
 func TestAWriteOnceBucketIsPackedWithNoWarning(t *testing.T) {
 	labtest.Simulate(t, "--pack-after 1s --grace-period 20s --in-memory", func(t *testing.T, c *labtest.Cluster) {
-		fixture.EditCatalog(c, func(cat *catalog.Catalog) error { return cat.SetWriteOnce(t.Context(), labtest.Bucket) })
+		c.Run("bucket", "write-once", labtest.Bucket)
 		unpacked(c, func() { put(t, c, "chunk", 100, 20e3, together) })
 		var reprieved bool
 		c.Await("the copies freed", func(s *report.Status) bool {
@@ -129,7 +128,7 @@ func TestAnObjectWhoseRecordIsLostOutlastsTheOthersOfItsPack(t *testing.T) {
 		remove(t, c, others[:5])
 		fixture.LoseRecords(t, c, "lost", true)
 		bringBack := func() {
-			if r := fixture.RestoreMetadata(c, "--no-backup", "--group", "catalog1"); r.FromFragments != 1 || r.SetAside != 0 {
+			if r := fixture.RestoreMetadata(c, "--lost-objects"); r.FromFragments != 1 || r.SetAside != 0 {
 				t.Errorf("the restore reports %+v", r)
 			}
 			c.Verify(c.Clients)
