@@ -5,13 +5,14 @@
 
 ## What each change gains alone
 
-In virtual time, one run each of `go test -v ./test/sim/pack`. The 29 is from an earlier review, on the same modelled disk.
+In virtual time, one run each of `go test -v ./test/sim/pack`. The 29 is from an earlier review, on the same modelled disk. Accesses are counted in one burst of reads.
+Over several seconds, with two readers and the background work left in, the same reads came to 2.9 and 3.6.
 
 | change | gain | price |
 |---|---|---|
-| Whole copies up to 1 MB, and not 128 KiB | a lone chunk of 256 KiB is read in ACC1 accesses, not 29; 0.02 of its bytes cross a link | its write sends 3.07 times its size between sites, not about 1; 12 times the space until it is packed |
+| Whole copies up to 1 MB, and not 128 KiB | a lone chunk of 256 KiB is read in 1.06 accesses, not 29; none of its bytes cross a link | its write sends 3.07 times its size between sites, not about 1; 12 times the space until it is packed |
 | Objects that arrive together share a stripe | 24 writers of 60 kB at one gateway make 0.21 stripes for each object | a wait of one stripe's time, 100 ms at most; none for a lone writer |
-| Packing in the background | 1,100 objects of 60 kB take 1.605 times their size, not 12; a chunk is read in ACC2 accesses | 1.02 bytes between sites for each packed; 0.77 for each read, not 0.02 |
+| Packing in the background | 1,100 objects of 60 kB take 1.605 times their size, not 12; a chunk is read in 1.19 accesses | 1.02 bytes between sites for each packed; 0.75 for each read |
 | Packing again | 1.605 times again, after 600 of those were deleted | the rest is read and written once more |
 
 A lost node's fragment of a pack was rebuilt with nothing between sites, as an image's is. Its speed was not measured: a full pack is a stripe of an image's size, and repair cannot tell them apart.
