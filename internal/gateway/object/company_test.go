@@ -1,0 +1,68 @@
+package object
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+)
+
+func TestObjectsThatComeWhileOneIsStoredGoTogether(t *testing.T) {
+	type stored struct {
+		after   time.Duration
+		kind    placement.Kind
+		objects int
+	}
+	const quick = 30 * time.Millisecond
+	first := stored{0, placement.Copies, 1}
+	for name, c := range map[string]struct {
+		takes        time.Duration
+		others, size int
+		want         map[stored]int
+	}{
+		"a few":               {quick, 5, 100, map[stored]int{first: 1, {quick, placement.Copies, 5}: 1}},
+		"behind a slow one":   {time.Minute, 5, 100, map[stored]int{first: 1, {companyWait, placement.Copies, 5}: 1}},
+		"too much for a copy": {quick, 6, 300e3, map[stored]int{first: 1, {quick, placement.Copies, 3}: 2}},
+		"a crowd":             {quick, 32, 300e3, map[stored]int{first: 1, {quick, placement.Coded, 32}: 1}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var mu sync.Mutex
+			got, began := make(map[stored]int), time.Now()
+			writers := &company{longest: func() int { return stripe.MaxRun }, lines: make(map[lineKey]*line)}
+			writers.store = func(ctx context.Context, _ stripe.Group, kind placement.Kind, runs []*Run) (extents []stripe.Extent, _ error) {
+				mu.Lock()
+				got[stored{time.Since(began), kind, len(runs)}]++
+				mu.Unlock()
+				for _, r := range runs {
+					extents = append(extents, stripe.Extent{Length: r.label.Length})
+				}
+				return extents, pace.Sleep(ctx, c.takes)
+			}
+			var wg sync.WaitGroup
+			for i := range uint32(1 + c.others) {
+				ctx, hangUp := context.WithCancel(t.Context())
+				defer hangUp()
+				wg.Go(func() {
+					extents, err := writers.join(ctx, lineKey{kind: placement.Copies}, &Run{stripe.Label{Length: i}, make([]byte, c.size)})
+					if err != nil || extents[0].Length != i {
+						t.Errorf("%s: object %d gets %v, %v", name, i, extents, err)
+					}
+				})
+				synctest.Wait()
+				if i == 1 {
+					hangUp()
+				}
+			}
+			wg.Wait()
+			if !maps.Equal(got, c.want) || len(writers.lines) > 0 {
+				t.Errorf("%s: the stripes are %v, want %v, and %d lines are left", name, got, c.want, len(writers.lines))
+			}
+		})
+	}
+}
