@@ -52,9 +52,10 @@ var layers = []struct {
 	{edge, "rpc/protocol"},
 	{edge, "control/billing control/clock control/edition stripeio/gather stripeio/listing stripeio/census meta/clustermap"},
 	{edge, "jobs ledger/nodes"},
-	{edge, "backup gateway/dispute gateway/recode"},
+	{edge, "backup gateway/dispute"},
 	{edge, "healer/reclaim check gateway/certwatch"},
 	{edge, "node gateway/relay gateway/object healer ops/recovery"},
+	{edge, "gateway/recode"},
 	{edge, "gateway ops/admin ledger/server"},
 	{edge, "role ops/migrate"},
 
