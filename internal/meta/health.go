@@ -178,18 +178,25 @@ func askAll(ctx context.Context, endpoints []*endpoint) (states []*pb.StatusResp
 // try spares busy nodes. On ledgers a write costs a segment, and so a sync on a dozen disks. If that was late, then clients
 // or repair need those disks. So for a while a read will do, unless the ledger says that it cannot commit or archive.
 func (c *Conn) try(ctx context.Context) error {
-	began := time.Now()
-	if late := c.late.Load(); late != nil && began.Sub(*late) < restAfterLateTrial && c.router.archives() {
+	began, last := time.Now(), c.lastTrial.Load()
+	if last != nil && last.late && began.Sub(last.began) < restAfterLateTrial && c.router.archives() {
 		if _, err := c.Get(access.Unarchived(ctx), trialKey); err == nil {
 			return nil
 		}
 	}
-	c.late.Store(nil)
-	err := c.tryWrite(ctx)
-	if err == nil && c.router.ledgers && time.Since(began) > lateTrial {
-		c.late.Store(&began)
+	if err := c.tryWrite(ctx); err != nil || !c.router.ledgers {
+		c.lastTrial.Store(nil)
+		return err
 	}
-	return err
+	// The first after a start or an outage is late for other reasons.
+	c.lastTrial.Store(&trial{began, last != nil && time.Since(began) > lateTrial})
+	return nil
+}
+
+// trial is a write that ledgers have taken.
+type trial struct {
+	began time.Time
+	late  bool
 }
 
 // tryWrite sends a put under a condition that never holds. It passes the quota, the alarms and a quorum's logs
