@@ -39,6 +39,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/ops/admin"
@@ -187,7 +188,16 @@ func (r *run) breach(check, what string, evidence ...string) {
 	r.report.Breaches = append(r.report.Breaches, Breach{check, what, evidence})
 }
 
+// pausePacking keeps packing's bytes off the links until repair's have been metered.
+func (r *run) pausePacking(ctx context.Context, paused bool) error {
+	_, err := r.await(ctx, func(*report.Status) error { return r.admin.PauseJob(ctx, "pack", paused) })
+	return err
+}
+
 func (r *run) steps(ctx context.Context) error {
+	if err := r.pausePacking(ctx, !r.Beyond); err != nil {
+		return err
+	}
 	if r.Partial > 0 {
 		if err := r.demandNoticeOfReadOnlyDisks(ctx); err != nil {
 			return err
@@ -201,6 +211,8 @@ func (r *run) steps(ctx context.Context) error {
 	}
 	if !r.Beyond {
 		if err := r.meterRepair(ctx); err != nil {
+			return err
+		} else if err := r.pausePacking(ctx, false); err != nil {
 			return err
 		}
 	} else if err := r.rollBackGroups(ctx); err != nil {
