@@ -14,6 +14,7 @@ const (
 	Reads    Cause = "reads"
 	Writes   Cause = "writes"
 	Repair   Cause = "repair"
+	Moves    Cause = "moves" // of shares from one site to another
 	Checks   Cause = "checks"
 	Recoding Cause = "recoding"
 	Packing  Cause = "packing"
