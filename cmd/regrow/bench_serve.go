@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +16,7 @@ import (
 )
 
 type benchServeCmd struct {
-	Preset     string        `default:"ranges" enum:"large,ranges,mix" help:"The traffic: large, ranges or mix."`
+	Preset     string        `default:"ranges" enum:"large,ranges,mix,sizes" help:"The traffic: large, ranges, mix or sizes."`
 	Duration   time.Duration `default:"20s" help:"How long the open-loop traffic is measured."`
 	Warmup     time.Duration `default:"5s" help:"How long it runs before that."`
 	Workers    int           `default:"32" help:"Requests at once when flat out; four times that if small."`
@@ -36,6 +37,8 @@ type benchServeCmd struct {
 	lab.Options
 	outputFlags
 }
+
+const bySize = "sizes"
 
 // endpointFlags name S3 servers.
 type endpointFlags struct {
@@ -80,6 +83,8 @@ wrote there. With neither, it starts a lab of its own. The presets send, each se
     ranges   400 reads of 64 KiB to 1 MiB, Zipf 1.1
     mix      9,000 reads of small objects and ranges, and 2,000 writes under 64 KiB
 
+The preset sizes only writes and reads back, objects of 16 kB to 1 GB in turn, and shows the processor time of each.
+
 ` + example("regrow bench serve --preset large --link 0 --rtt 0", "regrow bench serve --cache 200MB",
 		"regrow bench serve --preset mix --endpoint http://s3.example:9000 --json")
 }
@@ -90,6 +95,10 @@ func (c *benchServeCmd) Validate() error {
 	}
 	if c.Reuse && (len(c.Endpoint) == 0 || c.Seed == 0) {
 		return errors.New("--reuse needs --endpoint, and the --seed of the run that wrote the data")
+	}
+	shaped := c.Data != nil || c.ObjectSize != nil || cmp.Or(c.ReadRate, c.WriteRate, c.Zipf) != nil
+	if c.Preset == bySize && (shaped || c.Record != "" || c.Reuse) {
+		return errors.New("--preset sizes has its own data and rates, and takes neither --record nor --reuse")
 	}
 	if c.Data != nil && *c.Data <= 0 || c.ObjectSize != nil && *c.ObjectSize <= 0 {
 		return errors.New("--data and --object-size must be above 0")
@@ -118,7 +127,15 @@ func (c *benchServeCmd) Run(ctx context.Context) (err error) {
 
 	var b bars
 	defer b.abandon()
-	served, err := c.serve(ctx, s, &b)
+	s.Clean = c.Record == "" && (len(c.Endpoint) > 0 || c.Dir != "")
+	if c.Preset == bySize {
+		return c.runSizes(ctx, s, &b)
+	}
+	var served *bench.Served
+	err = c.withServers(ctx, &b, func(clients load.Clients, cluster *bench.Cluster) (err error) {
+		served, err = bench.Serve(ctx, clients, cluster, s, b.show)
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -127,32 +144,53 @@ func (c *benchServeCmd) Run(ctx context.Context) (err error) {
 		wrongAnswers(served.Wrong, served.ExampleFailure))
 }
 
-func (c *benchServeCmd) serve(ctx context.Context, s bench.Service, b *bars) (served *bench.Served, err error) {
+// withServers gives f a nil cluster if they are not a lab's.
+func (c *benchServeCmd) withServers(ctx context.Context, b *bars, f func(load.Clients, *bench.Cluster) error) error {
 	if len(c.Endpoint) > 0 {
 		clients, err := c.connect(ctx)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		s.Clean = c.Record == ""
-		return bench.Serve(ctx, clients, nil, s, b.show)
+		return f(clients, nil)
 	}
-	if c.Dir != "" {
-		l, err := lab.Open(c.Dir)
-		if err != nil {
-			return nil, err
-		}
-		cluster, err := bench.Connect(ctx, l, c.Bucket)
-		if err != nil {
-			return nil, err
-		}
-		s.Clean = true
-		return bench.Serve(ctx, cluster.Clients, cluster, s, b.show)
+	if c.Dir == "" {
+		return withLab(ctx, c.Options, b, func(cluster *bench.Cluster) error { return f(cluster.Clients, cluster) })
 	}
-	err = withLab(ctx, c.Options, b, func(cluster *bench.Cluster) (err error) {
-		served, err = bench.Serve(ctx, cluster.Clients, cluster, s, b.show)
+	l, err := lab.Open(c.Dir)
+	if err != nil {
+		return err
+	}
+	cluster, err := bench.Connect(ctx, l, c.Bucket)
+	if err != nil {
+		return err
+	}
+	return f(cluster.Clients, cluster)
+}
+
+func (c *benchServeCmd) runSizes(ctx context.Context, s bench.Service, b *bars) error {
+	var r *bench.BySize
+	err := c.withServers(ctx, b, func(clients load.Clients, cluster *bench.Cluster) (err error) {
+		r, err = bench.ServeSizes(ctx, clients, cluster, s, b.show)
 		return err
 	})
-	return served, err
+	if err != nil {
+		return err
+	}
+	b.end()
+	return errors.Join(c.print(r, func(w io.Writer) { printSizes(w, r) }), wrongAnswers(r.Wrong, r.ExampleFailure))
+}
+
+func printSizes(w io.Writer, r *bench.BySize) {
+	fmt.Fprintln(w, "\n\tAT ONCE\tA SECOND\tTHROUGHPUT\tP50\tP99\tPROCESSOR")
+	for _, s := range r.Steps {
+		processor := "-"
+		if s.CPUSeconds > 0 && s.Bytes > 0 {
+			processor = fmt.Sprintf("%.1f ms each, %.1f s a GB", 1e3*s.CPUSeconds/float64(s.Requests), 1e9*s.CPUSeconds/float64(s.Bytes))
+		}
+		fmt.Fprintf(w, "%s %s\t%d\t%.1f\t%s\t%.1f ms\t%.1f ms\t%s\n",
+			s.Op, units.Bytes(s.Size), s.Workers, s.PerSecond, units.Rate(s.GBPerSecond*1e9), s.P50, s.P99, processor)
+	}
+	fmt.Fprintf(w, "\nSeed %d. %d requests failed and %d answers were wrong. %s\n", r.Seed, r.Failed, r.Wrong, r.ExampleFailure)
 }
 
 func printServed(w io.Writer, s *bench.Served) {

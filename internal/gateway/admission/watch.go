@@ -313,6 +313,12 @@ func Served(ctx context.Context) {
 	})
 }
 
+// AtEase says that ctx is that of a watched request, and that its gate is not in overload.
+func AtEase(ctx context.Context) (atEase bool) {
+	watched(ctx, func(g *Gate, _ *Watch) { atEase = !g.overloaded() })
+	return atEase
+}
+
 // Crowded says that the gate of ctx is in overload, or past its floor while reads queue for most disks. To go round a late one
 // would then only add to the others' work. At the start of a surge that kept every read from finishing. The limit is no measure
 // then: only cache hits finish, and they keep it ahead of the pile.

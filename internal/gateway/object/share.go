@@ -16,14 +16,13 @@ import (
 
 // A site has one cache. Each stripe has a cache owner among the site's gateways, and the others fetch its blocks
 // from there. Blocks travel and are kept with the checksums that were coded with them, and the gateway that
-// has the client checks those. So a cache owner can cost a read time, and nothing else. It is the owner that
-// checks their MACs, before it keeps them.
+// has the client checks those, and their MACs if they carry any. So a cache owner can cost a read time, and nothing else.
 
 // readCached gives verified blocks through the site's cache, or else from the nodes.
 func (a *Archive) readCached(ctx context.Context, v *volume.Volume, b blocks) (data, memory []byte, err error) {
 	far := a.far(v, b)
 	if !slices.Contains(far, true) {
-		return a.readBlocks(ctx, v, b)
+		return a.readFramed(ctx, v, b)
 	}
 	offset, length := b.framed()
 	memory = buffer.Get(length)
@@ -35,14 +34,15 @@ func (a *Archive) readCached(ctx context.Context, v *volume.Volume, b blocks) (d
 		return nil, nil, err // the nodes' own answer
 	}
 	if err == nil {
-		if data, err = b.Framing.Open(b.Stripe, offset, memory); err == nil {
-			return data, memory, nil
+		recheck := owner != nil && a.carriesMACs(b.Extent)
+		if b.Framing.Check(b.Stripe, offset, memory) == nil && (!recheck || a.key.Vouches(b.Extent, b.first, memory, nil)) {
+			return memory, memory, nil
 		}
 		a.Log.Error("cached blocks did not match their checksums", "stripe", b.Stripe)
 	}
 	buffer.Put(memory)
 	// Only a read that works without the owner shows that the fault was the owner's.
-	if data, memory, err = a.readBlocks(ctx, v, b); err == nil && owner != nil {
+	if data, memory, err = a.readFramed(ctx, v, b); err == nil && owner != nil {
 		a.Sites.AvoidOwner(owner)
 	}
 	return data, memory, err

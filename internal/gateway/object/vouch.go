@@ -78,9 +78,10 @@ func (a *Archive) byMACs(ctx context.Context, v *volume.Volume, b blocks, d gath
 	if b.HasMACTable() {
 		return a.byMACTable(ctx, v, b, d)
 	}
-	got, err := a.checked(ctx, v, b, d)
+	offset, length := b.framed()
+	got, err := a.decode(ctx, v, b.Extent, offset, length, d)
 	if err == nil && !a.key.Vouches(b.Extent, b.first, got.data, nil) {
-		err = errWrongMAC
+		err = cmp.Or(b.Framing.Check(b.Stripe, offset, got.data), errWrongMAC) // a MAC covers the checksum, which only tells why it fails
 	}
 	return got, err
 }
@@ -108,6 +109,11 @@ func (a *Archive) confirmed(ctx context.Context, v *volume.Volume, b blocks, d g
 	err = c.clear(got.asked)
 	got.asked = got.asked.Union(c.asked)
 	return got, err
+}
+
+// carriesMACs says that each of an extent's blocks is followed by a MAC of this gateway's key.
+func (a *Archive) carriesMACs(e stripe.Extent) bool {
+	return e.Framing == stripe.Authenticated && a.key.Authenticates(e)
 }
 
 // leftToHash says whether an extent's blocks are given out on their checksums alone. They must then stay out of the cache.

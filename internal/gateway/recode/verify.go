@@ -48,7 +48,10 @@ func (r *Recoder) readSums(ctx context.Context, e catalog.Entry) ([][md5.Size]by
 			return nil, err
 		}
 	}
-	return digest.Check()
+	if err := digest.Check(); err != nil {
+		return nil, err
+	}
+	return digest.PartSums(), nil
 }
 
 func (r *Recoder) readInto(ctx context.Context, to io.Writer, w catalog.Write) error {

@@ -46,6 +46,18 @@ func (s *server) enter(r *request, op *operation) (err error) {
 	return err
 }
 
+// leave gives the ticket back. A GET whose answer begins early keeps it for its first stripe, or the gate would never see that work.
+func (r *request) leave() {
+	if r.arriving == nil {
+		r.ticket.Leave()
+		return
+	}
+	go func() {
+		<-r.arriving
+		r.ticket.Leave()
+	}()
+}
+
 // sizing is a chooser that also tells the gate how many bytes will be fetched at first.
 func (r *request) sizing(choose chooser) chooser {
 	ticket := r.ticket
@@ -84,6 +96,9 @@ func (s *server) openPromptly(r *request, choose chooser) (*reading, error) {
 		cancel()
 	default:
 		found.cancel = cancel // which ends the reading's own context too
+		if body, ok := found.body.(Stream); ok {
+			r.arriving = body.Arrived()
+		}
 	}
 	return found, err
 }

@@ -55,6 +55,7 @@ func (r *request) claim() (c claim, err error) {
 type checked struct {
 	source    io.Reader
 	md5       sideHash
+	crc       catalog.CRC
 	wantMD5   []byte
 	algorithm string
 	checksum  func() string // valid after io.EOF
@@ -100,6 +101,7 @@ func (k *checked) Read(p []byte) (n int, _ error) {
 	}
 	n, k.err = k.source.Read(p)
 	k.md5.write(p[:n])
+	k.crc = k.crc.With(p[:n])
 	if k.err == io.EOF && k.wantMD5 != nil {
 		if got := k.md5.sum(); !bytes.Equal(got, k.wantMD5) {
 			k.err = s3err.GetBadDigestErr(b64.EncodeToString(got), b64.EncodeToString(k.wantMD5))

@@ -62,6 +62,11 @@ func (s *server) startReading(ctx context.Context, bucket string, o *catalog.Obj
 	return r
 }
 
+func (r *reading) authenticated() bool {
+	body, ok := r.body.(Stream)
+	return ok && body.Authenticated()
+}
+
 // Close may be called before the reading is done.
 func (r *reading) Close() error {
 	r.cancel()

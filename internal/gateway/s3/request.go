@@ -33,6 +33,8 @@ const (
 
 // request is one exchange. It must not be used after its answer is complete.
 type request struct {
+	arriving <-chan struct{} // if it is not nil, the request keeps its ticket until this is closed
+
 	http  *fasthttp.RequestCtx
 	fiber fiber.Ctx
 	conn  *clientConn
@@ -182,7 +184,7 @@ func (s *server) answer(r *request) (err error) {
 	if err := s.enter(r, op); err != nil {
 		return err
 	}
-	defer r.ticket.Leave()
+	defer r.leave()
 	defer func() {
 		if r.releaseXML != nil {
 			r.releaseXML()

@@ -9,7 +9,7 @@
 //   - A request to a host that we do not know is refused, since its bucket may be in the host or in the path.
 //   - A body reaches io.EOF only if it is complete and matches every checksum that came with it.
 //   - No byte of an object is sent before a linearizable lookup has confirmed its version, unless it can never change.
-//   - A whole object is neither sent to its end nor copied unless its bytes have the MD5 that the catalog has.
+//   - A whole object is neither sent to its end nor copied unless its bytes have the MD5 that the catalog has, or its CRC if they are authenticated.
 //   - A read that fails after its first byte breaks the connection.
 //   - An answer says 200 before its outcome is known only to a client that then looks for a failure in its body.
 //   - A request is admitted or refused before it reads its body or takes memory, and ends when its client has gone.
@@ -53,6 +53,14 @@ type Archive interface {
 	Write(ctx context.Context, group stripe.Group, label stripe.Label, body io.Reader, size int64) (stripe.Written, error)
 	// Read returns once the first bytes are fetched and verified.
 	Read(ctx context.Context, extents []stripe.Extent, offset, length int64) (io.ReadCloser, error)
+}
+
+// Stream is what the result of an Archive's Read may tell besides.
+type Stream interface {
+	// Authenticated says that no node and no other gateway can have forged any of its bytes.
+	Authenticated() bool
+	// Arrived is nil unless Read has returned ahead of its first stripe. It is closed when that has come, or failed.
+	Arrived() <-chan struct{}
 }
 
 // Options configure Serve.

@@ -126,6 +126,7 @@ func (s *server) storeObject(r *request, h catalog.Headers, a *catalog.Admission
 	label := stripe.Label{Bucket: r.bucket, Key: r.key, Meta: h.Encode(), Life: a.Life, Saw: a.Saw}
 	return o, s.store(r.ctx, label, body, size, func(b stored) error {
 		o.Size, o.MD5, o.Checksum, o.Extents = b.size, b.md5, b.checksum, b.extents
+		o.CRC = body.crc
 		commit := func() error { return a.Commit(r.commit, o) }
 		if o.Size == 0 {
 			return s.storeTrace(r.ctx, label, o, nil, commit)

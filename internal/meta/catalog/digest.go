@@ -1,10 +1,13 @@
 package catalog
 
 import (
+	"bytes"
 	"crypto/md5"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash"
+	"hash/crc32"
 	"slices"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
@@ -12,29 +15,54 @@ import (
 
 // ErrWrongBytes says that the nodes gave bytes whose checksums match, but which are not those that the client stored.
 // A node can forge a checksum. It cannot change the catalog.
-var ErrWrongBytes = fmt.Errorf("%w: the bytes on the nodes do not have the MD5 that the catalog has", stripe.ErrUnreadable)
+var ErrWrongBytes = fmt.Errorf("%w: the bytes on the nodes do not have the MD5 or the CRC that the catalog has", stripe.ErrUnreadable)
 
 // Digest takes in all of an object's bytes, in order, and compares them with its record.
 type Digest struct {
 	object *Object
 	hash   hash.Hash
-	filled int64 // of the part that is being hashed
-	sums   [][md5.Size]byte
+	filled int64  // of the part that is being hashed
+	sums   []byte // of the parts before it
+	want   []byte
 }
 
 // NewDigest begins at the object's first byte.
-func NewDigest(o *Object) *Digest { return &Digest{object: o, hash: md5.New()} }
+func NewDigest(o *Object) *Digest { return &Digest{object: o, hash: md5.New(), want: o.MD5[:]} }
+
+// NewCRC is a Digest thirty times as fast, for an object that has a CRC. It shows a record with the wrong extents, but no forgery.
+func NewCRC(o *Object) *Digest {
+	return &Digest{object: o, hash: crc32.New(castagnoli), want: binary.BigEndian.AppendUint32(nil, uint32(o.CRC))}
+}
+
+// CRC is the CRC-32C of an object or a part, and for a multipart object that of its parts' CRCs. Zero is unknown.
+type CRC uint32
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// With gives the CRC after some more bytes.
+func (c CRC) With(p []byte) CRC { return CRC(crc32.Update(uint32(c), castagnoli, p)) }
+
+// JoinCRCs gives a multipart object's.
+func JoinCRCs(parts []Part) (all CRC) {
+	for _, p := range parts {
+		if p.CRC == 0 && p.Size > 0 {
+			return 0
+		}
+		all = all.With(binary.BigEndian.AppendUint32(nil, uint32(p.CRC)))
+	}
+	return all
+}
 
 // Write never fails.
 func (d *Digest) Write(p []byte) (int, error) {
 	n := len(p)
-	for parts := d.object.Parts; len(d.sums) < len(parts); {
-		left := parts[len(d.sums)].Size - d.filled
+	for parts := d.object.Parts; d.ended() < len(parts); {
+		left := parts[d.ended()].Size - d.filled
 		if left > int64(len(p)) {
 			break
 		}
 		d.hash.Write(p[:left])
-		d.sums, d.filled, p = append(d.sums, [md5.Size]byte(d.hash.Sum(nil))), 0, p[left:]
+		d.sums, d.filled, p = d.hash.Sum(d.sums), 0, p[left:]
 		d.hash.Reset()
 	}
 	d.hash.Write(p)
@@ -42,17 +70,26 @@ func (d *Digest) Write(p []byte) (int, error) {
 	return n, nil
 }
 
-// Check gives the MD5 of each of the object's Parts, or ErrWrongBytes.
-func (d *Digest) Check() ([][md5.Size]byte, error) {
+func (d *Digest) ended() (parts int) { return len(d.sums) / d.hash.Size() }
+
+// Check gives nil or ErrWrongBytes. Nothing may be written after it.
+func (d *Digest) Check() error {
 	d.Write(nil) // ends a part that is empty
-	right := [md5.Size]byte(d.hash.Sum(nil)) == d.object.MD5
 	if len(d.object.Parts) > 0 {
-		right = d.filled == 0 && d.object.HasPartSums(d.sums)
+		d.hash.Write(d.sums) // after any bytes that belong to no part
 	}
-	if !right {
-		return nil, ErrWrongBytes
+	if d.ended() != len(d.object.Parts) || !bytes.Equal(d.hash.Sum(nil), d.want) {
+		return ErrWrongBytes
 	}
-	return d.sums, nil
+	return nil
+}
+
+// PartSums gives the MD5 of each of the object's Parts, after a NewDigest has passed its Check.
+func (d *Digest) PartSums() (sums [][md5.Size]byte) {
+	for sum := range slices.Chunk(d.sums, md5.Size) {
+		sums = append(sums, [md5.Size]byte(sum))
+	}
+	return sums
 }
 
 // HasPartSums says whether these are the MD5s of a multipart object's parts.

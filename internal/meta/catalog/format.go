@@ -46,6 +46,7 @@ type stampRecord struct {
 type objectRecord struct {
 	Size     int64           `cbor:"1,keyasint"`
 	MD5      [16]byte        `cbor:"2,keyasint"`
+	CRC      CRC             `cbor:"20,keyasint,omitempty"`
 	Modified int64           `cbor:"3,keyasint"`
 	Headers  Headers         `cbor:"4,keyasint,omitempty"`
 	Checksum Checksum        `cbor:"5,keyasint,omitempty"`
@@ -71,7 +72,7 @@ type partRun struct {
 
 func encodeObject(o *Object) string {
 	r := objectRecord{
-		Size: o.Size, MD5: o.MD5, Modified: o.Modified.UnixMilli(),
+		Size: o.Size, MD5: o.MD5, CRC: o.CRC, Modified: o.Modified.UnixMilli(),
 		Headers: o.Headers, Checksum: o.Checksum, Upload: o.Upload, Trace: o.Trace,
 	}
 	for i, e := range o.Extents {
@@ -102,7 +103,7 @@ func decodeObject(key string, kv *keyValue) (*Object, error) {
 		return nil, err
 	}
 	o := &Object{
-		Key: key, Size: r.Size, MD5: r.MD5, Modified: fromMillis(r.Modified), Headers: r.Headers,
+		Key: key, Size: r.Size, MD5: r.MD5, CRC: r.CRC, Modified: fromMillis(r.Modified), Headers: r.Headers,
 		Checksum: r.Checksum, Upload: r.Upload, Trace: r.Trace, Revision: kv.ModRevision,
 	}
 	for _, run := range r.Extents {
@@ -131,10 +132,11 @@ type partRecord struct {
 	Modified int64           `cbor:"3,keyasint"`
 	Checksum Checksum        `cbor:"4,keyasint,omitempty"`
 	Extents  []stripe.Extent `cbor:"5,keyasint,omitempty"`
+	CRC      CRC             `cbor:"20,keyasint,omitempty"`
 }
 
 func encodePart(p *Part) string {
-	return encode(partRecord{p.Size, p.MD5, p.Modified.UnixMilli(), p.Checksum, p.Extents})
+	return encode(partRecord{p.Size, p.MD5, p.Modified.UnixMilli(), p.Checksum, p.Extents, p.CRC})
 }
 
 func decodePart(kv *keyValue) (Part, error) {
@@ -143,7 +145,7 @@ func decodePart(kv *keyValue) (Part, error) {
 	}
 	r, err := decode[partRecord](kv.Value)
 	number := int(kv.Key[len(kv.Key)-2])<<8 | int(kv.Key[len(kv.Key)-1])
-	return Part{number, r.Size, r.MD5, fromMillis(r.Modified), r.Checksum, r.Extents}, err
+	return Part{number, r.Size, r.MD5, r.CRC, fromMillis(r.Modified), r.Checksum, r.Extents}, err
 }
 
 type uploadRecord struct {

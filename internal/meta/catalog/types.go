@@ -45,7 +45,8 @@ type Checksum struct {
 type Object struct {
 	Key      string
 	Size     int64
-	MD5      [16]byte  // of the bytes; for a multipart object, of its parts' MD5s
+	MD5      [16]byte // of the bytes; for a multipart object, of its parts' MD5s
+	CRC      CRC
 	Modified time.Time // kept to the millisecond; set to now by Commit and Complete if zero
 	Headers  Headers
 	Checksum Checksum
@@ -99,6 +100,7 @@ type Part struct {
 	Number   int
 	Size     int64
 	MD5      [16]byte
+	CRC      CRC
 	Modified time.Time // set to now by PutPart if zero
 	Checksum Checksum
 	Extents  []stripe.Extent

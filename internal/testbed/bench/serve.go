@@ -83,12 +83,7 @@ func Serve(ctx context.Context, clients load.Clients, lab *Cluster, s Service, p
 		defer func() { err = errors.Join(err, r.all.Save(s.Record)) }()
 	}
 	if s.Clean {
-		defer func() {
-			progress(Stage{Name: "deleting what was written"}, 0, 0)
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Minute)
-			defer cancel()
-			clients.DeleteAll(ctx, r.all.Acknowledged(), load.Batch{Workers: 256})
-		}()
+		defer r.clean(ctx, clients, progress)
 	}
 
 	put, cross := r.meter(func() load.Record {
@@ -153,4 +148,11 @@ func (s *serving) meter(step func() load.Record) (record load.Record, crossSite 
 		crossSite = new(ratio(after-before, record.Summary().Bytes))
 	}
 	return record, crossSite
+}
+
+func (s *serving) clean(ctx context.Context, clients load.Clients, progress Progress) {
+	progress(Stage{Name: "deleting what was written"}, 0, 0)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 5*time.Minute)
+	defer cancel()
+	clients.DeleteAll(ctx, s.all.Acknowledged(), load.Batch{Workers: 256})
 }

@@ -3,6 +3,7 @@ package traffic_test
 import (
 	"bytes"
 	"context"
+	"crypto/subtle"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -58,6 +59,7 @@ func TestASiteHasOneCacheAndNoReadDependsOnIt(t *testing.T) {
 		"a flipped bit":       func(right []byte) []byte { right[len(right)/2] ^= 1; return right },
 		"nothing":             func([]byte) []byte { return nil },
 		"its blocks reversed": reversedBlocks,
+		"a forged block":      forgedBlock,
 	} {
 		lies, stop := impersonate(t, c, other, lie)
 		c.Eventually("a cache owner answers with "+name, func() error {
@@ -68,6 +70,12 @@ func TestASiteHasOneCacheAndNoReadDependsOnIt(t *testing.T) {
 		})
 		stop()
 	}
+}
+
+// forgedBlock adds CRC-32C's own polynomial, so that only the MAC can tell.
+func forgedBlock(framed []byte) []byte {
+	subtle.XORBytes(framed, framed, []byte{0xf1, 0x76, 0xec, 0x05, 0x01})
+	return framed
 }
 
 // reversedBlocks leaves each block with its own checksum.
