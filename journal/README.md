@@ -35,6 +35,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [offloaded-reads](offloaded-reads.md) | Other sites decode reads of a healing site's lost fragments, out of an allowance that repair has already earned. |
 | [ranges](ranges.md) | A range read is rounded out, so that each node gets one call. |
 | [open-ranges](open-ranges.md) | A range up to an object's end is fetched in steps, since its client may hang up early. |
+| [long-reads](long-reads.md) | A long read sends its first bytes early, and is held against a CRC where its blocks have MACs. |
 | [long-answers](long-answers.md) | A long copy's answer is kept alive with spaces, but only for clients that then look for a failure in its body. |
 | [cache](cache.md) | A site's gateways share one cache, in which each stripe has one owner. |
 | [disk-cache](disk-cache.md) | The cache on a gateway's SSD is set-associative, keeps its index on the disk, and trusts nothing there. |

@@ -30,6 +30,6 @@ Two guesses were wrong.
 | all of `bytes=0-` | 914, 761, 745 ms | 966, 1,125, 838 ms |
 
 **What is not stepped.** A plain GET, a range that ends before the object does, and one of up to 8 MiB are fetched as before, in one round trip. A plain GET takes 193 ms in virtual time, before and after.
-Those clients have said what they want, and steps would cost each download three round trips. So a plain GET that is abandoned still pays for up to three stripes.
+Those clients have said what they want, and steps would cost each download three round trips. So a plain GET that is abandoned paid for up to three stripes, until the read-ahead [began to wait for the client](long-reads.md#reading-ahead).
 
 **Tests:** `TestOnlyALongOpenRangeIsFetchedInSteps` and `TestAnOpenRangeIsFetchedOnlyAsItsClientTakesIt`.
