@@ -69,7 +69,7 @@ func newSite(tb testing.TB, objects, volumes int) (s *site, uncommitted []stripe
 	ctx, etcd, log := tb.Context(), metatest.Start(tb), slog.New(slog.DiscardHandler)
 	s = &site{KVClient: clientv3.RetryKVClient(ledgertest.Start(tb)), tb: tb, lists: make(map[volume.ID][]stripe.ID)}
 	cat := catalog.New([]*clientv3.Client{{KV: client.NewKV(s, nil, "catalog/")}})
-	s.must(cat.Format(ctx, 0))
+	s.must(cat.Format(ctx))
 	s.must(cat.CreateBucket(ctx, "bucket", false))
 	var commits errgroup.Group
 	commits.SetLimit(64)
@@ -98,7 +98,6 @@ func newSite(tb testing.TB, objects, volumes int) (s *site, uncommitted []stripe
 	s.config = Config{
 		Cluster: func() *topology.Cluster { return file }, Self: &topology.Process{Name: "healer"}, Site: s,
 		Map: clustermap.New(etcd, log), Catalog: cat, Clock: clock.New(clock.Config{}), Log: log,
-		BackedUp: func(context.Context) (time.Time, error) { return time.Now(), nil },
 	}
 	var tasks sync.WaitGroup
 	tb.Cleanup(tasks.Wait)
