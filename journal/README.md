@@ -115,6 +115,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [recovery](recovery.md) | A restore merges a backup of the records with what the fragments say about themselves. |
 | [rollback](rollback.md) | Nodes remember tokens from each etcd group, so a group that goes back in time is noticed and closed. |
 | [ledger-archive](ledger-archive.md) | Ledgers answer a change once their log is on the nodes, so a restore only replays it. |
+| [ledger-reads](ledger-reads.md) | A read asks a majority of the ledgers, in one round trip and with no sync. |
 | [erased-in-mid-repair](erased-in-mid-repair.md) | Repair forgets the stripes that are erased after it has listed them. |
 | [verdicts](verdicts.md) | No client hears of a decision until it is on the nodes, so that a restore gives back what clients were told. |
 | [backups-cover-verdicts](backups-cover-verdicts.md) | Backups are always on, no verdict is freed until they cover it, and a restore fetches one if it must. |
@@ -152,6 +153,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 |---|---|
 | [promise-checks](promise-checks.md) | Someone who did not write the code checks what clients saw against the promises. Every run is listed. |
 | [changed-tests](changed-tests.md) | Every change to what a test demands, with a second person's verdict on it. |
+| [dropped-tests](dropped-tests.md) | What became of the tests of verdicts and of the old restore. |
 | [model](model.md) | A model checker tries every order of writes, repair and erasing on a small volume. |
 | [races](races.md) | A proxy holds single calls, to force races without hooks in the product. |
 | [simulator](simulator.md) | The healer's real core runs in a simulated cluster, and a seed replays a run exactly. |
@@ -160,6 +162,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [mutation](mutation.md) | Conditions are forced false one by one, to find what the tests would not notice. |
 | [suite-time](suite-time.md) | The longest tests run only with `--all`, so that the rest fit on two cores. |
 | [seeds](seeds.md) | Every simulated process draws from a seed that follows from the test's name. New seeds are tried in a soak, outside the gate. |
+| [occasional-failures](occasional-failures.md) | New tests are repeated on their own seeds, on a starved machine. |
 | [random-failures](random-failures.md) | Each test that failed now and then had its cause mended, and labs no longer run beside real etcd members. |
 | [reading-each-role](reading-each-role.md) | Readers deleted whatever they could not justify, which was little. |
 
