@@ -1,6 +1,7 @@
 # The tests of verdicts and of the old restore
 
 When [the ledgers' log](ledger-archive.md) replaced verdicts, each test that demands something for a client had to keep that demand. This lists what was changed or dropped.
+A tester who wrote none of this compared the tests' names before and after with these tables, and did not read each change.
 
 ## Carried over with the same demands
 

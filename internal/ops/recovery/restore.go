@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/backup"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/stripeio/census"
 )
 
 // Options say what to restore.
@@ -59,7 +61,7 @@ func Restore(ctx context.Context, c Cluster, o Options) (_ *Report, err error) {
 	}
 	report := new(Report)
 	if o.Backup != "" {
-		if err := checkBackup(o.Backup, c.File); err != nil {
+		if err := c.checkBackup(ctx, o.Backup); err != nil {
 			return nil, fmt.Errorf("%s: %w. A restore needs no backup, so you can leave it out", o.Backup, err)
 		}
 		report.Warnings = append(report.Warnings, "nothing was taken from the backup, since the log on the nodes has all of it and every later change")
@@ -84,7 +86,7 @@ func Restore(ctx context.Context, c Cluster, o Options) (_ *Report, err error) {
 	return report, nil
 }
 
-func checkBackup(path string, c *topology.Cluster) error {
+func (c Cluster) checkBackup(ctx context.Context, path string) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -97,8 +99,10 @@ func checkBackup(path string, c *topology.Cluster) error {
 	b, err := backup.Open(file, info.Size())
 	if err != nil {
 		return err
-	} else if b.Header.Cluster != c.Name {
+	} else if b.Header.Cluster != c.File.Name {
 		return fmt.Errorf("it is of the cluster %q", b.Header.Cluster)
+	} else if census.Testimonies(ctx, c.File.Sites, c.Via).Cluster(c.File.Sites).Foreign(b.Header.Map.Cluster) {
+		return errors.New("it is of an earlier cluster of this name")
 	}
 	return b.Verify()
 }

@@ -21,10 +21,10 @@ func TestABackgroundJobIsPausedEverywhereAndOutlivesItsGateway(t *testing.T) {
 			t.Errorf("a wrong name gives %v", err)
 		}
 		c.Must(operator.PauseJob(t.Context(), "check", true))
-		time.Sleep(20 * time.Second)
+		time.Sleep(90 * time.Second) // until its last progress is saved
 		paused := c.Status().ShardsOf("check")
 		fixture.PutSmall(t, c, "scene", 1)
-		time.Sleep(2 * time.Minute)
+		time.Sleep(90 * time.Second)
 		same := func(a, b report.Shard) bool { return a.Finished == b.Finished }
 		if s := c.Status(); !slices.EqualFunc(s.ShardsOf("check"), paused, same) || !fixture.Warns(s, report.JobPaused) {
 			t.Fatalf("the job was %+v and is %+v, and the problems are %+v", paused, s.ShardsOf("check"), s.Problems)
