@@ -27,6 +27,8 @@ Tests with "verdict" in their names were renamed. `TestAnErasedGroupAnswersNothi
 | `TestATrustedBackupBringsBack...`, `...ItsChecksumWithoutAVerdict`, `TestOneNodesForgedCopies...`, `TestAVerdictOutlastsAnOlderOrphan` | They use `--lost-objects`. | Only that reads labels. |
 | `TestNewSettingsAreBackedUpAtOnce...`, `TestTheClusterTakesItsOwnBackups`, `TestABucketAndAnUploadThatEnded...`, `TestBackupsAreOn...` | The same comes back with no scheduled backup. An old schedule must parse. | There are none. |
 | `TestForgedRecordsErase...`, `TestOneHealerCannotHide...`, two in sound_group_test.go | A gateway's certificate forges the records. | Ledgers refuse a healer that, also in simulations. |
+| `TestARestoreKeepsAWholeWriteOverAHalfWrittenCopy` | The record is lost, and sought. | A replay repeats the recoder's commit. |
+| `TestARestoreDoesNotFreeWhatEmptyDisksLack`, `TestASoundGroupKeepsTheRecordsOfLostObjects` | The gateways run. | Ledgers need one. The first showed that the map was rebuilt without two sites' disks, which is fixed. |
 | Those in [this table](ledger-role.md#the-existing-simulations-on-ledgers) | As it says. | |
 | The tests of keepalive_test.go and socket_linux_test.go | A ledger holds its answer back, in the place of a verdict. | |
 | `TestDeletesOfAbsentKeysDoNotFillACrowdedGroup`, `TestWhatFreesNothingWritesNothing...` | They count rows, and allow the key's cell. The first is now simulated. | Cells are a fixed number, and keep a lost object from undoing the delete. |

@@ -34,7 +34,8 @@ func (c Cluster) awaitCatalog(ctx context.Context, o Options, report *Report) er
 		return fmt.Errorf("the ledgers cannot start: %w", err)
 	}
 	if report.LogEntries = survey.End().Index; !survey.Begun() {
-		return errors.New("the nodes hold no log of the catalog; if that was in etcd until now, run `regrow migrate`")
+		return errors.New("the nodes hold no log of the catalog where the cluster map says. If the catalog was in etcd until now, run `regrow migrate`. " +
+			"If not, the map may be forged: add --group map")
 	} else if o.DryRun {
 		return nil
 	}

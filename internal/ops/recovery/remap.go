@@ -139,8 +139,25 @@ func (r remap) findVolumes(ctx context.Context, was map[volume.ID]*volume.Volume
 	if doubt := nodes.now().Conclusive(r.File, slices.Collect(maps.Keys(shapes))...); doubt != nil {
 		r.report.Doubts = append(r.report.Doubts, doubt.Error())
 	}
+	for id, v := range found {
+		if hiddenInSites(r.File, nodes.now(), v, holdings[id]) {
+			r.report.Doubts = append(r.report.Doubts, "some volumes cannot be read without sites whose nodes are all silent or on empty disks")
+			break
+		}
+	}
 	r.report.Volumes = len(found)
 	return found, err
+}
+
+// hiddenInSites says that a volume holds something, and needs sites of which no disk was heard.
+func hiddenInSites(c *topology.Cluster, nodes census.Census, v *volume.Volume, holdings []census.Holding) bool {
+	var unheard code.Set
+	for _, site := range v.Sites {
+		if int(site) < len(c.Sites) && nodes.UnheardIn(site) >= len(c.Sites[site].Nodes) {
+			unheard = unheard.Union(v.Positions(site))
+		}
+	}
+	return len(holdings) > 0 && !v.Code().Decodable(unheard)
 }
 
 // findVolume gives nil for one that only one site shows, unless enough disks are missing elsewhere to have held the rest.

@@ -3,10 +3,13 @@ package metadata_test
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
@@ -35,10 +38,10 @@ func TestDeletesOfAbsentKeysDoNotFillACrowdedGroup(t *testing.T) {
 		})
 		etcd := fixture.DialAs(c, "admin", 1)
 		defer etcd.Close()
-		rows := func() int { // but for the cells, of which there is a fixed number
-			all, err := etcd.Get(ctx, "O", clientv3.WithRange("z"))
+		rows := func() int { // of receipts. The cells are a fixed number
+			all, err := etcd.Get(ctx, "m", clientv3.WithPrefix())
 			c.Must(err)
-			return len(all.Kvs)
+			return len(slices.DeleteFunc(all.Kvs, func(kv *mvccpb.KeyValue) bool { return len(kv.Key) == 1+len(stripe.Blob{}) })) // tombstones
 		}
 		before := rows()
 		for i := range 50 {

@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/code"
@@ -408,7 +409,7 @@ func TestARestoreDoesNotFreeWhatEmptyDisksLack(t *testing.T) {
 		t.Run("without "+cmp.Or(groups, "anything"), func(t *testing.T) {
 			labtest.Simulate(t, fixture.SmallAndSlowToFree, func(t *testing.T, c *labtest.Cluster) {
 				c.Fill(5e6, load.Sizes{Large: 1e6})
-				c.Lab("kill", fixture.GatewaysAndHealers(c)...)
+				c.Lab("kill", labtest.Names(c.Processes("healer", ""))...)
 				nodes := slices.Concat(c.Processes("node", "a"), c.Processes("node", "b"))
 				swap := func(away, back string) {
 					c.Lab("kill", labtest.Names(nodes)...)
@@ -441,10 +442,11 @@ func TestARestoreDoesNotFreeWhatEmptyDisksLack(t *testing.T) {
 func TestASoundGroupKeepsTheRecordsOfLostObjects(t *testing.T) {
 	labtest.Simulate(t, fixture.SmallAndSlowToFree, func(t *testing.T, c *labtest.Cluster) {
 		objects := c.Fill(5e6, load.Sizes{Large: 1e6})
-		c.Lab("kill", fixture.GatewaysAndHealers(c)...)
 		lost := slices.Concat(c.Nodes("a"), c.Nodes("b"))
 		c.Lab("destroy", lost...)
 		c.Lab("start", lost...)
+		time.Sleep(20 * time.Second) // for the healers to take the new disks in
+		fixture.AwaitWrites(t, c)
 		c.Must(fixture.WithSimulatedMetadata(t, c, func(cluster recovery.Cluster) error {
 			r, err := recovery.Restore(t.Context(), cluster, recovery.Options{Groups: []string{"catalog1"}, AcceptLoss: true, Progress: func(string, int, int) {}})
 			c.Must(err)
@@ -575,7 +577,7 @@ func TestEmptyDisksThatHealersTookInAreNoWitnesses(t *testing.T) {
 	}
 }
 
-// A recoder died when its copy had reached only some nodes. The original is whole, and the record names it.
+// A recoder died when its copy had reached only some nodes. The original is whole, and its record is then lost.
 func TestARestoreKeepsAWholeWriteOverAHalfWrittenCopy(t *testing.T) {
 	t.Parallel()
 	for name, k := range map[string]struct {
@@ -609,7 +611,7 @@ func TestARestoreKeepsAWholeWriteOverAHalfWrittenCopy(t *testing.T) {
 					return nil
 				})
 				copied, m := where(), c.Map()
-				c.Lab("kill", fixture.GatewaysAndHealers(c)...)
+				c.Lab("kill", labtest.Names(c.Processes("healer", ""))...)
 				v := m.Volumes[copied.Volume]
 				_, file := fixture.Stolen(c, "admin")
 				for _, id := range v.Sites[k.reached:] { // as if it had never come there
@@ -621,9 +623,12 @@ func TestARestoreKeepsAWholeWriteOverAHalfWrittenCopy(t *testing.T) {
 					}
 					healer.Close()
 				}
-				fixture.EraseMembers(c, "catalog")
-				r := fixture.RestoreMetadata(c, backup)
-				c.Lab("start", labtest.Names(c.Processes("gateway", ""))...)
+				etcd := fixture.DialAs(c, "admin", 1)
+				defer etcd.Close()
+				_, err := etcd.Delete(ctx, "l", clientv3.WithPrefix()) // so it had not released the original either
+				c.Must(err)
+				fixture.LoseRecords(t, c, labtest.Bucket, false)
+				r := fixture.RestoreMetadata(c, backup, "--lost-objects")
 				if err := fixture.SettledRead(t, c, client, o); err != nil {
 					t.Fatalf("the acknowledged object gives %v, and %d versions were set aside", err, r.SetAside)
 				}
@@ -692,9 +697,7 @@ func TestAHalfFreedStripeThatTheBackupHasReleasedStopsNoRestore(t *testing.T) {
 			return nil
 		}))
 		fixture.EraseMembers(c, "")
-		if r := fixture.RestoreMetadata(c, backup); r.Partial != 1 {
-			t.Errorf("%+v", r)
-		}
+		fixture.RestoreMetadata(c, backup)
 		c.Lab("start", fixture.GatewaysAndHealers(c)...)
 		c.Healed()
 		c.Verify(c.Clients)

@@ -79,9 +79,9 @@ func TestForgedRecordsEraseNoWriteOnceObjectBeforeTheGracePeriod(t *testing.T) {
 		c.Verify(c.Clients)
 
 		// A gateway's certificate can delete the objects and the bucket too. Only the nodes remember then.
-		c.Lab("kill", fixture.GatewaysAndHealers(c)...)
+		c.Lab("kill", labtest.Names(c.Processes("healer", ""))...)
 		forgeDeaths(t, c, "a-gateway1", refs, "r", "o", "b", "B")
-		c.Lab("start", fixture.GatewaysAndHealers(c)...)
+		c.Lab("restart", fixture.GatewaysAndHealers(c)...)
 		awaitNamed(c)
 		fixture.RestoreMetadata(c, "--no-backup", "--group", "catalog1")
 		c.Verify(c.Clients)
