@@ -29,6 +29,9 @@ Tests with "verdict" in their names were renamed. `TestAnErasedGroupAnswersNothi
 | `TestForgedRecordsErase...`, `TestOneHealerCannotHide...`, two in sound_group_test.go | A gateway's certificate forges the records. | Ledgers refuse a healer that, also in simulations. |
 | `TestARestoreKeepsAWholeWriteOverAHalfWrittenCopy` | The record is lost, and sought. | A replay repeats the recoder's commit. |
 | `TestARestoreDoesNotFreeWhatEmptyDisksLack`, `TestASoundGroupKeepsTheRecordsOfLostObjects` | The gateways run. | Ledgers need one. The first showed that the map was rebuilt without two sites' disks, which is fixed. |
+| `TestARestoreMissesNoVolumeOfCopies` | **Weaker:** ten of the twelve holders are erased, and not eleven. | Ledgers want two sites' word on the end of the log. Ten are what is promised. |
+| `TestEmptyDisksThatHealersTookInAreNoWitnesses` | The first restore may go on. No object may give 404 afterwards, as before. | It gives up no record. |
+| `TestDisksFromAnEarlierClusterFenceNothing` | Simulated. In the first round the disks keep only their tokens. | Every cluster now leaves a log on them. |
 | Those in [this table](ledger-role.md#the-existing-simulations-on-ledgers) | As it says. | |
 | The tests of keepalive_test.go and socket_linux_test.go | A ledger holds its answer back, in the place of a verdict. | |
 | `TestDeletesOfAbsentKeysDoNotFillACrowdedGroup`, `TestWhatFreesNothingWritesNothing...` | They count rows, and allow the key's cell. The first is now simulated. | Cells are a fixed number, and keep a lost object from undoing the delete. |

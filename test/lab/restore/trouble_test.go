@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -85,36 +86,6 @@ func TestKeysStillWorkIfNoRevocationWasLost(t *testing.T) {
 	}
 }
 
-// Two disks in each of two sites stay from a pilot. They have its tokens, and in the second round its data too.
-func TestDisksFromAnEarlierClusterFenceNothing(t *testing.T) {
-	c := labtest.Start(t, strings.Fields(fixture.SmallAndSlowToFree)...)
-	left := slices.Concat(c.Nodes("a")[:2], c.Nodes("b")[:2])
-	all := labtest.Names(slices.DeleteFunc(c.Processes("", ""), func(p labtest.Process) bool { return p.Role == "link" }))
-	wiped := slices.DeleteFunc(slices.Clone(all), func(name string) bool { return slices.Contains(left, name) })
-	for _, withData := range []bool{false, true} {
-		for range 3 { // each waits for a token, and those go round the nodes
-			c.Run("bucket", "write-once", labtest.Bucket, "--yes")
-		}
-		c.Lab("kill", all...)
-		c.Lab("destroy", wiped...)
-		if withData { // with which no cluster is founded
-			c.Lab("start", wiped...)
-		} else {
-			c.Lab("start", all...)
-		}
-		c.Eventually("a new cluster", func() error { return c.Clients[0].CreateBucket(t.Context()) })
-		c.Lab("start", left...)
-		c.Stored = nil
-		c.Healed()
-		fixture.PutSmall(t, c, "new", 100)
-		c.Run("bucket", "write-once", labtest.Bucket, "--yes")
-		if s := c.Healed(); !fixture.MembersUp(5)(s) {
-			t.Fatalf("%+v", s.Metadata)
-		}
-		c.Verify(c.Clients)
-	}
-}
-
 func TestARestoreLiftsAFenceWhoseEvidenceWasWiped(t *testing.T) {
 	c := labtest.Start(t, strings.Fields(fixture.SmallAndSlowToFree)...)
 	kept := fixture.PutSmall(t, c, "kept", 20)[0]
@@ -181,7 +152,9 @@ func TestKeysAndTheTopologyAreRestoredWithNothingSetUp(t *testing.T) {
 	c := labtest.Start(t, strings.Fields(fixture.SmallAndSlowToFree)...)
 	kept := fixture.PutSmall(t, c, "kept", 20)[0]
 	_, keyed := fixture.NewKey(t, c)
-	fixture.ApplyEdit(c, func(text string) string { return text + "\nhour_worth: 17\n" })
+	fixture.ApplyEdit(c, func(text string) string {
+		return regexp.MustCompile(`hour_worth: \S+`).ReplaceAllString(text, "hour_worth: 17")
+	})
 	fixture.AwaitEdition(t, c, 2)
 	fixture.EraseMembers(c, "")
 	fixture.RestoreMetadata(c)

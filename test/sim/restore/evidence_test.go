@@ -186,7 +186,8 @@ func TestARestoreIsNotMisledByFormerHolders(t *testing.T) {
 				if lost > 0 {
 					t.Errorf("%d of %d acknowledged objects are gone (%v), after a restore with doubts %q and %d partial stripes", lost, len(kept), example, r.Doubts, r.Partial)
 				}
-				if k.groups != "" && r.FromFragments+r.SetAside != len(kept) {
+				fixture.AwaitWrites(t, c)
+				if r := fixture.RestoreMetadata(c, "--lost-objects"); r.FromFragments+r.SetAside > 0 {
 					t.Errorf("deleted objects were taken from the old disks: %+v", r)
 				}
 			})
@@ -466,16 +467,16 @@ func TestARestoreMissesNoVolumeOfCopies(t *testing.T) {
 		o := load.Object{Key: "small", Seed: 1, Size: 3000}
 		c.Must(c.Clients[0].Put(t.Context(), o))
 		holders := holdersOfCopies(t, c, o.Key)
-		c.Lab("kill", holders[0])
-		c.Lab("destroy", holders[1:]...)
-		c.Lab("start", holders[1:]...)
+		c.Lab("kill", holders[0], holders[11])
+		c.Lab("destroy", holders[1:11]...)
+		c.Lab("start", holders[1:11]...)
 		time.Sleep(10 * time.Second)
 		c.Fill(10e6, load.Sizes{Large: 300e3}) // so that the new disks are not blank
 		fixture.EraseMembers(c, "catalog")
 		if out, err := c.Try("restore", "--no-backup"); err == nil {
 			t.Fatalf("the restore went on: %s", out)
 		}
-		c.Lab("start", holders[0])
+		c.Lab("start", holders[0], holders[11])
 		time.Sleep(5 * time.Second)
 		fixture.RestoreMetadata(c, "--no-backup")
 		c.Must(fixture.SettledRead(t, c, c.Clients[0], o))
@@ -554,9 +555,7 @@ func TestEmptyDisksThatHealersTookInAreNoWitnesses(t *testing.T) {
 				}
 				time.Sleep(time.Minute)
 				fixture.EraseMembers(c, groups)
-				if out, err := c.Try("restore", "--no-backup"); err == nil {
-					t.Fatalf("the restore went on: %s", out)
-				}
+				fixture.RestoreMetadata(c) // which gives up no record, since the log is whole
 				swap(".empty", ".own")
 				c.Must(fixture.WithSimulatedMetadata(t, c, func(cluster recovery.Cluster) error { // without what went to the other disks
 					_, err := recovery.Restore(t.Context(), cluster, recovery.Options{AcceptLoss: true, Progress: func(string, int, int) {}})
