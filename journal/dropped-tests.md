@@ -28,7 +28,7 @@ Tests with "verdict" in their names were renamed. `TestAnErasedGroupAnswersNothi
 | `TestNewSettingsAreBackedUpAtOnce...`, `TestTheClusterTakesItsOwnBackups`, `TestABucketAndAnUploadThatEnded...`, `TestBackupsAreOn...` | The same comes back with no scheduled backup. An old schedule must parse. | There are none. |
 | `TestForgedRecordsErase...`, `TestOneHealerCannotHide...`, two in sound_group_test.go | A gateway's certificate forges the records. | Ledgers refuse a healer that, also in simulations. |
 | `TestARestoreKeepsAWholeWriteOverAHalfWrittenCopy` | The record is lost, and sought. | A replay repeats the recoder's commit. |
-| `TestARestoreDoesNotFreeWhatEmptyDisksLack`, `TestASoundGroupKeepsTheRecordsOfLostObjects` | The gateways run. | Ledgers need one. The first showed that the map was rebuilt without two sites' disks, which is fixed. |
+| `TestARestoreDoesNotFreeWhatEmptyDisksLack`, `TestASoundGroupKeepsTheRecordsOfLostObjects` | The gateways run. With a sound map the restore may go on, and every object must then be read. | Ledgers need one. The first showed that the map was rebuilt without two sites' disks, which is fixed. |
 | `TestARestoreMissesNoVolumeOfCopies` | **Weaker:** ten of the twelve holders are erased, and not eleven. | Ledgers want two sites' word on the end of the log. Ten are what is promised. |
 | `TestEmptyDisksThatHealersTookInAreNoWitnesses` | The first restore may go on. No object may give 404 afterwards, as before. | It gives up no record. |
 | `TestDisksFromAnEarlierClusterFenceNothing` | Simulated. In the first round the disks keep only their tokens. | Every cluster now leaves a log on them. |

@@ -426,7 +426,7 @@ func TestARestoreDoesNotFreeWhatEmptyDisksLack(t *testing.T) {
 				}
 				swap(".own", "")
 				fixture.EraseMembers(c, groups)
-				if out, err := c.Try("restore", "--no-backup"); err == nil {
+				if out, err := c.Try("restore", "--no-backup"); err == nil && groups == "" { // the log alone needs only two sites
 					t.Fatalf("the restore went on: %s", out)
 				}
 				swap(".empty", ".own")

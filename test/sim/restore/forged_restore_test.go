@@ -90,10 +90,11 @@ func TestAForgedVolumeHidesNothingFromARestoreOfAnErasedCatalog(t *testing.T) {
 			labtest.Simulate(t, fixture.SmallAndSlowToFree+" --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
 				fixture.PutSmall(t, c, "scene", 5)
 				c.Lab("kill", labtest.Names(c.Processes("healer", ""))...)
-				fixture.EraseMembers(c, "catalog")
+				c.Lab("kill", labtest.Names(c.Processes("ledger", ""))...)
 				for _, v := range c.Map().Volumes {
 					forge(t, c, v)
 				}
+				fixture.EraseMembers(c, "catalog")
 				if _, err := c.Try("restore", "--no-backup"); err == nil || !strings.Contains(err.Error(), "--group map") {
 					t.Fatalf("the restore gives %v", err)
 				}
