@@ -27,7 +27,7 @@ func (s *server) deleteObject(r *request) error {
 func (s *server) deleteKey(r *request, key string, condition catalog.Condition) error {
 	refusal := s.ration(r, key)
 	mustExist := refusal != nil && condition.IfMatch == ""
-	if mustExist { // in the transaction itself, so that only one of many at once leaves a verdict
+	if mustExist { // in the transaction itself, so that only one of many at once is logged
 		condition.IfMatch = "*"
 	}
 	err := s.Catalog.Delete(r.commit, r.bucket, key, condition)
