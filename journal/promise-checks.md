@@ -954,3 +954,17 @@ The checker lost every allowance that it made for a restore: forgotten uploads a
 | `73d07f3` | `ranges --shape disk-cache` | 83018 | mbr | 12 | 17,829 | 2,033 | held |
 | `eae75ff` | `churn` | 83007 | local | 34 | 8,988 | 1,356 | held |
 | `73d07f3` | `ranges --shape disk-cache` | 83018 | mbr | 13 | 20,893 | 2,450 | held |
+| `eae75ff` | `reform` | 83008 | msr | 3 | 71,831 | 1,152 | **`reform` hung**: see below |
+| `eae75ff` | `reopen --earlier 0.1.1` | 83009 | local | 0 | 2,769 | 374 | **the lab did not open**: see below |
+| `faf48bb` | `churn` | 83022 | mbr | 43 | 13,313 | 1,978 | held |
+| `eae75ff` | `blink` | 83010 | msr | 6 | 3,003 | 443 | held |
+| `f5d347d` | `merge` | 83021 | local | 7 | 10,947 | 1,719 | held |
+| `f5d347d` | `medley` | 83019 | rs | 24 | 21,498 | 2,984 | held |
+| `eae75ff` | `alive` | 83011 | local | 15 | 15,789 | 2,475 | held |
+| `dfc42e9` | `reopen --earlier 0.1.1` | 83023 | msr | 39 | 18,051 | 2,123 | held |
+| `3690a97` | `packed` | 83027 | msr | 29 | 21,332 | 3,780 | held |
+
+**`reform --all` hung** in both rounds of 83008, until the checker killed it after 300 s. It waited for a read from the ledgers, which waited for the map, which stayed fenced until the restore that came next. The checker ran it again
+and called the run sound, so a hang is now a breach. `reform` now waits only for the map.
+
+**A lab of 0.1.1 did not open** in 83009: most of its links were cut. By reading, the file with the lab's cuts and counters had changed its layout with the limit on sites. That was mended before 83023. Real clusters have no such file.
