@@ -708,13 +708,14 @@ every record in each recorded node's files must be listed and read.
 | `TestAnImageWhosePartsComeTogetherKeeps550Bytes`, `TestAnImageFromTheCLIKeeps700BytesAndIsStillFreed` | The same bytes, but compressed, as bundles were and tables are. Ten rows are allowed instead of two, since a row takes no memory. |
 | `TestManyFoldersTakeFewCalls` | It deletes one key in 256 at random, and no longer half of the sampled ones. |
 | `TestABatchThatFailsAsAWholeAfterItsAnswerHasBegunBreaksTheConnection` | 1,024 keys are now deleted at once, so another batch first takes 1,000 of the places. |
-| `TestAnErasedSiteIsRebuiltWithinTheBudget` | A budget of 5 MB/s instead of 8. The site was healthy 5.7 s after its start, which left no two readings 5 s apart. The limits are unchanged. |
-| `TestAGroupWithoutItsQuorumIsNotHealthy`, `TestAnUpgradeFailsNoRequestAndRepairsNothing` | They cover the ledgers too. |
+| `TestAnErasedSiteIsRebuiltWithinTheBudget` | A budget of 5 MB/s instead of 8, and one more reading, before the start. The site was healthy 5.7 s after its start, which left no two readings 5 s apart. The limits are unchanged. |
+| `TestAGroupWithoutItsQuorumIsNotHealthy` | It covers the ledgers too. |
+| `TestAnUpgradeFailsNoRequestAndRepairsNothing` | It upgrades the ledgers too. **Weaker:** repair completes segments that a restart tore, 166 of 633 bytes in one run. So it may count 2 kB for each fragment, and 1 MB in all. That could hide a few of an object's. |
 | `TestAFullCatalogRefusesNewObjectsAndGoesOnDeleting` | It fills the ledgers instead of etcd. |
 | `TestAFullExternalGroupThatTellsNoQuotaRefusesNewObjects` | The refusal is 503 and not 507: it is the log's group that is full, and no delete would help. |
 | `TestTheDashboardAndAlertsAskForWhatIsExported` | One run, with no metric excused. |
 | `TestAHealerChangesOnlyWhatConcernsItsSite`, `TestAHealerCannotUndoABurial` | A healer may now neither fence the catalog nor take a lease there. It is given the operator's lease to try with. |
-| `TestWhatEachReleaseStoredIsRead` | Its run in etcd and its run on ledgers are one, with the demands of both. The restore replays the log, and the backup is read by `migrate`. |
+| `TestWhatEachReleaseStoredIsRead` | Its run in etcd and its run on ledgers are one, with the demands of both, but for the bound on what is rebuilt, which a torn checkpoint could pass. `TestEveryFragmentThatAReleaseStoredIsRead` demands what that stood for. The restore replays the log, and the backup is read by `migrate`. |
 | `TestAnObjectOfAnEarlierReleaseIsRestoredWithItsChecksum` | It migrates, and restores with no file. |
 | `TestAnOperatorMovesTheCatalogToLedgers`, the five `TestAMigration...`, `TestTheVerdictsFromBeforeAMigrationAreFreed` | Now three parts of the first, on a recording of 0.1.1 with two groups, and with all their demands but one: no client works until the migration has ended. |
 
@@ -729,3 +730,8 @@ A tester who wrote none of them read each beside today's tests.
 | `TestARestoreRefusesWhatItCannotBeSureOf` | Kept in two parts: `TestEmptyLedgersDoNotStartInAUsedClusterWithNoLog` and `TestAFileOfALaterReleaseStopsARestore`. A folder in use is now mended and no longer refused, which `TestALedgerMendsItsOwnFolder` covers. |
 | `TestPagesAddUpToTheNaiveListing` | Kept. Its call is gone. `TestAFoldedRangeAgreesWithANaiveOne` judges single pages of the same keys, and the catalog's `TestListAgreesWithANaiveOne` adds pages up. |
 | `TestTwoHistoriesAreNeverMixedOrChosenBetween` | Changed with the design, since a late segment of a lost history would have blocked every restore. `TestASegmentOfALostHistoryDoesNoHarm` demands exactly the acknowledged history, and that a ledger of the other is told so. It relies on a new epoch storing a segment before it acknowledges anything. |
+
+## A blackout on ledgers
+
+`TestRacksThatReturnOneByOneCostTheLinksNothing` demanded that no byte cross. It now allows the measured size of the segments that never reached the dark site, which is [a few kilobytes](occasional-failures.md).
+A second reader found it as strict: no object's fragment fits under that limit.

@@ -95,6 +95,8 @@ var (
 
 	// Kept is answered by a leader, with those of the stripes that its site has in most positions, on whichever nodes.
 	Kept = endpoint[KeptRequest, []stripe.ID]("kept", healer, farHealer)
+	// Sizes is answered by a leader, with the bytes in one slot of each of its volumes in which the given site has no share.
+	Sizes = endpoint[topology.SiteID, map[volume.ID]int64]("sizes", healer, farHealer)
 
 	// CheckIn is answered with a later edition as soon as there is one, or with none after a while.
 	CheckIn = endpoint[CheckInRequest, topology.Edition]("check-in", node, gateway, healer, member, ledger)
@@ -182,7 +184,7 @@ type Announcement struct {
 }
 
 // PackRequest has an upload's owner store a part. The payload is its run, with room for the label and the checksums.
-// It must not be sent twice, since the answer would then hide a copy that has no verdict.
+// It must not be sent twice, since the answer would then hide a copy that is never released.
 type PackRequest struct {
 	wire.Payload `cbor:"-"`
 	Group        stripe.Group `cbor:"1,keyasint,omitzero"`
@@ -193,7 +195,7 @@ type PackRequest struct {
 // Packed says where a part was stored.
 type Packed struct {
 	Extent stripe.Extent `cbor:"1,keyasint"`
-	Stray  bool          `cbor:"2,keyasint,omitempty"` // it was not, but the nodes may have a whole copy with no verdict
+	Stray  bool          `cbor:"2,keyasint,omitempty"` // it was not, but the nodes may have a whole copy that nobody releases
 }
 
 // InstallRequest hands rebuilt fragments, laid end to end, to the node that is to hold them.
