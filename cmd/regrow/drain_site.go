@@ -73,6 +73,9 @@ func (c *drainCmd) setState(ctx context.Context, cluster *admin.Client, site *to
 
 // retire waits for the data to leave, and takes the site out unless it still has members.
 func (c *drainCmd) retire(ctx context.Context, cluster *admin.Client, site *topology.Site) (members []string, _ error) {
+	if site.State == topology.Retired {
+		return nil, settleLab(filepath.Dir(c.path()))
+	}
 	var last string
 	err := cluster.AwaitDrained(ctx, site.Name, func(volumes int, unread error) {
 		line := fmt.Sprintf("Site %s has its share of %s left to move.", site.Name, units.Plural(volumes, "volume"))
