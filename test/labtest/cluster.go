@@ -77,7 +77,7 @@ func Prepare(t *testing.T) *Cluster {
 // Up is the second half.
 func (c *Cluster) Up(flags ...string) {
 	c.t.Helper()
-	c.Lab("up", flags...)
+	c.Lab("up", unpackedUnlessAsked(flags)...)
 	c.connect()
 }
 

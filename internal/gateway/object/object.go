@@ -51,6 +51,7 @@ type Registry interface {
 	NewBlob(context.Context, stripe.Group) (stripe.Blob, error)
 	Renew(context.Context, stripe.Blob) error
 	Release(context.Context, []stripe.Ref) error
+	Vacate(context.Context, []stripe.Extent, time.Duration) error
 	Refuse(context.Context, stripe.Label) error
 }
 
@@ -77,6 +78,7 @@ type Archive struct {
 	jitter               *rand.Rand
 	tables               *tables
 	packer               *packer
+	company              *company
 	cache                *cache           // nil if there is none
 	uploads, smallWrites *admission.Share // which clients fill at their own pace
 	largeUploads         *buffer.Budget
@@ -121,6 +123,12 @@ func New(c Config) *Archive {
 	a.packer = &packer{
 		longest: func() int { return longestRun(c.Cluster()) }, free: m.Packs, packs: make(map[string]*pack),
 		store: a.storeRuns,
+	}
+	a.company = &company{
+		longest: a.PackSize, lines: make(map[lineKey]*line),
+		store: func(ctx context.Context, group stripe.Group, kind placement.Kind, runs []*Run) ([]stripe.Extent, error) {
+			return a.storeObjects(ctx, new(blob), group, kind, runs)
+		},
 	}
 	if size := c.Cluster().CacheBytes; (size > 0 || c.Disk != nil) && c.Class == pace.Foreground {
 		a.cache = newCache(size)

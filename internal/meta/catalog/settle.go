@@ -18,6 +18,7 @@ import (
 const (
 	blobsPerCall   = maxOps / 3 // each takes two spans to read, and a nested transaction to bury
 	ownersPerCall  = maxOps / 3
+	firstClaims    = 8 // of a blob, which are all of an image in parts
 	settlingAtOnce = 8
 	settleRounds   = 16 // each one lost is another healer's or a writer's progress
 )
@@ -156,7 +157,8 @@ type claim struct {
 	blob    stripe.Blob
 	owner   reference
 	live    []uint16
-	written int64 // the revision of its key
+	sharer  stripe.Extent // the owner's, if it has one of a stripe that objects share
+	written int64         // the revision of its key
 
 	orphan  bool // it is of a part whose key has outlived both its upload and its object
 	garbled bool // it, or its owner's record, cannot be read
@@ -234,11 +236,23 @@ func (g *group) settle(
 	return dead, nil
 }
 
-// histories reads the marks and references of a few blobs as of one revision, not before since.
+// histories reads the marks and references of a few blobs as of one revision, not before since. Of a stripe
+// that objects share, it reads only enough to find one of them alive.
 func (g *group) histories(ctx context.Context, since int64, blobs []stripe.Blob) ([]*history, int64, error) {
+	return g.historiesUntil(ctx, since, blobs, func(c claim) bool { return c.sharer.Sharers > 0 })
+}
+
+// wholeHistories has every claim.
+func (g *group) wholeHistories(ctx context.Context, since int64, blobs []stripe.Blob) ([]*history, int64, error) {
+	return g.historiesUntil(ctx, since, blobs, func(claim) bool { return false })
+}
+
+func (g *group) historiesUntil(ctx context.Context, since int64, blobs []stripe.Blob, enough func(claim) bool) ([]*history, int64, error) {
 	var spans []span
 	for _, b := range blobs {
-		spans = append(spans, under(blobKey(markSpace, b)), under(blobKey(refSpace, b)))
+		refs := under(blobKey(refSpace, b))
+		refs.limit = firstClaims
+		spans = append(spans, under(blobKey(markSpace, b)), refs)
 	}
 	seen, err := g.readSince(ctx, since, spans...)
 	if err != nil {
@@ -258,7 +272,32 @@ func (g *group) histories(ctx context.Context, since int64, blobs []stripe.Blob)
 			return nil, 0, err
 		}
 	}
+	for i, h := range histories {
+		for more := seen.more(2*i + 1); more && !slices.ContainsFunc(h.claims, enough); {
+			if more, err = g.addClaims(ctx, seen.revision, h); err != nil {
+				return nil, 0, err
+			}
+		}
+	}
 	return histories, seen.revision, nil
+}
+
+// addClaims reads a blob's next references. They may be later than the history's revision, but then no burial applies.
+func (g *group) addClaims(ctx context.Context, since int64, h *history) (more bool, _ error) {
+	refs := under(blobKey(refSpace, h.blob))
+	refs.from, refs.limit = after(h.claims[len(h.claims)-1].key), ownersPerCall
+	seen, err := g.readSince(ctx, since, refs)
+	if err != nil || seen.first(0) == nil {
+		return false, err
+	}
+	next := decodeHistory(h.blob, nil, seen.all(0)).claims
+	claims := make([]*claim, len(next))
+	for i := range next {
+		claims[i] = &next[i]
+	}
+	err = g.askOwners(ctx, seen.revision, claims)
+	h.claims = append(h.claims, next...)
+	return seen.more(0), err
 }
 
 func decodeTombstone(kv *keyValue) ([]uint16, error) {
@@ -314,6 +353,9 @@ func (g *group) askOwners(ctx context.Context, since int64, claims []*claim) err
 		for _, e := range extents {
 			if e.Stripe.Blob() == c.blob {
 				live[e.Stripe.Seq()] = true
+			}
+			if e.Sharers > 1 && refKey(e) == c.key {
+				c.sharer = e
 			}
 		}
 		c.live = slices.Collect(maps.Keys(live))

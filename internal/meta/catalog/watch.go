@@ -16,6 +16,7 @@ const recheckEvery = 2 * time.Second
 type memory struct {
 	confirmed atomic.Pointer[confirmation] // nil unless Watch runs
 	unlogged  backlog[stripe.Ref]
+	unvacated backlog[stripe.Extent]
 	unsettled backlog[*change] // may have replaced a version that is not in the log
 }
 
@@ -25,6 +26,7 @@ func (c *Catalog) Watch(ctx context.Context) {
 	for _, g := range c.groups {
 		wg.Go(func() { pace.Every(ctx, confirmEvery, func() { g.confirm(ctx) }) })
 		wg.Go(func() { pace.Every(ctx, recheckEvery, func() { _ = c.release(ctx, g, g.memory.unlogged.take()) }) })
+		wg.Go(func() { pace.Every(ctx, recheckEvery, func() { c.vacateLate(ctx, g) }) })
 		wg.Go(func() { pace.Every(ctx, recheckEvery, func() { g.followUp(ctx) }) })
 	}
 	wg.Wait()

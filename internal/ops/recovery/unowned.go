@@ -43,7 +43,7 @@ func (s source) lackedByASite() bool {
 	})
 }
 
-// unowned gives, by blob and in order, the group's whole stripes that the catalog does not keep alive.
+// unowned gives, by blob and in order, the group's whole stripes that the catalog does not keep alive, or not for all their objects.
 func (s *salvage) unowned(ctx context.Context, nodes census.Census) (map[stripe.Blob][]source, error) {
 	holdings := make(map[volume.ID][]census.Holding)
 	for _, h := range nodes.Holdings {
@@ -101,6 +101,13 @@ func (s *salvage) listUnowned(ctx context.Context, v *volume.Volume, answering c
 			return err
 		}
 		maps.DeleteFunc(fates, func(_ stripe.ID, f catalog.Fate) bool { return f == catalog.Torn })
+		shared, err := s.Catalog.Unaccounted(ctx, ids)
+		if err != nil {
+			return err
+		}
+		for _, id := range shared {
+			fates[id] = catalog.Unreferenced
+		}
 		for len(fates) > 0 && after.Compare(page.Through) < 0 {
 			all := s.list(ctx, v, answering, after)
 			for _, found := range all.Stripes {
