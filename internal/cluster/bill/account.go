@@ -17,6 +17,7 @@ const (
 	Moves    Cause = "moves" // of shares from one site to another
 	Checks   Cause = "checks"
 	Recoding Cause = "recoding"
+	Packing  Cause = "packing"
 	Metadata Cause = "metadata" // the catalog and its archive, the cluster map, heartbeats and handshakes
 )
 
