@@ -39,6 +39,8 @@ type model struct {
 	repairShare float64
 	access      time.Duration
 	copiesUpTo  int64
+	packUpTo    int64
+	packAfter   time.Duration
 	rackNodes   int // in the largest rack
 	load        topology.Workload
 	assumptions []string
@@ -60,6 +62,7 @@ func (s site) meanRate() float64 { return s.diskRate / float64(s.nodes) }
 func newModel(c *topology.Cluster) *model {
 	m := &model{
 		name: c.Name, perSite: c.PerSite, extra: c.Extra, width: c.Width(), repairShare: c.RepairShare, load: c.Workload, copiesUpTo: int64(c.CopiesUpTo),
+		packUpTo: c.PackUpTo, packAfter: c.Timing.PackAfter,
 		placement: c.Placement,
 	}
 	sites := plannedSites(c)

@@ -88,7 +88,12 @@ func (w *write) origin() stripe.Extent {
 
 func (w *write) name() catalog.Name { return catalog.Name{Bucket: w.label.Bucket, Key: w.label.Key} }
 
-func (w *write) time() time.Time { return w.origin().Stripe.Blob().Time().UTC() }
+func (w *write) time() time.Time {
+	if w.label.Sharers > 0 && w.label.Modified != 0 { // whose origin may be an earlier pack
+		return time.UnixMilli(w.label.Modified).UTC()
+	}
+	return w.origin().Stripe.Blob().Time().UTC()
+}
 
 func (w *write) compare(other *write) int {
 	a, b := w.extents[0], other.extents[0]
