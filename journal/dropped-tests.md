@@ -1,6 +1,7 @@
 # The tests of verdicts and of the old restore
 
 When [the ledgers' log](ledger-archive.md) replaced verdicts, each test that demands something for a client had to keep that demand. This lists what was changed or dropped.
+A tester who wrote none of this compared the tests' names before and after with these tables, and did not read each change.
 
 ## Carried over with the same demands
 
@@ -26,6 +27,11 @@ Tests with "verdict" in their names were renamed. `TestAnErasedGroupAnswersNothi
 | `TestATrustedBackupBringsBack...`, `...ItsChecksumWithoutAVerdict`, `TestOneNodesForgedCopies...`, `TestAVerdictOutlastsAnOlderOrphan` | They use `--lost-objects`. | Only that reads labels. |
 | `TestNewSettingsAreBackedUpAtOnce...`, `TestTheClusterTakesItsOwnBackups`, `TestABucketAndAnUploadThatEnded...`, `TestBackupsAreOn...` | The same comes back with no scheduled backup. An old schedule must parse. | There are none. |
 | `TestForgedRecordsErase...`, `TestOneHealerCannotHide...`, two in sound_group_test.go | A gateway's certificate forges the records. | Ledgers refuse a healer that, also in simulations. |
+| `TestARestoreKeepsAWholeWriteOverAHalfWrittenCopy` | The record is lost, and sought. | A replay repeats the recoder's commit. |
+| `TestARestoreDoesNotFreeWhatEmptyDisksLack`, `TestASoundGroupKeepsTheRecordsOfLostObjects` | The gateways run. With a sound map the restore may go on, and every object must then be read. | Ledgers need one. The first showed that the map was rebuilt without two sites' disks, which is fixed. |
+| `TestARestoreMissesNoVolumeOfCopies` | **Weaker:** ten of the twelve holders are erased, and not eleven. | Ledgers want two sites' word on the end of the log. Ten are what is promised. |
+| `TestEmptyDisksThatHealersTookInAreNoWitnesses` | The first restore may go on. No object may give 404 afterwards, as before. | It gives up no record. |
+| `TestDisksFromAnEarlierClusterFenceNothing` | Simulated. In the first round the disks keep only their tokens. | Every cluster now leaves a log on them. |
 | Those in [this table](ledger-role.md#the-existing-simulations-on-ledgers) | As it says. | |
 | The tests of keepalive_test.go and socket_linux_test.go | A ledger holds its answer back, in the place of a verdict. | |
 | `TestDeletesOfAbsentKeysDoNotFillACrowdedGroup`, `TestWhatFreesNothingWritesNothing...` | They count rows, and allow the key's cell. The first is now simulated. | Cells are a fixed number, and keep a lost object from undoing the delete. |

@@ -163,6 +163,9 @@ func (s *salvage) settle(ctx context.Context, writes []*write) error {
 	if err != nil {
 		return err
 	}
+	if writes, err = s.withoutVacated(ctx, writes); err != nil { // after the owners, so that none leaves between the two
+		return err
+	}
 	all := slices.Clone(writes)
 	for _, e := range owners {
 		if e.Object != nil && slices.Contains(uploads, e.Object.Upload) { // its trace says which of those parts it was made of
@@ -193,6 +196,19 @@ func (s *salvage) settle(ctx context.Context, writes []*write) error {
 		}
 	}
 	return nil
+}
+
+// withoutVacated does for the objects that have left a shared stripe what read does for released stripes.
+func (s *salvage) withoutVacated(ctx context.Context, writes []*write) ([]*write, error) {
+	firsts := make([]stripe.Extent, len(writes))
+	for i, w := range writes {
+		firsts[i] = w.extents[0]
+	}
+	vacated, err := s.Catalog.Vacated(ctx, firsts)
+	for _, w := range writes {
+		w.released = w.released || vacated[w.extents[0]]
+	}
+	return slices.DeleteFunc(writes, func(w *write) bool { return w.released && !s.wasWriteOnce(w.label.Bucket) }), err
 }
 
 // readListed reads a write that a record lists.
