@@ -24,3 +24,14 @@ So a gateway still writes for each status, until one but its first takes over ha
 
 **`lab up` was reported to take 15 s instead of 4.** Four runs took 4.2 to 5.4 s, beside 4.5 s for 0.1.1. The code has one wait of 10 s there: a healer that finds data on the nodes while its map is still empty.
 Ledgers store a segment as soon as the first volume opens, which makes that likely. The wait now ends when the map has volumes. That cause was read from the code, and not reproduced.
+
+## The migration's speed
+
+0.1.1 filled a lab with a million objects of eight parts (`regrow bench catalog --fill`), and `regrow lab up` migrated a copy of it. These are three alternating runs each, on a quiet 32-core machine, with all files in memory.
+
+| the new store is summed and verified | seconds, from the first read until the checkpoint is stored | objects a second, at the median |
+|---|---|---|
+| on one processor | 33.9, 31.6, 35.6 | 30,000 |
+| table by table, on a quarter of them | 17.7, 19.2, 23.1 | 52,000 |
+
+**The goal of 100,000 is missed.** The whole `lab up` took 39 to 47 s. What remains was not profiled. The first attempt failed: the lab did not wait for members that were still checking a large database.

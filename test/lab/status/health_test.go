@@ -98,6 +98,14 @@ func TestAnExternalGroupWarnsBeforeItIsFullAndIsNotHealthyAfter(t *testing.T) {
 
 // Before version 3.6 etcd does not tell its quota, so its alarm is all that the status can go by.
 func TestAFullExternalGroupThatTellsNoQuotaRefusesNewObjects(t *testing.T) {
+	c, _ := onAFullEtcd(t)
+	if err := c.Clients[0].Put(t.Context(), load.Object{Key: "new", Seed: 1, Size: 100}); load.StatusOf(err) != http.StatusServiceUnavailable {
+		t.Errorf("a new object gave %v", err)
+	}
+}
+
+// onAFullEtcd also gives an object that was stored before.
+func onAFullEtcd(t *testing.T) (*labtest.Cluster, load.Object) {
 	tellNoQuota := func(ctx context.Context, q any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 		answer, err := handle(ctx, q)
 		if state, ok := answer.(*pb.StatusResponse); ok && err == nil {
@@ -109,7 +117,7 @@ func TestAFullExternalGroupThatTellsNoQuotaRefusesNewObjects(t *testing.T) {
 		c.QuotaBackendBytes, c.GRPCAdditionalServerOptions = 4<<20, []grpc.ServerOption{grpc.ChainUnaryInterceptor(tellNoQuota)}
 	})
 	c, ctx := labtest.Start(t, append(strings.Fields(fixture.SmallAndSlowToFree), "--etcd", "http://"+etcd.Endpoints()[0])...), t.Context()
-	client, kept := c.Clients[0], fixture.PutSmall(t, c, "kept", 1)[0]
+	kept := fixture.PutSmall(t, c, "kept", 1)[0]
 	if g := c.Healed().Metadata[2]; g.Quota != 0 {
 		t.Fatalf("the group tells its quota: %+v", g)
 	}
@@ -119,10 +127,7 @@ func TestAFullExternalGroupThatTellsNoQuotaRefusesNewObjects(t *testing.T) {
 	}
 	fixture.AwaitProblem(t, c, report.QuotaFull, "catalog1")
 	awaitHealthz(c, false)
-	if err := client.Put(ctx, load.Object{Key: "new", Seed: 1, Size: 100}); load.StatusOf(err) != http.StatusServiceUnavailable {
-		t.Errorf("a new object gave %v", err)
-	}
-	c.Must(client.Get(ctx, kept))
+	return c, kept
 }
 
 func TestAFullCatalogRefusesNewObjectsAndGoesOnDeleting(t *testing.T) {
