@@ -50,5 +50,5 @@ func (e *endpoint) archives() bool { return e.health >= shunned && !e.notArchivi
 func (r *router) archives() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.leads() && r.current.archives()
+	return r.current != nil && r.current.archives()
 }
