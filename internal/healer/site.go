@@ -101,7 +101,15 @@ func (h *leader) Inspect(ctx context.Context, v *volume.Volume, ids []stripe.ID)
 		return nil
 	}
 	h.lock()
-	sites := append(h.core.OtherSites(v), h.site)
+	sites := h.core.OtherSites(v)
 	h.mu.Unlock()
+	if v.Index(h.site) >= 0 {
+		sites = append(sites, h.site)
+	}
 	return h.lookAt(ctx, v, sites, ids)
+}
+
+// InspectIn is part of reclaim.Site.
+func (h *leader) InspectIn(ctx context.Context, site topology.SiteID, v *volume.Volume, ids []stripe.ID) map[stripe.ID]reclaim.Presence {
+	return h.lookAt(ctx, v, []topology.SiteID{site}, ids)
 }
