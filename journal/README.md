@@ -30,11 +30,13 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [usage](usage.md) | A bucket's usage is counted by following etcd's history, so a commit costs no more. |
 | [shared-syncs](shared-syncs.md) | Writes go to a few volumes at a time, and are committed in rounds. |
 | [small-objects](small-objects.md) | Small objects are kept as whole copies, because coding them used most of the disks' time. |
+| [packing](packing.md) | Small objects begin as copies, and are packed into large stripes, which are freed only when each of them is on record as gone. |
 | [small-put](small-put.md) | A small PUT takes about 3.5 round trips between sites. Three are the protocol's, and most of the rest is syncs that cannot be skipped. |
 | [parts](parts.md) | The parts of an upload that arrive together share one stripe. |
 | [offloaded-reads](offloaded-reads.md) | Other sites decode reads of a healing site's lost fragments, out of an allowance that repair has already earned. |
 | [ranges](ranges.md) | A range read is rounded out, so that each node gets one call. |
 | [open-ranges](open-ranges.md) | A range up to an object's end is fetched in steps, since its client may hang up early. |
+| [long-reads](long-reads.md) | A long read sends its first bytes early, and is held against a CRC where its blocks have MACs. |
 | [long-answers](long-answers.md) | A long copy's answer is kept alive with spaces, but only for clients that then look for a failure in its body. |
 | [cache](cache.md) | A site's gateways share one cache, in which each stripe has one owner. |
 | [disk-cache](disk-cache.md) | The cache on a gateway's SSD is set-associative, keeps its index on the disk, and trusts nothing there. |

@@ -349,7 +349,7 @@ func TestAWriteOnceStripeThatCannotBeReadIsNotErasedInSilence(t *testing.T) {
 		for p := range code.Position(c.silent) {
 			w.silent = w.silent.With(p)
 		}
-		d := NewDoomed(w.Checker, func(context.Context, protocol.QuarantinedStripe) ([]stripe.Labelled, error) {
+		d := NewDoomed(w.Checker, func(context.Context, protocol.QuarantinedStripe, ...uint32) ([]stripe.Labelled, error) {
 			return nil, stripe.ErrChecksum
 		}, nil)
 		now := time.Now()
