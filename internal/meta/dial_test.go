@@ -239,7 +239,7 @@ func TestExternalEndpointsOverTLS(t *testing.T) {
 // plainClient reaches the test's own etcd as an external one, with no certificate.
 func plainClient(t *testing.T, raw *clientv3.Client, group string) *clientv3.Client {
 	g := &topology.Group{Name: group, Endpoints: []string{"http://" + raw.Endpoints()[0]}}
-	client := must(Dial(&topology.Cluster{Name: "test"}, g, 0, &pki.Identity{}, slog.New(slog.DiscardHandler)))
+	client := must(ConnectEtcd(&topology.Cluster{Name: "test"}, g, 0, &pki.Identity{}, slog.New(slog.DiscardHandler))).Client
 	t.Cleanup(func() { client.Close() })
 	return client
 }

@@ -367,7 +367,7 @@ func (g *group) dialMember(i int) *clientv3.Client {
 }
 
 func (g *group) dialGroup(group *topology.Group, site topology.SiteID) *clientv3.Client {
-	client := must(Dial(g.cluster, group, site, g.admin(), slog.New(slog.DiscardHandler)))
+	client := must(ConnectEtcd(g.cluster, group, site, g.admin(), slog.New(slog.DiscardHandler))).Client
 	g.t.Cleanup(func() { client.Close() })
 	return client
 }

@@ -63,10 +63,8 @@ type Cluster struct {
 	// rack counts most. See journal/pairs.md.
 	Placement Placement
 
-	Sites  []*Site
-	Groups []*Group // etcd: the cluster map first, then the catalog's groups
-	// Ledgers (`ledgers`) hold the catalog in place of etcd, and let it grow from 400 million objects to billions. They are off
-	// because they are new. Set them for a new cluster, or add them and run `regrow migrate`. See journal/ledger.md.
+	Sites   []*Site
+	Groups  []*Group // etcd: the cluster map first, then the catalog's groups
 	Ledgers Ledgers
 	Links   [][]Link // by sending site, then receiving site; the diagonal prices traffic inside a site
 	Timing  Timing
