@@ -1,6 +1,9 @@
 package catalog
 
-import "sync"
+import (
+	"sync"
+	"time"
+)
 
 // Changes that wait together share one entry of the ledgers' log, so 1,000 take no longer than one. The bound is the whole
 // process's, and leaves most of a ledger's queue to the other gateways and to single requests.
@@ -17,4 +20,11 @@ func (c *Catalog) InBulk(n int, change func(i int)) {
 		})
 	}
 	all.Wait()
+}
+
+// SetPatience replaces the time limit of one call. It must come before the first.
+func (c *Catalog) SetPatience(limit time.Duration) {
+	for _, g := range c.groups {
+		g.patience = limit
+	}
 }

@@ -134,9 +134,7 @@ func (w *world) lagging() *Catalog {
 }
 
 func (c *Catalog) waiting(d time.Duration) *Catalog {
-	for _, g := range c.groups {
-		g.patience = d
-	}
+	c.SetPatience(d)
 	return c
 }
 
