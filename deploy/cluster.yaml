@@ -17,7 +17,8 @@ fragments_per_site: 10   # of each stripe (default)
 local_parities: 2        # that profile local adds to those, and so the losses that a site repairs by itself (default)
 # fragments_per_word: 5  # with 5 or 2, a range of a lost site reads 15 or 6 disks, not 30, but any 8 or 6 may be lost, not 10 (default: all)
 placement: spread        # of a stripe over a site's racks, or "pairs": two fragments in each of six; `regrow plan` compares them (default)
-copies_up_to: 128KiB     # objects up to this size are kept as 12 or more whole copies; 0 codes them all (default)
+copies_up_to: 1MB        # objects up to this size are 12 or more whole copies until they are packed; 0 codes them all (default)
+pack_up_to: 8MiB         # objects up to this size share stripes; 0 gives each its own (default)
 
 repair_share: 0.5        # of each link's rate, until `regrow repair limit --links` says otherwise (default)
 hour_worth: 0            # the dollars that repair may spend on links to end an hour sooner, round a slow disk (default)
@@ -32,6 +33,7 @@ access_log: 8GiB         # of each gateway's disk, for its logs of requests and 
 timing:
   dead_after: 15m        # silence after which a node's fragments are rebuilt elsewhere (default)
   reclaim_after: 15m     # how long a deleted or replaced object stays, for reads under way (default)
+  pack_after: 1h         # age at which small objects are packed into large coded stripes (default)
   abandon_after: 6h      # age at which an unfinished write counts as abandoned (default)
   grace_period: 7d       # how long data that nothing refers to is kept before it is erased (default)
   audit_every: 24h       # how often stored fragments are compared with the catalog (default)

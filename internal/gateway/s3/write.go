@@ -70,12 +70,12 @@ func (s *server) giveUp(label stripe.Label, w stripe.Written, cause error) error
 	}
 	extents := w.Extents
 	if !isRefusal(cause) {
-		go s.Catalog.Release(s.ctx, stripe.RefsOf(extents)) // the healers' audit finds what this misses
+		go s.Catalog.GiveUp(s.ctx, extents) // the healers' audit finds what this misses
 		return unrecorded{cause}
 	}
 	var both errgroup.Group
 	both.Go(func() error { return s.Catalog.Refuse(s.ctx, label) })
-	both.Go(func() error { return s.Catalog.Release(s.ctx, stripe.RefsOf(extents)) })
+	both.Go(func() error { return s.Catalog.GiveUp(s.ctx, extents) })
 	if err := both.Wait(); err != nil {
 		return fmt.Errorf("%w: the write was refused (%v), but that could not be recorded: %v", catalog.ErrUnknown, cause, err)
 	}
@@ -126,6 +126,7 @@ func (s *server) storeObject(r *request, h catalog.Headers, a *catalog.Admission
 	label := stripe.Label{Bucket: r.bucket, Key: r.key, Meta: h.Encode(), Life: a.Life}
 	return o, s.store(r.ctx, label, body, size, func(b stored) error {
 		o.Size, o.MD5, o.Checksum, o.Extents = b.size, b.md5, b.checksum, b.extents
+		o.CRC = body.crc
 		commit := func() error { return a.Commit(r.commit, o) }
 		if o.Size == 0 {
 			return s.storeTrace(r.ctx, label, o, nil, commit)
