@@ -13,6 +13,7 @@ with several times more work than cores. That also shows which depend on its spe
 | 19 packages of the ledger, the relay, the object layer, the store, the calls and the stripes' I/O, with `-race` | 5 or 6 each | none |
 | older simulations, on ledgers | 52, of as many tests | none |
 | the 32 tests of sites, the disk cache and the bill | 129: 3 or 4 each | 1 |
+| 50 tests of takeovers, lost records and the migration | 1 each | none |
 
 A test that fails once in twenty runs passes nine in a row more often than not. So this finds only the frequent ones.
 
@@ -23,6 +24,9 @@ A test that fails once in twenty runs passes nine in a row more often than not. 
 | `TestRacksThatReturnOneByOneCostTheLinksNothing` | 8 of 15 | Just after a blackout, attempts at a segment reach only the other sites. Repair cannot know that they failed, and completes them, for 0.5 to 1.5 kB. | The test measures what the dark site has missed, and allows that. 16 of 16 then passed. |
 | `TestAnotherClusterCanReadNothing` | 2 of 4 | The disk cache gives up a call after a second, and the test ran in real time. | All of that package's tests run in virtual time. |
 | `bench faults`, with packing | 1 of 2 | Its audit kills the nodes and then reads the catalog. A change in between can never be archived, and the read waited for that. | It reads without waiting for the archive. |
+| `bench faults`, with packing | 1 of 2 | A pack was written while one node's repair was being metered. | Packing is paused until then. |
+| `TestTheLongestBatchOfTheLongestKeys` | always, when starved | A thousand changes at once had to end within the catalog's 5 s. | Its catalog waits longer. It still demands every delete. |
+| `TestAnAuditReadsInBulk…` | 1 of 2 | The same limit, while it stored its 5,000 objects. | The same. |
 
 For the first, the gateway could have freed a failed attempt at once. That was not tried: it adds a way to erase part of the log, to save a kilobyte.
 

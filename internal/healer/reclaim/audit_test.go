@@ -69,6 +69,7 @@ func newSite(tb testing.TB, objects, volumes int) (s *site, uncommitted []stripe
 	ctx, etcd, log := tb.Context(), metatest.Start(tb), slog.New(slog.DiscardHandler)
 	s = &site{KVClient: clientv3.RetryKVClient(ledgertest.Start(tb)), tb: tb, lists: make(map[volume.ID][]stripe.ID)}
 	cat := catalog.New([]*clientv3.Client{{KV: client.NewKV(s, nil, "catalog/")}})
+	cat.SetPatience(5 * time.Minute) // thousands of commits fill it, and a busy machine must not fail them
 	s.must(cat.Format(ctx))
 	s.must(cat.CreateBucket(ctx, "bucket", false))
 	var commits errgroup.Group
