@@ -12,7 +12,7 @@ Over several seconds, with two readers and the background work left in, the same
 |---|---|---|
 | Whole copies up to 1 MB, and not 128 KiB | a lone chunk of 256 KiB is read in 1.06 accesses, not 29; none of its bytes cross a link | its write sends 3.07 times its size between sites, not about 1; 12 times the space until it is packed |
 | Objects that arrive together share a stripe | 24 writers of 60 kB at one gateway make 0.21 stripes for each object | a wait of one stripe's time, 100 ms at most; none for a lone writer |
-| Packing in the background | 1,100 objects of 60 kB take 1.605 times their size, not 12; a chunk is read in 1.19 accesses | 1.02 bytes between sites for each packed; 0.75 for each read |
+| Packing in the background | 1,000 objects of 60 kB take 1.605 times their size, not 12; a chunk is read in 1.19 accesses | 1.02 bytes between sites for each packed; 0.75 for each read |
 | Packing again | 1.605 times again, after 600 of those were deleted | the rest is read and written once more |
 
 A lost node's fragment of a pack was rebuilt with nothing between sites, as an image's is. Its speed was not measured: a full pack is a stripe of an image's size, and repair cannot tell them apart.
@@ -39,6 +39,8 @@ no company. Hence the copies, and coding at once only for 32 or more. Objects of
 - A commit of unknown outcome was vacated although it had applied.
 - To learn that a pack is alive, repair read all its 1,024 owners. It now stops at the first page that has a live one.
 - With a site out nothing is packed, and copies of up to 1 MB would have piled up.
+
+A later seed showed that a full pack took part of a stripe of copies, whose rest then kept all its space. A pack that is half full now ends before such a stripe.
 
 ## Tests
 

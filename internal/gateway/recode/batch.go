@@ -37,8 +37,12 @@ func (s source) thin() bool { return !s.copies && s.bytes() < liveToVacant*s.Vac
 
 // settled says that packing has nothing to gain from the stripe until it changes.
 func (s source) settled(packSize int64) bool {
-	large := s.bytes() >= packSize/2 || len(s.Objects) >= stripe.MaxSharers/2
+	large := halfFull(len(s.Objects), s.bytes(), packSize)
 	return len(s.Objects) == 0 || large && !s.copies && !s.thin()
+}
+
+func halfFull(objects int, bytes, packSize int64) bool {
+	return bytes >= packSize/2 || objects >= stripe.MaxSharers/2
 }
 
 // batch is the makings of one pack, from one bucket.
@@ -50,9 +54,14 @@ type batch struct {
 	full    bool // its last source had more objects than it has kept
 }
 
+// add takes part of a source only if the pack would else be small, since the rest keeps all that stripe's space.
 func (b *batch) add(s source) {
 	kept := *s.Queued
-	for i, o := range s.Objects {
+	fits := b.bytes+s.bytes() <= b.size && b.objects+len(s.Objects) <= stripe.MaxSharers
+	if !fits && halfFull(b.objects, b.bytes, b.size) {
+		kept.Objects, b.full = nil, true
+	}
+	for i, o := range kept.Objects {
 		if b.bytes+o.Size > b.size || b.objects == stripe.MaxSharers {
 			kept.Objects, b.full = s.Objects[:i], true
 			break

@@ -25,6 +25,7 @@ func TestOnlyWhatGainsIsPacked(t *testing.T) {
 		"a crowd of copies":             {copies(32, 60e3), 32},
 		"more objects than fit":         {copies(2000, 100), 1024},
 		"more bytes than fit":           {copies(100, 1e6), 67},
+		"a stripe that does not fit":    {append(copies(1000, 100), coded(30, 100, 0)), 1000},
 		"a few large objects":           {slices.Repeat([]source{coded(1, 8<<20, 0)}, 4), 4},
 		"a pack that would grow little": {append(copies(32, 60e3), coded(11, 60e3, 0)), 32},
 		"a pack that grows fourfold":    {append(copies(96, 60e3), coded(32, 60e3, 0)), 128},

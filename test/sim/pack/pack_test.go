@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -57,6 +58,11 @@ func unpacked(c *labtest.Cluster, f func()) {
 	c.Must(operator.PauseJob(context.Background(), "pack", false))
 }
 
+// topUp adds enough objects for a pack, so that none that a race has left behind stays a copy.
+func topUp(t *testing.T, c *labtest.Cluster) {
+	unpacked(c, func() { put(t, c, "top-up", stripe.Crowd, 10e3, together) })
+}
+
 // awaitOverhead waits until the nodes hold at most so many times the objects' bytes.
 func awaitOverhead(t *testing.T, c *labtest.Cluster, limit float64) *report.Status {
 	t.Helper()
@@ -100,8 +106,8 @@ func TestSmallObjectsArePackedAgainAfterDeletesAndFreedInTheEnd(t *testing.T) {
 	labtest.Simulate(t, "--pack-after 2s --grace-period 24h --in-memory", func(t *testing.T, c *labtest.Cluster) {
 		var objects []load.Object
 		unpacked(c, func() {
-			objects = put(t, c, "chunk", 1100, 60e3, together)
-			fixture.AtMost(t, "stripes for each object that came with others", float64(c.Status().StripesByMissing[0])/1100, 0.6)
+			objects = put(t, c, "chunk", 1000, 60e3, together)
+			fixture.AtMost(t, "stripes for each object that came with others", float64(c.Status().StripesByMissing[0])/1000, 0.6)
 		})
 		awaitOverhead(t, c, 1.7)
 		c.Verify(c.Clients)
@@ -111,6 +117,14 @@ func TestSmallObjectsArePackedAgainAfterDeletesAndFreedInTheEnd(t *testing.T) {
 		wantGone(t, c, objects[100:700])
 		remove(t, c, slices.Clone(c.Stored))
 		awaitOverhead(t, c, 0)
+	})
+}
+
+func TestMoreObjectsThanAPackHoldsAreAllPacked(t *testing.T) {
+	labtest.Simulate(t, "--pack-after 2s --in-memory", func(t *testing.T, c *labtest.Cluster) {
+		unpacked(c, func() { put(t, c, "tiny", 1200, 1000, together) })
+		c.Await("no copies", func(s *report.Status) bool { return s.StoredBytes > 0 && s.CopiedBytes == 0 })
+		c.Must(c.Clients.GetAll(t.Context(), c.Stored, load.Batch{Workers: 128}).Err())
 	})
 }
 

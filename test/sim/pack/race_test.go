@@ -27,6 +27,7 @@ func TestPackingUndoesNoOverwriteOrDeleteAndFailsNoRead(t *testing.T) {
 			remove(t, c, objects[30:60])
 			deleted = append(deleted, objects[30:60]...)
 		}
+		topUp(t, c)
 		awaitOverhead(t, c, 3)
 		c.Must(reads.Stop().Err())
 		c.Verify(c.Clients)
@@ -55,6 +56,7 @@ func TestGatewaysThatDieWhilePackingLoseNothingAndLeaveNothing(t *testing.T) {
 			c.Healed()
 			c.Eventually("", func() error { return c.Clients.GetAll(t.Context(), c.Stored[:50], together).Err() })
 		}
+		topUp(t, c)
 		awaitOverhead(t, c, 2.5)
 		c.Verify(c.Clients)
 		remove(t, c, slices.Clone(c.Stored))
@@ -64,10 +66,11 @@ func TestGatewaysThatDieWhilePackingLoseNothingAndLeaveNothing(t *testing.T) {
 
 func TestPackingGoesOnThroughARacksLossAndPacksHealInsideTheirSite(t *testing.T) {
 	labtest.Simulate(t, racing, func(t *testing.T, c *labtest.Cluster) {
-		unpacked(c, func() { put(t, c, "chunk", 1000, 60e3, together) })
+		unpacked(c, func() { put(t, c, "chunk", 900, 60e3, together) })
 		time.Sleep(time.Second)
 		c.Lab("destroy", c.Rack("a", 0)...)
 		c.AwaitState("dead", c.Rack("a", 0)...)
+		topUp(t, c)
 		before := awaitOverhead(t, c, 1.7)
 		fullest := slices.MaxFunc(labtest.Site(before, "b").Nodes, func(a, b report.Node) int { return int(a.Used - b.Used) })
 		c.Lab("destroy", fullest.Name)
@@ -95,6 +98,7 @@ func TestARestoreInTheMidstOfPackingGivesBackWhatWasAcknowledged(t *testing.T) {
 		fixture.EraseMembers(c, "")
 		fixture.RestoreMetadata(c)
 		c.Healed()
+		topUp(t, c)
 		awaitOverhead(t, c, 2.5)
 		c.Verify(c.Clients)
 		wantGone(t, c, objects[:100])
