@@ -963,8 +963,13 @@ The checker lost every allowance that it made for a restore: forgotten uploads a
 | `eae75ff` | `alive` | 83011 | local | 15 | 15,789 | 2,475 | held |
 | `dfc42e9` | `reopen --earlier 0.1.1` | 83023 | msr | 39 | 18,051 | 2,123 | held |
 | `3690a97` | `packed` | 83027 | msr | 29 | 21,332 | 3,780 | held |
+| `6f9c8df` | `moved` | 83030 | local | 24 | 43,603 | 7,477 | **the drain did not end**: see below |
+| `3690a97` | `renamed` | 83028 | hybrid | 26 | 17,741 | 2,974 | held |
 
 **`reform --all` hung** in both rounds of 83008, until the checker killed it after 300 s. It waited for a read from the ledgers, which waited for the map, which stayed fenced until the restore that came next. The checker ran it again
 and called the run sound, so a hang is now a breach. `reform` now waits only for the map.
 
 **A lab of 0.1.1 did not open** in 83009: most of its links were cut. By reading, the file with the lab's cuts and counters had changed its layout with the limit on sites. That was mended before 83023. Real clusters have no such file.
+
+**A site's drain did not end** in 83030. One volume was left. The new site's healer stopped its move for an absent helper 2,319 times in five minutes, although every node was up. A node of the draining site had been erased meanwhile.
+No object was lost, and no answer was wrong. `moved` has therefore not yet run to its end, and `billed` has not been run.
