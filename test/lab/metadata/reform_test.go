@@ -232,7 +232,7 @@ func TestOneCommandRunsAllOfAMachinesMembers(t *testing.T) {
 		return !slices.Contains(children(), first[0]) && len(children()) == len(members) && fixture.MembersUp(5)(s)
 	})
 	c.Must(errors.Join(cmd.Process.Signal(syscall.SIGTERM), cmd.Wait()))
-	if s := c.Status(); s.Metadata[0].MembersUp+s.Metadata[1].MembersUp != 10-len(members) {
+	if s := c.Status(); s.Metadata[0].MembersUp+s.Metadata[2].MembersUp != 10-len(members) {
 		t.Errorf("after it has stopped: %+v", s.Metadata)
 	}
 }
