@@ -209,7 +209,7 @@ func TestARestoreBringsBackSmallObjectsFromTheCopiesThatAreLeft(t *testing.T) {
 		"a multipart object, 7 disks": {load.Object{Key: "multipart", Seed: 1, Size: 9e6, Parts: load.Together}, 7},
 	} {
 		t.Run(name, func(t *testing.T) {
-			labtest.Simulate(t, "--nodes-per-site 12 --racks-per-site 6 --fragments-per-site 10 --dead-after 1h", func(t *testing.T, c *labtest.Cluster) {
+			labtest.Simulate(t, "--nodes-per-site 12 --racks-per-site 6 --dead-after 1h", func(t *testing.T, c *labtest.Cluster) {
 				ctx, client, backup := t.Context(), c.Clients[0], filepath.Join(t.TempDir(), "backup")
 				c.Run("backup", backup)
 				c.Must(client.Put(ctx, k.object))
@@ -235,7 +235,7 @@ func TestARestoreOfTheMapKeepsAVolumeThatOneSiteHas(t *testing.T) {
 	t.Parallel()
 	for _, disks := range []int{8, 9} {
 		t.Run(fmt.Sprint(disks, " disks"), func(t *testing.T) {
-			labtest.Simulate(t, "--nodes-per-site 12 --racks-per-site 6 --fragments-per-site 10 --dead-after 1h", func(t *testing.T, c *labtest.Cluster) {
+			labtest.Simulate(t, "--nodes-per-site 12 --racks-per-site 6 --dead-after 1h", func(t *testing.T, c *labtest.Cluster) {
 				ctx, client, o := t.Context(), c.Clients[0], load.Object{Key: "small", Seed: 1, Size: 3000}
 				c.Must(client.Put(ctx, o))
 				lost := holdersOfCopies(t, c, o.Key)[:disks]
@@ -463,7 +463,7 @@ func TestASoundGroupKeepsTheRecordsOfLostObjects(t *testing.T) {
 
 // Every holder of a small object is silent. The map knows their volume, so the restore knows what it has not seen.
 func TestARestoreMissesNoVolumeOfCopies(t *testing.T) {
-	labtest.Simulate(t, "--nodes-per-site 12 --racks-per-site 6 --fragments-per-site 10 --dead-after 1h", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, "--nodes-per-site 14 --racks-per-site 7 --dead-after 1h", func(t *testing.T, c *labtest.Cluster) {
 		o := load.Object{Key: "small", Seed: 1, Size: 3000}
 		c.Must(c.Clients[0].Put(t.Context(), o))
 		holders := holdersOfCopies(t, c, o.Key)
