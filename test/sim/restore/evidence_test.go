@@ -463,7 +463,7 @@ func TestASoundGroupKeepsTheRecordsOfLostObjects(t *testing.T) {
 
 // Every holder of a small object is silent. The map knows their volume, so the restore knows what it has not seen.
 func TestARestoreMissesNoVolumeOfCopies(t *testing.T) {
-	labtest.Simulate(t, "--nodes-per-site 12 --racks-per-site 6 --dead-after 1h", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, "--nodes-per-site 14 --racks-per-site 7 --dead-after 1h", func(t *testing.T, c *labtest.Cluster) {
 		o := load.Object{Key: "small", Seed: 1, Size: 3000}
 		c.Must(c.Clients[0].Put(t.Context(), o))
 		holders := holdersOfCopies(t, c, o.Key)
