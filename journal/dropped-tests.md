@@ -1,7 +1,7 @@
 # The tests of verdicts and of the old restore
 
 When [the ledgers' log](ledger-archive.md) replaced verdicts, each test that demands something for a client had to keep that demand. This lists what was changed or dropped.
-A tester who wrote none of this compared the tests' names before and after with these tables, and did not read each change.
+One tester who wrote none of this compared the tests' names with these tables. Another [read the changes](#a-second-reading).
 
 ## Carried over with the same demands
 
@@ -50,3 +50,32 @@ Tests with "verdict" in their names were renamed. `TestAnErasedGroupAnswersNothi
 | The rest of the catalog's verdict, restore and rollback tests, and those of `receipts` | They tested deleted code. | `TestAllThatWasAcknowledgedOutlivesAllTheMetadata`, `TestARollbackOfAllTheMetadataAtOnceIsUndone`, test/sim/restore |
 | `TestWhatABucketOutlives`, and `recovery`'s on verdicts, witnesses, listings and versions | The same. | `TestWhichObjectsSomeWritesMake`, `TestALostObjectUndoesNothingThatAClientWasTold` |
 | Five on the schedule of backups, and one on their folder in systemd | No schedule. | |
+
+## A second reading
+
+This covers every change since 91397210 to test/lab, and to restore, metadata, gc and security in test/sim. It does not cover the unit tests.
+Most demands for a client are kept: the right bytes, a 404 for what was deleted, and a 403 for what was revoked. Those on aborted uploads and on keys after a restore are stricter. These are not as strict:
+
+| test | verdict |
+|---|---|
+| `TestARestoreMissesNoVolumeOfCopies` | **Weaker, as the product is.** One copy used to be enough for a restore, and now two sites must have the log. The promise of ten nodes is still tested at its edge. No test says what a restore does at eleven. |
+| `TestAnUpgradeFailsNoRequestAndRepairsNothing` | As strict for clients: no request fails, and no byte of an object is rebuilt. **Weaker for the links:** none could cross, and now as many as were rebuilt of the log, and 20 kB. That left about 227 kB to spare, and nothing bounds the log's part. |
+| `TestARestoreKeepsASlowPut...`, `TestARestoreTakesTheLaterBucket...`, `TestASiteThatWasCutOffBeforeTheCopy...`, `TestAnExternalEtcdGoesBack`, half of `TestARestoreDoesNotReopen...` and of `TestAGroupThatReturnsToItsFirstHistory...` | **A milder fault.** They take back only the log's etcd group, so the ledgers lose nothing. No test takes back the map in an external etcd. |
+| `TestATornWriteDisplacesNothingWhile...`, `TestATornPartDisplacesNo...` | **Their restore no longer reads the torn write.** They need `--lost-objects`. |
+| `TestAWriteWithNoVerdictThatABackupCaught...` | Its premise is gone. It is now two plain PUTs and a restore. |
+| `TestNewSettingsAreRestored...` | **Lost:** that a backup under another root key is refused, with that cause. `migrate` still reads backups, and no test names that error. |
+| `TestARestoreNeverWidensAccess` | As strict on access. It no longer asks that `/healthz` fails meanwhile. |
+| `TestWhatEachReleaseStoredIsRead` | Nothing bounds repair after an upgrade from 0.1. Its stand-in shows only that a node's store reads each fragment. |
+| `TestRandomHistories` | It no longer restores with every gateway down. Its judge still lets a restore undo an unanswered change that a client has read, which the outside check does not. |
+| `TestEmptyDisksThatHealersTookIn...` | The restore had to refuse, and now must succeed, also with no map. What is left counts only 404s, so objects that cannot be read would pass. |
+
+The promises excuse less than before about rollbacks and restores. In these points they promise less:
+
+- A restore needs running gateways, and no longer promises to read nothing twice. A backup cannot stand in for a lost piece of the log.
+- An object whose record was lost mostly returns in `regrow-set-aside`, if the cluster deletes steadily. A trusted backup used to give it its key.
+- An upgrade rebuilds "no object", where it rebuilt "nothing".
+- A stolen healer's certificate can take over another site's share and erase it, with no grace period for write-once stripes.
+- A full etcd group now stops reads, which is an [open bug](bug-full-log-group-stops-reads.md).
+- Promise 3 now assumes that the nodes are not rolled back with the metadata. That was always beyond the tolerances.
+
+The README's "last 100 random histories" ran on the deleted restore. [On ledgers](random-histories.md#on-ledgers) 32 are recorded, all from before `--lost-objects` and packing.
