@@ -100,7 +100,7 @@ func (c *Core) review(j, linkContender *job) {
 		c.stop(j, BlocksLinks, "")
 	case intent == nil || intent.Epoch != p.epoch || v.Moved > p.volume.Epoch || j.waits == forSeal:
 		c.stop(j, VolumeChanged, "")
-	case slices.ContainsFunc(j.calls, func(k *call) bool { return k.batch != nil && !k.batch.helpers.Intersect(order.Unusable).Empty() }):
+	case slices.ContainsFunc(j.calls, func(k *call) bool { return k.batch != nil && k.batch.lacksHelper(order) }):
 		c.stop(j, HelperAbsent, "")
 	case c.outgrown(p):
 		c.stop(j, MoreToFill, "")

@@ -96,6 +96,19 @@ func TestADrainingSiteSendsOnlyTenFragmentsOfTwelve(t *testing.T) {
 	})
 }
 
+// A job that stops with each batch never settles a stripe that fails, so its drain would not end.
+func TestASlowCopyIsNotStoppedForItsOwnDonor(t *testing.T) {
+	labtest.Simulate(t, fiveSmallSites, func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(20e6, coded)
+		fixture.SetBudget(c, 1e6)
+		drain(c, "a")
+		awaitVacated(c, "a")
+		if stops := c.Logged("a helper is absent"); stops > 0 {
+			t.Errorf("with every node up, %d jobs stopped for an absent helper", stops)
+		}
+	})
+}
+
 func TestADrainGoesOnWhileEachRoleIsKilled(t *testing.T) {
 	labtest.Simulate(t, fiveSmallSites, func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(40e6, labtest.Mixed)
