@@ -44,3 +44,9 @@ that most of the volume's other sites have too, by what most of the share's node
 
 - A new site's nodes know no earlier token of the map, and still vouch for it, as those of an erased site do. Two new sites could confirm a map that has just gone back, until two old ones fence it.
 - A restore counts a new site that is silent or empty among those that may hide data. With one more site lost, it then asks for `--accept-loss` without need.
+
+## A drain that never ended
+
+The outside check (`moved`, seed 83030) left one volume in the draining site, whose job stopped 2,319 times for "a helper is absent". A taker counts the whole share as unusable, and the donor's nodes have
+the same positions. So every copy that lasted over a tick was stopped. Most still finished within their grace, which hid it. But a job that is stopping settles no stripe that has failed, which is the likely reason that this one stuck.
+A copy's helpers are now held against the donor's own losses. `TestASlowCopyIsNotStoppedForItsOwnDonor` counted 5 such stops before, and none after.
