@@ -17,8 +17,9 @@ func (g *group) stock(stretches int) {
 		for range 1024 {
 			puts, n = append(puts, clientv3.OpPut(fmt.Sprintf("#%06d", n), "")), n+1
 		}
+		absent := clientv3.Compare(clientv3.Version(string(puts[0].KeyBytes())), "=", 0) // a try that timed out may have applied
 		g.await("the keys are written", func() bool {
-			_, err := client.Txn(g.t.Context()).Then(puts...).Commit()
+			_, err := client.Txn(g.t.Context()).If(absent).Then(puts...).Commit()
 			return err == nil
 		})
 	}

@@ -137,7 +137,7 @@ func runUnguarded(ctx context.Context, c Config) error {
 		return err
 	}
 	go m.peerServer().Serve(m.tls.listenToPeers(peers))
-	serveClients(run, clients, m.tls.server(), callers{latest: m.Latest})
+	serveClients(run, clients, m.tls.server(), callers{group: m.group, latest: m.Latest})
 	<-ctx.Done()
 	return nil
 }

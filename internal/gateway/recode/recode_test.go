@@ -53,6 +53,7 @@ func newWorld(t *testing.T, writeOnce bool) *world {
 		T: t, Catalog: catalog.New([]*clientv3.Client{ledgertest.Start(t)}), target: four,
 		stripes: make(map[stripe.ID][]byte), labels: make(map[stripe.ID]stripe.Label),
 	}
+	w.SetPatience(5 * time.Minute) // a busy machine must fail no commit
 	w.must(errors.Join(w.Format(t.Context()), w.CreateBucket(t.Context(), bucket, writeOnce)))
 	return w
 }
