@@ -19,3 +19,8 @@
 **What 0.1 left.** Its refusals wrote no cell. In a write-once bucket, a write that 0.1 stored and refused within the last grace period gets its key if that is absent.
 
 **A wrong guess.** A healer's local read seemed enough before erasing, since a dead stripe never comes alive. Now one can, so the healer first waits for its ledger to be current.
+
+## A write whose condition had failed
+
+A second reader found that the search could give a deleted key to a slow PUT with `If-Match`, whose gateway had died before the commit. A small PUT is dated after its body, and so after the delete.
+Its label now says that it had that condition, and it is set aside unless something shows its commit. The test is `TestSeekingLostObjectsRevivesNoWriteWhoseConditionFailed`.

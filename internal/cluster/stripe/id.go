@@ -137,6 +137,8 @@ type Label struct {
 	Saw *Sight `cbor:"11,keyasint,omitempty"`
 	// Sum names the algorithm of the S3 checksum that is taken of the object or part, if any is.
 	Sum string `cbor:"13,keyasint,omitempty"`
+	// IfMatch says that the write was only to replace another.
+	IfMatch bool `cbor:"23,keyasint,omitempty"`
 
 	// The archive fills in the rest.
 	Start  int64  `cbor:"6,keyasint,omitempty"` // the extent's offset in the object or part

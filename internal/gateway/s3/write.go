@@ -123,7 +123,7 @@ func (s *server) storeObject(r *request, h catalog.Headers, a *catalog.Admission
 		return nil, err
 	}
 	o := &catalog.Object{Key: r.key, Headers: h}
-	label := stripe.Label{Bucket: r.bucket, Key: r.key, Meta: h.Encode(), Life: a.Life}
+	label := stripe.Label{Bucket: r.bucket, Key: r.key, Meta: h.Encode(), Life: a.Life, IfMatch: a.Condition.IfMatch != ""}
 	return o, s.store(r.ctx, label, body, size, func(b stored) error {
 		o.Size, o.MD5, o.Checksum, o.Extents = b.size, b.md5, b.checksum, b.extents
 		o.CRC = body.crc

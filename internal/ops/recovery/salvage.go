@@ -266,6 +266,7 @@ func (s *salvage) place(ctx context.Context, v version, best bool) (err error) {
 	var current bool
 	switch {
 	case !best || w.some(source.lackedByASite) || s.clusterID.Foreign(lineage.WriterOf(w.label)):
+	case w.label.IfMatch && v.committed == 0: // an absent key cannot have met that
 	case s.DryRun:
 		current, err = s.Catalog.Vacant(ctx, v.Found)
 	default:
