@@ -30,6 +30,9 @@ A test that fails once in twenty runs passes nine in a row more often than not. 
 
 For the first, the gateway could have freed a failed attempt at once. That was not tried: it adds a way to erase part of the log, to save a kilobyte.
 
-## A wrong guess
+## Wrong guesses
 
 The first failure looked like a fault in the wait for [racks that return](blackouts.md). But the optimum that repair counted was the size of one or two segments, and one segment had taken 1.6 s where the others took 30 ms.
+
+The unit tests' stand-in for a ledger was suspected of making the catalog's calls late, since it applies one change at a time. Applying those that wait together gained nothing sure: the longest batch took 7.5 to 8.7 s
+against 7.4 to 9.8, in three alternate runs. The store has 4% of that profile. The time is the race detector's: without it the test takes 1.4 s. So the fixtures give their catalogs more patience.

@@ -63,6 +63,7 @@ func start(t *testing.T) *world {
 	}
 	w.cluster.Index()
 	w.Checker = &Checker{Cluster: func() *topology.Cluster { return w.cluster }, Catalog: catalog.New([]*clientv3.Client{ledgertest.Start(t)}), Map: w, Inspect: w.inspect}
+	w.Catalog.SetPatience(5 * time.Minute) // a busy machine must fail no commit
 	w.register = Register{clustermap.New(metatest.Start(t), slog.Default()).Records()}
 	w.lose()
 	w.must(w.Catalog.Format(t.Context()))

@@ -124,6 +124,7 @@ func start(t testing.TB, configure ...func(*Options)) *fixture {
 	}
 	if o.Catalog == nil {
 		o.Catalog = catalog.New([]*clientv3.Client{ledgertest.Start(t)})
+		o.Catalog.SetPatience(5 * time.Minute) // a busy machine must fail no change
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	served := make(chan error)

@@ -10,11 +10,9 @@ import (
 	"testing"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
@@ -79,10 +77,7 @@ func TestXMLMayDeclareAnyEncodingThatLeavesItsMeaning(t *testing.T) {
 }
 
 func TestTheLongestBatchOfTheLongestKeys(t *testing.T) {
-	f := start(t, func(o *Options) {
-		o.Catalog = catalog.New([]*clientv3.Client{ledgertest.Start(t)})
-		o.Catalog.SetPatience(5 * time.Minute) // all the deletes begin at once, and this is no test of the machine's speed
-	})
+	f := start(t)
 	keys := make([]string, maxBatch)
 	for i := range keys {
 		keys[i] = fmt.Sprintf("%03d%s", i, strings.Repeat(`"`, maxKeyBytes-3))
