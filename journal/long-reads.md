@@ -28,8 +28,11 @@ The price: if the rest cannot be read, the client gets a broken connection and n
 
 ## Reading ahead
 
-Two stripes were read ahead at once, also for a client that only looked at a header. Now none is until 6 MiB have been taken. Then the window doubles from two to eight whenever the client has to wait.
+Two stripes were read ahead at once, also for a client that only looked at a header. Now none is until 6 MiB have been taken.
 So an object of a few stripes waits for one more fetch than it did.
+
+A window that then doubled from two to eight was built and taken out again. One download of 1 GiB took a gateway to 421 MiB, where its test allows 256. With two it was still 240 to 266, against 223 before any of this,
+and 232 to 248 once a download of many stripes got no early first bytes. So only one stripe of over 8 MiB is read ahead. That is one fewer than in 0.1.1, which may cost speed on long links. **The figures for one download below were measured with the wide window.**
 
 ## What each change gains
 
