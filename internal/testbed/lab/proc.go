@@ -35,10 +35,14 @@ func (l *Lab) scan() []Process {
 	return found
 }
 
+func commandLine(pid int) string {
+	data, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+	return string(data)
+}
+
 // nameOf says which of the lab's processes has this pid, or returns "". It knows them by the arguments of spawn.
 func (l *Lab) nameOf(pid int) string {
-	data, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
-	args := strings.Split(string(data), "\x00")
+	args := strings.Split(commandLine(pid), "\x00")
 	if len(args) > 2 && args[1] == "lab" && args[2] == "run" { // as spawn has it; a process may also be started by hand
 		args = args[2:]
 	}
@@ -126,7 +130,7 @@ func (l *Lab) stop(processes []*Process, grace time.Duration) error {
 		if p.State == Stopped || s.state() == Stopped {
 			return !s.dying()
 		}
-		return false
+		return l.nameOf(p.PID) != p.Name && commandLine(p.PID) != "" // its pid is another's by now. One that is exiting has no command line
 	}
 	if grace > 0 {
 		if err := errors.Join(l.signalAll(processes, syscall.SIGTERM), l.signalAll(processes, syscall.SIGCONT)); err != nil {
