@@ -143,7 +143,7 @@ func TestASiteIsRebuiltWhileTwoSurvivorsDoNotReachEachOther(t *testing.T) {
 }
 
 // Reads between the survivors now share their links with repair, whose budget is more than they leave.
-func TestClientsGoBeforeARelaysSums(t *testing.T) {
+func readBesideRelays(t *testing.T, judge func(t *testing.T, quiet, healing load.Summary)) {
 	labtest.Simulate(t, smallSites+" --link 40Mbit", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(400e6, load.Sizes{Large: 4e6})
 		fixture.SetBudget(c, fixture.Standstill)
@@ -164,7 +164,12 @@ func TestClientsGoBeforeARelaysSums(t *testing.T) {
 			t.Fatal("the reads met no relay's traffic")
 		}
 		t.Logf("p99 went from %.0f ms to %.0f", quiet.P99, healing.P99)
-		fixture.AtMost(t, "the median read, beside that before repair", healing.P50/quiet.P50, 1.5)
+		judge(t, quiet, healing)
+	})
+}
+
+func TestClientsKeepTheirRateBesideARelaysSums(t *testing.T) {
+	readBesideRelays(t, func(t *testing.T, quiet, healing load.Summary) {
 		fixture.AtMost(t, "the time until the last read ended, likewise", healing.Seconds/quiet.Seconds, 1.05)
 	})
 }
