@@ -25,7 +25,7 @@ func TestExplainForetellsARepair(t *testing.T) {
 		return e.Volumes[0]
 	}
 	whole := ask()
-	// Repair's totals count all that a lost node held, and the write has also left a verdict on some.
+	// Repair's totals count all that a lost node held, and the write has also left a segment on some.
 	var at int
 	c.Eventually("a node that holds nothing else", func() error {
 		held := c.Stripes()
@@ -58,8 +58,8 @@ func TestExplainForetellsARepair(t *testing.T) {
 
 	fixture.SetBudget(c, fixture.Plenty)
 	done, plan := c.Healed().Repair, victim.Repair
-	if done.RebuiltBytes != whole.FragmentBytes {
-		t.Errorf("%d bytes were rebuilt, and %d foretold", done.RebuiltBytes, whole.FragmentBytes)
+	if rebuilt := done.RebuiltBytes - done.RebuiltLogBytes; rebuilt != whole.FragmentBytes { // a status may have stored a segment there since
+		t.Errorf("%d bytes were rebuilt, and %d foretold", rebuilt, whole.FragmentBytes)
 	}
 	off := func(got, want float64) float64 { return math.Abs(got/want - 1) }
 	fixture.AtMost(t, "the error in cross-site bytes", off(float64(plan.CrossSiteBytes), float64(done.CrossSiteBytes)), 0.02)

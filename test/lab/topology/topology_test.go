@@ -53,7 +53,7 @@ func TestATopologyIsReviewedSpreadAndKept(t *testing.T) {
 	_, err = apply(second)
 	c.Must(err)
 	gateways := labtest.Names(c.Processes("gateway", ""))
-	if s := c.Await("the gateways wait for a restart", fixture.AllRun(2, gateways...)); s.Links[0].RepairBudget != s.Links[0].Rate/4 || s.Repair.RebuiltBytes > 0 {
+	if s := c.Await("the gateways wait for a restart", fixture.AllRun(2, gateways...)); s.Links[0].RepairBudget != s.Links[0].Rate/4 || s.Repair.RebuiltBytes > s.Repair.RebuiltLogBytes {
 		t.Errorf("the first link is %+v, and repair counts %+v", s.Links[0], s.Repair.Totals)
 	}
 
