@@ -710,7 +710,7 @@ A second tester compared the list with the old tests' names, read the migration'
 | `TestManyFoldersTakeFewCalls` | It deletes one key in 256 at random, and no longer half of the sampled ones. |
 | `TestABatchThatFailsAsAWholeAfterItsAnswerHasBegunBreaksTheConnection` | 1,024 keys are now deleted at once, so another batch first takes 1,000 of the places. |
 | `TestAnErasedSiteIsRebuiltWithinTheBudget` | A budget of 5 MB/s instead of 8, and one more reading, before the start. The site was healthy 5.7 s after its start, which left no two readings 5 s apart. The limits are unchanged. |
-| `TestStatusNamesSaturatedDisksAndKnowsWhenTheyWillBeDone` | It sleeps where it polled. The segments of those polls sometimes took over half of its slowed disks' time. The limits are unchanged, and the heal's end is still the healer's own time. |
+| `TestStatusNamesSaturatedDisksAndKnowsWhenTheyWillBeDone` | It first has the status rest its trial writes, whose segments sometimes took over half of its slowed disks' time. The limits are unchanged. |
 | `TestExplainForetellsARepair`, `TestATopologyIsReviewedSpreadAndKept` | They count the rebuilt bytes without the log's. The first failed once by a segment of 434 bytes. |
 | `TestAGroupWithoutItsQuorumIsNotHealthy` | It covers the ledgers too. |
 | `TestAnUpgradeFailsNoRequestAndRepairsNothing` | It upgrades the ledgers too. Repair completes segments that a restart tore, 166 of 633 bytes in one run. A bound on the mean fragment was read as weaker, so repair now counts the log apart, and nothing else may be rebuilt. The links may carry that much, and 20 kB of lists. |

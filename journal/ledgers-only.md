@@ -20,7 +20,8 @@ Every simulation and lab was run on them once, and [those that changed](changed-
 | `regrow explain` waited for the log to be stored, so it failed in a network split in two | no answer | an answer |
 
 The first two rows were measured with no trial write at all. One trial a minute was tried next, but then the status no longer said at once that ledgers reach no gateway.
-So a gateway still writes for each status, until one but its first takes over half a second. That heal then took 26 to 61 s in five runs, so polling still costs such disks something. Waiting for two late ones in a row was worse. For a minute it then only reads, unless a segment fails.
+So a gateway still writes for each status, until one but its first takes over half a second. That heal then took 26 to 61 s in five runs, so polling still costs such disks something. Waiting for two late ones in a row was worse.
+So was a single trial in the middle of the heal: clients then had 59 to 74% of those disks' time, probably because the segment is tried again and again. That was not looked into. For a minute it then only reads, unless a segment fails.
 
 **`lab up` was reported to take 15 s instead of 4.** Four runs took 4.2 to 5.4 s, beside 4.5 s for 0.1.1. The code has one wait of 10 s there: a healer that finds data on the nodes while its map is still empty.
 Ledgers store a segment as soon as the first volume opens, which makes that likely. The wait now ends when the map has volumes. That cause was read from the code, and not reproduced.
