@@ -712,6 +712,7 @@ A second tester compared the list with the old tests' names, read the migration'
 | `TestAnErasedSiteIsRebuiltWithinTheBudget` | A budget of 5 MB/s instead of 8, and one more reading, before the start. The site was healthy 5.7 s after its start, which left no two readings 5 s apart. The limits are unchanged. |
 | `TestStatusNamesSaturatedDisksAndKnowsWhenTheyWillBeDone` | It first has the status rest its trial writes, whose segments sometimes took over half of its slowed disks' time. The limits are unchanged. |
 | `TestExplainForetellsARepair`, `TestATopologyIsReviewedSpreadAndKept` | They count the rebuilt bytes without the log's. The first failed once by a segment of 434 bytes. |
+| `TestAHealerLiftsNoFence`, `TestAHealerWritesNoOtherSitesRecordsAndNoEra` | The first tries the map, which has the only fence. The second waits for its connection with an empty transaction, since a healer may no longer read all those keys. |
 | `TestAGroupWithoutItsQuorumIsNotHealthy` | It covers the ledgers too. |
 | `TestAnUpgradeFailsNoRequestAndRepairsNothing` | It upgrades the ledgers too. Repair completes segments that a restart tore, 166 of 633 bytes in one run. A bound on the mean fragment was read as weaker, so repair now counts the log apart, and nothing else may be rebuilt. The links may carry that much, and 20 kB of lists. |
 | `TestAFullCatalogRefusesNewObjectsAndGoesOnDeleting` | It fills the ledgers instead of etcd. |

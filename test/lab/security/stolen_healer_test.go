@@ -222,7 +222,7 @@ func TestAHealerWritesNoOtherSitesRecordsAndNoEra(t *testing.T) {
 		thief := fixture.DialAs(c, "a-healer1", group)
 		defer thief.Close()
 		for _, key := range keys {
-			c.Eventually("", func() error { _, err := thief.Get(t.Context(), key); return err })
+			c.Eventually("", func() error { _, err := thief.Txn(t.Context()).Commit(); return err })
 			_, put := thief.Put(t.Context(), key, "forged")
 			_, deleted := thief.Delete(t.Context(), key)
 			if status.Code(put) != codes.PermissionDenied || status.Code(deleted) != codes.PermissionDenied {
@@ -242,10 +242,10 @@ func TestAHealerWritesNoOtherSitesRecordsAndNoEra(t *testing.T) {
 func TestAHealerLiftsNoFence(t *testing.T) {
 	c := labtest.Start(t, strings.Fields("--sites 3 --nodes-per-site 4 --racks-per-site 4 --fragments-per-site 4 --profile mbr "+
 		"--gateways-per-site 1 --rtt 0 --node-memory 512MB --dead-after 5m")...)
-	operator, thief := fixture.DialAs(c, "admin", 1), fixture.DialAs(c, "a-healer1", 1)
+	operator, thief := fixture.DialAs(c, "admin", 0), fixture.DialAs(c, "a-healer1", 0)
 	defer operator.Close()
 	defer thief.Close()
-	history := catalog.FenceOf(operator)
+	history := clustermap.FenceOf(operator)
 	h, err := history.Read(t.Context(), nil)
 	c.Must(err)
 	c.Must(history.Fence(t.Context(), h.Head.Era, "a test"))
