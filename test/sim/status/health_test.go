@@ -12,6 +12,12 @@ import (
 func TestStatusNamesSaturatedDisksAndKnowsWhenTheyWillBeDone(t *testing.T) {
 	labtest.Simulate(t, "--sites 3 --disk hdd --link 0 --scrub-rate 0", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(1200e6, labtest.Images)
+		// Repair is to have the disks to itself. After a late trial write, the status stores no segment for a minute.
+		ledgers := labtest.Names(c.Processes("ledger", ""))
+		for _, by := range []string{"0", "600ms", "0"} {
+			c.Lab("slow", append(ledgers, "--by", by)...)
+			c.Status()
+		}
 		for _, node := range c.Nodes("b") {
 			c.Sim.Disk(node).SetFactor(40) // so that little data takes long
 		}
