@@ -60,22 +60,30 @@ Most demands for a client are kept: the right bytes, a 404 for what was deleted,
 |---|---|
 | `TestARestoreMissesNoVolumeOfCopies` | **Weaker, as the product is.** One copy used to be enough for a restore, and now two sites must have the log. The promise of ten nodes is still tested at its edge. No test says what a restore does at eleven. |
 | `TestAnUpgradeFailsNoRequestAndRepairsNothing` | As strict for clients: no request fails, and no byte of an object is rebuilt. **Weaker for the links:** none could cross, and now as many as were rebuilt of the log, and 20 kB. That left about 227 kB to spare, and nothing bounds the log's part. |
-| `TestARestoreKeepsASlowPut...`, `TestARestoreTakesTheLaterBucket...`, `TestASiteThatWasCutOffBeforeTheCopy...`, `TestAnExternalEtcdGoesBack`, half of `TestARestoreDoesNotReopen...` and of `TestAGroupThatReturnsToItsFirstHistory...` | **A milder fault.** They take back only the log's etcd group, so the ledgers lose nothing. No test takes back the map in an external etcd. |
-| `TestATornWriteDisplacesNothingWhile...`, `TestATornPartDisplacesNo...` | **Their restore no longer reads the torn write.** They need `--lost-objects`. |
+| `TestARestoreKeepsASlowPut...`, `TestARestoreTakesTheLaterBucket...`, `TestASiteThatWasCutOffBeforeTheCopy...`, `TestAnExternalEtcdGoesBack`, half of `TestARestoreDoesNotReopen...` and of `TestAGroupThatReturnsToItsFirstHistory...` | **A milder fault.** They take back only the log's etcd group, so the ledgers lose nothing. The two on the later bucket and the reopened upload passed once with the ledgers taken back too. No test takes back the map in an external etcd. |
+| `TestATornWriteDisplacesNothingWhile...`, `TestATornPartDisplacesNo...` | **Their restore no longer reads the torn write.** They need `--lost-objects`, and passed once with it. |
 | `TestAWriteWithNoVerdictThatABackupCaught...` | Its premise is gone. It is now two plain PUTs and a restore. |
 | `TestNewSettingsAreRestored...` | **Lost:** that a backup under another root key is refused, with that cause. `migrate` still reads backups, and no test names that error. |
 | `TestARestoreNeverWidensAccess` | As strict on access. It no longer asks that `/healthz` fails meanwhile. |
 | `TestWhatEachReleaseStoredIsRead` | Nothing bounds repair after an upgrade from 0.1. Its stand-in shows only that a node's store reads each fragment. |
 | `TestRandomHistories` | It no longer restores with every gateway down. Its judge still lets a restore undo an unanswered change that a client has read, which the outside check does not. |
-| `TestEmptyDisksThatHealersTookIn...` | The restore had to refuse, and now must succeed, also with no map. What is left counts only 404s, so objects that cannot be read would pass. |
+| `TestEmptyDisksThatHealersTookIn...` | **Weaker, and it hides [a fault](#what-the-reading-found).** The restore had to refuse, and now must succeed, also with no map. What is left counts only 404s. |
 
 The promises excuse less than before about rollbacks and restores. In these points they promise less:
 
 - A restore needs running gateways, and no longer promises to read nothing twice. A backup cannot stand in for a lost piece of the log.
 - An object whose record was lost mostly returns in `regrow-set-aside`, if the cluster deletes steadily. A trusted backup used to give it its key.
 - An upgrade rebuilds "no object", where it rebuilt "nothing".
-- A stolen healer's certificate can take over another site's share and erase it, with no grace period for write-once stripes.
+- With five sites or more, a stolen healer's certificate can take over another site's share and erase it, with no grace period for write-once stripes.
 - A full etcd group now stops reads, which is an [open bug](bug-full-log-group-stops-reads.md).
 - Promise 3 now assumes that the nodes are not rolled back with the metadata. That was always beyond the tolerances.
 
-The README's "last 100 random histories" ran on the deleted restore. [On ledgers](random-histories.md#on-ledgers) 32 are recorded, all from before `--lost-objects` and packing.
+The README cited 100 random histories that ran on the deleted restore. [On ledgers](random-histories.md#on-ledgers) 32 are recorded, all from before `--lost-objects` and packing.
+
+## What the reading found
+
+**The search for lost objects revived a write whose `If-Match` had failed.** That is [fixed](bug-lost-records-stay-lost.md#a-write-whose-condition-had-failed).
+
+**Objects stay unreadable although their disks are back. This is open,** and beyond the tolerances. In `TestEmptyDisksThatHealersTookInAreNoWitnesses` two sites run on empty disks for two minutes, all the metadata is lost, and the restore raises no doubt.
+The true disks then return. A minute later 4 of the 10 objects still gave 503, and the status named them. With the map kept, all ten were read. To see it, have the test count every error.
+`restore --group map --accept-loss` then failed, saying that the ledgers cannot start because the map is fenced, and 15 s later the cluster still took no writes. Neither cause was traced.

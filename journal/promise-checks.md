@@ -972,4 +972,15 @@ and called the run sound, so a hang is now a breach. `reform` now waits only for
 **A lab of 0.1.1 did not open** in 83009: most of its links were cut. By reading, the file with the lab's cuts and counters had changed its layout with the limit on sites. That was mended before 83023. Real clusters have no such file.
 
 **A site's drain did not end** in 83030. One volume was left. The new site's healer stopped its move for an absent helper 2,319 times in five minutes, although every node was up. A node of the draining site had been erased meanwhile.
-No object was lost, and no answer was wrong. `moved` has therefore not yet run to its end, and `billed` has not been run.
+No object was lost, and no answer was wrong.
+
+## After the drain and `reform` were mended
+
+Another tester ran the same checker, with nothing excused, one lab at a time on a busy machine. Seeds 84003 and 84005 were stopped as they began, to spare the machine.
+
+| build | what | seed | profile | faults | requests | acknowledged writes | outcome |
+|---|---|---:|---|---:|---:|---:|---|
+| `7b8dbf0` | `moved` | 84001 | local | 35 | 13,507 | 1,848 | held |
+| `b1bb282` | `reform` | 84002 | local | 3 | 7,428 | 1,060 | held |
+
+No other scenario was run on these builds.
