@@ -116,3 +116,8 @@ So the healer's simulator (213 s) and 15 more clusters of 10 s or longer (441 s)
 ## Five labs at once
 
 With six cores for each lab, `.ci/run` passed in 23 min 40 s on 32 cores. With four it had taken 19 to 23 minutes, and had fewer tests.
+
+## With ledgers
+
+Each simulated cluster now runs five ledgers too. After 22 minutes about half of the simulations had not run, while a fifth of the processors idled: there were 16 places, and one simulation keeps about 0.7 cores busy.
+There is now a place for each core, and the limit of `go test` is 70 minutes. Why each costs more has not been profiled.

@@ -24,7 +24,7 @@ type places struct {
 var (
 	// A lab is about a hundred processes, which mostly wait, but must not wait for a core. It takes up to two with no clients at all.
 	labs        = &places{kind: "lab", cores: 6}
-	simulations = &places{kind: "simulation", cores: 2}
+	simulations = &places{kind: "simulation", cores: 1}
 )
 
 // Reserve makes the test parallel, and waits until there is room for one more lab.
@@ -45,7 +45,7 @@ func Reserve(t *testing.T) {
 func (p *places) count() int {
 	cores := p.cores
 	if Raced() {
-		cores = min(3*cores, 12) // a lab then keeps up to 13 cores busy, and one simulation took 14 GB
+		cores = min(6*cores, 12) // a lab then keeps up to 13 cores busy, and one simulation took 14 GB
 	}
 	return max(runtime.GOMAXPROCS(0)/cores, 1)
 }
