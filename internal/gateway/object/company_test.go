@@ -13,7 +13,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 
-func TestObjectsThatComeWhileOneIsStoredGoTogether(t *testing.T) {
+func TestObjectsThatComeWhileOthersAreStoredGoTogether(t *testing.T) {
 	type stored struct {
 		after   time.Duration
 		kind    placement.Kind
@@ -26,10 +26,10 @@ func TestObjectsThatComeWhileOneIsStoredGoTogether(t *testing.T) {
 		others, size int
 		want         map[stored]int
 	}{
-		"a few":               {quick, 5, 100, map[stored]int{first: 1, {quick, placement.Copies, 5}: 1}},
-		"behind a slow one":   {time.Minute, 5, 100, map[stored]int{first: 1, {companyWait, placement.Copies, 5}: 1}},
-		"too much for a copy": {quick, 6, 300e3, map[stored]int{first: 1, {quick, placement.Copies, 3}: 2}},
-		"a crowd":             {quick, 32, 300e3, map[stored]int{first: 1, {quick, placement.Coded, 32}: 1}},
+		"a few":               {quick, 5, 100, map[stored]int{first: 4, {quick, placement.Copies, 5}: 1}},
+		"behind a slow one":   {time.Minute, 5, 100, map[stored]int{first: 4, {companyWait, placement.Copies, 5}: 1}},
+		"too much for a copy": {quick, 6, 300e3, map[stored]int{first: 4, {quick, placement.Copies, 3}: 2}},
+		"a crowd":             {quick, 32, 300e3, map[stored]int{first: 4, {quick, placement.Coded, 32}: 1}},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var mu sync.Mutex
@@ -45,7 +45,7 @@ func TestObjectsThatComeWhileOneIsStoredGoTogether(t *testing.T) {
 				return extents, pace.Sleep(ctx, c.takes)
 			}
 			var wg sync.WaitGroup
-			for i := range uint32(1 + c.others) {
+			for i := range uint32(4 + c.others) {
 				ctx, hangUp := context.WithCancel(t.Context())
 				defer hangUp()
 				wg.Go(func() {
@@ -55,7 +55,7 @@ func TestObjectsThatComeWhileOneIsStoredGoTogether(t *testing.T) {
 					}
 				})
 				synctest.Wait()
-				if i == 1 {
+				if i == 4 {
 					hangUp()
 				}
 			}
