@@ -11,11 +11,24 @@ Over several seconds, with two readers and the background work left in, the same
 | change | gain | price |
 |---|---|---|
 | Whole copies up to 1 MB, and not 128 KiB | a lone chunk of 256 KiB is read in 1.06 accesses, not 29; none of its bytes cross a link | its write sends 3.07 times its size between sites, not about 1; 12 times the space until it is packed |
-| Objects that arrive together share a stripe | 24 writers of 60 kB at one gateway make 0.21 stripes for each object | a wait of one stripe's time, 100 ms at most; none for a lone writer |
+| Objects that arrive together share a stripe | 60 writers of 60 kB at one gateway make 0.20 stripes for each object | a wait of one stripe's time, 100 ms at most; none for a lone writer |
 | Packing in the background | 1,000 objects of 60 kB take 1.605 times their size, not 12; a chunk is read in 1.19 accesses | 1.02 bytes between sites for each packed; 0.75 for each read |
 | Packing again | 1.605 times again, after 600 of those were deleted | the rest is read and written once more |
 
 A lost node's fragment of a pack was rebuilt with nothing between sites, as an image's is. Its speed was not measured: a full pack is a stripe of an image's size, and repair cannot tell them apart.
+
+## On real processes
+
+A default lab with no delay between sites, on a quiet 32-core machine. 32 clients, or 16 for 2 MB, checked every byte. The builds ran in turn, and nothing was old enough to be packed.
+
+| requests a second, every run | before | after | processor ms for each, before and after |
+|---|---|---|---|
+| GET 256 KB | 1,188, 1,126, 1,146 | 4,195, 5,373, 4,777 | 20, 3.8 |
+| PUT 256 KB | 236, 218, 226 | **187, 194, 172** | 76, 43 |
+| PUT 2 MB | 107, 113, 117 | 118, 144, 134 | 139, 120 |
+| PUT 16 KB | 525, 544, 504 | 397, 515, 573 | 20, 21 |
+
+We expected sharing to speed up the smallest PUTs. With four clients at each gateway it did not. When an object waited for any one stripe of copies, they fell to 199, 364 and 431, against 450, 508 and 514. So four go at once.
 
 ## A wrong guess
 

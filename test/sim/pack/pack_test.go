@@ -106,7 +106,7 @@ func TestSmallObjectsArePackedAgainAfterDeletesAndFreedInTheEnd(t *testing.T) {
 	labtest.Simulate(t, "--pack-after 2s --grace-period 24h --in-memory", func(t *testing.T, c *labtest.Cluster) {
 		var objects []load.Object
 		unpacked(c, func() {
-			objects = put(t, c, "chunk", 1000, 60e3, together)
+			objects = put(t, c, "chunk", 1000, 60e3, load.Batch{Workers: 60})
 			fixture.AtMost(t, "stripes for each object that came with others", float64(c.Status().StripesByMissing[0])/1000, 0.6)
 		})
 		awaitOverhead(t, c, 1.7)
