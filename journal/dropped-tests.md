@@ -86,4 +86,4 @@ The README cited 100 random histories that ran on the deleted restore. [On ledge
 
 **Objects stay unreadable although their disks are back. This is open,** and beyond the tolerances. In `TestEmptyDisksThatHealersTookInAreNoWitnesses` two sites run on empty disks for two minutes, all the metadata is lost, and the restore raises no doubt.
 The true disks then return. A minute later 4 of the 10 objects still gave 503, and the status named them. With the map kept, all ten were read. To see it, have the test count every error.
-`restore --group map --accept-loss` then failed, saying that the ledgers cannot start because the map is fenced, and 15 s later the cluster still took no writes. Neither cause was traced.
+`restore --group map --accept-loss` then failed, saying that the ledgers cannot start because the map is fenced. **It left a map that cannot be loaded:** two more restores failed with "volume 10 has a gap that is out of bounds". Neither cause was traced.

@@ -982,5 +982,8 @@ Another tester ran the same checker, with nothing excused, one lab at a time on 
 |---|---|---:|---|---:|---:|---:|---|
 | `7b8dbf0` | `moved` | 84001 | local | 35 | 13,507 | 1,848 | held |
 | `b1bb282` | `reform` | 84002 | local | 3 | 7,428 | 1,060 | held |
+| `b1bb282` | `reopen --earlier 0.1.0` | 84004 | mbr | 30 | 13,046 | 1,436 | held |
+| `51fcec5` | `billed` | 84009 | local | 3 | 400 | 99 | held |
+| `51fcec5` | `again` | 84006 | mbr | 8 | 10,711 | 1,667 | held |
 
-No other scenario was run on these builds.
+Scenarios that are not in the table had not been run on these builds when this was written.
