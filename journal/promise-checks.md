@@ -985,5 +985,6 @@ Another tester ran the same checker, with nothing excused, one lab at a time on 
 | `b1bb282` | `reopen --earlier 0.1.0` | 84004 | mbr | 30 | 13,046 | 1,436 | held |
 | `51fcec5` | `billed` | 84009 | local | 3 | 400 | 99 | held |
 | `51fcec5` | `again` | 84006 | mbr | 8 | 10,711 | 1,667 | held |
+| `51fcec5` | `packed` | 84008 | mbr | 28 | 33,328 | 6,008 | held |
 
 Scenarios that are not in the table had not been run on these builds when this was written.
