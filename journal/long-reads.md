@@ -61,3 +61,7 @@ First passes against 0.1.1, at another time:
 
 **What is left.** A profile of the gateways on a busy machine gave SHA-256 16%, AES 14% and copies 11%, with much of the rest in the kernel. The nodes take another 2.4 s a GB.
 Most bytes pass through two TLS connections, which the design demands. A polynomial MAC and fewer copies might save a fifth of the gateways' time. Neither was tried.
+
+## With one stripe read ahead
+
+Three runs in turn with 0.1.1, on a quiet machine: one download made 869, 643 and 693 MB/s, against 342, 415 and 450. Eight GETs of 60 MB made 1,892, 2,174 and 2,079, against 902, 1,420 and 1,469. The first run of 0.1.1 was disturbed.
