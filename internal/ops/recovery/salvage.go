@@ -255,12 +255,27 @@ func (s *salvage) rank(ctx context.Context, versions []version) (err error) {
 	return nil
 }
 
+// triedAgain says that a later attempt at a write is alive. They share one reference, so to record this one would have that erased.
+func (s *salvage) triedAgain(ctx context.Context, w *write) (bool, error) {
+	const mostAttempts = 12 // that a gateway makes at one stripe
+	last := w.extents[len(w.extents)-1].Stripe
+	later := make([]stripe.ID, mostAttempts)
+	for i := range later {
+		later[i] = last.Blob().Stripe(last.Seq() + 1 + uint16(i))
+	}
+	fates, err := s.Catalog.Fates(ctx, later, time.Time{})
+	return slices.ContainsFunc(later, func(id stripe.ID) bool { return fates[id] == catalog.Alive }), err
+}
+
 // place gives a version its key, if it is the best and nothing speaks against that, or else sets it aside.
 func (s *salvage) place(ctx context.Context, v version, best bool) (err error) {
 	w := v.last
 	if v.committed == 0 && !w.released && !w.some(isSettled) && w.extents[0].Stripe.Blob().Time().After(s.abandoned) {
 		s.count(&s.report.Recent)
 		return nil
+	}
+	if failed, err := s.triedAgain(ctx, w); failed || err != nil {
+		return err
 	}
 	v.WasWriteOnce = s.wasWriteOnce(v.Bucket)
 	var current bool
