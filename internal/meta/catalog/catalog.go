@@ -34,7 +34,7 @@
 // # Invariants
 //
 //   - A stripe is alive while the owner that its reference names still lists it. An owner never
-//     takes a stripe back.
+//     takes a stripe back. A restore gives a reference another owner only if it keeps nothing alive.
 //   - A stripe is dead once a tombstone lists it. Settle writes one only if no reference has
 //     appeared since it looked, and a commit applies only if no tombstone lists its stripes. So only a forged tombstone
 //     lists a stripe that is alive, and it counts for nothing.

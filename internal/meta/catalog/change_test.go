@@ -119,7 +119,7 @@ func TestACommitDoesNotTakeARestoresRecordForItsOwn(t *testing.T) {
 					found = Entry{Bucket: bucket, Upload: u, Parts: []Part{{Number: 1, Size: 100, Extents: attempts[:1]}}}
 				}
 				merge := sync.OnceFunc(func() {
-					_, err := w.hold().put(ctx, w.home(), found.Rows(), nil)
+					_, err := w.hold().put(ctx, w.home(), found.Rows(), anyRevision, nil)
 					w.must(err)
 				})
 				if when == "before the commit" {

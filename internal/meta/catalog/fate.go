@@ -55,7 +55,7 @@ func (c *Catalog) Fates(ctx context.Context, ids []stripe.ID, renewedAfter time.
 	var mu sync.Mutex
 	fates := make(map[stripe.ID]Fate)
 	ownerless, err := c.eachBatch(ctx, ids, blobsPerCall, func(ctx context.Context, g *group, b batch) error {
-		histories, _, err := g.histories(ctx, 0, b.blobs)
+		histories, _, err := g.histories(ctx, 0, b)
 		mu.Lock()
 		defer mu.Unlock()
 		for _, h := range histories {

@@ -15,19 +15,21 @@ const holdSeconds = 30
 
 var (
 	errHeld      = fmt.Errorf("%w: nothing is erased while a restore looks for lost objects", ErrUnavailable)
-	errHoldEnded = fmt.Errorf("%w: the ledgers did not hear from this command for %d s, so the erasing has begun again", ErrUnavailable, holdSeconds)
+	errHoldEnded = fmt.Errorf("%w: another search has taken over, or the ledgers did not hear from this one for %d s, so the erasing has begun again", ErrUnavailable, holdSeconds)
 )
 
 // Hold keeps a group's stripes from being erased, so that dead ones can be given an owner again. Clients do not notice it.
 // What a healer has decided before it began is stopped by the nodes: see protocol.Permit.
 type Hold struct {
-	c   *Catalog
-	key string
+	c     *Catalog
+	key   string
+	began int64 // the revision that made the key
 	// End lets the erasing go on.
 	End func()
 }
 
-// Hold begins one, which lasts until it is ended or this process stops.
+// Hold begins one, which lasts until it is ended or this process stops. It takes the place of any other in the group: a large
+// object is recorded in several calls, so two searches could each take some of its references.
 func (c *Catalog) Hold(ctx context.Context, id stripe.Group) (*Hold, error) {
 	g := c.groups[id]
 	limited, cancel := c.bound(ctx)
@@ -49,7 +51,7 @@ func (c *Catalog) Hold(ctx context.Context, id stripe.Group) (*Hold, error) {
 			for range renewals {
 			}
 		}()
-		err = g.writeAll(ctx, []clientv3.Op{clientv3.OpPut(h.key, "", clientv3.WithLease(lease.ID))})
+		err = h.begin(ctx, g, lease.ID)
 	}
 	if err != nil {
 		h.End()
@@ -58,7 +60,22 @@ func (c *Catalog) Hold(ctx context.Context, id stripe.Group) (*Hold, error) {
 	return h, nil
 }
 
-func (h *Hold) stands() clientv3.Cmp { return clientv3.Compare(clientv3.CreateRevision(h.key), ">", 0) }
+func (h *Hold) begin(ctx context.Context, g *group, lease clientv3.LeaseID) error {
+	r, err := g.write(ctx, txn{then: []clientv3.Op{
+		clientv3.OpPut(h.key, "", clientv3.WithLease(lease)),
+		clientv3.OpGet(h.key),
+		clientv3.OpDelete(holdSpace, clientv3.WithRange(h.key)),
+		clientv3.OpDelete(after(h.key), clientv3.WithRange(beyond(holdSpace))),
+	}})
+	if err == nil {
+		h.began = snapshotOf(r, linearizable).first(1).CreateRevision
+	}
+	return err
+}
+
+func (h *Hold) stands() clientv3.Cmp {
+	return clientv3.Compare(clientv3.CreateRevision(h.key), "=", h.began)
+}
 
 // SettleToErase is Settle for a caller that goes on to erase. It fails during a Hold, and sees all that an earlier one has revived.
 func (c *Catalog) SettleToErase(ctx context.Context, ids []stripe.ID, spareRenewedAfter time.Time) ([]stripe.ID, error) {

@@ -142,7 +142,7 @@ func (g *group) unusedParts(ctx context.Context, since int64, upload string) (bo
 		return false, err
 	}
 	for some := range slices.Chunk(slices.Compact(blobs), blobsPerCall) {
-		histories, _, err := g.histories(ctx, since, some)
+		histories, _, err := g.wholeHistories(ctx, since, some)
 		if err != nil {
 			return false, err
 		}

@@ -1,9 +1,11 @@
 package catalog
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -82,7 +84,7 @@ func (b bucketRecord) outlives(life int64, written time.Time) bool {
 	return b.Born > 1 && written.Before(fromMillis(b.Created).Add(clocksDiffer))
 }
 
-// Revive records an object under its key if that is Vacant, and says whether it was.
+// Revive records an Ownerless object under its key if that is Vacant, and says whether it did.
 func (h *Hold) Revive(ctx context.Context, f Found) (bool, error) {
 	when, err := h.c.vacancy(ctx, f)
 	if when == nil {
@@ -94,14 +96,18 @@ func (h *Hold) Revive(ctx context.Context, f Found) (bool, error) {
 	} else if err != nil {
 		return false, err
 	}
-	return h.add(ctx, f.Entry, b, when)
+	added, err := h.add(ctx, f.Entry, b, when)
+	if errors.Is(err, errOwned) {
+		return false, nil
+	}
+	return added, err
 }
 
-// SetAside records an object in AsideBucket.
-func (h *Hold) SetAside(ctx context.Context, e Entry) error {
+// SetAside records an object in AsideBucket if it is Ownerless, and says whether it did.
+func (h *Hold) SetAside(ctx context.Context, e Entry) (bool, error) {
 	b, err := h.c.ensureBucket(ctx, Bucket{Name: AsideBucket}, true)
 	if err != nil {
-		return err
+		return false, err
 	}
 	const maxOldName, tries = 900, 8 // S3 allows 1,024 bytes
 	o, first := *e.Object, e.Extents()[0]
@@ -115,12 +121,15 @@ func (h *Hold) SetAside(ctx context.Context, e Entry) error {
 			continue
 		}
 		free := []clientv3.Cmp{unchanged(objectKey(AsideBucket, o.Key), nil)}
-		if added, err := h.add(ctx, Entry{Bucket: AsideBucket, Object: &o, Parts: e.Parts}, b, free); added || err != nil {
-			return err
+		switch added, err := h.add(ctx, Entry{Bucket: AsideBucket, Object: &o, Parts: e.Parts}, b, free); {
+		case errors.Is(err, errOwned):
+			return false, nil
+		case added || err != nil:
+			return added, err
 		}
 		taken++
 	}
-	return fmt.Errorf("%w: the bucket %s does not take %q", ErrUnavailable, AsideBucket, o.Key)
+	return false, fmt.Errorf("%w: the bucket %s does not take %q", ErrUnavailable, AsideBucket, o.Key)
 }
 
 // ensureBucket makes a bucket whose record is gone, from a group's copy if there is one. One that was deleted has a record.
@@ -160,46 +169,80 @@ func (h *Hold) add(ctx context.Context, e Entry, b bucketRecord, when []clientv3
 	if copied, err := decodeBucket(seen.first(0)); err != nil || copied.State != open || copied.Created != b.Created {
 		return false, err
 	}
-	return h.put(ctx, g, e.Rows(), append(when, unchanged(copySpace+e.Bucket, seen.first(0))))
+	if e, err = h.c.disentangle(ctx, e); err != nil {
+		return false, err
+	}
+	added, err := h.put(ctx, g, e.Rows(), seen.revision, append(when, unchanged(copySpace+e.Bucket, seen.first(0))))
+	if !added || e.Object.Upload == "" {
+		return added, err
+	}
+	return true, h.mendCurrent(ctx, Name{Bucket: e.Bucket, Key: e.Key()})
+}
+
+// mendCurrent is for an object in parts, which may take several calls to write. Its first references had no owner for a
+// while, so Prune may have removed them.
+func (h *Hold) mendCurrent(ctx context.Context, n Name) error {
+	owners, err := h.c.Owners(ctx, n, nil)
+	if len(owners) > 0 {
+		_, err = h.Mend(ctx, owners[0])
+	}
+	return err
 }
 
 // Mend writes again the references of an entry that Owners gave, and the records of its parts. It says whether that was still current.
 func (h *Hold) Mend(ctx context.Context, e Entry) (bool, error) {
 	g, rows := h.c.groupOf(e.Bucket, e.Key()), e.Rows()
 	if e.Upload != nil { // whose parts may be replaced meanwhile. A reference to one that is gone keeps nothing alive
-		return h.put(ctx, g, slices.DeleteFunc(rows, func(row *keyValue) bool { return row.Key[0] != refSpace[0] }), nil)
+		return h.put(ctx, g, slices.DeleteFunc(rows, func(row *keyValue) bool { return row.Key[0] != refSpace[0] }), anyRevision, nil)
 	}
 	same := clientv3.Compare(clientv3.ModRevision(objectKey(e.Bucket, e.Key())), "=", e.Object.Revision)
-	return h.put(ctx, g, rows[:len(rows)-1], []clientv3.Cmp{same})
+	return h.put(ctx, g, rows[:len(rows)-1], anyRevision, []clientv3.Cmp{same})
 }
 
-// put writes rows in order while the conditions hold. An object's own comes last, so nobody sees it half made. Tombstones
-// may stay, since they count for nothing against an owner.
-func (h *Hold) put(ctx context.Context, g *group, rows []*keyValue, when []clientv3.Cmp) (bool, error) {
+const (
+	rowsPerCall = maxOps / 2 // each has a condition of its own
+	anyRevision = math.MaxInt64 - 1
+)
+
+// put writes rows in order while the conditions hold, and none of them has been written after a revision. An object's own
+// comes last, so nobody sees it half made. Tombstones may stay, since they count for nothing against an owner.
+func (h *Hold) put(ctx context.Context, g *group, rows []*keyValue, revision int64, when []clientv3.Cmp) (bool, error) {
 	var ops []clientv3.Op
 	for _, row := range rows {
 		ops = append(ops, clientv3.OpPut(string(row.Key), string(row.Value)))
 	}
 	for len(ops) > 0 {
-		n := fitting(ops)
-		last := ops[n-1]
-		r, err := g.write(ctx, txn{
-			when: append(slices.Clip(when), h.stands()), then: ops[:n],
-			otherwise: gets(linearizable, []span{one(h.key), one(string(last.KeyBytes()))}),
-		})
+		t := txn{when: append(slices.Clip(when), h.stands()), then: ops[:min(fitting(ops), rowsPerCall)]}
+		keys := []span{one(h.key)}
+		for _, op := range t.then {
+			key := one(string(op.KeyBytes()))
+			keys, t.when = append(keys, key), append(t.when, unwrittenSince(key, revision))
+		}
+		t.otherwise = gets(linearizable, keys)
+		r, err := g.write(ctx, t)
 		if err != nil {
 			return false, err
 		}
 		switch seen := snapshotOf(r, linearizable); {
 		case r.Succeeded:
-		case seen.first(0) == nil:
+		case seen.first(0).GetCreateRevision() != h.began:
 			return false, errHoldEnded
-		case n < len(ops) || string(seen.first(1).GetValue()) != string(last.ValueBytes()): // or else an earlier copy has applied
+		case !seen.from(1).shows(t.then): // or else an earlier copy has applied
 			return false, nil
 		}
-		ops = ops[n:]
+		ops = ops[len(t.then):]
 	}
 	return true, nil
+}
+
+// shows says that each span has the value of the put in its place.
+func (s snapshot) shows(puts []clientv3.Op) bool {
+	for i, op := range puts {
+		if !bytes.Equal(s.first(i).GetValue(), op.ValueBytes()) {
+			return false
+		}
+	}
+	return true
 }
 
 // Owners gives what a key has now: its object, if the record can be read, and those of some uploads that are open.

@@ -58,7 +58,7 @@ func (c *Catalog) settleSince(ctx context.Context, since []int64, ids []stripe.I
 func (c *Catalog) Appraise(ctx context.Context, ids []stripe.ID) (dead, open []stripe.ID, _ error) {
 	var mu sync.Mutex
 	ownerless, err := c.eachBatch(ctx, ids, blobsPerCall, func(ctx context.Context, g *group, b batch) error {
-		histories, _, err := g.histories(ctx, 0, b.blobs)
+		histories, _, err := g.histories(ctx, 0, b)
 		unburied := func(h *history) bool {
 			_, doomed := h.judge(b.asked[h.blob], time.Time{})
 			return len(doomed) > 0
@@ -70,7 +70,7 @@ func (c *Catalog) Appraise(ctx context.Context, ids []stripe.ID) (dead, open []s
 				return err
 			}
 			floors = latest.all(0)
-			histories, _, err = g.histories(ctx, latest.revision, b.blobs)
+			histories, _, err = g.histories(ctx, latest.revision, b)
 		}
 		mu.Lock()
 		defer mu.Unlock()
@@ -199,7 +199,7 @@ func (g *group) settle(
 		}
 	}
 	for round := 0; round < settleRounds && len(blobs) > 0; round++ {
-		histories, revision, err := g.histories(ctx, since, blobs)
+		histories, revision, err := g.histories(ctx, since, batch{blobs, asked})
 		if err != nil {
 			return nil, err
 		}
@@ -236,18 +236,20 @@ func (g *group) settle(
 	return dead, nil
 }
 
-// histories reads the marks and references of a few blobs as of one revision, not before since. Of a stripe
-// that objects share, it reads only enough to find one of them alive.
-func (g *group) histories(ctx context.Context, since int64, blobs []stripe.Blob) ([]*history, int64, error) {
-	return g.historiesUntil(ctx, since, blobs, func(c claim) bool { return c.sharer.Sharers > 0 })
+// histories reads the marks and references of a few blobs as of one revision, not before since. Of a blob that objects
+// share, it reads only enough to find each asked stripe alive. They need not all have the same attempt at it, after a restore.
+func (g *group) histories(ctx context.Context, since int64, b batch) ([]*history, int64, error) {
+	return g.historiesUntil(ctx, since, b.blobs, func(h *history) bool {
+		return !slices.ContainsFunc(b.asked[h.blob], func(seq uint16) bool { return h.fate(seq, time.Time{}) != Alive })
+	})
 }
 
 // wholeHistories has every claim.
 func (g *group) wholeHistories(ctx context.Context, since int64, blobs []stripe.Blob) ([]*history, int64, error) {
-	return g.historiesUntil(ctx, since, blobs, func(claim) bool { return false })
+	return g.historiesUntil(ctx, since, blobs, func(*history) bool { return false })
 }
 
-func (g *group) historiesUntil(ctx context.Context, since int64, blobs []stripe.Blob, enough func(claim) bool) ([]*history, int64, error) {
+func (g *group) historiesUntil(ctx context.Context, since int64, blobs []stripe.Blob, enough func(*history) bool) ([]*history, int64, error) {
 	var spans []span
 	for _, b := range blobs {
 		refs := under(blobKey(refSpace, b))
@@ -273,7 +275,7 @@ func (g *group) historiesUntil(ctx context.Context, since int64, blobs []stripe.
 		}
 	}
 	for i, h := range histories {
-		for more := seen.more(2*i + 1); more && !slices.ContainsFunc(h.claims, enough); {
+		for more := seen.more(2*i + 1); more && !enough(h); {
 			if more, err = g.addClaims(ctx, seen.revision, h); err != nil {
 				return nil, 0, err
 			}
@@ -323,10 +325,14 @@ func decodeHistory(b stripe.Blob, marks, refs []*keyValue) *history {
 		}
 	}
 	for _, kv := range refs {
-		owner, err := decode[reference](kv.Value)
-		h.claims = append(h.claims, claim{key: string(kv.Key), blob: b, owner: owner, written: kv.ModRevision, garbled: err != nil})
+		h.claims = append(h.claims, decodeClaim(kv))
 	}
 	return h
+}
+
+func decodeClaim(kv *keyValue) claim {
+	owner, err := decode[reference](kv.Value)
+	return claim{key: string(kv.Key), blob: blobOf(kv.Key), owner: owner, written: kv.ModRevision, garbled: err != nil}
 }
 
 // askOwners fills in each claim's live stripes.

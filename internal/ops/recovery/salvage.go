@@ -25,6 +25,7 @@ const keysAtOnce = 256
 //
 //   - What the log of releases names was deleted or given up, and is left alone. In a write-once bucket that may be forged.
 //   - A record that still lists such stripes gets its references back.
+//   - A failed attempt at a write that has an owner is left alone: see catalog.Ownerless.
 //   - Any other whole object gets its key if that is catalog.Vacant, and is otherwise set aside. So nothing is displaced.
 type salvage struct {
 	Cluster
@@ -255,18 +256,6 @@ func (s *salvage) rank(ctx context.Context, versions []version) (err error) {
 	return nil
 }
 
-// triedAgain says that a later attempt at a write is alive. They share one reference, so to record this one would have that erased.
-func (s *salvage) triedAgain(ctx context.Context, w *write) (bool, error) {
-	const mostAttempts = 12 // that a gateway makes at one stripe
-	last := w.extents[len(w.extents)-1].Stripe
-	later := make([]stripe.ID, mostAttempts)
-	for i := range later {
-		later[i] = last.Blob().Stripe(last.Seq() + 1 + uint16(i))
-	}
-	fates, err := s.Catalog.Fates(ctx, later, time.Time{})
-	return slices.ContainsFunc(later, func(id stripe.ID) bool { return fates[id] == catalog.Alive }), err
-}
-
 // place gives a version its key, if it is the best and nothing speaks against that, or else sets it aside.
 func (s *salvage) place(ctx context.Context, v version, best bool) (err error) {
 	w := v.last
@@ -274,7 +263,7 @@ func (s *salvage) place(ctx context.Context, v version, best bool) (err error) {
 		s.count(&s.report.Recent)
 		return nil
 	}
-	if failed, err := s.triedAgain(ctx, w); failed || err != nil {
+	if ownerless, err := s.Catalog.Ownerless(ctx, v.Entry); !ownerless { // the commit checks this too, but only after making its bucket
 		return err
 	}
 	v.WasWriteOnce = s.wasWriteOnce(v.Bucket)
@@ -287,12 +276,13 @@ func (s *salvage) place(ctx context.Context, v version, best bool) (err error) {
 	default:
 		current, err = s.hold.Revive(ctx, v.Found)
 	}
-	if err == nil && !current && !s.DryRun {
-		err = s.hold.SetAside(ctx, v.Entry)
+	aside := err == nil && !current
+	if aside && !s.DryRun {
+		aside, err = s.hold.SetAside(ctx, v.Entry)
 	}
 	if current {
 		s.count(&s.report.FromFragments)
-	} else if err == nil {
+	} else if aside {
 		s.count(&s.report.SetAside)
 	}
 	return err
