@@ -165,6 +165,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [suite-time](suite-time.md) | The longest tests run only with `--all`, so that the rest fit on two cores. |
 | [seeds](seeds.md) | Every simulated process draws from a seed that follows from the test's name. New seeds are tried in a soak, outside the gate. |
 | [occasional-failures](occasional-failures.md) | New tests are repeated on their own seeds, on a starved machine. |
+| [steady-tests](steady-tests.md) | The race detector gets a lock around virtual timers. Unit tests and labs build their premises. |
 | [random-failures](random-failures.md) | Each test that failed now and then had its cause mended, and labs no longer run beside real etcd members. |
 | [reading-each-role](reading-each-role.md) | Readers deleted whatever they could not justify, which was little. |
 
