@@ -13,7 +13,7 @@ import (
 var (
 	anyMark   = regexp.MustCompile(`(?m)^\s*bug\.Known\(`)
 	firstMark = regexp.MustCompile(`(?m)^func Test\w+\(t \*testing\.T\) \{\n\tbug\.Known\(t, "(\w+)"\)$`)
-	bugLink   = regexp.MustCompile(`\(journal/(bug-[\w-]+\.md)\)`)
+	bugLink   = regexp.MustCompile(`\(\.\./journal/(bug-[\w-]+\.md)\)`)
 )
 
 // markedBugs gives the journal entry of each bug that a test is marked with.
@@ -39,7 +39,7 @@ func markedBugs(t *testing.T) []string {
 	return slices.Collect(maps.Keys(entries))
 }
 
-func TestEachOpenBugHasAMarkedTestAnEntryAndALineInTheREADME(t *testing.T) {
+func TestEachOpenBugHasAMarkedTestAnEntryAndALineInTheKnownIssues(t *testing.T) {
 	var open, listed []string
 	paths, _ := filepath.Glob("journal/bug-*.md")
 	for _, path := range paths {
@@ -47,12 +47,10 @@ func TestEachOpenBugHasAMarkedTestAnEntryAndALineInTheREADME(t *testing.T) {
 			open = append(open, filepath.Base(path))
 		}
 	}
-	_, issues, _ := strings.Cut(document(t, "README.md"), "\n## Known issues\n")
-	issues, _, _ = strings.Cut(issues, "\n## ")
-	for _, link := range bugLink.FindAllStringSubmatch(issues, -1) {
+	for _, link := range bugLink.FindAllStringSubmatch(document(t, "docs/known-issues.md"), -1) {
 		listed = append(listed, link[1])
 	}
-	for what, entries := range map[string][]string{"marked test": markedBugs(t), "line in the README's known issues": listed} {
+	for what, entries := range map[string][]string{"marked test": markedBugs(t), "line in docs/known-issues.md": listed} {
 		for _, entry := range open {
 			if !slices.Contains(entries, entry) {
 				t.Errorf("journal/%s is open, and has no %s", entry, what)

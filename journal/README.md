@@ -189,7 +189,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 
 # Bugs
 
-Each entry says how one bug showed, what caused it, how it was fixed, at what cost, and which test shows it. The open ones are also in the [README](../README.md#known-issues).
+Each entry says how one bug showed, what caused it, how it was fixed, at what cost, and which test shows it. The open ones are also in the [known issues](../docs/known-issues.md).
 
 ## Reviews
 
