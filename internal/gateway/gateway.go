@@ -97,6 +97,9 @@ func New(c Config) *Gateway {
 		Led: c.Groups.Led,
 	})
 	g.S3.Gate, g.S3.RoundTrip = admission.New(func() int { return leastAdmitted(c.Cluster()) }), g.clock.RoundTrip
+	for _, group := range c.Groups {
+		group.OnStall(g.S3.Gate.Stalled)
+	}
 	g.S3.Counter, g.S3.Rations = new(s3.Counter), new(s3.Rations)
 	g.relay = relay.New(relay.Config{
 		Cluster: c.Cluster, Site: c.Self.Site, Name: c.Self.Name, Client: g.client, Map: c.Map, Log: c.Log,

@@ -10,7 +10,7 @@ import (
 
 // call makes one attempt. A ledger says in the header that a call is applied and waits for the archive, and only a stream shows
 // a header before the answer. The caller's patience is then held, for as long as the probes give hope of that answer.
-func (r *router) call(ctx context.Context, e *endpoint, method string, req, reply any, opts ...grpc.CallOption) (err error) {
+func (r *router) call(ctx context.Context, e *endpoint, ordered func(), method string, req, reply any, opts ...grpc.CallOption) (err error) {
 	if !e.ledger {
 		return e.conn.Invoke(ctx, method, req, reply, opts...)
 	}
@@ -21,8 +21,12 @@ func (r *router) call(ctx context.Context, e *endpoint, method string, req, repl
 		return err
 	}
 	if header, _ := s.Header(); !access.Applied(header) { // RecvMsg gives any error
-		return s.RecvMsg(reply)
+		if err = s.RecvMsg(reply); err == nil {
+			ordered()
+		}
+		return err
 	}
+	ordered()
 	if hope := r.hope(e); hope != nil {
 		release := access.Hold(ctx)
 		stop := context.AfterFunc(hope, func() { release(false) })

@@ -20,7 +20,9 @@ func (r *router) Invoke(ctx context.Context, method string, req, reply any, opts
 	if r.checksums() {
 		req = addChecksums(req)
 	}
-	for giveUp := time.Now().Add(resendFor); ; {
+	began := time.Now()
+	ordered := func() { r.noteOrdered(k, began) }
+	for giveUp := began.Add(resendFor); ; {
 		e, until, err := r.pick(ctx, k)
 		if err != nil {
 			return err
@@ -28,7 +30,7 @@ func (r *router) Invoke(ctx context.Context, method string, req, reply any, opts
 		attempt, cancel := context.WithCancel(ctx)
 		stop := context.AfterFunc(until, cancel)
 		var reached peer.Peer
-		err = r.call(attempt, e, method, req, reply, append(opts, grpc.Peer(&reached))...)
+		err = r.call(attempt, e, ordered, method, req, reply, append(opts, grpc.Peer(&reached))...)
 		stop()
 		cancel()
 		if status.Code(err) == codes.Canceled && ctx.Err() == nil && until.Err() != nil {

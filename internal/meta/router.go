@@ -110,6 +110,8 @@ type router struct {
 	news      scope     // ends when any endpoint's health changes
 	led       time.Time // when current was last known to have a leader
 	stalled   time.Time // see noteStall
+	ordered   time.Time // see noteOrdered
+	onStall   func()
 
 	latest   atomic.Pointer[func() *topology.Cluster] // see Conn.Follow
 	roster   roster

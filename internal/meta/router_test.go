@@ -51,6 +51,11 @@ func (m *lagging) Put(ctx context.Context, _ *pb.PutRequest) (*pb.PutResponse, e
 
 // laggingGroup gives a client of prompt members, of which the first is in its site.
 func laggingGroup(t *testing.T, size int) (pb.KVClient, []lagging) {
+	r, members := laggingRouter(t, size, false)
+	return pb.NewKVClient(r), members
+}
+
+func laggingRouter(t *testing.T, size int, ledgers bool) (*router, []lagging) {
 	members := make([]lagging, size)
 	var endpoints []*endpoint
 	for i := range members {
@@ -61,11 +66,11 @@ func laggingGroup(t *testing.T, size int) (pb.KVClient, []lagging) {
 		t.Cleanup(server.Stop)
 		dial := func(ctx context.Context, _ string) (net.Conn, error) { return port.DialContext(ctx) }
 		conn := must(connect("member", insecure.NewCredentials(), grpc.WithContextDialer(dial)))
-		endpoints = append(endpoints, &endpoint{local: i == 0, conn: conn})
+		endpoints = append(endpoints, &endpoint{local: i == 0, ledger: ledgers, conn: conn})
 	}
-	client := pb.NewKVClient(newRouter(t.Context(), "map", endpoints, slog.New(slog.DiscardHandler)))
+	r := newRouter(t.Context(), "map", endpoints, slog.New(slog.DiscardHandler))
 	time.Sleep(time.Second)
-	return client, members
+	return r, members
 }
 
 func TestAStarvedMemberIsUsedUntilItFallsSilent(t *testing.T) {

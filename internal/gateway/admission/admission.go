@@ -250,7 +250,7 @@ func (g *Gate) forgetIfIdle(name string) {
 	}
 }
 
-// Stalled says that a peer has gone. The requests that waited for it now go another way all at once, so for a few
+// Stalled says that a peer has gone, or that the catalog has stood still. The requests that waited now go on all at once, so for a few
 // seconds it is no sign of overload that they end late, or that they make others late.
 func (g *Gate) Stalled() {
 	g.mu.Lock()
