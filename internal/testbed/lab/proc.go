@@ -132,16 +132,17 @@ func (l *Lab) stop(processes []*Process, grace time.Duration) error {
 		}
 		return l.nameOf(p.PID) != p.Name && commandLine(p.PID) != "" // its pid is another's by now. One that is exiting has no command line
 	}
+	left := processes // one that has ended is not looked for again, since a kernel thread may soon have its pid
 	if grace > 0 {
 		if err := errors.Join(l.signalAll(processes, syscall.SIGTERM), l.signalAll(processes, syscall.SIGCONT)); err != nil {
 			return err
 		}
-		await(processes, grace, ended)
+		left = await(processes, grace, ended)
 	}
-	if err := l.signalAll(processes, syscall.SIGKILL); err != nil {
+	if err := l.signalAll(left, syscall.SIGKILL); err != nil {
 		return err
 	}
-	if left := await(processes, killTimeout, ended); len(left) > 0 {
+	if left = await(left, killTimeout, ended); len(left) > 0 {
 		return fmt.Errorf("%s (pid %d) has outlived SIGKILL by %v; check the disk under it",
 			left[0].Name, left[0].PID, killTimeout)
 	}
