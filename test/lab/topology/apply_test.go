@@ -87,7 +87,8 @@ func TestRenewingFromAnOlderFolderGoesByTheLatestTopology(t *testing.T) {
 	c := labtest.Start(t, append(strings.Fields(fixture.SmallAndSlowToFree), "--node-memory", "512MB")...)
 	older, path := filepath.Join(t.TempDir(), "cluster.yaml"), filepath.Join(c.Dir, "cluster.yaml")
 	c.Must(os.CopyFS(string(pki.Beside(older)), os.DirFS(string(c.PKI()))))
-	const rack = "    racks:\n      - {name: new, nodes: [{name: added, addr: \"192.0.2.1:7000\", capacity: 1GB}]}\n"
+	host, _, _ := strings.Cut(c.Processes("node", "a")[0].Addr, ":") // the lab's own, since its healers will call the node
+	rack := "    racks:\n      - {name: new, nodes: [{name: added, addr: \"" + host + ":7000\", capacity: 1GB}]}\n"
 	c.Must(os.WriteFile(path, []byte(strings.Replace(string(c.Run("topology")), "    racks:\n", rack, 1)), 0o600))
 	c.Eventually("the node is added", func() error {
 		_, err := c.Try("apply", path, "--yes")
