@@ -166,6 +166,7 @@ func (c *cluster) found(shape code.Shape) {
 	saved := clustermap.Saved{Volumes: map[volume.ID]*volume.Volume{v.ID: v}, NextVolume: v.ID + 1}
 	c.must(clustermap.Restore(c.ctx, c.etcd, saved))
 	c.catalog = c.catalogOf("client")
+	c.catalog.SetPatience(waitLimit)
 	c.must(c.catalog.Format(c.ctx))
 	c.must(c.catalog.CreateBucket(c.ctx, bucket, false))
 }

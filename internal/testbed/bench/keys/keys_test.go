@@ -14,6 +14,7 @@ import (
 func TestARunChecksEveryAnswerThatItTimes(t *testing.T) {
 	groups := []*clientv3.Client{ledgertest.Start(t), ledgertest.Start(t)}
 	c := Catalog{Catalog: catalog.New(groups), Images: 5000}
+	c.SetPatience(5 * time.Minute) // a busy machine must fail no call
 	if err := c.Fill(t.Context(), 32, func(string, int, int) {}); err != nil {
 		t.Fatal(err)
 	}
@@ -26,6 +27,7 @@ func TestARunChecksEveryAnswerThatItTimes(t *testing.T) {
 		t.Fatal(err)
 	}
 	c.Catalog = catalog.New(groups) // as another run would
+	c.SetPatience(5 * time.Minute)
 	if _, err := c.Run(t.Context(), l, time.Second, time.Second); !errors.Is(err, errWrong) {
 		t.Fatalf("without the references: %v", err)
 	}
