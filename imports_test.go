@@ -59,7 +59,7 @@ var layers = []struct {
 	{edge, "gateway ops/admin ledger/server"},
 	{edge, "role ops/migrate"},
 
-	{scaffolding, "ledger/ledgertest"},
+	{scaffolding, "ledger/ledgertest test/reference"},
 	{scaffolding, "testbed/bug testbed/syncs testbed/disk testbed/thin testbed/phantom testbed/link testbed/sim/network testbed/bench/load testbed/bench/keys meta/metatest rpc/wire/wiretest"},
 	{scaffolding, "testbed/lab testbed/sim/etcd testbed/simulate"},
 	{scaffolding, "testbed/sim"},
