@@ -16,7 +16,7 @@ var exhaustive = flag.Bool("exhaustive", false, "run real bytes through every ca
 // share reports whether case i is among the one in n that get the slow treatment.
 func share(i, n int) bool { return *exhaustive || i%n == 0 }
 
-// The first table of docs/codes.md, for every loss of one, two or three fragments of any site.
+// The table of costs in docs/codes.md, for every loss of one, two or three fragments of any site.
 func TestTrafficOfEveryLossInASite(t *testing.T) {
 	table := map[Shape]struct {
 		storage        float64

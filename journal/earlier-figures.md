@@ -415,3 +415,37 @@ The goals below were last **measured** on older code, and have not been repeated
 | PUT at 80% of the disk's rate, GET at 2 GB/s | 89% or more; 2.9 GB/s | met |
 | A read's first byte in 2.5 round trips between sites, and a small PUT in 3.5 | medians of 2.2 and 3.5 | met |
 | With a cache, under 0.25 bytes between sites for each byte read | 0.247 with 287 images; 0.36 with 36 | met, given enough objects |
+
+## The five profiles under load, at 53c3d42
+
+The build lacked the change of its parent, 3b6a964.
+
+    regrow bench heal --profile P --scenario S --data 3GiB --slow-share 0.02 --read-rate 200 --seed 7
+
+These are **measured** on the machine's own disk, one run each, while clients read and write and two nodes are slow by 500 ms. Every figure is in bytes for each byte rebuilt.
+*Planned* is what the code should send, and the *optimum* is [the least that any code could](../docs/codes.md#the-bound) with the same storage and tolerance.
+
+| profile | loss | between sites, on the meter | planned | optimum | inside sites | on the disks |
+|---|---|---|---|---|---|---|
+| **`local`** | node | **0.002** | 0 | 0 | 9.2 | 9.9 |
+| | rack | **0.002** | 0 | 0 | 6.5 | 7.1 |
+| `hybrid` | node | 0.004 | 0 | 0 | 9.3 | 10.0 |
+| | rack | 0.197 | 0.195 | 0.195 | 9.1 | 9.8 |
+| `mbr` | node | 1.003 | 1.000 | 1.000 | 19.3 | 20.0 |
+| | rack | 1.147 | 1.143 | 1.071 | 18.3 | 19.0 |
+| `msr` | node | 1.505 | 1.500 | 1.500 | 24.4 | 30.0 |
+| | rack | 1.577 | 1.573 | 1.500 | 22.1 | 26.5 |
+| `rs` | node | 19.03 | 19.00 | 1.500 | 28.8 | 29.0 |
+| | rack | 16.72 | 16.68 | 1.500 | 25.3 | 25.4 |
+
+A run rebuilt 63 to 79 MB for a node, and 135 to 172 MB for a rack. No request failed. The machine was busy with other work, so times are left out.
+
+By repair's own counters `local` sent nothing between sites. The 0.002 on the meter is repair's use of etcd. Inside the site, a node's repair moves 9.2 here and not the usual 5.65,
+because it reads ten whole fragments to do without a slow helper.
+
+`local` needs the links only when a stripe loses three fragments in one site, which two nodes cannot cause. When 40 of a site's 300 nodes died at random, it sent **0.438** (planned 0.439, optimum 0.219):
+
+    regrow bench heal --scenario random --nodes-per-site 300 --data 3GiB --read-rate 100 --seed 7
+
+That was one run of 1,200 processes on the idle machine. The heal took 2.4 s, and read p99 rose from 73 to 1,096 ms. With so little data the figure depends on which nodes die:
+[another run](wider-shapes.md) gave 0.515, and the projection gives 0.52.

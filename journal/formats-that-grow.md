@@ -80,3 +80,28 @@ The other way round, 0.2.0's commands and a member were refused by a running lab
 
 Eight places looped over a site's gateways, and a ninth over its healers. They differ in order: the last that answered, the least busy, or one chosen by the volume. A client with an option for each would have been as long as the loops.
 So `rpc/failover` has only the two loops, in turn and hedged, and the memory of who answered. Callers give the order and the time limit.
+
+## Where the layouts of 0.1.0 and 0.1.1 are read
+
+| what they stored | read in, under `internal/` |
+|---|---|
+| structs as arrays | `base/versioned/positional.go`, for the cluster map, backups, the catalog's references, a fence and a node's `witness.*` |
+| a guessed holder, as a former holder with no node | `meta/clustermap/format.go` |
+| a cluster's id, as ten bits of its era | `cluster/lineage/cluster.go` |
+| a MAC's key, as a range of stripe numbers; extents with no key id and no framing | `cluster/stripe/stored.go` |
+| MACs in a table in front of the extent (0.1.1) | `gateway/object/tables.go` |
+| removed names, in a comment of the signed topology | `cluster/topology/edition.go` |
+| stripes with no MACs and no proofs (0.1.0) | `gateway/object/vouch.go`, `stripeio/gather/fold.go` |
+
+## Where a format is enforced
+
+A program outside the cluster's format is stopped in four places. Each error says `incompatible releases of regrow`.
+
+| where | how |
+|---|---|
+| at its start | It reads the format in its own copies of the topology. |
+| regrow's own ports | Each call states the formats at which the caller works, from the cluster's on. The two ends must have one in common. A server logs its first refusal of each caller. |
+| an etcd member's client port | A client states its formats in its user agent, and the member in its answer to each probe. Either refuses the other. |
+| an etcd member's peer port | A member does not start if its group needs a later format, or if a peer still runs 0.1.0 or 0.1.1. |
+
+Your own etcd checks nothing. There a program of 0.1.0 or 0.1.1 fails once it meets a record of the cluster map that it cannot read.

@@ -85,3 +85,26 @@ With no clients the lab healed 20.6 MB/s a disk, where an [earlier build](earlie
 | syncs for an image: one PUT; parts together; parts one at a time | 50; 67; 408 | **65; 92**; 429 |
 
 So an image costs such a lab about a third more syncs than in that old build. We did not find out why, nor when it began.
+
+## The projections in full
+
+    regrow bench project --scenario rack --load tidewater
+
+**These are projected, not measured.** The healer's real core runs on [a model](../docs/benchmarks.md#regrow-bench-project) of 4 × 300 spinning disks, and repair may use half of each 40 Gbit/s link. The profile is `local`.
+
+| lost | `--scenario` | no clients | under the whole load | no stripe lacks two after | bytes between sites for each rebuilt | limited by |
+|---|---|---|---|---|---|---|
+| one node, 15 TB | `node` | 1.11 h | **1.40 h** | | 0 | the busiest disk |
+| a rack, 600 TB | `rack` | 26.3 h | **34.0 h**, or 18.9 MB/s for each disk | 21.9 h | 0.009 | all the disks |
+| the same, with one disk at half speed that is not yet drained | `rack --half-speed-disks 1` | 26.4 h | 34.2 h | 33.2 h | 0.009 | all the disks |
+| the same, with six | `rack --half-speed-disks 6` | | 42.9 h | 35.2 h | 0.010 | the slow disks |
+| a rack, in pairs | `rack --placement pairs` | 21.8 h | 28.3 h | 28.3 h | 0.007 | all the disks |
+| the same, with 499 TB, at which writes stop | `rack --placement pairs --holds 12.48TB` | | 23.9 h | 23.9 h | 0.007 | all the disks |
+| 40 nodes at random, 600 TB | `random` | 23.9 h | 30.6 h | 20.6 h | 0.53 | the disks |
+| a site, 4.5 PB | `site` | 5.9 days | | | 2.50 | the links |
+
+The last row needs gateways that keep [nine links](../docs/architecture.md#a-lost-site) busy. What a rack sends between sites is clients' reads that other sites decode, and none of it repair's own. One node's repair downloads 5.8 bytes for each byte rebuilt. [Wider shapes](../docs/codes.md#wider-shapes-of-local) of the code send less between sites when many nodes die at random.
+
+**How far to believe it.** `go test -tags projection ./test/sim/repair -run Projection -v` heals a rack with the real code, on 16 modelled disks a site and in virtual time, and then projects the same small cluster.
+In one run each, the projection took 0.96 times as long as the real code with no clients, 0.95 with only large objects, and 1.01 under the whole load.
+It knows nothing of processors, and real processes on one machine heal about a sixth slower than in virtual time. `regrow plan` uses the same model of disks and clients, and is within 7% of the projection for this cluster.

@@ -30,3 +30,110 @@ Each limit was read against that, for default settings. A fate with no link was 
 
 The ledger is the planned replacement of the catalog's groups by one log that cannot go back. Only limits on rollbacks and on two histories are left to it: the two above, [two that random histories met](random-histories.md#after-those-fixes), and
 [the dates below a gap in the verdicts](bug-slow-clock-behind-a-backup.md). The three bugs that this reading left open are not among them. None had a fix of a few lines.
+
+## The limits in full, at 0.2.0
+
+The [security page](../docs/security.md) sums these up.
+
+### What a node can still do
+
+A node can call only its own site's processes, and none once it is out of the topology. In a repair, one node, the worker, may rebuild a batch of fragments for others. It can store them there only
+under an **order** from the healer. The healer gives the worker a random **capability** for each receiving node, and that node asks the healer what the capability allows:
+one node, one slot, and the batch's stripes with their lengths. The capability is void when the batch ends. Even under an order, a fragment that is there
+is not replaced, unless most holders list the stripe with another length.
+
+Whoever has taken over a node can still:
+
+- **Read any fragment**, of other sites too, as repair does. That is held to the links' budget for repair, and takes from it.
+  By asking for [relays](../docs/architecture.md#a-lost-site) it can also take from the budgets between other sites, whose own repairs keep at least half.
+- **Put junk where a fragment was missing**, in its own site, when it is the worker or a helper of that repair. That includes the target of a drain,
+  whose old copy is then dropped, unless it is write-once. Such junk comes with a forged **manifest**, the record of a stripe's digests that is stored with each fragment. It matches that, so the scrub passes it, but [`regrow check --read` finds it](../docs/security.md#when-junk-is-in-place).
+- Give wrong pieces, hold up the fragments that others install, and say that a batch is done or cannot be done. That delays repair, and can leave a fragment missing until its slot is next compared.
+- Misstate its own share of the repair totals, up to what it could have done. It cannot lower a total, nor add to the bytes between sites without sending them.
+- Lie about itself, which has its own slots rebuilt or moved, and list stripes that do not exist, which are quarantined. Repair writes no record for those
+  while most holders answer. A list that never ends costs a repair or an audit a bounded number of pages, after which the node counts as silent.
+- After a restore of the map, claim a slot of its site whose holder has not answered since, in each volume of which it has no other.
+- Say that any bucket was once write-once. Its site then frees that bucket's deleted data only after the grace period.
+
+It cannot hold up clients by announcing questions that it never sends: each caller but a gateway or an operator has memory of its own for them.
+What it says of itself is cut short, and cleared of control characters, before it goes into the status.
+
+Its manifest does not travel to another site on its own word. When a repair has no helper in its own site, the worker asks a holder in a
+second site for a hash of each manifest. If only one site answers, that site is believed. If they disagree and no third site decides,
+two holders outweigh a single one, and otherwise nothing is copied. A rebuilt fragment must match its **proof** in the manifest, a SHA-256. Stripes that 0.1.0 wrote have only digests, which
+a forger can match. So what is rebuilt of them with another site's help is tested against all the other holders, which holds while three fragments are to spare.
+
+### Forged bytes
+
+A node can change a block so that its checksum still matches. So each block also has a **MAC**, an HMAC under a key that gateways derive from `root-key.json`, which no node has.
+A gateway gives out no block before it has matched its MAC. The object's record in the catalog names the key of its MACs, so a node cannot turn the check off.
+
+What 0.1.0 stored has no MACs, and those of an earlier `root-key.json` are of no use. Such data is still read, in one of two ways:
+
+- **A range is confirmed.** The gateway decodes it again without each site that had a part in it, and compares. That reads up to 30 more disks, and sends about three times the range between sites.
+  While a site is out it leaves out single nodes instead, which costs more, and holds against one node but not against junk that it has put on its neighbours.
+  A node that the others cannot do without is believed: that takes the loss of a site and two more nodes.
+- **A whole object is compared with the MD5 in the catalog**, and does not use the site's cache. If that differs, the read is broken off before its last bytes, and no copy is made.
+  The bytes before the break may be wrong, so a client that resumes from them must compare the whole with the ETag.
+
+Writing an object again gives it MACs, and so does recoding. Repair and a restore keep them.
+
+The records that 0.1.1 wrote can tell only 59 keys apart, and `regrow init` draws a new one that differs in this from the last 58. So make it in the cluster's own `pki` folder, and never by hand.
+Otherwise, one time in 59, reads of that data log `it does not have its MAC`, and fail while a site is out.
+
+### When junk is in place
+
+A read whose bytes fail their checksum or [their MACs](../docs/security.md#forged-bytes) is tried again without each of its nodes in turn, and then without each whole site. So is a repair. That gets past
+any junk in one site, as long as the others are enough to decode. It may fail on junk in two sites.
+The gateway logs `a read is right only without some helpers`, with their names.
+
+After such a read the gateway fetches the stripe's manifest from every holder. If more than half of all the stripe's nodes have the same one, the others test their
+bytes against it and discard what fails, and repair rebuilds that. The gateway logs `some holders of a stripe have a forged manifest`, with the positions.
+A gateway's or operator's certificate can use the same call
+to have any fragment of an ordinary bucket discarded, as it already can by forging a delete.
+
+`regrow check --read` finds junk that no read has met. Each holder tests its bytes against its proof, and gives a hash of its manifest. A fragment counts as missing if it fails,
+or if more than half of the stripe's nodes have another manifest. The command then holds the same vote as a gateway, to have it rebuilt. If the holders differ and no manifest has such a majority,
+it lists the object as unreachable and discards nothing. These limits remain:
+
+- The scrub and the background check compare no manifests, so `status` counts junk as sound. Run `regrow check --read` [after a theft](../docs/security.md#after-a-theft).
+- A node that is still in a thief's hands can give the true hash, whatever it holds.
+- No vote discards a fragment whose manifest names a write-once bucket, or whose bytes are right under a forged manifest. Every `check --read` lists its object as degraded.
+  `regrow explain` shows the node, for objects up to 1 GiB. Replace that node's disk to have the fragment rebuilt.
+- Stripes that 0.1.0 wrote have no proofs, so junk that was made to match the true digest passes.
+
+### What a healer can still do
+
+Nodes and gateways obey only their own site's healers. Another site's healer may only ask what they hold, and have a gateway seal and list a volume at an epoch that the map has given out.
+
+The embedded etcd refuses a healer everything but this:
+
+| in | a healer may |
+|---|---|
+| the cluster map | read it; open new volumes; change its own site's part of a volume; take a share over, or call a takeover off; write its own site's leader, totals and records, and what it knows of its own nodes; store a topology, whose signature every reader checks |
+| the catalog | read the records of objects, uploads and buckets, but no S3 key; record a stripe as dead, which counts for nothing while an object lists it |
+| the map | write [tokens](../docs/recovery.md#how-a-rollback-is-noticed); vouch and object for its own site; fence the group; use its own leases |
+
+It cannot lift a fence, set up an erased group, or take back an objection or the record of a dead stripe. Your own etcd enforces none of this, unless you set up its users and roles.
+A healer's certificate is then as strong as a gateway's, and can have every site erase an ordinary bucket in seconds.
+
+Whoever has a healer's certificate can still:
+
+- **Stop writes everywhere**, until you [remove that healer](../docs/security.md#after-a-theft) and run a restore. It can fence the map, close volumes to writes, or fail a write that is under way by recording its stripes as dead. Such a write is never acknowledged.
+- **Take over one share of each volume that its site is not in**, and then erase that. The donor goes by the new holders' lists, and does not compare bytes, even of write-once stripes. A volume so loses one site's share at most.
+- **Lay out new volumes badly**, such as in one rack of each site, until rebalancing spreads them. No node gets two slots of a volume.
+- **Make a rollback of the map worse.** It can put lost tokens back, so that only the processes that ran through the rollback notice it. And it can keep an object that the catalog has lost from being repaired.
+  That object stays in [quarantine](../docs/reclaim.md#the-grace-period) for the whole grace period, with a warning.
+- Read every object's name, and have its own site's nodes fetch any fragment.
+
+### Write-once
+
+A write-once bucket is meant to keep its data even if a certificate is stolen. Each site [decides for itself](../docs/reclaim.md#write-once-buckets) whether a stripe is of a write-once bucket, and counts the grace period itself. So it does
+not help a thief to forge the records of deletes, a bucket's record, the healers' records and their times, or a volume's record, and that holds with your own etcd too. A node
+lets nobody write over a write-once fragment, and takes orders to erase only from its own site's healers. A gateway can write junk under a stripe's id to nodes that lack it,
+and have the map name those. The true fragments then stay, and `status` lists `replaced-write-once`. **Someone must read the status within the grace period:**
+after it, the data goes. What remains:
+
+- A gateway's, member's or operator's certificate can turn the setting off, so that clients' deletes are accepted. Those do raise the warning.
+- The same certificates can put junk in the place of a fragment whose disk has died. Nothing is erased, but that fragment is not rebuilt, and only `regrow check --read` and `regrow explain` show it.
+- `status` is put together by one gateway, which can lie if it has been taken over. Ask gateways of two sites.

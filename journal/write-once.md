@@ -73,3 +73,49 @@ See [security.md](../docs/security.md#write-once).
 But a write may take a week, an upload longer, recoding frees stripes of any age, and a healer's restart finds old garbage anew. A limit on the age would be a standing false alarm, or weeks long.
 
 **Junk in the place of a dead disk** has no true copy to be compared with. Finding it takes decoding each stripe and checking its parities.
+
+## The warnings and their price, at 0.2.0
+
+A thief could also forge the move of a slot to another node. So a slot's former node drops it only once the new one has **the same bytes** for each write-once stripe, or their reprieves are over. Both nodes read
+the fragments and give their SHA-256. If those differ, both copies stay, and `status` lists the error `replaced-write-once`. A node that has answered for a slot in this way refuses any older order to drop it.
+
+`status` counts the reprieved stripes of each site, as does `regrow_site_write_once_erasing_stripes`, and `--json` names their objects under `check.erasing_write_once`.
+Normal use leaves some such stripes: a write that was tried again, an aborted upload, the old copy of a recoded object. Those raise no warning only if the key has **the same bytes** in other stripes.
+The gateway that gives the status reads both from the nodes, since any record could be forged. It also checks that the key's stripes would get a reprieve and a warning in their turn.
+
+| warning | is raised for a stripe |
+|---|---|
+| `erasing-write-once` | that its key still uses; that is the last of an object whose key is absent; whose key points at a stripe that was written for another; or whose label could not be read for five minutes, although the nodes may have enough of it |
+| `conflicting-write-once` | whose key has other bytes now, that is a piece of a write whose key is absent, or that could not be compared for five minutes. A theft leaves this, but so does an upload that was aborted and not sent again, or a write or a part with other bytes that failed, was replaced or lost a race. So may an aborted upload in parts over 16 MiB that is sent again in parts of another size. |
+
+`regrow restore --lost-objects` undoes the forgery: in write-once buckets it records every object's stripes again, and ignores all records that call them garbage. If the key has another object by then, the old one goes into `regrow-set-aside`.
+
+**The price.**
+
+- Once any bucket is write-once, freeing a stripe of any bucket costs one disk read on each of its nodes.
+- A slot that is drained or rebalanced has its manifests read once more, and its write-once fragments twice more, behind clients and repair. Its old space comes back only then. A dead disk's repair costs nothing extra.
+- A gateway compares up to 1 MiB of reprieved bytes a second, within the links' budget for repair, and only when a status has listed them. So the warning for a large object may come with a later status of that gateway.
+  For a week after a large recoding, each gateway that is asked for the status reads up to 180 GB a day for this, and compares only 90 GB a day of it. A forged object of the right size among those may be missed.
+- A reprieve's time is counted by each healer for itself, and saved in the file `reprieves` in its own folder, where nobody else can write. A restart loses ten minutes of it at most. A healer that loses its folder begins again.
+- A site counts 2 million reprieves at once, so it frees at most that many stripes in each period. After a long outage of a site, recoding can leave more, and `three_site_bytes` stays up until they are gone.
+- With more than 256 reprieves, the status reads another sample of them each minute, so the warning for a few forged ones among very many may come late or not at all.
+- Repair does not rebuild a stripe that is recorded as dead, reprieved or not.
+- A bucket that takes the name of a deleted write-once one is treated as write-once here. So are all buckets, once 4,096 have been.
+
+## The audit
+
+The audit is how a site finds garbage that no record mentions. Once in `audit_every` (24 hours) it goes through all its stripes that are older than `abandon_after` (6 hours), the oldest first. It finds
+those that nothing refers to, and fragments that a node lacks without knowing it. Its place is saved every 10 s, and the next
+leader goes on from there. `status --json` shows its progress under each site's `audit`.
+
+Asking the catalog about every stripe would be too much work. So the audit merges all volumes' lists into one, and compares that in bulk with the catalog's own sorted list. It asks about a stripe on
+its own only if some node lacks it, and for a sample that covers every stripe in at most 64 passes. That sample finds the rare stripe
+whose gateway died between replacing an object and logging the old one. A site with under 100,000 stripes is checked that way in every pass.
+
+| load on the catalog, for 600 million stripes a day | reads a second | calls a second |
+|---|---|---|
+| stripe by stripe | 20,800 | 326 |
+| in bulk | 321 | 12 |
+
+Those are counts measured on 400,000 stripes in a real etcd, and scaled. A range counts as one read, so the catalog still
+passes over each reference once a day for each site. The command is `go test ./internal/healer/reclaim -run - -bench Audit -benchtime 1x`.

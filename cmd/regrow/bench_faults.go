@@ -13,7 +13,7 @@ import (
 )
 
 // benchFaultsCmd has modes that are off so that the usual run stays short. Each finds other bugs, which is not a gain that was
-// measured. docs/promises.md describes them, and journal/promise-checks.md lists their runs.
+// measured. test/README.md describes them, and journal/promise-checks.md lists their runs.
 type benchFaultsCmd struct {
 	Profile       string `default:"by-seed" enum:"by-seed,rs,msr,mbr,hybrid,local" help:"The code. With by-seed, any five seeds in a row cover all five."`
 	LocalParities int    `default:"2" help:"With --profile local: the parities in each site."`

@@ -60,7 +60,7 @@ func (l Ledgers) LogBytes() int64 { return min(l.Capacity/16, 16<<30) }
 func (p *parser) ledgers(v, etcd value) {
 	if v = v.only("memory", "capacity", "members"); !v.present() {
 		if etcd.present() { // or that is the mistake to name
-			etcd.slipf("the file has no `ledgers`, which hold the catalog; add them as docs/metadata.md shows. " +
+			etcd.slipf("the file has no `ledgers`, which hold the catalog; add them as docs/settings.md shows. " +
 				"If the cluster has run 0.1.0 or 0.1.1, then run `regrow migrate`")
 		}
 		return

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/deploy"
-	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/test/reference"
 )
 
@@ -136,10 +135,11 @@ var zeroUnits = regexp.MustCompile(`([hm])(0m)?0s$`)
 func asTyped(value any) string {
 	switch v := value.(type) {
 	case size:
-		if v%1e6 == 0 {
-			return strings.ReplaceAll(v.String(), " ", "")
+		for i, unit := range []size{1 << 30, 1e9, 1 << 20, 1e6} {
+			if v%unit == 0 {
+				return fmt.Sprintf("%d%s", v/unit, []string{"GiB", "GB", "MiB", "MB"}[i])
+			}
 		}
-		return units.Exact(int64(v))
 	case time.Duration:
 		if day := 24 * time.Hour; v > day && v%day == 0 {
 			return fmt.Sprintf("%dd", v/day)

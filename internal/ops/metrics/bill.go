@@ -39,7 +39,7 @@ func (b *billed) Collect(metrics chan<- prometheus.Metric) {
 				b.highest[line] = sum
 			}
 			out.send(prometheus.CounterValue, "bill_bytes_total", "Bytes between sites.", float64(b.highest[line].Bytes), labels...)
-			out.send(prometheus.CounterValue, "bill_dollars_total", "Their cost, at each link's own price.", b.highest[line].Dollars, labels...)
+			out.send(prometheus.CounterValue, "bill_dollars_total", "The cost of the bytes between sites, at each link's own price.", b.highest[line].Dollars, labels...)
 		}
 	}
 }

@@ -133,7 +133,7 @@ func (out sink) repair(s *report.Status) {
 	}
 	out.counter("repair_rebuilt_bytes_total", "Bytes of fragments rebuilt.", r.RebuiltBytes)
 	out.counter("repair_cross_site_bytes_total", "Bytes that repair sent between sites.", r.CrossSiteBytes)
-	out.counter("repair_offloaded_bytes_total", "Of those, bytes that were added by decoding clients' reads outside a site under repair.", r.OffloadedBytes)
+	out.counter("repair_offloaded_bytes_total", "Bytes between sites that were added by decoding clients' reads outside a site under repair.", r.OffloadedBytes)
 	out.counter("repair_offloaded_reads_total", "Reads that were decoded outside a site under repair.", r.OffloadedReads)
 	out.counter("repair_same_site_bytes_total", "Bytes that repair sent inside sites.", r.SameSiteBytes)
 	out.counter("repair_disk_bytes_total", "Bytes that repair read and wrote.", r.DiskBytes)
@@ -158,7 +158,7 @@ func (out sink) site(s report.Site) {
 	out.gauge("site_room_bytes", "Disk space that clients may still fill, beside the room kept to rebuild a rack.", float64(s.Room), "site", s.Name)
 	out.gauge("site_clock_skew_seconds", "How far ahead the site's worst clock is.", float64(s.ClockSkew)/1000, "site", s.Name)
 	out.gauge("site_unreferenced_stripes", "Stripes kept for the grace period.", float64(s.Unreferenced.Stripes), "site", s.Name)
-	out.gauge("site_unreferenced_bytes", "Disk space that they take.", float64(s.Unreferenced.Bytes), "site", s.Name)
+	out.gauge("site_unreferenced_bytes", "Disk space of the stripes that are kept for the grace period.", float64(s.Unreferenced.Bytes), "site", s.Name)
 	out.gauge("site_write_once_erasing_stripes", "Stripes of write-once buckets that the metadata has given up.",
 		float64(s.Unreferenced.WriteOnce), "site", s.Name)
 	out.gauge("site_erasing_stopped", "1 if an unusual amount is unreferenced.", truth(s.Unreferenced.Stopped), "site", s.Name)

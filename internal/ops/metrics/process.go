@@ -97,7 +97,7 @@ func (p *Process) S3() func(op string, status int, took time.Duration) {
 // Admission exports a gateway's limit on requests.
 func (p *Process) Admission(state func() admission.State) {
 	p.gauge("regrow_s3_admitted", "Places taken by S3 requests under way: one each, or more for a large one.", func() float64 { return float64(state().Admitted) })
-	p.gauge("regrow_s3_admission_limit", "How many may be.", func() float64 { return float64(state().Limit) })
+	p.gauge("regrow_s3_admission_limit", "How many places S3 requests may take at once.", func() float64 { return float64(state().Limit) })
 	p.own.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
 		Name: "regrow_s3_refused_total", Help: "S3 requests that found no room, and were answered SlowDown.",
 	}, func() float64 { return float64(state().Refused) }))

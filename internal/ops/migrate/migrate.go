@@ -133,7 +133,7 @@ func addLedgers(ctx context.Context, client *admin.Client, change admin.Change) 
 	case err != nil:
 		return err
 	case !reviewed.Next().OnLedgers():
-		return fmt.Errorf("%s has no `ledgers`; add them as docs/metadata.md shows", change.File)
+		return fmt.Errorf("%s has no `ledgers`; add them as CHANGELOG.md shows", change.File)
 	case len(reviewed.Refusals) > 0:
 		return fmt.Errorf("%w: %s", admin.ErrRefused, reviewed.Refusals[0])
 	}

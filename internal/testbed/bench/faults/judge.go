@@ -10,7 +10,7 @@ import (
 	"github.com/anishathalye/porcupine"
 )
 
-// The checks, by the names that docs/promises.md gives them.
+// The checks, by the names that test/README.md gives them.
 const (
 	checkBytes   = "exact bytes"
 	checkOrder   = "linearizable"

@@ -1,0 +1,76 @@
+package regrow_test
+
+import (
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// budgets are the most words that each page may have. Past that, leave something out; do not write more densely.
+var budgets = map[string]int{
+	"README.md":      750,
+	"docs/README.md": 350,
+
+	"docs/glossary.md":     750,
+	"docs/known-issues.md": 900,
+	"docs/performance.md":  1100,
+	"docs/promises.md":     1900,
+	"docs/security.md":     1400,
+
+	"docs/architecture.md": 1200,
+	"docs/codes.md":        1200,
+	"docs/metadata.md":     1200,
+	"docs/reclaim.md":      1200,
+	"docs/repair.md":       1200,
+
+	"docs/benchmarks.md":    750,
+	"docs/compatibility.md": 600,
+	"docs/testing.md":       850,
+}
+
+// unbudgeted pages are generated, or yet to be given a budget.
+var unbudgeted = []string{
+	"docs/commands.md", "docs/metrics.md", "docs/settings.md",
+}
+
+var (
+	word        = regexp.MustCompile(`\S*[\pL\pN]\S*`)
+	journalLink = regexp.MustCompile(`\]\([./]*journal/`)
+	hexWord     = regexp.MustCompile(`\b[0-9a-f]{7,12}\b|\b[0-9a-f]{40}\b`)
+	codeBlock   = regexp.MustCompile("(?m)^    .*$|(?s:```.*?```)")
+)
+
+func manualPages() []string {
+	pages, _ := filepath.Glob("docs/*.md")
+	return append(pages, "README.md")
+}
+
+func TestEachPageKeepsToItsBudgetOfWords(t *testing.T) {
+	for _, page := range manualPages() {
+		words := len(word.FindAllString(document(t, page), -1))
+		if budget, has := budgets[page]; has && words > budget && !slices.Contains(unbudgeted, page) {
+			t.Errorf("%s has %d words, and a budget of %d", page, words, budget)
+		}
+	}
+}
+
+func TestTheManualLeavesHistoryToTheJournal(t *testing.T) {
+	for _, page := range append(manualPages(), "CHANGELOG.md") {
+		if budgets[page] == 0 && page != "CHANGELOG.md" && !slices.Contains(unbudgeted, page) {
+			continue
+		}
+		text := document(t, page)
+		switch links := len(journalLink.FindAllString(text, -1)); {
+		case page == "docs/known-issues.md", page == "docs/README.md" && links == 1:
+		case links > 0:
+			t.Errorf("%s links into the journal; give the fact in place", page)
+		}
+		for _, hex := range hexWord.FindAllString(codeBlock.ReplaceAllString(text, ""), -1) {
+			if strings.ContainsAny(hex, "abcdef") && strings.ContainsAny(hex, "0123456789") {
+				t.Errorf("%s names the commit %s; describe today's product", page, hex)
+			}
+		}
+	}
+}
