@@ -20,4 +20,4 @@ These options were judged by reading, and not built:
 | Have a node discard what fails its own proof | Whole copies share one proof, which no node tests at the write. One wrong bit there would have a check erase every copy. |
 | Discard every fragment whose manifest loses | Right bytes under a wrong manifest may be needed to decode. |
 
-What remains is listed in [docs/security.md](../docs/security.md#when-junk-is-in-place). Above all, write-once junk is reported but stays, since a gateway can forge a vote.
+What remains is listed in [docs/security.md](../docs/security.md#forged-bytes). Above all, write-once junk is reported but stays, since a gateway can forge a vote.

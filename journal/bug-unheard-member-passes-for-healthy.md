@@ -10,5 +10,5 @@
 - **First attempt:** The member held its probes back, as for a hung disk. By reading, a site from which nothing leaves would then have lost the reads that need no leader.
 - **Tests:** `TestAClientWhoseMemberIsNotHeardIsServedOrNotReady` and `TestAMemberThatNobodyHearsIsNotReadyAndServesLocalReads` in internal/meta/silence_test.go have real members, since the simulated etcd runs no Raft. `TestOnlyALeaderThatIsHeardAndDoesNotAnswerIsGivenUp` counts the seconds.
 - **Changed test:** The first allowed 15 s by the clock, which a starved machine can miss, and passed if the client was merely not ready. It now has the package's limit for a stuck test, and demands that the client is served, is ready, and returns to its member after the cut. The third test holds the time to the second.
-- **Cost:** The site's requests for that group still wait or fail for about 8 s. An idle follower asks every 2 s, beside ten heartbeats a second. With [your own etcd](../docs/metadata.md#your-own-etcd), a member is still taken at its word.
+- **Cost:** The site's requests for that group still wait or fail for about 8 s. An idle follower asks every 2 s, beside ten heartbeats a second. With [your own etcd](../docs/settings.md#etcd), a member is still taken at its word.
 - **Tried to break it:** A second tester, on real processes, found no break. With the catalog's member unheard, its site served again within 9 s. With the map's, reads went on, but the site's healer lost its lead, and PUTs there waited or failed for up to 14 s, until volumes were opened without the other site. No member was wrongly called unheard while leaders and followers were frozen nine-tenths of the time, restarted or replaced.

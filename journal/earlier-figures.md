@@ -350,7 +350,7 @@ Only the runs marked ‡ read everything back at the end, and those had an [earl
 One node heals at a lower rate than a rack, because each byte rebuilt makes eleven disks pass over a byte. It moves less over the network: 5.65 bytes for each one rebuilt, where a rack moves 7.
 The aged store heals twice. Its second heal had fewer bytes to move for each one rebuilt, so the first is the fairer figure. [The journal](time-that-clients-leave.md) has what was tried.
 
-In a site of 14 nodes, a disk at half speed does hold the heal up. With [`--hour-worth 1000000`](../docs/promises.md#no-byte-crosses-a-link-for-impatience), repair read from other sites in its place. That sent 0.16 bytes between sites for each one rebuilt, and took 6.8 s and not 9.0.
+In a site of 14 nodes, a disk at half speed does hold the heal up. With [`--hour-worth 1000000`](../docs/promises.md#when-repair-sends-more), repair read from other sites in its place. That sent 0.16 bytes between sites for each one rebuilt, and took 6.8 s and not 9.0.
 It was one pair of runs at 6a66def, on a busy machine, with `--scenario rack --load none --half-speed-disks 1 --nodes-per-site 14 --racks-per-site 7 --node-memory 1GB --data 16GiB`.
 
 With each node capped at 25 MB/s on the machine's own disk ‡, a rack took 9.4 and 10.3 s, where the cap allows 7.7 and 7.8. That was **measured** with seeds 1 and 2, by

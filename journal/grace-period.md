@@ -50,7 +50,7 @@ named every object in flight. The gateway now keeps those releases, and repeats 
 
 ## Limits at 0.2.0
 
-- Fewer than 129 lost stripes do not stop the erasing, so act on the warning within the period. The period begins when [the audit](../docs/reclaim.md#the-audit) finds them, up to a day after the loss.
+- Fewer than 129 lost stripes do not stop the erasing, so act on the warning within the period. The period begins when [the audit](../docs/reclaim.md#the-grace-period) finds them, up to a day after the loss.
 - A site keeps track of 524,288 quarantined stripes, and 16,384 in one volume. Any more are left untouched until a later audit, so a very large amount takes several periods and several `resume`s to go.
 - An audit takes about 131,000 unknown stripes from a node that lists mostly what no other has, and leaves the rest to later ones.
 - The log of deletes is kept for a day beyond `reclaim_after`. To a site that was away for longer, what was deleted meanwhile looks unreferenced, so it may raise the warning.

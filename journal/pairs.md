@@ -3,7 +3,7 @@
 **Problem.** Ten disks are read for a stripe whether it lost one fragment or two. Spread over seven racks and a half, a rack's loss touches every stripe, and 40% of them lose only one.
 So the disks pass over 7.25 bytes for each one rebuilt. In pairs it is 6, and a fifth of the stripes lose nothing.
 
-Both are built. **Projected** under `tidewater`, one run each, with [the new order of jobs](order-of-jobs.md) and clients that take 36% of the survivors' time at first. [docs/performance.md](../docs/performance.md#15-tb-and-600-tb-a-projection) has today's figures.
+Both are built. **Projected** under `tidewater`, one run each, with [the new order of jobs](order-of-jobs.md) and clients that take 36% of the survivors' time at first. [docs/performance.md](../docs/performance.md#time-to-heal) has today's figures.
 
 | `bench project --placement` | spread | pairs |
 |---|---|---|

@@ -103,7 +103,7 @@ So an image costs such a lab about a third more syncs than in that old build. We
 | 40 nodes at random, 600 TB | `random` | 23.9 h | 30.6 h | 20.6 h | 0.53 | the disks |
 | a site, 4.5 PB | `site` | 5.9 days | | | 2.50 | the links |
 
-The last row needs gateways that keep [nine links](../docs/architecture.md#a-lost-site) busy. What a rack sends between sites is clients' reads that other sites decode, and none of it repair's own. One node's repair downloads 5.8 bytes for each byte rebuilt. [Wider shapes](../docs/codes.md#wider-shapes-of-local) of the code send less between sites when many nodes die at random.
+The last row needs gateways that keep [nine links](../docs/repair.md#a-lost-site) busy. What a rack sends between sites is clients' reads that other sites decode, and none of it repair's own. One node's repair downloads 5.8 bytes for each byte rebuilt. [Wider shapes](../docs/codes.md#shapes) of the code send less between sites when many nodes die at random.
 
 **How far to believe it.** `go test -tags projection ./test/sim/repair -run Projection -v` heals a rack with the real code, on 16 modelled disks a site and in virtual time, and then projects the same small cluster.
 In one run each, the projection took 0.96 times as long as the real code with no clients, 0.95 with only large objects, and 1.01 under the whole load.

@@ -80,7 +80,7 @@ The two tests above that are near their limits are as they were. The gateway's p
 `TestCertificatesAreRenewedAndEveryProcessRestarted` failed once in CI, at a load average of about 300 on 32 cores. Ten nodes had been called dead, and 7,976 bytes of repair had crossed.
 
 **The deaths were true, and were not the cause.** A node takes a second to stop, and at nice 10 on a starved machine several to start. On eight cores beside ten busy loops, most restarts took 2 to 4 s, and a node was called dead only once it had been away for 5.2 s.
-But all 85 fragments that CI's run rebuilt had about 148 bytes, so they were [verdicts](../docs/reclaim.md#the-catalogs-log), and no dead node's slot was among them.
+But all 85 fragments that CI's run rebuilt had about 148 bytes, so they were [verdicts](../docs/metadata.md#the-log-on-the-nodes), and no dead node's slot was among them.
 
 The test restarted each node as soon as the last one listened, which is before the healer has compared it. Once the healer lags by a few restarts, none of a site's three holders of a volume of copies is verified. CI's log shows such a volume.
 Each site frees verdicts in its own audit, so in a run of several minutes one lacks some that others still have. A verified holder shows that those are not lost. Without one, all three disks might be old copies, and repair is right to fetch them.

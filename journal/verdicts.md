@@ -19,7 +19,7 @@ So a restore guessed by dates, and was often wrong. This page is about writing a
 
 ## Freeing
 
-We wanted no record of keys and no word between sites, so verdicts go in order of age, up to a horizon for each group. [docs/reclaim.md](../docs/reclaim.md#the-catalogs-log) has the rule.
+We wanted no record of keys and no word between sites, so verdicts go in order of age, up to a horizon for each group. [docs/reclaim.md](../docs/metadata.md#the-log-on-the-nodes) has the rule.
 One pass finds the horizon and the next uses it. Freeing in the same pass would mean keeping six hours of ids in memory, and losing them with the leader. The horizon is saved with the audit's progress.
 
 Dates are not quite in the order of revisions, so nodes [remember how far they have freed](bug-delete-outlasts-a-later-put.md).
