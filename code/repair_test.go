@@ -9,8 +9,8 @@ import (
 	"testing"
 )
 
-// exhaustive leaves no case of repair untried. It is off because it is slower, by how much was not recorded. Use it after changing a
-// code or the planner. No journal entry covers it; see docs/codes.md.
+// exhaustive leaves no case of repair untried. It is off because a sample is much quicker. Use it after changing a code or the
+// planner. See journal/code-planner.md.
 var exhaustive = flag.Bool("exhaustive", false, "run real bytes through every case, where the default takes a share")
 
 // share reports whether case i is among the one in n that get the slow treatment.

@@ -23,11 +23,11 @@ type applyCmd struct {
 	DryRun bool   `help:"Only show what it would do."`
 	Yes    bool   `help:"Do not ask."`
 	// Abandon removes a node without waiting for its slots to move. It is off because their fragments are lost until they are rebuilt.
-	// It also removes a site's last gateway or healer before a successor runs.
-	// Name only what is stolen or gone for good. There is no gain to measure. See journal/topology.md.
+	// It also removes a site's last gateway or healer before a successor runs. Name only what is stolen or gone for good. See
+	// journal/topology.md.
 	Abandon []string `help:"Processes that are stolen or lost for good: nodes, which may be removed with their slots, or a site's last gateway or healer." placeholder:"NAME"`
 	// Offline changes the topology without the cluster map. It is off because the review then cannot see the volumes. Use it only
-	// while the map is down, or to remove a thief who keeps changing it. There is no gain to measure. See journal/topology.md and
+	// while the map is down, or to remove a thief who keeps changing it. See journal/topology.md and
 	// journal/bug-stolen-server-vetoes-removal.md.
 	Offline bool `help:"The cluster map is down, or a stolen gateway or healer keeps changing it: tell the healers directly. No node can then be removed or moved."`
 	clusterFlags

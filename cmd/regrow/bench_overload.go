@@ -26,11 +26,9 @@ type benchOverloadCmd struct {
 	Tries      int           `default:"1" help:"Tries at each request; the AWS SDKs make 3."`
 	Timeout    time.Duration `default:"20s" help:"When a client gives a try up."`
 	Data       units.Size    `default:"6GB" help:"How much to store first."`
-	// DiskFactor is for testing overload of the disks, where the processors would otherwise fill first. It is no gain. See
-	// journal/overload.md.
+	// DiskFactor is for testing overload of the disks, where the processors would otherwise fill first. See journal/overload.md.
 	DiskFactor float64 `help:"With --disk hdd: slow the disks by this factor, so that they are full before the processors are." placeholder:"X"`
-	// Begin is for surges from several client machines; one needs none. It is no gain. No journal entry covers it; see
-	// docs/benchmarks.md.
+	// Begin makes the surges of several client machines coincide. One machine needs no such wait. See journal/real-machines.md.
 	Begin int64 `help:"When to start the normal load, so that several machines send together." placeholder:"UNIX-SECONDS"`
 	seedFlag
 

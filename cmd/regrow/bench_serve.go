@@ -25,8 +25,7 @@ type benchServeCmd struct {
 	ReadRate   *float64      `help:"Reads a second (default: the preset's)." placeholder:"N"`
 	WriteRate  *float64      `help:"Writes a second (default: the preset's)." placeholder:"N"`
 	Zipf       *float64      `help:"The skew of the keys read; 0 is none (default: the preset's)." placeholder:"S"`
-	// Record lets `bench verify` judge a power cut. It is off because it leaves the data behind. It has no gain to measure. See
-	// journal/real-machines.md.
+	// Record lets `bench verify` judge a power cut. It is off because it leaves the data behind. See journal/real-machines.md.
 	Record string `help:"Keep what was written, and save every request here for bench verify." placeholder:"FILE"`
 	// Reuse saves filling a large store for each run, by how much was not measured. It is off because it needs such a store. See
 	// journal/real-machines.md.

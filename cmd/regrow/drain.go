@@ -16,7 +16,7 @@ type drainCmd struct {
 	DryRun bool     `help:"For a site: only show what it would move, and what that would cost."`
 	NoWait bool     `help:"For a site: begin the drain, and return."`
 	// Force moves what it can off a node. It is off because such a drain may never end. Use it for a failing disk in a site that is
-	// short of nodes or room. There is no gain to measure. See journal/bug-drain-too-few-nodes.md.
+	// short of nodes or room. See journal/bug-drain-too-few-nodes.md.
 	Force bool `help:"Drain even if the site has too few nodes or too little room for that to end, as for a failing disk."`
 	clusterFlags
 }

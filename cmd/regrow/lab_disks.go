@@ -45,8 +45,7 @@ func (c *labSlowDiskCmd) Run() error {
 type labBadSectorsCmd struct {
 	labTargets
 	Count int `help:"How many on each disk; 0 mends them all." default:"1"`
-	// Index is for testing the index's recovery; most bad sectors hit fragments. It is no gain. See journal/disk-errors.md and
-	// docs/lab.md.
+	// Index is for testing the index's recovery; most bad sectors hit fragments. See journal/disk-errors.md and docs/lab.md.
 	Index bool `help:"Put them in the index, and not among the fragments."`
 }
 

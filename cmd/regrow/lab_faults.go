@@ -81,8 +81,7 @@ func (c *labSlowCmd) Run() error {
 type labLinkFlags struct {
 	Site string `arg:"" help:"The site."`
 	To   string `help:"Only its link with this site." placeholder:"SITE"`
-	// OneWay is for faults that only one end sees; a cut is usually both ways. It is no gain. No journal entry covers it; see
-	// docs/lab.md.
+	// OneWay makes a fault that only one end sees. It is off because a link usually fails both ways. See journal/lab-links.md.
 	OneWay bool `help:"With --to: only what the first site sends."`
 	labFlags
 }

@@ -16,8 +16,8 @@ type restoreCmd struct {
 	File        string `arg:"" optional:"" help:"A backup. It is only checked, since the nodes have all that it has." type:"existingfile"`
 	NoBackup    bool   `help:"Use no backup, which is the default."`
 	TrustBackup bool   `hidden:""` // of 0.1, and without effect
-	// LostObjects brings back objects whose records were deleted or forged. It is off because it goes through every stripe, and nothing is
-	// erased meanwhile. Use it when the status says so. There is no gain to measure. See journal/bug-lost-records-stay-lost.md.
+	// LostObjects brings back objects whose records were deleted or forged. It is off because it goes through every stripe, and
+	// nothing is erased meanwhile. Use it when the status says so. See journal/bug-lost-records-stay-lost.md.
 	LostObjects bool     `help:"Also bring back the objects that are on the nodes, and whose records were lost or forged."`
 	Group       []string `help:"Rebuild the map although it seems sound, or seek lost objects in these of the catalog's groups." placeholder:"NAME"`
 	DryRun      bool     `help:"Report what would be restored, and change nothing."`
@@ -27,7 +27,7 @@ type restoreCmd struct {
 
 type lossFlag struct {
 	// AcceptLoss lets a restore finish without some nodes. It is off because what is left out is then lost. Use it only if they are
-	// gone for good. There is no gain to measure. See journal/out-of-trouble.md.
+	// gone for good. See journal/out-of-trouble.md.
 	AcceptLoss bool `help:"Go on although some data may be on nodes that do not answer. If they return, it is freed."`
 }
 

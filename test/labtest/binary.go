@@ -63,8 +63,8 @@ func Binary(t *testing.T) string {
 func NextBinary(t *testing.T) string {
 	t.Helper()
 	Binary(t) // so that only linking is left
-	// REGROW_TEST_NEXT tries an upgrade between two true builds. It is off because it needs the second. Set it before a release. There
-	// is no gain to measure. See journal/releases.md.
+	// REGROW_TEST_NEXT tries an upgrade between two true builds. It is off because it needs the second. Set it before a release. See
+	// journal/releases.md.
 	path, err := os.Getenv("REGROW_TEST_NEXT"), error(nil)
 	if path == "" {
 		const set = "-X github.com/regrow-archive/regrow/internal/release."

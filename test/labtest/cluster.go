@@ -135,7 +135,7 @@ func (c *Cluster) stop() {
 		c.t.Logf("the last warning of each kind:\n%s", warnings)
 	}
 	// REGROW_TEST_KEEP keeps every process's log. It is off because the folders are large, and often in memory. Set it to look into a
-	// failure. There is no gain to measure. No journal entry covers it; see docs/testing.md.
+	// failure. See docs/testing.md.
 	if c.t.Failed() && os.Getenv("REGROW_TEST_KEEP") != "" {
 		c.t.Logf("kept %s", c.Dir)
 	} else if err := os.RemoveAll(c.Dir); err != nil {

@@ -46,7 +46,7 @@ type Cluster struct {
 	Region string // the S3 region
 	// Domains (`domains`) lets clients use a load balancer's name, and put the bucket in the host, as the JavaScript SDK does. It is
 	// empty by default because the names are the operator's, and a guess can misread a request. Set it before clients use any name but
-	// a gateway's own. There is no gain to measure. See journal/virtual-hosts.md.
+	// a gateway's own. See journal/virtual-hosts.md.
 	Domains []string // the names by which S3 clients reach the gateways; BUCKET.DOMAIN is a virtual host
 	Profile string   // the code for new writes
 	PerSite int      // the code's m: fragments in each site, before local parities
@@ -142,8 +142,8 @@ type Site struct {
 	ID    SiteID
 	Name  string
 	State SiteState
-	// Proxy (`proxy`) is off because sites usually reach each other directly. Set it if this one cannot. No gain was measured. It came
-	// with the lab, which meters its links that way: see journal/lab-links.md.
+	// Proxy (`proxy`) lets a site join that cannot reach the others directly. Most can, so it is off. The lab meters its links this
+	// way. See journal/lab-links.md.
 	Proxy    string // if set, the HTTP CONNECT proxy by which this site reaches the others
 	Nodes    []*Process
 	Gateways []*Process
@@ -161,14 +161,14 @@ type Process struct {
 	Rack     string // Node only: its power domain
 	Capacity int64  // Node only: bytes
 	// DiskRate (`disk_rate`) leaves some of a disk to other users, and is off because it slows clients and repair. Set it for a shared
-	// disk, or to make a heal last in a trial, as in journal/real-machines.md. No gain was measured, and no entry is about it.
+	// disk, or to make a heal last in a trial, as in journal/real-machines.md.
 	DiskRate int64 // Node only: bytes a second, or 0 for no cap
 
 	S3Addr      string // Gateway only
 	PeerAddr    string // Meta only: etcd's peer port
 	CatalogAddr string // Ledger only: where it serves the catalog
 	// MetricsAddr (`metrics`) serves the process's figures to Prometheus. It is off because that port asks for no credentials. Set it
-	// where a firewall admits only Prometheus. There is no gain to measure. See journal/console.md and deploy/README.md.
+	// where a firewall admits only Prometheus. See journal/console.md and deploy/README.md.
 	MetricsAddr string // optional
 }
 
@@ -177,8 +177,7 @@ type Group struct {
 	Name    string
 	Members []*Process
 	// Endpoints (`endpoints`) saves running the members. It is off because your own etcd enforces none of the rules for healers, and
-	// reads under load take longer. Set it if you must use an etcd that you already run. No gain was measured. See
-	// journal/etcd-latency.md and docs/metadata.md.
+	// reads under load take longer. Set it if you must use an etcd that you already run. See journal/etcd-latency.md.
 	Endpoints []string
 }
 

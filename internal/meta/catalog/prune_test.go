@@ -66,7 +66,7 @@ func TestAnEntryInTheLogDeletesNoPartThatIsInUse(t *testing.T) {
 	}
 }
 
-// docs/metadata.md: a delete leaves a small record for six hours. docs/reclaim.md: a PUT may take seven days.
+// A delete leaves a small record for six hours, and a PUT may take seven days.
 func TestOneSlowWriteDoesNotKeepEveryonesRecordsForAWeek(t *testing.T) {
 	t.Parallel()
 	const deletes, age = 200, 6 * 24 * time.Hour

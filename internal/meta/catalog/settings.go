@@ -10,7 +10,7 @@ import (
 type Settings struct {
 	Changed int64 `cbor:"1,keyasint,omitempty"` // in Unix milliseconds. It only grows, so a restore can tell the latest
 	// CORS lets pages of other origins use the bucket. A new one has no rules, as in S3. Put some for a web map or for uploads from a
-	// browser. There is no gain to measure. See journal/grants.md.
+	// browser. See journal/grants.md.
 	CORS string `cbor:"2,keyasint,omitempty"` // S3's document
 	// Quota keeps one bucket from filling the archive. There is none at first, since only its owner knows the size. Set it where
 	// several share a cluster. In three runs, writes went on for 1.2 to 2.9 s after it was reached. See journal/usage.md.

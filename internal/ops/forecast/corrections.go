@@ -14,7 +14,7 @@ const (
 	runBytes = 32 << 20 // that repair reads or writes in one sweep
 
 	// linkSlowdown is the time that a heal takes over the least that the links allow: the median of the capped runs
-	// in docs/performance.md.
+	// in journal/earlier-figures.md.
 	linkSlowdown = 1.2
 	// The forecast spreads work evenly over the disks, and a heal waits for the busiest. These are fitted to the
 	// projection, which has no such factor: see journal/forecast.md.

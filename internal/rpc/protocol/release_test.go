@@ -95,7 +95,7 @@ func TestTheCallsOfEachReleaseAreUnderstood(t *testing.T) {
 	}
 	own := filepath.Join("testdata", release.Version+".json")
 	// REGROW_TEST_RECORD saves what later releases must still understand. It is off because it overwrites this version's recording.
-	// Set it once, when making a release. There is no gain to measure. See journal/releases.md.
+	// Set it once, when making a release. See journal/releases.md.
 	if os.Getenv("REGROW_TEST_RECORD") != "" {
 		text, _ := json.MarshalIndent(today, "", "\t")
 		must(t, os.MkdirAll("testdata", 0o755))

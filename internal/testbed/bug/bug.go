@@ -6,8 +6,8 @@
 //	REGROW_TEST_BUGS=1      run marked tests as plain ones
 //	REGROW_TEST_BUGS=skip   leave them out
 //
-// Unset, an open bug does not fail the suite. Set 1 to see the failure or to try a fix; test/run sets skip, and runs them in a step of
-// their own. There is no gain to measure. No journal entry covers it; see docs/testing.md.
+// Unset, an open bug does not fail the suite. Set 1 to see the failure or to try a fix; test/run sets skip, and runs them in a
+// step of their own. See docs/testing.md.
 package bug
 
 import (

@@ -116,7 +116,7 @@ func record(t *testing.T) {
 
 func TestWhatEachReleaseStoredIsRead(t *testing.T) {
 	// REGROW_TEST_RECORD saves what later releases must still read. It is off because it overwrites this version's recording. Set it
-	// once, when making a release. There is no gain to measure. See journal/releases.md.
+	// once, when making a release. See journal/releases.md.
 	if os.Getenv("REGROW_TEST_RECORD") != "" {
 		record(t)
 		return

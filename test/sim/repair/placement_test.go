@@ -21,9 +21,8 @@ import (
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
-// larger is more flags for these clusters, such as --nodes-per-site 300.
-// It is off because 1,200 nodes need real processes and a large machine. Set it after changing placement. It is no gain. See
-// journal/placement.md.
+// larger is more flags for these clusters, such as --nodes-per-site 300. It is off because 1,200 nodes need real processes and a
+// large machine. Set it after changing placement. See journal/placement.md.
 var larger = os.Getenv("REGROW_TEST_LARGER")
 
 var thinImages = load.Sizes{Large: 4e6, Thin: true}
