@@ -35,9 +35,7 @@ type slowNodes struct {
 
 func newSlowNodes(t *testing.T) (*slowNodes, *catalog.Catalog) {
 	n := &slowNodes{Ledger: ledgertest.Alone(t), ended: make(chan struct{})}
-	c := catalog.New([]*clientv3.Client{ledgertest.Serve(t, n)})
-	c.SetPatience(5 * time.Minute) // so that only the test ends the wait
-	return n, c
+	return n, catalog.New([]*clientv3.Client{ledgertest.Serve(t, n)})
 }
 
 func (n *slowNodes) Commit(ctx context.Context, c kv.Command) (kv.Result, error) {
