@@ -117,9 +117,12 @@ func TestPausedLeaderWakesWithNoStaleAnswer(t *testing.T) {
 	l.verify()
 }
 
+// With the usual timeout there may be an election that nobody asked for. The next test excuses none.
 func TestRollingRestartFailsNoCall(t *testing.T) {
 	g, l := busyGroup(t)
-	restartInTurn(t, g, l)
+	if failed, unasked := restartInTurn(g, l); failed > 0 && !unasked {
+		t.Errorf("%d calls failed", failed)
+	}
 }
 
 // An election that nobody asked for may fail writes, and a busy machine can cause one by holding a leader up for a
@@ -130,7 +133,9 @@ func TestPlannedRestartsFailNoCall(t *testing.T) {
 	g.election = 10 * time.Second
 	g.start(everyone...)
 	g.awaitServing(everyone...)
-	restartInTurn(t, g, g.load())
+	if failed, _ := restartInTurn(g, g.load()); failed > 0 {
+		t.Errorf("%d calls failed", failed)
+	}
 }
 
 // Raft drops what is proposed during a handover, but only a few milliseconds' worth, so load shows that by luck.
@@ -152,19 +157,31 @@ func TestAHushedMemberHoldsWritesBack(t *testing.T) {
 	}
 }
 
-func restartInTurn(t *testing.T, g *group, l *load) {
-	before := l.failures.Load()
+// restartInTurn counts the calls that fail, and says whether there were more terms than leaders were stopped.
+func restartInTurn(g *group, l *load) (failed int64, unasked bool) {
+	before, planned := l.failures.Load(), g.term()
 	for _, i := range everyone {
 		for _, i := range []int{i, g.leader()} {
+			if i == g.leader() {
+				planned++
+			}
 			g.stop(i)
 			g.start(i)
 			g.awaitServing(i)
 		}
 	}
-	if n := l.failures.Load() - before; n > 0 {
-		t.Errorf("%d calls failed", n)
-	}
+	failed, term := l.failures.Load()-before, g.term()
+	g.t.Logf("the term is %d, and the restarts explain %d", term, planned)
 	l.verify()
+	return failed, term > planned
+}
+
+func (g *group) term() (term uint64) {
+	g.await("the leader tells its term", func() bool {
+		term = g.status(g.leader()).GetRaftTerm()
+		return term != 0
+	})
+	return term
 }
 
 func TestStarvedClientsAndLinksGetNoWrongAnswer(t *testing.T) {
