@@ -211,8 +211,10 @@ func TestBatchDelete(t *testing.T) {
 	f.want(409, "DELETE", "", nil)
 	f.want(204, "DELETE", "/k7", nil)
 	f.want(204, "DELETE", "", nil)
-	f.refused("NoSuchBucket",
-		second(f.DeleteObjects(t.Context(), &sdk.DeleteObjectsInput{Bucket: new(bucket), Delete: &batch})))
+	// An SDK's answer would begin after a second, and could then only be broken off.
+	if r := f.want(404, "POST", "?delete", batchOf(150)); r.code != "NoSuchBucket" {
+		t.Errorf("a batch in a deleted bucket gets %s", r.code)
+	}
 }
 
 func TestAReadStartsAgainWhenItsVersionIsFreed(t *testing.T) {
