@@ -133,8 +133,8 @@ func TestPlannedRestartsFailNoCall(t *testing.T) {
 	g.election = 10 * time.Second
 	g.start(everyone...)
 	g.awaitServing(everyone...)
-	if failed, _ := restartInTurn(g, g.load()); failed > 0 {
-		t.Errorf("%d calls failed", failed)
+	if failed, unasked := restartInTurn(g, g.load()); failed > 0 || unasked {
+		t.Errorf("%d calls failed; there was a needless election: %v", failed, unasked)
 	}
 }
 

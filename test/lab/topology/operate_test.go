@@ -49,8 +49,8 @@ func TestCertificatesAreRenewedAndEveryProcessRestarted(t *testing.T) {
 	next.StopClean()
 	t.Logf("repair counts %+v", s.Repair.Totals)
 	// A segment of the ledgers' log that meets a node as it stops may miss a whole site, and repair then completes it.
-	if r := s.Repair; r.CrossSiteBytes > r.RebuiltLogBytes {
-		t.Error("restarts sent more between sites than was rebuilt of the log")
+	if r := s.Repair; r.CrossSiteBytes > r.RebuiltLogBytes || r.CrossSiteBytes > 0 && r.RebuiltBytes > r.RebuiltLogBytes {
+		t.Error("restarts sent bytes between sites that the log does not explain")
 	}
 	c.Verify(c.Clients)
 }
