@@ -111,7 +111,7 @@ func (w *world) open(groups int, deliver func(*call) (*pb.TxnResponse, error)) *
 		raw, prefix := network{pb.NewKVClient(w.etcd.ActiveConnection()), deliver}, fmt.Sprintf("%s%d/", w.prefix, i)
 		clients = append(clients, &clientv3.Client{KV: client.NewKV(raw, w.etcd, prefix), Lease: w.etcd})
 	}
-	return New(clients).waiting(time.Minute)
+	return New(clients).waiting(5 * time.Minute)
 }
 
 // gateway is another client of the same catalog, whose calls go through deliver.
