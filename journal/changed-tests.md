@@ -739,3 +739,12 @@ A tester who wrote none of them read each beside today's tests.
 
 `TestRacksThatReturnOneByOneCostTheLinksNothing` demanded that no byte cross. It now allows the measured size of the segments that never reached the dark site, which is [a few kilobytes](occasional-failures.md).
 A second reader found it as strict: no object's fragment fits under that limit.
+
+## Two rolling restarts
+
+A second tester read both. [Another entry](steady-tests.md) has the causes.
+
+| test | change | reading |
+|---|---|---|
+| `TestCertificatesAreRenewedAndEveryProcessRestarted` | It demanded that no byte of repair crosses a link. Now as much may cross as was rebuilt of the ledgers' log. | At first **weaker**: a small object's copy could hide under that. So if anything crosses, nothing but the log may have been rebuilt. |
+| `TestRollingRestartFailsNoCall` | Calls may fail only if Raft's term rose by more than the leaders that were stopped. | At first **weaker**: the product might cause that election. So `TestPlannedRestartsFailNoCall`, whose elections take 10 s, now forbids any extra term. It had none in 12 runs on a starved machine. An extra election that needs the timeout of 1 s is no longer caught. |

@@ -18,3 +18,19 @@ Go's issue 78156 reports such crashes. Sixteen goroutines that each wait for 2,0
 | **a lock around the bubble's context** | 0 of 90 | The detector sees the same order as before. Go's own tests of `synctest` and `context` pass. |
 
 The last two change the runtime. `test/detector/flags` makes the change in a copy of one file, which the compiler takes as an overlay, in tests with the detector only.
+
+## The other causes
+
+| test | seen | cause | cure |
+|---|---|---|---|
+| `TestRollingRestartFailsNoCall` | in a full run | A member that is held up for a second causes an election, which may fail a write. | [It counts Raft's terms](changed-tests.md#two-rolling-restarts). |
+| all of `internal/meta` | the same | 160 members started beside the compiler and every other package. Many of its tests demand that a lone write succeeds. | `test/run` starts it after those packages, with half as many tests at once. Only `test/races` is left by then. |
+| `TestBatchDelete` | once, when starved | An SDK's answer begins after a second. The batch in a deleted bucket took longer, so its connection was broken, as it should be. | That request comes from a client that waits for the status. |
+| `TestTheLargestObject` | once, when starved | One call outlasted the catalog's patience. | More patience, also in `test/races` and the test of `bench keys`. |
+| `TestCertificatesAreRenewedAndEveryProcessRestarted` | by reading | An attempt at a segment is cancelled when one node fails it, and may so miss a whole site. Repair completes it across a link. | [It allows for the log](changed-tests.md#two-rolling-restarts). |
+| any lab | by reading | `lab down` looked again for processes that had ended, two seconds later. Pids come round within a minute on a busy machine, and a kernel thread looks like a process that is exiting. | It waits only for those that are left. |
+| `TestRenewingFromAnOlderFolderGoesByTheLatestTopology` | by reading | Its healers called an address outside the machine, so its timing depended on the network. | The address is the lab's own. |
+
+## A wrong guess
+
+The S3 tests with slow nodes were given a patient catalog too. They then ran for ten minutes without ending: some of them wait for that patience to run out. That was taken back.
