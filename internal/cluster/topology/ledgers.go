@@ -33,15 +33,26 @@ func (c *Cluster) OnLedgers() bool { return len(c.Ledgers.Members) > 0 }
 // LogGroup is the etcd group that orders the ledgers' log.
 func (c *Cluster) LogGroup() *Group { return c.Groups[1] }
 
+// GroupsInUse are the etcd groups whose members must run. The later ones of a migrated cluster are spare: their rows are on the ledgers.
+func (c *Cluster) GroupsInUse() []*Group {
+	if !c.OnLedgers() {
+		return c.Groups
+	}
+	return slices.Clip(c.Groups[:min(len(c.Groups), 2)])
+}
+
+// SpareGroups are the others. Only `regrow migrate` reads their members.
+func (c *Cluster) SpareGroups() []*Group { return c.Groups[len(c.GroupsInUse()):] }
+
 // LedgersGroup is the name under which the ledgers are reported beside the etcd groups.
 const LedgersGroup = "ledgers"
 
-// Quorums are the sets of processes that each work only while most of them do: the etcd groups, and the ledgers.
+// Quorums are the sets of processes that each work only while most of them do: the etcd groups in use, and the ledgers.
 func (c *Cluster) Quorums() []*Group {
 	if !c.OnLedgers() {
 		return c.Groups
 	}
-	return append(slices.Clip(c.Groups), &Group{Name: LedgersGroup, Members: c.Ledgers.Members})
+	return append(c.GroupsInUse(), &Group{Name: LedgersGroup, Members: c.Ledgers.Members})
 }
 
 // LedgerNumber tells a ledger from the others of its site, in their log. It follows from the name, so that adding or

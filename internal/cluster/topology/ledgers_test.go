@@ -37,7 +37,23 @@ func TestARunningClusterCannotGainOrLoseItsLedgers(t *testing.T) {
 			t.Errorf("%+v", d)
 		}
 	}
-	if in.Stamp().Check(on) != nil || on.Ledgers.Memory != DefaultLedgerMemory || len(on.Quorums()) != len(on.Groups)+1 {
+	if in.Stamp().Check(on) != nil || on.Ledgers.Memory != DefaultLedgerMemory {
 		t.Errorf("%+v", on.Ledgers)
+	}
+}
+
+// No status reports a spare group, so `regrow maintenance` would always find it short of a majority.
+func TestOnlyTheMapTheLogAndTheLedgersNeedAMajority(t *testing.T) {
+	c := mustParse(t, small)
+	q := c.Quorums()
+	if len(q) != 3 || q[0].Name != MapGroup || q[1] != c.LogGroup() || q[2].Name != LedgersGroup {
+		t.Errorf("the quorums are %+v", q)
+	}
+	if spare := c.SpareGroups(); len(spare) == 0 || len(spare) != len(c.Groups)-2 || spare[0].Name == LedgersGroup {
+		t.Errorf("the spare groups are %+v", spare)
+	}
+	c.Ledgers = Ledgers{}
+	if !slices.Equal(c.Quorums(), c.Groups) || len(c.SpareGroups()) > 0 {
+		t.Errorf("before the migration, the quorums are %+v", c.Quorums())
 	}
 }

@@ -17,13 +17,17 @@ import (
 // serveLimit is for a re-formed member to load and check a full database.
 const serveLimit = 15 * time.Minute
 
-// Reform re-forms those of the named etcd groups that have lost their majority, or with no names of all groups. It returns
+// Reform re-forms those of the named etcd groups that have lost their majority, or with no names of all in use. It returns
 // once the map answers, with the member that each was re-formed from. The map is fenced until a restore has run.
 func (c *Client) Reform(ctx context.Context, names []string) (from map[string]string, _ error) {
 	if _, err := c.askAround(ctx); err != nil {
 		return nil, err
 	}
-	groups := slices.DeleteFunc(slices.Clone(c.Cluster().Groups), func(g *topology.Group) bool {
+	groups := c.Cluster().Groups // a migration that was broken off may still need a spare one
+	if len(names) == 0 {
+		groups = c.Cluster().GroupsInUse()
+	}
+	groups = slices.DeleteFunc(slices.Clone(groups), func(g *topology.Group) bool {
 		return len(g.Members) == 0 || len(names) > 0 && !slices.Contains(names, g.Name)
 	})
 	for _, name := range names {

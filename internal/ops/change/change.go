@@ -138,10 +138,24 @@ func (r *reviewer) checkFixed() {
 		case len(d.Of) == 0:
 			r.refuse("The cluster's %s cannot change, since stored data depends on it. Put back: %s.", d.Setting, d.Was)
 		case d.Setting == "number of members":
-			r.refuse("The number of members of %s cannot change. Replace a member by one with a new name.", report.Some(d.Of))
+			r.checkResized(d.Of)
 		default:
 			r.refuse("The %s of %s cannot change. Remove the process, and add one with a new name.", d.Setting, report.Some(d.Of))
 		}
+	}
+}
+
+// checkResized lets only a spare group change its size, by losing all its members. Until the ledgers have opened, those
+// may have the only copy of their part of the catalog.
+func (r *reviewer) checkResized(groups []string) {
+	needed := slices.DeleteFunc(slices.Clone(groups), func(name string) bool {
+		return slices.ContainsFunc(r.Is.SpareGroups(), func(g *topology.Group) bool { return g.Name == name && len(g.Members) == 0 })
+	})
+	migrated := slices.ContainsFunc(r.Status.Metadata, func(g report.Group) bool { return g.Name == topology.LedgersGroup && g.Writable() })
+	if len(needed) > 0 {
+		r.refuse("The number of members of %s cannot change. Replace a member by one with a new name.", report.Some(needed))
+	} else if !migrated {
+		r.refuse("The members of %s are needed until `regrow migrate` has ended. Remove them once the ledgers take writes.", report.Some(groups))
 	}
 }
 
@@ -279,7 +293,7 @@ func (r *reviewer) checkQuota() {
 	if is := r.Is.Ledgers.Capacity; is < r.Was.Ledgers.Capacity && now.Used >= topology.SoftLimit(is) {
 		r.refuse("The ledgers hold %s, and with a capacity of %s they would refuse new objects. Choose a larger one.", units.Bytes(now.Used), units.Bytes(is))
 	}
-	for _, g := range r.Is.Groups {
+	for _, g := range r.Is.GroupsInUse() {
 		switch now, _ := r.now.Group(g); {
 		case r.Is.Quota >= r.Was.Quota || len(g.Members) == 0:
 		case now.Used == 0:

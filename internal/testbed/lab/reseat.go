@@ -36,7 +36,7 @@ func withSuccessor(e topology.Edition, member string) (string, error) {
 		return "", err
 	}
 	ports := portsAfter(c)
-	for _, g := range c.Quorums() {
+	for _, g := range slices.Concat(c.Quorums(), c.SpareGroups()) {
 		seat := slices.Index(g.Members, c.Process(member))
 		if seat < 0 {
 			continue
