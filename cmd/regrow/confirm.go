@@ -58,11 +58,11 @@ type keyConfirmCmd struct {
 	Keys []string `arg:"" optional:"" help:"The keys' ids."`
 	// All saves naming each key. It is off because it also revives those that were revoked in the lost time, so revoke them again
 	// first. There is no gain to measure. See journal/grants.md and docs/recovery.md.
-	All bool `help:"Every key but those of public buckets. First revoke again those that were revoked before the restore."`
+	All bool `help:"Every key but those of public buckets. First revoke again those that were revoked after the backup."`
 }
 
 func (*keyConfirmCmd) Help() string {
-	return "A restore cannot know which keys were revoked in the time that was lost, so none works until it is confirmed.\n\n" +
+	return "A backup cannot say which keys were revoked after it. So once `regrow migrate FILE` has loaded one, no key works until it is confirmed.\n\n" +
 		example("regrow key confirm RG7JQ2M4XKD5TB3AW6ZC")
 }
 
@@ -83,11 +83,11 @@ type bucketConfirmCmd struct {
 	Buckets []string `arg:"" optional:"" help:"The buckets' names."`
 	// All saves naming each bucket. It is off because it also opens those that became write-once in the lost time, so set them again
 	// first. There is no gain to measure. No journal entry covers it; see docs/recovery.md.
-	All bool `help:"Every bucket. First make write-once again those that were so before the restore."`
+	All bool `help:"Every bucket. First make write-once again those that became so after the backup."`
 }
 
 func (*bucketConfirmCmd) Help() string {
-	return "If a bucket was made write-once in the time that a restore lost, it cannot know which, and treats all as write-once. " +
+	return "A bucket that was loaded from a backup, or made again by `regrow restore --lost-objects`, is treated as write-once if it may have been so. " +
 		"This says that a bucket is not. It does not open one that is.\n\n" + example("regrow bucket confirm scratch incoming")
 }
 

@@ -72,7 +72,7 @@ func (c *initCmd) Run() error {
 			cluster.Name, len(cluster.Sites), len(cluster.Processes()), len(issued))
 		fmt.Fprintf(w, "The first S3 key:\t%s\nS3 clients must trust:\t%s\n\n", keyFile, trustFile)
 		fmt.Fprintln(w, "Keep pki/authority here. Give each machine pki/trust, which has the topology, and the pki/identity/NAME")
-		fmt.Fprintln(w, "of its own processes, and give gateways pki/root-key.json too. deploy/README.md has the steps.")
+		fmt.Fprintln(w, "of its own processes, and give gateways pki/root-key.json too. docs/install.md has the steps.")
 		fmt.Fprintln(w, "Give ledgers pki/archive-key, and keep a copy: the catalog cannot be restored without it.")
 		printList(w, "Warnings", warnings)
 	})

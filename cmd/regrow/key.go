@@ -21,7 +21,7 @@ type keyCmd struct {
 	Create  keyCreateCmd  `cmd:"" help:"Make an S3 key for some buckets or prefixes."`
 	List    keyListCmd    `cmd:"" log:"no" help:"List the S3 keys, without their secrets."`
 	Revoke  keyRevokeCmd  `cmd:"" help:"End an S3 key, and the URLs that it signed."`
-	Confirm keyConfirmCmd `cmd:"" help:"Let S3 keys work again after a restore."`
+	Confirm keyConfirmCmd `cmd:"" help:"Let S3 keys work again after a backup was loaded."`
 }
 
 func (*keyCmd) Help() string {

@@ -23,7 +23,7 @@ type migrateCmd struct {
 func (*migrateCmd) Help() string {
 	return "Add `ledgers` to the cluster file first, and change nothing else. The nodes, the healers, a gateway and the etcd members must be running. " +
 		"It applies the file, closes the catalog's groups, and stores their rows on the nodes, where the ledgers find them. " +
-		"Clients get 503 from then until the ledgers serve. It may be broken off and run again. See docs/recovery.md.\n\n" +
+		"Clients get 503 from then until the ledgers serve. It may be broken off and run again. CHANGELOG.md has the steps.\n\n" +
 		example("regrow migrate", "regrow migrate /backups/regrow-2027-01-04 --accept-loss")
 }
 

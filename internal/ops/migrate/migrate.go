@@ -78,7 +78,7 @@ func Run(ctx context.Context, client *admin.Client, o Options) (report *Report, 
 	report = new(Report)
 	if o.Backup != "" && !o.AcceptLoss {
 		return nil, errors.New("a backup lacks all that was written, replaced or deleted after it, and a migration gives that up for good. " +
-			"To lose nothing, run `regrow restore` with the file first, and then `regrow migrate` with none. Or add --accept-loss")
+			"To lose nothing, run `regrow restore` instead. Before a migration, that takes the earlier release and the file. Or add --accept-loss")
 	} else if o.Backup != "" { // the map was most likely lost with the catalog
 		err = client.WithMetadata(ctx, func(c recovery.Cluster) error { return recovery.RestoreMap(ctx, c, o.Progress) })
 	}
