@@ -47,3 +47,13 @@ With no cache, and a quarter of the data, it was 0.771. These are single runs, i
 three quarters of the misses above would be 0.18 for 1,000 images, and 0.09 for 200,000 chunks.
 
 It has not run on a real SSD of terabytes. In these runs the page cache held all of its files.
+
+## When its disk goes wrong
+
+| the disk is | what happens |
+|---|---|
+| damaged, an old copy, or another cluster's | Each block is encrypted and authenticated with a key that follows from the root key. One that does not open is fetched and written again. |
+| slow or hung | A read waits at most 1 s to find its blocks, and 1 s to store them. While any call is overdue, reads leave the disk alone. |
+| failing or read-only | Reads go on without it, and the gateway logs that once a minute. |
+| nearly full | The cache stops growing when less than a twentieth of the file system is free, or 20 GiB if that is less. |
+| emptied or replaced | It fills again, with no restart. |

@@ -41,3 +41,14 @@ So a read waits 2 s for a whole stripe's memory, and then takes short pieces fro
 | a gateway's peak, MB | 459, 360 | 648, 721 |
 
 An image is no longer stored while it arrives, nor sent while it is fetched. On fast disks that costs about 7%, and a whole GET's first byte comes twice as late.
+
+## Connections, and open files
+
+Only connections are not counted. Each takes some tens of kB, a quarter of a MB more while it downloads, and for up to 2 s a listing that it is sending, which can be 5 MB.
+
+Each connection also takes a file descriptor. Clients get at most half of the gateway's limit of open files, and idle connections to nodes and other sites a quarter. The rest is for calls under way, of which a
+request makes up to one for each of a stripe's nodes in the site. The units in `deploy/` set the limit to 1,048,576, which 300 nodes in a site cannot use up. Set it too if you start gateways in another way.
+
+The default of 16 GiB holds 13 objects of 60 MB at once, with their fragments. By arithmetic, that is enough for 16 gateways to take 5 GB/s while a stripe takes
+2.5 s to store. The least is 2 GiB. A gateway that is short of memory cuts uploads into stripes of 16 MiB, which cost the disks four times the
+syncs, and fetches downloads 16 MiB at a time, which costs more between sites.

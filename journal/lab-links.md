@@ -60,3 +60,11 @@ the command returns, the counters are exact after any kill, and the file's mode 
 We first slowed etcd members inside the proxy, thinking that etcd would open its own ports. The members turned out
 to own their listeners, so clients in other sites would have been delayed twice. Now only the listener delays.
 The price is that Raft messages on open streams are not slowed.
+
+## How they differ from a real network
+
+- It counts the bytes of TCP streams, TLS included. Packet headers and acknowledgements are left out.
+- It loses no packets and has no slow start. Small messages overtake bulk transfers, as under fair queueing.
+- With a one-way cut, open connections still carry the other direction. Real TCP would soon stall, for want of acknowledgements.
+- A slow etcd member delays its clients, but not the Raft messages on streams that are already open.
+- Inside a site there is neither delay nor a cap, and all nodes share the machine's disk and processors.

@@ -25,3 +25,13 @@ The cluster map was the first idea. But the commands that matter most, `restore`
 The gateways' files have none of those faults, and were there already. One hook in `main` logs every command that names a cluster, unless it is marked as only looking. So a new command is logged if its author does nothing.
 
 **Cost, measured** with one caller on an overloaded machine: 4 µs to add a read, and 9 µs to add a change and wait for its write.
+
+## Smaller limits
+
+A key that may delete can still push old changes out, by millions of deletes of objects that do not exist. A search that reaches the oldest entries that a gateway has kept says so, and says from what time its log is complete.
+
+Every command that can change a cluster is sent to all its gateways, before it starts and again with its result. So the log outlives a site, and it works while the metadata is down.
+If no gateway answers, the command runs all the same, and says that it was not logged.
+
+It is a record for honest operators. The name in it, `user@host`, is only the word of the machine that ran the command. Someone who uses an operator's certificate
+with a program of their own leaves no entry, and can add so many that the old ones go.

@@ -94,3 +94,14 @@ and nothing else can measure the two targets for a restart again when the healer
 `--aged --load tidewater --half-speed-disks 1` was stopped by hand in its second heal. After two racks a site of 16 has just the 12 nodes that a volume
 needs, so every write and every repair touches the half-speed disk, and that disk had been busy nearly all the time. The machine's load had also passed 50
 for each core. Give `--aged` more than 16 nodes in a site before combining it with other faults.
+
+## The model, in full
+
+- It has one arm, which serves calls in the order in which they come, and moves 200 MB/s.
+- An access that does not continue the one before costs 8 ms, or the time to pass over the gap if that is less.
+- Writes go out when their file is synced, in platter order. The sync costs two accesses more, for the file
+  system's journal, or one if it only overwrites blocks that were written before.
+- Nothing is cached or read ahead. Even the index costs a disk access, unless the node has it in its own memory.
+- Files get blocks as on a plain file system: when they are written or preallocated, after the file's last block if
+  that is free, and otherwise in the next gap that is large enough. Removal and punched holes free them for reuse.
+  The platter is as large as `--node-capacity`, and its layout is kept in the node's folder, in `platter`.

@@ -34,3 +34,10 @@ The new test failed at first, with 1.11 to 1.17. We blamed two owners at once. T
   without a rate. The shares were read from the same place. It now sends no repair until it has the map, and the others have had time to probe it.
 - **A paused process goes on writing in virtual time**, and 0.6 s of the budget crossed when it resumed. That is the simulation's fault, so the test pauses nobody. `TestRepairOutlivesSIGSTOPAndSIGKILL` pauses a gateway, but
   counts only the bytes wasted.
+
+## The rule, in short
+
+One gateway of the sending site owns each link's budget,
+and the others ask it before they send. If it dies, another takes over within seconds. If a site's gateways cannot reach each other,
+in one direction or both, each side has its share of the budget. A gateway's share goes to the others only if it looks dead to its healer, and to every gateway of any site that they can reach.
+So while a site has no healer, the share of a dead gateway is not used.
