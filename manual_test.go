@@ -13,6 +13,18 @@ var budgets = map[string]int{
 	"README.md":      750,
 	"docs/README.md": 350,
 
+	"docs/lab.md":        800,
+	"docs/planning.md":   1000,
+	"docs/install.md":    1150,
+	"docs/operations.md": 1900,
+	"docs/recovery.md":   1200,
+	"docs/runbook.md":    2250,
+	"docs/sites.md":      600,
+	"docs/cache.md":      400,
+	"docs/bill.md":       400,
+	"docs/logs.md":       400,
+	"docs/moving-in.md":  400,
+
 	"docs/glossary.md":     750,
 	"docs/known-issues.md": 900,
 	"docs/performance.md":  1100,

@@ -112,7 +112,7 @@ The embedded etcd refuses a healer everything but this:
 |---|---|
 | the cluster map | read it; open new volumes; change its own site's part of a volume; take a share over, or call a takeover off; write its own site's leader, totals and records, and what it knows of its own nodes; store a topology, whose signature every reader checks |
 | the catalog | read the records of objects, uploads and buckets, but no S3 key; record a stripe as dead, which counts for nothing while an object lists it |
-| the map | write [tokens](../docs/recovery.md#how-a-rollback-is-noticed); vouch and object for its own site; fence the group; use its own leases |
+| the map | write [tokens](../docs/metadata.md#how-a-rollback-is-noticed); vouch and object for its own site; fence the group; use its own leases |
 
 It cannot lift a fence, set up an erased group, or take back an objection or the record of a dead stripe. Your own etcd enforces none of this, unless you set up its users and roles.
 A healer's certificate is then as strong as a gateway's, and can have every site erase an ordinary bucket in seconds.

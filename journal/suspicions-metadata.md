@@ -21,7 +21,7 @@ and with them the reads and the deletes that make room. The status has an error 
 
 **Two members that are ahead of a leaderless group undo its writes.** Three members went back in time, which is beyond what a group tolerates, and took writes before the other two returned. There are then two logs that
 each hold acknowledged writes, and Raft keeps one, whichever is elected. No rule for the election can keep both. What can be done is to notice: each history lacks the other's tokens, which the nodes hold, so the group is
-[fenced](../docs/recovery.md#how-a-rollback-is-noticed) and a restore brings the objects back. For the same reason the three old members are normally fenced before they take a write. `TestAGroupThatReturnsToItsFirstHistoryKeepsTheWritesOfBoth` has this order of events, with the histories swapped in a simulated group.
+[fenced](../docs/metadata.md#how-a-rollback-is-noticed) and a restore brings the objects back. For the same reason the three old members are normally fenced before they take a write. `TestAGroupThatReturnsToItsFirstHistoryKeepsTheWritesOfBoth` has this order of events, with the histories swapped in a simulated group.
 
 **A new gateway believes an old group while the nodes with the lost tokens are down.** Nothing that it can reach differs from a cluster that never went back and has those nodes down. To refuse would mean to stop
 serving whenever such nodes are down, which the tolerances forbid. A gateway that acknowledged a lost write does [remember it](bug-unnoticed-rollback.md).

@@ -126,7 +126,7 @@ func (r *reviewer) note(format string, args ...any) {
 }
 
 func (r *reviewer) checkFixed() {
-	for _, d := range r.Differences {
+	for i, d := range r.Differences {
 		switch {
 		case !d.Fixed:
 		case d.Setting == topology.OnLedgersSetting && r.Is.OnLedgers():
@@ -138,7 +138,7 @@ func (r *reviewer) checkFixed() {
 		case len(d.Of) == 0:
 			r.refuse("The cluster's %s cannot change, since stored data depends on it. Put back: %s.", d.Setting, d.Was)
 		case d.Setting == "number of members":
-			r.checkResized(d.Of)
+			r.Differences[i].Fixed = r.checkResized(d.Of)
 		default:
 			r.refuse("The %s of %s cannot change. Remove the process, and add one with a new name.", d.Setting, report.Some(d.Of))
 		}
@@ -147,7 +147,7 @@ func (r *reviewer) checkFixed() {
 
 // checkResized lets only a spare group change its size, by losing all its members. Until the ledgers have opened, those
 // may have the only copy of their part of the catalog.
-func (r *reviewer) checkResized(groups []string) {
+func (r *reviewer) checkResized(groups []string) (fixed bool) {
 	needed := slices.DeleteFunc(slices.Clone(groups), func(name string) bool {
 		return slices.ContainsFunc(r.Is.SpareGroups(), func(g *topology.Group) bool { return g.Name == name && len(g.Members) == 0 })
 	})
@@ -157,6 +157,7 @@ func (r *reviewer) checkResized(groups []string) {
 	} else if !migrated {
 		r.refuse("The members of %s are needed until `regrow migrate` has ended. Remove them once the ledgers take writes.", report.Some(groups))
 	}
+	return len(needed) > 0
 }
 
 func (r *reviewer) takeStock() {

@@ -6,7 +6,7 @@ import (
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
-// deploy/README.md opens a node's port to its own site and to operators, and to nobody else.
+// docs/install.md opens a node's port to its own site and to operators, and to nobody else.
 func TestAClusterComesUpAndHealsBehindTheFirewallOfTheGuide(t *testing.T) {
 	labtest.Simulate(t, "--firewall --sites 3 --nodes-per-site 6 --racks-per-site 6 --fragments-per-site 4 --profile mbr", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(5e6, labtest.Mixed)
