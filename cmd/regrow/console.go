@@ -24,7 +24,7 @@ type consoleCmd struct {
 	PKI    pki.Folder `name:"pki" help:"The pki folder, on a machine that has no cluster file." placeholder:"DIR" xor:"cluster"`
 	Listen string     `help:"Where to serve it. Any address but loopback needs --tls-cert." default:"127.0.0.1:7480" placeholder:"ADDR"`
 	// TLSCert lets other machines use the console. It is off because the certificate must be yours, and loopback needs none. Give it
-	// with any other --listen. See deploy/README.md.
+	// with any other --listen. See docs/install.md.
 	TLSCert string `help:"A PEM certificate chain, to serve HTTPS. It is read again when it changes." placeholder:"FILE" type:"path"`
 	TLSKey  string `help:"Its key, if that is not in the same file." placeholder:"FILE" type:"path"`
 	// Metrics serves the whole cluster's figures at one port. It is off because that port has no login. Set it for Prometheus and the

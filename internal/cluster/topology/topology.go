@@ -168,7 +168,7 @@ type Process struct {
 	PeerAddr    string // Meta only: etcd's peer port
 	CatalogAddr string // Ledger only: where it serves the catalog
 	// MetricsAddr (`metrics`) serves the process's figures to Prometheus. It is off because that port asks for no credentials. Set it
-	// where a firewall admits only Prometheus. See journal/console.md and deploy/README.md.
+	// where a firewall admits only Prometheus. See journal/console.md and docs/install.md.
 	MetricsAddr string // optional
 }
 
