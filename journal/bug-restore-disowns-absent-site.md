@@ -15,3 +15,5 @@
 - **Tried to break it:** A second tester restored the map on real processes under writes and deletes, in three runs: twice while a site came back slowly and its healers were killed; with former holders returning first; and with a paused node in each site and repair paused. Another site was erased just after each. No key was wrong or lost. Both tests in test/ fail without the fix. By reading, a healer of 0.1.0 ends no guess, so one can outlast its repair; that was not run.
 - **Cost:** a guess is stored in the volume's record as a former holder with no node, which 0.1.0 ignores. After a restore, a site that has lost its disks and has a silent node waits up to `dead_after` before it is rebuilt.
   Nodes that count as dead are not waited for. If those return one by one, repair begins on the first, and is called off for each slot that turns up, just as with a map that was never lost.
+- **Again, on ledgers:** the first test failed in half of its runs. The ledgers wrote a segment to a restored volume before the site's new leader had polled its nodes. The stand-ins then had slots too, and contested the true holders' claims.
+  A client's write could have done the same to a full volume. Now a volume with a guess takes no writes (`TestOtherVolumesTakeTheWritesOfThoseWithStandIns`). Our first guess, that the healer had missed the claims, was wrong.

@@ -192,7 +192,8 @@ const (
 
 func (h *Health) grade(v *volume.Volume, shape code.Shape) int {
 	isOut := func(s topology.SiteID) bool { return !slices.Contains(h.in, s) }
-	if !v.Open() || v.Shape != shape || slices.ContainsFunc(v.Sites, isOut) {
+	// A stand-in that took a write would contest the claim of the slot's true holder.
+	if !v.Open() || !v.Guessed.Empty() || v.Shape != shape || slices.ContainsFunc(v.Sites, isOut) {
 		return unwritable
 	}
 	var all trouble

@@ -122,6 +122,18 @@ func TestWhereWritesGo(t *testing.T) {
 	}
 }
 
+func TestOtherVolumesTakeTheWritesOfThoseWithStandIns(t *testing.T) {
+	h, volumes := placement.NewHealth(cluster, views{0: {}, 1: {}, 2: {}, 3: {}}), fresh()
+	for id, v := range volumes {
+		volumes[id] = v.WithGuessed(v.Positions(3))
+	}
+	topUp(h, volumes)
+	writable, err := h.Writable(volumes)
+	if err != nil || slices.ContainsFunc(writable, func(v *volume.Volume) bool { return !v.Guessed.Empty() }) {
+		t.Fatalf("writes would go to a stand-in, or nowhere: %v", err)
+	}
+}
+
 func TestThreeSiteVolumesRestOnceTheSiteIsBack(t *testing.T) {
 	volumes := fresh()
 	topUp(placement.NewHealth(cluster, views{0: {}, 1: {}, 2: {}}), volumes)
