@@ -98,7 +98,11 @@ func New(c Config) *Gateway {
 	})
 	g.S3.Gate, g.S3.RoundTrip = admission.New(func() int { return leastAdmitted(c.Cluster()) }), g.clock.RoundTrip
 	for _, group := range c.Groups {
-		group.OnStall(g.S3.Gate.Stalled)
+		group.OnStall(func(lasted time.Duration) {
+			if lasted > 8*g.clock.RoundTrip() { // or it may have been one slow commit between far sites
+				g.S3.Gate.Stalled()
+			}
+		})
 	}
 	g.S3.Counter, g.S3.Rations = new(s3.Counter), new(s3.Rations)
 	g.relay = relay.New(relay.Config{

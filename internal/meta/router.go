@@ -111,7 +111,7 @@ type router struct {
 	led       time.Time // when current was last known to have a leader
 	stalled   time.Time // see noteStall
 	ordered   time.Time // see noteOrdered
-	onStall   func()
+	onStall   func(time.Duration)
 
 	latest   atomic.Pointer[func() *topology.Cluster] // see Conn.Follow
 	roster   roster

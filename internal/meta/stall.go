@@ -2,11 +2,11 @@ package meta
 
 import "time"
 
-// leastStall is shorter than any election.
-const leastStall = electionTimeout * 3 / 4
+// leastStall is well under an election's time, since reads go on until the first entry that needs a leader.
+const leastStall = electionTimeout / 4
 
 // OnStall has f called when the ledgers go on after a stall, such as an election, and before any call that waited for them returns.
-func (c *Conn) OnStall(f func()) {
+func (c *Conn) OnStall(f func(lasted time.Duration)) {
 	c.router.mu.Lock()
 	defer c.router.mu.Unlock()
 	c.router.onStall = f
@@ -20,8 +20,8 @@ func (r *router) noteOrdered(k kind, began time.Time) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if min(time.Since(began), time.Since(r.ordered)) >= leastStall && r.onStall != nil {
-		r.onStall()
+	if lasted := min(time.Since(began), time.Since(r.ordered)); lasted >= leastStall && r.onStall != nil {
+		r.onStall(lasted)
 	}
 	r.ordered = time.Now()
 }

@@ -14,7 +14,7 @@ func TestLedgersThatOrderNothingHaveStalledAndBusyOnesHaveNot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, members := laggingRouter(t, 1, true)
 		var stalls atomic.Int32
-		(&Conn{router: r}).OnStall(func() { stalls.Add(1) })
+		(&Conn{router: r}).OnStall(func(time.Duration) { stalls.Add(1) })
 		read := func() { must(pb.NewKVClient(r).Range(t.Context(), &pb.RangeRequest{})) }
 
 		var reads sync.WaitGroup
