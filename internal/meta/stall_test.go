@@ -18,7 +18,7 @@ func TestLedgersThatOrderNothingHaveStalledAndBusyOnesHaveNot(t *testing.T) {
 		read := func() { must(pb.NewKVClient(r).Range(t.Context(), &pb.RangeRequest{})) }
 
 		var reads sync.WaitGroup
-		for lag := time.Duration(0); lag < 2*electionTimeout; lag += electionTimeout / 20 {
+		for lag := time.Duration(0); lag < 3*leastStall; lag += electionTimeout / 20 {
 			members[0].lag.Store(int64(lag))
 			reads.Go(read)
 			time.Sleep(electionTimeout / 10)
