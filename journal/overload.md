@@ -38,7 +38,8 @@ when a gateway falls silent. We first excused only the requests that were then u
 new requests late too. Now no overload begins for 5 s, and that at most once in 10 s. Both cases with a cut site then passed 72 runs of 72. If the loss of a site is a true overload, refusing starts that much later.
 
 On ledgers the same race came back with the leader of the log's group killed: one full run refused 97 of 3,656 requests, just after the election. No gateway falls silent then, so nothing told the gate.
-Now the catalog's client does, when no call has been ordered for a quarter of an election's time, and eight round trips, while one waited. Our first choice, three quarters, still failed 1 run of 12 with a site cut off, since reads go on for a part of the election. A wait for the archive does not count, since that is what an overload of writes looks like.
+Now the catalog's client does, when no call has been ordered for a quarter of an election's time, and four round trips, while one waited.
+Our first try still failed 1 run of 12 with a site cut off. We blamed its threshold, wrongly. It judged only the first call to be answered, which was a young one, and a stall at start-up had used up the gate's one excuse in 10 s. A wait for the archive does not count, since that is what an overload of writes looks like.
 We did not let the gate infer a stall from "nothing has finished", because the start of a surge looks the same from there.
 
 The price is the start of a surge. Until late requests finish, the excess is let in. That is usually half a second's worth, and for images alone it is several seconds'.

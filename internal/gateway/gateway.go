@@ -99,7 +99,7 @@ func New(c Config) *Gateway {
 	g.S3.Gate, g.S3.RoundTrip = admission.New(func() int { return leastAdmitted(c.Cluster()) }), g.clock.RoundTrip
 	for _, group := range c.Groups {
 		group.OnStall(func(lasted time.Duration) {
-			if lasted > 8*g.clock.RoundTrip() { // or it may have been one slow commit between far sites
+			if lasted > 4*g.clock.RoundTrip() { // or it may have been one slow commit between far sites
 				g.S3.Gate.Stalled()
 			}
 		})

@@ -111,6 +111,8 @@ type router struct {
 	led       time.Time // when current was last known to have a leader
 	stalled   time.Time // see noteStall
 	ordered   time.Time // see noteOrdered
+	gapEnd    time.Time // of the last long time in which no call was ordered
+	gap       time.Duration
 	onStall   func(time.Duration)
 
 	latest   atomic.Pointer[func() *topology.Cluster] // see Conn.Follow

@@ -5,7 +5,7 @@ import "time"
 // leastStall is well under an election's time, since reads go on until the first entry that needs a leader.
 const leastStall = electionTimeout / 4
 
-// OnStall has f called when the ledgers go on after a stall, such as an election, and before any call that waited for them returns.
+// OnStall has f called for each call that has waited through a stall of the ledgers, such as an election, before it returns.
 func (c *Conn) OnStall(f func(lasted time.Duration)) {
 	c.router.mu.Lock()
 	defer c.router.mu.Unlock()
@@ -20,8 +20,12 @@ func (r *router) noteOrdered(k kind, began time.Time) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if lasted := min(time.Since(began), time.Since(r.ordered)); lasted >= leastStall && r.onStall != nil {
+	now := time.Now()
+	if gap := now.Sub(r.ordered); gap >= leastStall {
+		r.gap, r.gapEnd = gap, now
+	}
+	r.ordered = now
+	if lasted := min(r.gap, r.gapEnd.Sub(began)); lasted >= leastStall && r.onStall != nil {
 		r.onStall(lasted)
 	}
-	r.ordered = time.Now()
 }

@@ -31,13 +31,14 @@ func TestLedgersThatOrderNothingHaveStalledAndBusyOnesHaveNot(t *testing.T) {
 		}
 
 		members[0].lag.Store(int64(electionTimeout))
-		for range 10 {
-			reads.Go(func() {
-				if read(); stalls.Load() != 1 {
-					t.Errorf("a read that waited for an election ended after %d stalls", stalls.Load())
-				}
-			})
-		}
+		reads.Go(func() {
+			if read(); stalls.Load() != 1 {
+				t.Errorf("a read that waited for an election ended after %d stalls", stalls.Load())
+			}
+		})
+		time.Sleep(electionTimeout - time.Millisecond)
+		members[0].lag.Store(0)
+		read() // a young call is the first to be answered
 		reads.Wait()
 	})
 }

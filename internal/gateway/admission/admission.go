@@ -255,7 +255,7 @@ func (g *Gate) forgetIfIdle(name string) {
 func (g *Gate) Stalled() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if !g.overloaded() && time.Since(g.stalledAt) > 2*lasts { // or else a peer that comes and goes would hide it
+	if g.underWay > 0 && !g.overloaded() && time.Since(g.stalledAt) > 2*lasts { // or else a peer that comes and goes would hide it
 		g.stalledAt = time.Now()
 	}
 }

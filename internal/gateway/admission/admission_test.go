@@ -308,6 +308,8 @@ func TestRequestsThatWaitedForASilentPeerAreNoSignOfOverload(t *testing.T) {
 	for _, told := range []bool{false, true} {
 		inWorld(t, func(w *world) {
 			enter := func() (*Ticket, error) { return w.Enter(context.Background(), Request{Allowance: allowance}) }
+			w.Stalled() // which held nobody up, and so must not count against the next
+			time.Sleep(lasts)
 			var waiting []*Ticket
 			for range 4 * floor {
 				ticket, _ := enter()
