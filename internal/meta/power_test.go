@@ -79,7 +79,9 @@ func TestAMemberTurnsClientsAwayWhileANewLeaderDoesNotListen(t *testing.T) {
 			defer conn.Close()
 			ctx, cancel := context.WithTimeout(t.Context(), moveTimeout)
 			defer cancel()
-			_, _ = pb.NewMaintenanceClient(conn).MoveLeader(ctx, &pb.MoveLeaderRequest{TargetID: id})
+			if _, err := pb.NewMaintenanceClient(conn).MoveLeader(ctx, &pb.MoveLeaderRequest{TargetID: id}); err != nil {
+				t.Logf("moving the leadership from %d to %d: %v", leader, i, err)
+			}
 			return leader == i
 		})
 	}
