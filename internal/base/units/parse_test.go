@@ -97,8 +97,24 @@ func TestTimesAsTyped(t *testing.T) {
 		"2027-01-05T9": "Jan 5 09:00:00", "2027-01-05 9:30": "Jan 5 09:30:00", "2027-01-05 10:30 UTC": "Jan 5 10:30:00",
 		"2027-01-05T10:30 +01:00": "Jan 5 09:30:00",
 		"2027-01-05T10:30+01:00":  "Jan 5 09:30:00", "2027-01-05 10:30:07 -0800": "Jan 5 18:30:07", "2027-01-05T10:30:07.250Z": "Jan 5 10:30:07.25",
+		"Tue, 05 Jan 2027 10:30:07 GMT": "Jan 5 10:30:07", "Tue Jan  5 10:30:07 UTC 2027": "Jan 5 10:30:07", "20270105T103007Z": "Jan 5 10:30:07",
+		"2027/01/05 10:30:07": "Jan 5 10:30:07", "2027-1-5 10:30 gmt": "Jan 5 10:30:00", "2027-01-05 10:30:07,25+01": "Jan 5 09:30:07.25",
 	}, map[string]string{
 		"2": "no unit", "3600": "no unit", "01/05/2027": "year-month-day", "5.1.2027": "year-month-day", "2027-13-01": "year-month-day",
 		"2027-01-05 10:30 PST": "year-month-day", "yesterday": "give a date", "-2h": "negative",
+		"Tue Jan  5 10:30:07 PST 2027": "give a date", "2027-01-05 10:30 PM": "year-month-day", "10:30": "give a date", "27-01-05": "year-month-day",
 	})
+}
+
+func TestAnExactTimeNeedsAZoneOutsideUTC(t *testing.T) {
+	now := time.Date(2027, 1, 8, 12, 0, 0, 0, time.FixedZone("", 3600))
+	asTyped(t, func(text string) (string, error) {
+		at, err := ParseExactTime(text, now)
+		return at.UTC().Format("Jan 2 15:04"), err
+	}, map[string]string{
+		"2h": "Jan 8 09:00", "2027-01-05T10:30Z": "Jan 5 10:30", "2027-01-05 10:30 UTC": "Jan 5 10:30", "2027-01-05T10:30+01:00": "Jan 5 09:30",
+	}, map[string]string{"2027-01-05 10:30": "2027-01-05T10:30:00+01:00", "2027-01-05": "no time zone", "soon": "give a date"})
+	if _, err := ParseExactTime("2027-01-05 10:30", now.UTC()); err != nil {
+		t.Error(err)
+	}
 }

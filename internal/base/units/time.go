@@ -79,26 +79,48 @@ func cutDuration(text string) (_ time.Duration, rest string, _ error) {
 
 var (
 	timeAfterSpace = regexp.MustCompile(`^([\d-]+) (\d)`)
-	beginsWithDate = regexp.MustCompile(`^\d+([-/]|\.\d+\.)\d`)
+	beginsWithDate = regexp.MustCompile(`^(\d+([-/]|\.\d+\.)\d|\d{8}T)`)
 )
 
-// ParseTime reads a moment: so long before now, or a date that begins with its year. It is in UTC unless it has an offset.
-func ParseTime(text string, now time.Time) (time.Time, error) {
-	words := strings.Fields(text)
-	if len(words) == 0 || !beginsWithDate.MatchString(words[0]) {
-		ago, err := ParseDuration(strings.TrimSuffix(strings.Join(words, " "), " ago"))
+// ParseTime reads a moment: so long before now, a date that begins with its year, or one as HTTP and `date -u` write it.
+// It is in UTC unless it has an offset.
+func ParseTime(text string, now time.Time) (time.Time, error) { return parseTime(text, now, time.UTC) }
+
+// ParseExactTime is ParseTime for a moment that must not be hours off. It refuses a date that may be meant in now's zone or in UTC.
+func ParseExactTime(text string, now time.Time) (time.Time, error) {
+	t, err := ParseTime(text, now)
+	if local, _ := parseTime(text, now, now.Location()); !local.Equal(t) {
+		return time.Time{}, fmt.Errorf("%q names no time zone; write %s for this machine's, or %s for UTC",
+			text, local.Format(time.RFC3339Nano), t.Format(time.RFC3339Nano))
+	}
+	return t, err
+}
+
+func parseTime(text string, now time.Time, zone *time.Location) (time.Time, error) {
+	words := strings.Join(strings.Fields(text), " ")
+	for _, layout := range []string{"Mon, 2 Jan 2006 15:04:05 GMT", "Mon Jan 2 15:04:05 UTC 2006"} {
+		if t, err := time.Parse(layout, words); err == nil {
+			return t, nil
+		}
+	}
+	if !beginsWithDate.MatchString(words) {
+		ago, err := ParseDuration(strings.TrimSuffix(words, " ago"))
 		if err != nil {
 			return time.Time{}, fmt.Errorf("%w, or give a date such as 2027-01-05T10:30", err)
 		}
 		return now.Add(-ago), nil
 	}
-	joined := timeAfterSpace.ReplaceAllString(strings.ToUpper(strings.Join(words, " ")), "${1}T$2")
-	joined = strings.TrimSuffix(strings.ReplaceAll(joined, " ", ""), "UTC")
+	joined := timeAfterSpace.ReplaceAllString(strings.ReplaceAll(strings.ToUpper(words), "/", "-"), "${1}T$2")
+	joined, inUTC := strings.CutSuffix(strings.NewReplacer(" ", "", "GMT", "UTC").Replace(joined), "UTC")
+	if inUTC {
+		zone = time.UTC
+	}
 	for _, layout := range []string{
-		"2006-01", time.DateOnly, "2006-01-02T15", "2006-01-02T15:04", "2006-01-02T15:04:05",
-		"2006-01-02T15:04Z07:00", "2006-01-02T15:04Z0700", time.RFC3339, "2006-01-02T15:04:05Z0700",
+		"2006-01", "2006-1-2", "2006-1-2T15", "2006-1-2T15:04", "2006-1-2T15:04:05",
+		"2006-1-2T15:04Z07:00", "2006-1-2T15:04Z0700", "2006-1-2T15:04Z07",
+		"2006-1-2T15:04:05Z07:00", "2006-1-2T15:04:05Z0700", "2006-1-2T15:04:05Z07", "20060102T150405Z0700",
 	} {
-		if t, err := time.Parse(layout, joined); err == nil {
+		if t, err := time.ParseInLocation(layout, joined, zone); err == nil {
 			return t, nil
 		}
 	}
