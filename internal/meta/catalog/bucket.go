@@ -41,6 +41,9 @@ type bucketRecord struct {
 	Unconfirmed bool     `cbor:"7,keyasint,omitempty"`
 	Settings    Settings `cbor:"8,keyasint,omitempty"`
 	Guessed     bool     `cbor:"20,keyasint,omitempty"` // a restore made it for objects that it had found, so these are older than it
+	// Versioning lets overwrites and deletes be undone. It is off, as in S3, because no space comes back until old versions are deleted
+	// by their ids. Enable it where the archive is the only copy. See journal/versions.md.
+	Versioning Versioning `cbor:"9,keyasint,omitempty"`
 
 	stored *keyValue
 }
@@ -67,7 +70,7 @@ func (b bucketRecord) public(name string) Bucket {
 	writeOnce := b.WriteOnce && !b.Spreading
 	return Bucket{
 		Name: name, Created: fromMillis(b.Created), WriteOnce: writeOnce, Unconfirmed: b.Unconfirmed && !writeOnce, Settings: b.Settings,
-		Guessed: b.Guessed,
+		Guessed: b.Guessed, Versioning: b.Versioning,
 	}
 }
 
@@ -114,7 +117,7 @@ func (c *Catalog) createBucket(ctx context.Context, want Bucket) error {
 	}
 }
 
-// DeleteBucket removes a bucket that holds no object, and is not write-once. Its uploads end with it.
+// DeleteBucket removes a bucket that holds no object, version or delete marker, and is not write-once. Its uploads end with it.
 func (c *Catalog) DeleteBucket(ctx context.Context, name string) error {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
@@ -166,7 +169,7 @@ func harmless(err error) error {
 
 func (c *Catalog) checkEmpty(ctx context.Context, bucket string) error {
 	return c.eachGroup(func(g *group) error {
-		if kv, err := newScanner(g, under(objectKey(bucket, "")), 1, 0).next(ctx); kv == nil {
+		if kv, err := newScanner(g, under(versionSpace+name(bucket, "")), 1, 0).next(ctx); kv == nil {
 			return err
 		}
 		return ErrBucketNotEmpty
@@ -182,6 +185,9 @@ func (c *Catalog) SetWriteOnce(ctx context.Context, name string) error {
 		b, err := c.readBucket(ctx, name)
 		if err != nil || b.public(name).WriteOnce {
 			return err
+		}
+		if b.Versioning != Unversioned {
+			return ErrVersionedWriteOnce
 		}
 		if !b.WriteOnce {
 			b, err = c.advance(ctx, name, b, func(b *bucketRecord) { b.WriteOnce, b.Spreading = true, true })

@@ -8,7 +8,9 @@
 //
 // A name is a bucket's length, the bucket and the key. Values are a format byte and then CBOR.
 //
-//	o name               the object's record
+//	o name               the object's record; if the key has versions, a copy of the newest's
+//	v name 0 rank        the record of a version or a delete marker, newest first
+//	i name 0 id          the index of versions: the rank of the one with this id
 //	r blob offset        a reference: who committed this blob, at this offset
 //	u name 0 id          a multipart upload in progress
 //	p id number          one of its parts; a large object keeps them as its table of extents
@@ -29,7 +31,7 @@
 //	h lease              a Hold
 //	g                    the stamp: which group of how many this is
 //
-// The ledgers add up the sizes of o and p themselves (see Weight).
+// The ledgers add up the sizes of o, v and p themselves (see Weight).
 //
 // # Invariants
 //
@@ -42,6 +44,7 @@
 //     commit, the reference), and requires that there is none yet. A restore writes references too, so a commit
 //     takes one for its own only if the record that was written with it is the one that it sent.
 //   - A version is not dated in an earlier second than any that its key has had, unless that one's date is in the future.
+//   - A key's versions are ranked in the order of their commits. The copy under o changes in the same step as the newest.
 //   - Tombstones and receipts are forgotten only behind the floor.
 //   - A group takes writes for a bucket only while its copy says that the bucket is open.
 //   - A group without its stamp answers nothing. An erased one would call every stripe dead.

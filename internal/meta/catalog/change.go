@@ -29,6 +29,10 @@ type change struct {
 	// so the transaction must check whatever it relies on.
 	decide func(ctx context.Context, b bucketRecord, seen snapshot) (txn, error)
 
+	// version, if set, gives the owner's id after each decide. That differs between tries only if the bucket's copy has
+	// changed, and then no earlier try can apply.
+	version func() string
+
 	blob    stripe.Blob
 	receipt string
 	sent    []string // the values that its transactions would give the record
@@ -239,6 +243,9 @@ func (c *Catalog) prepare(ctx context.Context, ch *change, seen snapshot) (txn, 
 		return txn{}, err
 	}
 	t, err := ch.decide(ctx, b, seen.from(seenOwn))
+	if ch.version != nil && len(ch.extents) > 0 {
+		ch.owner.Version = ch.version()
+	}
 	for _, op := range t.then {
 		if op.IsPut() && string(op.KeyBytes()) == ch.record {
 			ch.sent = append(ch.sent, string(op.ValueBytes()))

@@ -14,7 +14,7 @@ type Contents struct{ group *group }
 // Contents is for a backup.
 func (c *Catalog) Contents(id stripe.Group) Contents { return Contents{c.groups[id]} }
 
-// Export visits the group's uploads and then its objects, while writes go on. Each is as it was at some time during the
+// Export visits the group's uploads and then its objects and versions, while writes go on. Each is as it was at some time during the
 // call, so an upload that is completed meanwhile may come as both. It does not go by the list of buckets, which may be behind.
 func (s Contents) Export(ctx context.Context, visit func(Entry) error) error {
 	err := s.group.export(ctx, uploadSpace, visit, func(kv *keyValue, revision int64) (*Entry, error) {
@@ -35,12 +35,17 @@ func (s Contents) Export(ctx context.Context, visit func(Entry) error) error {
 	if err != nil {
 		return err
 	}
-	return s.group.export(ctx, objectSpace, visit, func(kv *keyValue, revision int64) (*Entry, error) {
-		n := nameOf(kv.Key)
+	var before Name
+	return s.group.export(ctx, versionSpace, visit, func(kv *keyValue, revision int64) (*Entry, error) {
+		n, _ := versionAt(kv.Key)
 		if n.Bucket == "" {
 			return nil, fmt.Errorf("%w: a malformed object key", ErrCorrupt)
 		}
-		return s.group.objectEntry(ctx, revision, n, kv)
+		e, err := s.group.objectEntry(ctx, revision, n, kv)
+		if err == nil && e.Object.rank != 0 {
+			e.Object.Latest, before = n != before, n
+		}
+		return e, err
 	})
 }
 

@@ -59,11 +59,12 @@ func (e Entry) UploadID() string {
 
 // entryRecord holds keys and values as etcd does.
 type entryRecord struct {
-	_           struct{} `cbor:",toarray"`
-	Bucket, Key string
-	Upload      string // if it is one
-	Value       string
-	Parts       [][2]string
+	Bucket string      `cbor:"1,keyasint"`
+	Key    string      `cbor:"2,keyasint"`
+	Upload string      `cbor:"3,keyasint,omitempty"` // if it is one
+	Value  string      `cbor:"4,keyasint"`
+	Parts  [][2]string `cbor:"5,keyasint,omitempty"`
+	Latest bool        `cbor:"6,keyasint,omitempty"`
 }
 
 // MarshalBinary gives a versioned form.
@@ -72,7 +73,7 @@ func (e Entry) MarshalBinary() ([]byte, error) {
 	if e.Upload != nil {
 		r.Upload, r.Value = e.Upload.ID, encodeUpload(e.Upload, 0)
 	} else {
-		r.Value = encodeObject(e.Object)
+		r.Value, r.Latest = encodeObject(e.Object), e.Object.Latest
 	}
 	for _, p := range e.Parts {
 		r.Parts = append(r.Parts, [2]string{partKey(e.UploadID(), p.Number), encodePart(&p)})
@@ -91,6 +92,9 @@ func (e *Entry) UnmarshalBinary(b []byte) error {
 		e.Upload, _, err = decodeUpload(&keyValue{Key: []byte(uploadKey(r.Bucket, r.Key, r.Upload)), Value: []byte(r.Value)})
 	} else {
 		e.Object, err = decodeObject(r.Key, &keyValue{Value: []byte(r.Value)})
+	}
+	if e.Object != nil {
+		e.Object.Latest = r.Latest
 	}
 	for i := 0; i < len(r.Parts) && err == nil; i++ {
 		var p Part

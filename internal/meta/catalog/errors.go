@@ -8,6 +8,7 @@ var (
 	ErrBucketExists    = errors.New("the bucket already exists")
 	ErrBucketNotEmpty  = errors.New("the bucket is not empty")
 	ErrNoSuchKey       = errors.New("no such key")
+	ErrNoSuchVersion   = errors.New("no such version")
 	ErrNoSuchUpload    = errors.New("no such multipart upload")
 	ErrNoSuchAccessKey = errors.New("no such access key")
 	ErrNotPublic       = errors.New("the bucket is not public")
@@ -20,6 +21,8 @@ var (
 	ErrQuota           = errors.New("the bucket's quota would be exceeded")
 	ErrFull            = errors.New("the catalog is full")
 	ErrInvalid         = errors.New("invalid catalog request")
+
+	ErrVersionedWriteOnce = errors.New("a bucket cannot both be write-once and have versioning")
 )
 
 var (

@@ -13,12 +13,15 @@ var (
 	format = versioned.Format{Version: 2}
 	// Only the change that has written a reference compares it by its bytes.
 	referenceFormat = versioned.Format{Version: 3, Earlier: versioned.Migrations{2: versioned.Positional}}
+	entryFormat     = versioned.Format{Version: 3, Earlier: versioned.Migrations{2: versioned.Positional}}
 )
 
 func formatOf(record any) versioned.Format {
 	switch record.(type) {
 	case reference, *reference:
 		return referenceFormat
+	case entryRecord, *entryRecord:
+		return entryFormat
 	}
 	return format
 }
@@ -54,6 +57,20 @@ type objectRecord struct {
 	Upload   string          `cbor:"7,keyasint,omitempty"`
 	Parts    []partRun       `cbor:"8,keyasint,omitempty"`
 	Trace    []stripe.Extent `cbor:"9,keyasint,omitempty"`
+	identity
+}
+
+// identity is zero in a record that is only under o.
+type identity struct {
+	Version string `cbor:"10,keyasint,omitempty"`
+	Rank    int64  `cbor:"11,keyasint,omitempty"`
+	Marker  bool   `cbor:"12,keyasint,omitempty"`
+}
+
+// identityOf is zero also for a record that cannot be read.
+func identityOf(record []byte) identity {
+	id, _ := decode[identity](record)
+	return id
 }
 
 // extentRun stands for consecutive extents in one stripe, as the parts of an upload often are.
@@ -74,6 +91,9 @@ func encodeObject(o *Object) string {
 	r := objectRecord{
 		Size: o.Size, MD5: o.MD5, CRC: o.CRC, Modified: o.Modified.UnixMilli(),
 		Headers: o.Headers, Checksum: o.Checksum, Upload: o.Upload, Trace: o.Trace,
+	}
+	if o.rank != 0 {
+		r.identity = identity{o.VersionID, o.rank, o.DeleteMarker}
 	}
 	for i, e := range o.Extents {
 		if before := o.Extents[max(i-1, 0)]; i > 0 && before.Stripe == e.Stripe && before.Volume == e.Volume && before.PartSize == e.PartSize {
@@ -105,6 +125,7 @@ func decodeObject(key string, kv *keyValue) (*Object, error) {
 	o := &Object{
 		Key: key, Size: r.Size, MD5: r.MD5, CRC: r.CRC, Modified: fromMillis(r.Modified), Headers: r.Headers,
 		Checksum: r.Checksum, Upload: r.Upload, Trace: r.Trace, Revision: kv.ModRevision,
+		VersionID: r.Version, DeleteMarker: r.Marker, rank: r.Rank,
 	}
 	for _, run := range r.Extents {
 		e := run.First
@@ -163,6 +184,8 @@ type reference struct {
 	Key    string `cbor:"2,keyasint,omitzero"`
 	Upload string `cbor:"3,keyasint,omitzero"`
 	Part   uint16 `cbor:"4,keyasint,omitzero"`
+	// Version is empty if the owner had no id yet. It is then the null version, or the one with the upload's id.
+	Version string `cbor:"5,keyasint,omitzero"`
 }
 
 // cancelled takes the place of a reference or a receipt, so that its change can no longer apply.

@@ -11,7 +11,7 @@ import (
 func HealerRules() []access.Rule {
 	rules := []access.Rule{{May: access.Put, On: access.Prefix(markSpace), Follows: tombstoneGrows}}
 	for _, space := range []string{
-		objectSpace, refSpace, uploadSpace, partSpace, markSpace, floorSpace, logSpace, vacancySpace,
+		objectSpace, versionSpace, indexSpace, refSpace, uploadSpace, partSpace, markSpace, floorSpace, logSpace, vacancySpace,
 		copySpace, bucketSpace, groupSpace, stampKey, holdSpace,
 	} {
 		rules = append(rules, access.Rule{May: access.Read, On: access.Prefix(space)})

@@ -14,6 +14,8 @@ import (
 // The first byte of each kind of key. The package comment has the layout.
 const (
 	objectSpace  = "o"
+	versionSpace = "v"
+	indexSpace   = "i"
 	refSpace     = "r"
 	uploadSpace  = "u"
 	partSpace    = "p"
@@ -49,6 +51,40 @@ func name(bucket, key string) string {
 func objectKey(bucket, key string) string        { return objectSpace + name(bucket, key) }
 func uploadKey(bucket, key, id string) string    { return uploadSpace + name(bucket, key) + "\x00" + id }
 func blobKey(space string, b stripe.Blob) string { return space + string(b[:]) }
+
+func indexKey(bucket, key, id string) string { return indexSpace + name(bucket, key) + "\x00" + id }
+
+func versionsOf(bucket, key string) span { return under(versionSpace + name(bucket, key) + "\x00") }
+
+func versionKey(bucket, key string, rank int64) string {
+	return string(appendRank([]byte(versionsOf(bucket, key).from), rank))
+}
+
+// A rank is written so that the highest sorts first. Its digits are UTF-8's continuation bytes, which no delimiter begins with.
+const (
+	rankLen       = 10
+	rankDigitBits = 6
+	rankDigitMask = 1<<rankDigitBits - 1
+)
+
+func appendRank(key []byte, rank int64) []byte {
+	for i := rankLen - 1; i >= 0; i-- {
+		key = append(key, 0x80|^byte(rank>>(i*rankDigitBits))&rankDigitMask)
+	}
+	return key
+}
+
+// versionAt undoes versionKey, as nameOf does objectKey.
+func versionAt(key []byte) (_ Name, rank int64) {
+	end := len(key) - rankLen - 1
+	if end < len(versionSpace) || key[end] != 0 {
+		return Name{Key: string(key)}, 0
+	}
+	for _, digit := range key[end+1:] {
+		rank = rank<<rankDigitBits | int64(^digit&rankDigitMask)
+	}
+	return nameOf(key[:end]), rank
+}
 
 // cellOf is written by each delete of this key, which would otherwise leave no trace. Keys share a group's 65,536 cells,
 // so that those need no pruning.

@@ -40,8 +40,8 @@ func (c *Catalog) ListUploads(ctx context.Context, bucket string, q Query) (*Pag
 
 // row is where a record comes in a listing.
 type row struct {
-	key, upload string
-	hidden      bool
+	key, upload, version string
+	hidden               bool
 }
 
 // list merges the groups' keys under base, from start on, and rolls them up at the delimiter. It crosses the links
@@ -92,7 +92,7 @@ func list[T any](
 		switch prefix, rolled := q.commonPrefix(r.key); {
 		case rolled && prefix <= q.After:
 		case scan.want == 1:
-			page.Truncated, page.Next, page.NextUpload = true, last.key, last.upload
+			page.Truncated, page.Next, page.NextUpload, page.NextVersion = true, last.key, last.upload, last.version
 			return page, nil
 		case rolled:
 			page.Prefixes, last = append(page.Prefixes, prefix), row{key: prefix}

@@ -159,6 +159,7 @@ func (c *Catalog) Parts(ctx context.Context, u *Upload, after, limit int) (parts
 // Complete publishes the chosen parts, which came from Parts and ascend, as o, and ends the upload.
 // The caller sets o.MD5, Headers, Checksum and Trace; the rest is filled in. ErrPartChanged if a part
 // was replaced meanwhile. A repeated request gets ErrNoSuchUpload: compare Lookup's Object.Upload.
+// While versioning is enabled, the version's id is the upload's.
 func (c *Catalog) Complete(ctx context.Context, u *Upload, chosen []Part, o *Object, cond Condition) error {
 	return (&Admission{Condition: cond, c: c}).Complete(ctx, u, chosen, o)
 }
@@ -182,7 +183,7 @@ func (a *Admission) Complete(ctx context.Context, u *Upload, chosen []Part, o *O
 		}
 		fit := min(len(unused), maxLogged)
 		unused, unlogged = unused[:fit], unused[fit:]
-		t, err := s.to(o, b, seen)
+		t, err := s.to(ctx, o, b, seen)
 		t.when = append(t.when, unchanged(u.key(), seen.first(seenMore)), unwrittenSince(u.parts(), seen.revision))
 		t.then = slices.Concat(t.then, g.deleteListed(u.key()), c.log(g, logRecord{Refs: unused}))
 		if !o.paged() {

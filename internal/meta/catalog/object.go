@@ -3,7 +3,6 @@ package catalog
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -121,34 +120,22 @@ func (c *Catalog) commit(ctx context.Context, o *Object, a *Admission) error {
 	}
 	o.Upload, o.Parts = "", nil
 	s := replacement{c: c, bucket: bucket, key: o.Key, cond: cond, date: o.Modified}
-	ch := s.change(func(_ context.Context, b bucketRecord, seen snapshot) (txn, error) {
+	ch := s.change(func(ctx context.Context, b bucketRecord, seen snapshot) (txn, error) {
 		if life != 0 && life != b.Created { // a restore would go by its labels, and take it for deleted
 			return txn{}, fmt.Errorf("%w: its bucket was deleted and made again meanwhile", ErrAbandoned)
 		}
-		return s.to(o, b, seen)
+		return s.to(ctx, o, b, seen)
 	})
 	ch.owner, ch.extents = reference{Bucket: bucket, Key: o.Key}, slices.Concat(o.Extents, o.Trace)
 	ch.guess = a.guess
 	return c.apply(ctx, ch)
 }
 
-// Delete removes a key. Without a condition, an absent key is no error.
+// Delete removes a key, or with versioning adds a delete marker. Without a condition, an absent key is no error.
 func (c *Catalog) Delete(ctx context.Context, bucket, key string, cond Condition) error {
-	s := replacement{c: c, bucket: bucket, key: key, cond: cond}
-	ch := s.change(func(_ context.Context, b bucketRecord, seen snapshot) (txn, error) {
-		t, err := s.to(nil, b, seen)
-		if err == nil && seen.first(seenRecord) == nil && c.Room(bucket, key) != nil {
-			err = errNothingToDelete // its receipt would take room, and free none. As any refusal, a quorum confirms it
-		}
-		return t, err
-	})
-	if err := c.apply(ctx, ch); !errors.Is(err, errNothingToDelete) {
-		return err
-	}
-	return ch.group.writeAll(ctx, []clientv3.Op{c.markCell(cellOf(bucket, key))}) // in case its record was lost
+	_, err := c.DeleteVersion(ctx, bucket, key, "", cond)
+	return err
 }
-
-var errNothingToDelete = errors.New("the key is absent")
 
 func checkSize(size int64, extents []stripe.Extent) error {
 	var stored int64
@@ -177,12 +164,18 @@ func (c *Catalog) date(t *time.Time) {
 // But then the writers of a hot key would starve each other. So without a condition, a try that follows a lost race
 // asks only that nothing has been changed under a later second. It logs the version that it expects to replace, and if
 // etcd reports another, logs that one afterwards. The same goes for a cell that keeps changing, perhaps for another key.
+//
+// In a bucket with versioning, addVersion and removeVersion make the tries.
 type replacement struct {
 	c           *Catalog
 	bucket, key string
 	cond        Condition
 	date        time.Time // zero unless the caller has chosen it
 	tried       *snapshot // what its last try saw
+
+	version *Object // that its last try adds or removes; nil without versioning
+	drawnID string  // the same for every try
+	races   int     // that addVersion has lost
 }
 
 // The spans that a replacement reads.
@@ -202,14 +195,27 @@ func (s *replacement) change(decide func(context.Context, bucketRecord, snapshot
 	return change{
 		group: s.c.groupOf(s.bucket, s.key), bucket: s.bucket, reads: replacementReads(s.bucket, s.key), record: key, decide: decide,
 		release: func(kv *keyValue) []clientv3.Op {
+			if s.version != nil { // what was current is kept, or else the transaction has released it
+				return nil
+			}
 			old, _ := decodeObject(s.key, kv) // an unreadable record names no stripes
 			return s.release(old)
+		},
+		version: func() string {
+			if s.version == nil {
+				return ""
+			}
+			return s.version.VersionID
 		},
 	}
 }
 
 // to is the transaction that leaves next, which is nil for a delete.
-func (s *replacement) to(next *Object, b bucketRecord, seen snapshot) (t txn, err error) {
+func (s *replacement) to(ctx context.Context, next *Object, b bucketRecord, seen snapshot) (t txn, err error) {
+	if b.Versioning != Unversioned {
+		return s.addVersion(ctx, next, b, seen.revision)
+	}
+	s.version = nil
 	g, key := s.c.groupOf(s.bucket, s.key), objectKey(s.bucket, s.key)
 	old, err := decodeObject(s.key, seen.first(seenRecord))
 	if err != nil {
@@ -221,7 +227,7 @@ func (s *replacement) to(next *Object, b bucketRecord, seen snapshot) (t txn, er
 	date, when := s.try(b, old, next, seen)
 	date, t.when = cmp.Or(s.date, date), when
 	if next != nil {
-		next.Modified = fromMillis(date.UnixMilli())
+		next.Modified, next.VersionID, next.rank = fromMillis(date.UnixMilli()), "", 0
 		t.then = g.putListed(key, encodeObject(next))
 	} else {
 		t.then = append(g.deleteListed(key), s.c.markCell(cellOf(s.bucket, s.key)))
@@ -293,18 +299,9 @@ func (s *replacement) release(old *Object) []clientv3.Op {
 }
 
 // Lookup reads a key's current version in one linearizable call. If there is none, the error is
-// ErrNoSuchKey or ErrNoSuchBucket, and only the latter costs a second call.
+// ErrNoSuchKey or ErrNoSuchBucket, and only the latter costs a second call. A delete marker gives a MarkerError.
 func (c *Catalog) Lookup(ctx context.Context, bucket, key string) (*Object, error) {
-	ctx, cancel := c.bound(ctx)
-	defer cancel()
-	seen, _, err := c.readInBucket(ctx, linearizable, bucket, key, one(objectKey(bucket, key)))
-	if err != nil {
-		return nil, err
-	}
-	if seen.first(0) == nil {
-		return nil, ErrNoSuchKey
-	}
-	return decodeObject(key, seen.first(0))
+	return c.LookupVersion(ctx, bucket, key, "")
 }
 
 // Peek guesses what Lookup will say, without crossing a link, or returns nil. Compare Versions.

@@ -89,7 +89,7 @@ func (c *Catalog) Occupants(ctx context.Context, group stripe.Group, stripes []*
 		for i, q := range some {
 			for _, kv := range seen.all(2 * i) {
 				if owner, err := decode[reference](kv.Value); err == nil && owner.Bucket == q.Bucket {
-					claims = append(claims, occupant{q, string(kv.Key), owner.Key})
+					claims = append(claims, occupant{q, string(kv.Key), Name{Bucket: owner.Bucket, Key: owner.Key, Version: owner.versions()[0]}})
 				}
 			}
 		}
@@ -105,25 +105,27 @@ func (c *Catalog) Occupants(ctx context.Context, group stripe.Group, stripes []*
 
 // occupant is a reference to a queued stripe.
 type occupant struct {
-	of             *Queued
-	reference, key string
+	of        *Queued
+	reference string
+	owner     Name
 }
 
 func (g *group) confirmOccupants(ctx context.Context, since int64, claims []occupant) error {
-	for some := range slices.Chunk(claims, maxOps-maxGuards) {
-		spans := make([]span, len(some))
-		for i, c := range some {
-			spans[i] = one(objectKey(c.of.Bucket, c.key))
-		}
-		seen, err := g.readSince(ctx, since, spans...)
-		if err != nil {
-			return err
-		}
-		for i, c := range some {
-			o, _ := decodeObject(c.key, seen.first(i)) // one that cannot be read stays where it is
-			if o != nil && o.Upload == "" && len(o.Extents) == 1 && refKey(o.Extents[0]) == c.reference {
-				c.of.Objects = append(c.of.Objects, o)
-			}
+	names := make([]Name, len(claims))
+	for i, c := range claims {
+		names[i] = c.owner
+	}
+	records, err := g.readKeys(ctx, &since, objectKeys(names))
+	if err == nil {
+		_, err = g.findVersions(ctx, since, names, records)
+	}
+	if err != nil {
+		return err
+	}
+	for i, c := range claims {
+		o, _ := decodeObject(c.owner.Key, records[i]) // one that cannot be read stays where it is
+		if o != nil && o.Upload == "" && len(o.Extents) == 1 && refKey(o.Extents[0]) == c.reference {
+			c.of.Objects = append(c.of.Objects, o)
 		}
 	}
 	return nil

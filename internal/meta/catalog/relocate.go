@@ -70,16 +70,19 @@ func (e Entry) Replace(old Write, copied []stripe.Extent) bool {
 
 // Relocate moves one of o's writes to a copy of its bytes, and releases the old stripes. Nothing that
 // a client can see changes, so it works in a write-once bucket. It gives ErrPrecondition if the key no
-// longer has that write: stripe ids are never used again, so no other version can. After any error the
-// caller should GiveUp the copy.
+// longer has that write: stripe ids are never used again, so no other version can. It does so too if the record has
+// just moved among the key's versions, where the next pass finds it. After any error the caller should GiveUp the copy.
 func (c *Catalog) Relocate(ctx context.Context, bucket string, o *Object, old Write, copied []stripe.Extent) error {
 	if err := checkSize(old.Size(), copied); err != nil {
 		return err
 	}
-	g, key := c.groupOf(bucket, o.Key), objectKey(bucket, o.Key)
+	g, key := c.groupOf(bucket, o.Key), o.recordKey(bucket)
 	ch := change{
 		group: g, bucket: bucket, extents: copied, owner: reference{Bucket: bucket, Key: o.Key}, reads: []span{one(key)},
 		record: key,
+	}
+	if o.rank != 0 {
+		ch.owner.Version = o.VersionID
 	}
 	inPart := o.paged() && old.Part != TracePart
 	if inPart {
@@ -91,7 +94,7 @@ func (c *Catalog) Relocate(ctx context.Context, bucket string, o *Object, old Wr
 		var now Entry
 		if now.Object, err = decodeObject(o.Key, seen.first(0)); err != nil {
 			return t, err
-		} else if now.Object == nil || now.Object.Upload != o.Upload {
+		} else if now.Object == nil || now.Object.Upload != o.Upload || now.Object.rank != o.rank {
 			return t, ErrPrecondition
 		}
 		if inPart && seen.first(1) != nil {
@@ -106,6 +109,10 @@ func (c *Catalog) Relocate(ctx context.Context, bucket string, o *Object, old Wr
 		// The record is written even if only a part changes. That guards the part, and tells readers.
 		t.when = []clientv3.Cmp{unchanged(key, seen.first(0))}
 		t.then = append(c.giveUp(g, bucket, old.Extents), clientv3.OpPut(key, encodeObject(now.Object)))
+		if current := objectKey(bucket, o.Key); key != current {
+			isCopy := clientv3.Compare(clientv3.Value(current), "=", string(seen.first(0).Value))
+			t.then = append(t.then, clientv3.OpTxn([]clientv3.Cmp{isCopy}, []clientv3.Op{clientv3.OpPut(current, encodeObject(now.Object))}, nil))
+		}
 		for _, p := range now.Parts {
 			t.then = append(t.then, clientv3.OpPut(partKey(o.Upload, p.Number), encodePart(&p)))
 		}
@@ -121,6 +128,6 @@ func (o *Object) Relocates(earlier *Object) bool {
 
 // sameAs says that no client could tell two objects apart.
 func (o *Object) sameAs(other *Object) bool {
-	return o.Modified.Equal(other.Modified) && o.MD5 == other.MD5 && o.Size == other.Size && o.Upload == other.Upload &&
+	return o.id() == other.id() && o.Modified.Equal(other.Modified) && o.MD5 == other.MD5 && o.Size == other.Size && o.Upload == other.Upload &&
 		reflect.DeepEqual(o.Headers, other.Headers) && reflect.DeepEqual(o.Checksum, other.Checksum)
 }

@@ -4,15 +4,15 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"strings"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 )
 
 const minBatch, maxBatch = 16, 1024
 
 // scanner reads the listed keys of some groups in order, and gives the first key of each entry. Only its first read
-// of a group's keys is linearizable: the later ones need only be as recent.
+// of a group's keys is linearizable: the later ones need only be as recent. Keys under v come with every object: see readVersions.
 type scanner struct {
 	groups []*group
 	since  []int64 // by group; zero until it is known
@@ -66,18 +66,27 @@ func (s *scanner) next(ctx context.Context) (*keyValue, error) {
 func (s *scanner) fill(ctx context.Context) error {
 	return s.merge(func(group int) (all []found, stop string, _ error) {
 		keys := span{from: s.unread.from, to: s.unread.to, limit: s.batch()}
-		seen, err := s.ask(ctx, group, s.groups[group].ledger.Folding(s.folders.after, s.folders.delimiter), keys)
+		if strings.HasPrefix(keys.from, versionSpace) {
+			return s.readVersions(ctx, group, keys)
+		}
+		seen, err := s.ask(ctx, group, keys)
 		if err != nil {
 			return nil, "", err
 		}
-		for _, kv := range seen.all(0) {
-			all = append(all, found{kv, s.entry(kv)})
-		}
-		if seen.more(0) {
-			return all, min(all[len(all)-1].entry.to, keys.to), nil
-		}
-		return all, keys.to, nil
+		all, stop = s.entries(seen, keys)
+		return all, stop, nil
 	})
+}
+
+// entries gives those in a read's first span, and says up to where it has missed none.
+func (s *scanner) entries(seen snapshot, keys span) (all []found, stop string) {
+	for _, kv := range seen.all(0) {
+		all = append(all, found{kv, s.entry(kv)})
+	}
+	if seen.more(0) {
+		return all, min(all[len(all)-1].entry.to, keys.to)
+	}
+	return all, keys.to
 }
 
 func (s *scanner) batch() int { return min(max(s.want, minBatch), maxBatch) }
@@ -106,7 +115,8 @@ func (s *scanner) merge(read func(group int) (_ []found, stop string, _ error)) 
 	return nil
 }
 
-func (s *scanner) ask(ctx context.Context, group int, via clientv3.KV, spans ...span) (seen snapshot, err error) {
+func (s *scanner) ask(ctx context.Context, group int, spans ...span) (seen snapshot, err error) {
+	via := s.groups[group].ledger.Folding(s.folders.after, s.folders.delimiter)
 	if g := s.groups[group].through(via); s.since[group] == 0 {
 		seen, err = g.read(ctx, linearizable, spans...)
 	} else {

@@ -345,27 +345,68 @@ func (g *group) askOwners(ctx context.Context, since int64, claims []*claim) err
 	if err != nil {
 		return err
 	}
+	// A version's record may leave o, but never v. So it is safe to look there later, and only for what is not found alive.
+	var names []Name
+	var asking []int
+	var records []*keyValue
 	for i, c := range claims {
-		extents, err := c.owner.extents(seen.from(starts[i]))
-		c.garbled = c.garbled || err != nil
-		c.orphan = !c.garbled && c.owner.outlived(seen.from(starts[i]))
-		live := make(map[uint16]bool)
-		for _, e := range extents {
-			if e.Stripe.Blob() == c.blob {
-				live[e.Stripe.Seq()] = true
-			}
-			if e.Sharers > 1 && refKey(e) == c.key {
-				c.sharer = e
+		own := seen.from(starts[i])
+		current := own.first(0)
+		if id := identityOf(current.GetValue()).Version; id != "" && !slices.Contains(c.owner.versions(), id) {
+			current = nil // it is another version, though it may share the stripe
+		}
+		c.hear(current, own)
+		if len(c.live) == 0 && !c.garbled && c.owner.Bucket != "" {
+			for _, id := range c.owner.versions() {
+				names = append(names, Name{Bucket: c.owner.Bucket, Key: c.owner.Key, Version: id})
+				asking, records = append(asking, i), append(records, current)
 			}
 		}
-		c.live = slices.Collect(maps.Keys(live))
+	}
+	if _, err := g.findVersions(ctx, seen.revision, names, records); err != nil {
+		return err
+	}
+	for j, i := range asking {
+		if c := claims[i]; records[j] != nil && len(c.live) == 0 {
+			orphan := c.orphan
+			c.hear(records[j], seen.from(starts[i]))
+			c.orphan = c.orphan && orphan
+		}
 	}
 	return nil
 }
 
+// versions gives the ids that the owner may have.
+func (r reference) versions() []string {
+	switch {
+	case r.Version != "":
+		return []string{r.Version}
+	case r.Upload != "":
+		return []string{r.Upload, NullVersion}
+	}
+	return []string{NullVersion}
+}
+
+// hear fills in the claim as if record were its owner's.
+func (c *claim) hear(record *keyValue, seen snapshot) {
+	extents, err := c.owner.extents(record, seen)
+	c.garbled = c.garbled || err != nil
+	c.orphan = !c.garbled && c.owner.outlived(record, seen)
+	live := make(map[uint16]bool)
+	for _, e := range extents {
+		if e.Stripe.Blob() == c.blob {
+			live[e.Stripe.Seq()] = true
+		}
+		if e.Sharers > 1 && refKey(e) == c.key {
+			c.sharer = e
+		}
+	}
+	c.live = slices.Collect(maps.Keys(live))
+}
+
 // extents returns what the owner lists now, given its object and, for a part, its upload and part.
-func (r reference) extents(seen snapshot) ([]stripe.Extent, error) {
-	o, err := decodeObject(r.Key, seen.first(0))
+func (r reference) extents(record *keyValue, seen snapshot) ([]stripe.Extent, error) {
+	o, err := decodeObject(r.Key, record)
 	if err != nil {
 		return nil, err
 	}
@@ -383,11 +424,11 @@ func (r reference) extents(seen snapshot) ([]stripe.Extent, error) {
 }
 
 // outlived is given the same records. What it says stays true, unless a restore comes.
-func (r reference) outlived(seen snapshot) bool {
+func (r reference) outlived(record *keyValue, seen snapshot) bool {
 	if r.Upload == "" || seen.first(1) != nil || seen.first(2) == nil {
 		return false
 	}
-	o, err := decodeObject(r.Key, seen.first(0))
+	o, err := decodeObject(r.Key, record)
 	return err == nil && (o == nil || o.Upload != r.Upload)
 }
 

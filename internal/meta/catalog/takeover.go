@@ -166,11 +166,18 @@ func (e Entry) Rows() (rows []*mvccpb.KeyValue) {
 		refer(p.Extents, reference{Bucket: e.Bucket, Key: e.Key(), Upload: e.UploadID(), Part: uint16(p.Number)})
 		rows = append(rows, firstRow(partKey(e.UploadID(), p.Number), encodePart(&p)))
 	}
-	if o := e.Object; o != nil {
-		refer(slices.Concat(o.Extents, o.Trace), reference{Bucket: e.Bucket, Key: o.Key})
-		return append(rows, firstRow(objectKey(e.Bucket, o.Key), encodeObject(o)))
+	o := e.Object
+	if o == nil {
+		return append(rows, firstRow(e.Upload.key(), encodeUpload(e.Upload, firstVersion)))
 	}
-	return append(rows, firstRow(e.Upload.key(), encodeUpload(e.Upload, firstVersion)))
+	refer(slices.Concat(o.Extents, o.Trace), reference{Bucket: e.Bucket, Key: o.Key, Version: o.VersionID})
+	if o.rank != 0 {
+		rows = append(rows, o.versionRows(e.Bucket)...)
+	}
+	if o.rank == 0 || o.Latest && !o.DeleteMarker {
+		rows = append(rows, firstRow(objectKey(e.Bucket, o.Key), encodeObject(o)))
+	}
+	return rows
 }
 
 // ReleaseRows gives those that log some of a group's stripes as released.
@@ -187,7 +194,7 @@ func HeadRows(g, of int, buckets []Bucket, keys []*AccessKey, began time.Time) [
 	for _, b := range buckets {
 		record := bucketRecord{
 			Version: firstVersion, Born: firstVersion, State: open, Created: b.Created.UnixMilli(),
-			WriteOnce: b.WriteOnce, Unconfirmed: b.Unconfirmed, Settings: b.Settings, Guessed: b.Guessed,
+			WriteOnce: b.WriteOnce, Unconfirmed: b.Unconfirmed, Settings: b.Settings, Guessed: b.Guessed, Versioning: b.Versioning,
 		}.encode()
 		if rows = append(rows, firstRow(copySpace+b.Name, record)); g == 0 {
 			rows = append(rows, firstRow(bucketSpace+b.Name, record))

@@ -10,15 +10,17 @@ import (
 
 // A ledger adds up its rows' weights in the step that writes them. So usage is always exact, and nothing is ever recounted.
 
-// Weight is what a row adds to a total: an object's size to its bucket's, and a part's to its upload's. Other rows have none.
+// Weight is what a row adds to a total: an object's or a version's size to its bucket's, and a part's to its upload's. Other rows have none.
 // A record that cannot be read has no size.
 func Weight(key, value []byte) kv.Weight {
 	type sized struct {
 		Size uint64 `cbor:"1,keyasint"` // as in objectRecord and partRecord
+		Rank int64  `cbor:"11,keyasint"`
 	}
 	var account int
-	switch space := string(key[:min(len(key), 1)]); {
-	case space == objectSpace && nameOf(key).Bucket != "":
+	space := string(key[:min(len(key), 1)])
+	switch {
+	case (space == objectSpace || space == versionSpace) && nameOf(key).Bucket != "":
 		account = len(objectKey(nameOf(key).Bucket, ""))
 	case space == partSpace && len(key) > len(partSpace)+uploadIDLen:
 		account = len(partSpace) + uploadIDLen
@@ -26,6 +28,9 @@ func Weight(key, value []byte) kv.Weight {
 		return kv.Weight{}
 	}
 	r, _ := decode[sized](value)
+	if space == objectSpace && r.Rank != 0 { // a copy
+		return kv.Weight{}
+	}
 	return kv.Weight{Account: account, Amount: r.Size}
 }
 
@@ -39,13 +44,19 @@ func usageIn(total *keyValue) (Usage, error) {
 
 func (g *group) totals() *group { return g.through(g.ledger.Totalling()) }
 
-// eachUsage visits each bucket that has objects in the group, as of revision or later.
+// eachUsage visits each bucket that has objects in the group, as of revision or later, and again if it has versions.
 func (g *group) eachUsage(ctx context.Context, revision int64, visit func(bucket string, _ Usage)) error {
-	return g.totals().walk(ctx, revision, under(objectSpace), func(total *keyValue) error {
-		u, err := usageIn(total)
-		visit(nameOf(total.Key).Bucket, u)
-		return err
-	})
+	for _, space := range []string{objectSpace, versionSpace} {
+		err := g.totals().walk(ctx, revision, under(space), func(total *keyValue) error {
+			u, err := usageIn(total)
+			visit(nameOf(total.Key).Bucket, u)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Objects counts a group's objects, as this site has them.
@@ -57,7 +68,7 @@ func (c *Catalog) Objects(ctx context.Context, group stripe.Group) (n int64, _ e
 // measure fills in a bucket's usage in the group. The objects come before the open uploads, so one that is
 // completed meanwhile may be missed, but does not count twice.
 func (g *group) measure(ctx context.Context, how consistency, bucket string, into *usageRecord) error {
-	seen, err := g.totals().read(ctx, how, one(objectKey(bucket, "")))
+	seen, err := g.totals().read(ctx, how, one(objectKey(bucket, "")), one(versionSpace+name(bucket, "")))
 	if err != nil {
 		return err
 	}
@@ -65,6 +76,11 @@ func (g *group) measure(ctx context.Context, how consistency, bucket string, int
 	if err != nil {
 		return err
 	}
+	versions, err := usageIn(seen.first(1))
+	if err != nil {
+		return err
+	}
+	u = u.plus(versions)
 	parts, err := g.openParts(ctx, seen.revision, bucket)
 	if err == nil {
 		*into = usageRecord{u.Objects, u.Bytes, parts}

@@ -20,7 +20,8 @@ type Bucket struct {
 	// A restore sets it if it cannot know.
 	Unconfirmed bool
 	Settings    Settings
-	Guessed     bool `json:"-" cbor:",omitempty"` // a restore made it for objects that it had found
+	Versioning  Versioning `json:",omitempty" cbor:",omitempty"`
+	Guessed     bool       `json:"-" cbor:",omitempty"` // a restore made it for objects that it had found
 }
 
 // Headers are what a client stores with an object and gets back.
@@ -57,6 +58,13 @@ type Object struct {
 	Upload   string     // the multipart upload that made it, if any
 	Parts    []PartSize // that upload's chosen parts, in order
 	Revision int64      // on reads: equal for two reads of a key only if they saw the same version
+
+	// VersionID never changes. It is NullVersion or empty for an object that was written while versioning was not enabled.
+	// Commits, lookups and ListVersions leave it empty only in a bucket that is Unversioned.
+	VersionID    string
+	DeleteMarker bool // it has only a key, an id and a date
+	Latest       bool // from ListVersions and Export: it is its key's newest version
+	rank         int64
 }
 
 // PartSize is one part of a completed object.
@@ -111,6 +119,7 @@ type Query struct {
 	Prefix, Delimiter string
 	After             string // only keys and common prefixes greater than this
 	AfterUpload       string // ListUploads only: also the uploads of the key After with a greater id
+	AfterVersion      string // ListVersions only: also the older versions of the key After. A NextVersion, or a version id
 	Limit             int    // entries and common prefixes together; at most 1,000
 }
 
@@ -119,6 +128,7 @@ type Page[T any] struct {
 	Entries   []T
 	Prefixes  []string
 	Truncated bool
-	// If Truncated, the After and AfterUpload of the next page.
-	Next, NextUpload string
+	// If Truncated, the After, AfterUpload and AfterVersion of the next page. NextVersion is no version id: it keeps its
+	// place even if the page's versions are deleted.
+	Next, NextUpload, NextVersion string
 }

@@ -11,6 +11,7 @@ import (
 )
 
 // Usage is what a bucket holds, in the sizes that clients see. Uploads count once they are completed.
+// As in S3, each version and each delete marker counts as an object.
 type Usage struct {
 	Objects int64
 	Bytes   int64

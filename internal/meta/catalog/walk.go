@@ -6,16 +6,53 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/regrow-archive/regrow/internal/base/versioned"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 
-// Name is an object's bucket and key.
+// Name is an object's bucket and key, and perhaps one of its versions.
 type Name struct {
-	_           struct{} `cbor:",toarray"`
 	Bucket, Key string
+	Version     string // empty for whichever is current
 }
 
-func (n Name) String() string { return n.Bucket + "/" + n.Key }
+func (n Name) String() string {
+	if n.Version != "" {
+		return n.Bucket + "/" + n.Key + "?versionId=" + n.Version
+	}
+	return n.Bucket + "/" + n.Key
+}
+
+// MarshalCBOR gives an array, which without a version is as 0.1 stored it.
+func (n Name) MarshalCBOR() ([]byte, error) {
+	if n.Version != "" {
+		return cbor.Marshal([]string{n.Bucket, n.Key, n.Version})
+	}
+	return cbor.Marshal([]string{n.Bucket, n.Key})
+}
+
+// UnmarshalCBOR undoes MarshalCBOR.
+func (n *Name) UnmarshalCBOR(b []byte) error {
+	var fields [3]string
+	err := versioned.Unchanged(b, &fields)
+	*n = Name{fields[0], fields[1], fields[2]}
+	return err
+}
+
+// nameIn names the record that a scanner gave.
+func nameIn(kv *keyValue) Name {
+	if kv.Key[0] == objectSpace[0] {
+		return nameOf(kv.Key)
+	}
+	n, rank := versionAt(kv.Key)
+	n.Version = identityOf(kv.Value).Version
+	if n.Version == "" && rank > firstRank {
+		n.Version = position(rank)
+	}
+	return n
+}
 
 // Stored is where one version of an object has its bytes.
 type Stored struct {
@@ -33,11 +70,12 @@ type Place struct {
 	After []byte
 }
 
-// Walk is a pass over objects, one group after another.
+// Walk is a pass over objects and their old versions, one group after another.
 type Walk struct {
 	Bucket, Prefix string // empty for all
 	// Local reads only this site's members, so the walk crosses no link but may be a little behind.
-	Local bool
+	Local       bool
+	CurrentOnly bool // leaves out old versions
 	Place
 }
 
@@ -45,9 +83,13 @@ type Walk struct {
 // At the end it reports done, and is back at the start. After an error the Place is as it was.
 func (c *Catalog) Next(ctx context.Context, w *Walk, extents int) (objects []Stored, done bool, err error) {
 	for at := w.Place; int(at.Group) < len(c.groups); at = (Place{Group: at.Group + 1}) {
-		g, keys := c.groups[at.Group], under(objectSpace)
+		g, space := c.groups[at.Group], versionSpace
+		if w.CurrentOnly {
+			space = objectSpace
+		}
+		keys := under(space)
 		if w.Bucket != "" {
-			keys = under(objectKey(w.Bucket, w.Prefix))
+			keys = under(space + name(w.Bucket, w.Prefix))
 		}
 		keys.from = max(keys.from, after(string(at.After)))
 		var since int64
@@ -62,11 +104,14 @@ func (c *Catalog) Next(ctx context.Context, w *Walk, extents int) (objects []Sto
 			} else if kv == nil {
 				break
 			}
-			o, err := g.stored(ctx, scan.revision(), nameOf(kv.Key), kv)
+			o, err := g.stored(ctx, scan.revision(), nameIn(kv), kv)
 			if err != nil {
 				return nil, false, err
 			}
-			objects, extents = append(objects, o), extents-max(1, len(o.Extents))
+			if len(o.Extents) > 0 || !identityOf(kv.Value).Marker {
+				objects = append(objects, o)
+			}
+			extents -= max(1, len(o.Extents))
 			if extents <= 0 {
 				w.Place = Place{Group: at.Group, After: kv.Key}
 				return objects, false, nil
@@ -77,10 +122,10 @@ func (c *Catalog) Next(ctx context.Context, w *Walk, extents int) (objects []Sto
 	return objects, true, nil
 }
 
-// Page gives up to n of a group's objects after a place, from this site's member, and the place after them. That is
+// Page gives up to n of a group's objects, old versions and markers after a place, from this site's member, and the place after them. That is
 // nil at the start and at the end. Records that cannot be read are left out.
 func (c *Catalog) Page(ctx context.Context, group stripe.Group, place []byte, n int) (entries []Entry, next []byte, err error) {
-	g, keys := c.groups[group], under(objectSpace)
+	g, keys := c.groups[group], under(versionSpace)
 	keys.from = max(keys.from, after(string(place)))
 	scan := newScanner(g, keys, n, 1)
 	for range n {
@@ -88,7 +133,7 @@ func (c *Catalog) Page(ctx context.Context, group stripe.Group, place []byte, n 
 		if kv == nil {
 			return entries, nil, err
 		}
-		e, err := g.objectEntry(ctx, scan.revision(), nameOf(kv.Key), kv)
+		e, err := g.objectEntry(ctx, scan.revision(), nameIn(kv), kv)
 		next = kv.Key
 		if err == nil {
 			entries = append(entries, *e)
@@ -108,7 +153,7 @@ func nameOf(key []byte) Name {
 	return Name{Key: string(key)}
 }
 
-// Current gives the version that each object has now, in one linearizable read for many.
+// Current gives what each name stands for now, in one linearizable read for many.
 func (c *Catalog) Current(ctx context.Context, names []Name) (map[Name]Stored, error) {
 	byGroup := make(map[*group][]Name)
 	for _, n := range names {
@@ -130,11 +175,27 @@ func (c *Catalog) Current(ctx context.Context, names []Name) (map[Name]Stored, e
 
 // eachRecord visits each name's record, or nil, as it is now.
 func (g *group) eachRecord(ctx context.Context, names []Name, visit func(_ Name, _ *keyValue, revision int64) error) error {
+	var since int64
+	records := make([]*keyValue, len(names))
+	err := g.eachLatest(ctx, objectKeys(names), func(i int, kv *keyValue, revision int64) error {
+		records[i], since = kv, revision
+		return nil
+	})
+	if err == nil {
+		since, err = g.findVersions(ctx, since, names, records)
+	}
+	for i := 0; i < len(names) && err == nil; i++ {
+		err = visit(names[i], records[i], since)
+	}
+	return err
+}
+
+func objectKeys(names []Name) []string {
 	keys := make([]string, len(names))
 	for i, n := range names {
 		keys[i] = objectKey(n.Bucket, n.Key)
 	}
-	return g.eachLatest(ctx, keys, func(i int, kv *keyValue, revision int64) error { return visit(names[i], kv, revision) })
+	return keys
 }
 
 // eachLatest does the same for any keys. Only the first read needs a quorum.

@@ -101,7 +101,7 @@ func (c *Client) Prefetch(ctx context.Context, p Prefetch, progress func(Prefetc
 		if _, err := metadata.Catalog.Bucket(ctx, p.Bucket); err != nil {
 			return err
 		}
-		for walk := (catalog.Walk{Bucket: p.Bucket, Prefix: p.Prefix}); ; {
+		for walk := (catalog.Walk{Bucket: p.Bucket, Prefix: p.Prefix, CurrentOnly: true}); ; {
 			objects, done, err := metadata.Catalog.Next(ctx, &walk, extentsPerPage)
 			if err != nil {
 				return err

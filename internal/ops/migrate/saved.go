@@ -90,6 +90,10 @@ func (s *saved) read(ctx context.Context, take func(stripe.Group, []*mvccpb.KeyV
 					if _, known := buckets[i.Entry.Bucket]; !known { // it was made while the backup ran
 						buckets[i.Entry.Bucket] = catalog.Bucket{Name: i.Entry.Bucket, Created: h.Began, Guessed: true, Unconfirmed: true}
 					}
+					if b, o := buckets[i.Entry.Bucket], i.Entry.Object; o != nil && o.VersionID != "" && b.Versioning == catalog.Unversioned {
+						b.Versioning = catalog.Enabled // while the backup ran
+						buckets[b.Name] = b
+					}
 				}
 				if len(page) >= rowsPerPage {
 					page, err = nil, errors.Join(take(g, page), ctx.Err())

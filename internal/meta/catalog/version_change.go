@@ -1,0 +1,211 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+)
+
+// Deletion is the delete marker that a delete added, or else the version that it named. It is zero without versioning.
+type Deletion struct {
+	VersionID string
+	Marker    bool
+}
+
+// DeleteVersion removes the version with an id for good. If that was the current one, the next newest takes its place
+// in the same step. Without a condition, an absent one is no error. With an empty id it is Delete.
+func (c *Catalog) DeleteVersion(ctx context.Context, bucket, key, id string, cond Condition) (Deletion, error) {
+	if err := checkVersionID(id); err != nil {
+		return Deletion{}, err
+	}
+	s := replacement{c: c, bucket: bucket, key: key, cond: cond}
+	ch := s.change(func(ctx context.Context, b bucketRecord, seen snapshot) (txn, error) {
+		switch {
+		case id != "" && b.Versioning != Unversioned:
+			return s.removeVersion(ctx, id, b, seen.revision)
+		case id != "" && id != NullVersion:
+			return txn{}, cmp.Or(cond.check(b, nil), ErrNoSuchVersion)
+		}
+		t, err := s.to(ctx, nil, b, seen)
+		switch full := c.Room(bucket, key); {
+		case err != nil || full == nil:
+		case b.Versioning != Unversioned:
+			err = full // a marker frees nothing
+		case seen.first(seenRecord) == nil:
+			err = errNothingToDelete // its receipt would take room, and free none. As any refusal, a quorum confirms it
+		}
+		return t, err
+	})
+	switch err := c.apply(ctx, ch); {
+	case errors.Is(err, errNothingToDelete): // the cell is in case its record was lost
+		return Deletion{VersionID: id}, ch.group.writeAll(ctx, []clientv3.Op{c.markCell(cellOf(bucket, key))})
+	case errors.Is(err, ErrNoSuchVersion):
+		return Deletion{}, nil
+	case err != nil:
+		return Deletion{}, err
+	case s.version == nil:
+		return Deletion{}, nil
+	}
+	return Deletion{s.version.id(), s.version.DeleteMarker}, nil
+}
+
+var errNothingToDelete = errors.New("the key is absent")
+
+// addVersion is the transaction that makes next the key's newest version, or a delete marker if that is nil.
+//
+// It applies only while no version has its rank or a higher one, so ranks are in the ledger's order whatever the clocks
+// say. They are chosen by the time only so that the writers of a hot key need not have seen each other's versions.
+func (s *replacement) addVersion(ctx context.Context, next *Object, b bucketRecord, since int64) (t txn, _ error) {
+	g, key := s.c.groupOf(s.bucket, s.key), objectKey(s.bucket, s.key)
+	h, err := g.readHead(ctx, since, s.bucket, s.key)
+	if err != nil {
+		return t, err
+	}
+	old, err := decodeObject(s.key, h.current)
+	if err == nil {
+		err = s.cond.check(b, old)
+	}
+	if err != nil {
+		return t, err
+	}
+	if next == nil {
+		next = &Object{Key: s.key, DeleteMarker: true}
+	}
+	id, fresh := s.chooseID(next, b)
+	if !fresh {
+		if t, err = s.displace(ctx, id, b, h); err != nil {
+			return t, err
+		}
+	}
+	if old != nil && old.rank == 0 && id != NullVersion {
+		old.VersionID, old.rank = NullVersion, firstRank
+		t.then = append(t.then, puts(old.versionRows(s.bucket))...)
+	}
+	if h.newest == nil || s.cond != (Condition{}) || b.Unconfirmed { // else only a copy is overwritten, and any will do
+		t.when = append(t.when, unchanged(key, h.current))
+	}
+	next.VersionID, s.version = id, next
+	next.Modified, next.rank = s.chooseRank(h)
+	t.when = append(t.when, unwrittenSince(span{from: versionsOf(s.bucket, s.key).from, to: after(next.recordKey(s.bucket))}, 0))
+	t.then = append(append(t.then, puts(next.versionRows(s.bucket))...), s.makeCurrent([]byte(encodeObject(next))))
+	return t, nil
+}
+
+// chooseID also says that no version can have the id yet. That of an upload is the upload's, since the references of
+// its parts were written before it, and must lead to it.
+func (s *replacement) chooseID(next *Object, b bucketRecord) (id string, fresh bool) {
+	switch {
+	case b.Versioning == Suspended:
+		return NullVersion, false
+	case next.Upload != "":
+		return next.Upload, false // a backup may have both an upload and its object
+	case s.drawnID == "":
+		blob := stripe.MakeBlob(s.c.Group(s.bucket, s.key), s.c.now(), s.c.draw())
+		s.drawnID = hex.EncodeToString(blob[:])
+	}
+	return s.drawnID, true
+}
+
+// headStart is how much later a try is dated for each race that it has lost. Without it, the writers of a hot key that
+// are nearest to the log's leader would starve the others.
+const headStart = 5 * time.Millisecond
+
+func (s *replacement) chooseRank(h head) (date time.Time, rank int64) {
+	now := s.c.now()
+	date, rank = now.Add(time.Duration(s.races)*headStart), firstRank
+	if before, _ := decodeObject(s.key, cmp.Or(h.newest, h.current)); before != nil {
+		date = follow(now, date, before.Modified.Add(time.Millisecond))
+	}
+	if h.newest != nil {
+		_, rank = versionAt(h.newest.Key)
+	}
+	s.races++
+	tieBreak := int64(s.c.draw() % 1000) // in microseconds
+	return fromMillis(cmp.Or(s.date, date).UnixMilli()), max(rank+1, date.UnixMilli()*1000) + tieBreak
+}
+
+// displace removes the version with an id, if there is one, for another that takes the id.
+func (s *replacement) displace(ctx context.Context, id string, b bucketRecord, h head) (t txn, _ error) {
+	o, err := s.find(ctx, id, h)
+	if o == nil {
+		return txn{when: []clientv3.Cmp{unwrittenSince(one(indexKey(s.bucket, s.key, id)), h.revision)}}, err
+	}
+	t = txn{when: []clientv3.Cmp{o.unchanged(s.bucket)}, then: s.release(o)}
+	if o.rank != 0 {
+		t.then = append(t.then, clientv3.OpDelete(o.recordKey(s.bucket)))
+	}
+	return t, Condition{AddOnly: s.cond.AddOnly}.check(b, o)
+}
+
+// find reads a version's own record, and never the copy. It gives errReread if that is later than the head.
+func (s *replacement) find(ctx context.Context, id string, h head) (*Object, error) {
+	n := Name{Bucket: s.bucket, Key: s.key, Version: id}
+	record, err := s.c.groupOf(s.bucket, s.key).findVersion(ctx, h.revision, n, cmp.Or(h.newest, h.current))
+	if err != nil {
+		return nil, err
+	} else if record.GetModRevision() > h.revision {
+		return nil, errReread
+	}
+	return decodeObject(s.key, record)
+}
+
+func (o *Object) unchanged(bucket string) clientv3.Cmp {
+	return clientv3.Compare(clientv3.ModRevision(o.recordKey(bucket)), "=", o.Revision)
+}
+
+// removeVersion is the transaction that deletes a version by its id.
+func (s *replacement) removeVersion(ctx context.Context, id string, b bucketRecord, since int64) (t txn, _ error) {
+	h, err := s.c.groupOf(s.bucket, s.key).readHead(ctx, since, s.bucket, s.key)
+	if err != nil {
+		return t, err
+	}
+	o, err := s.find(ctx, id, h)
+	if err := cmp.Or(err, s.cond.check(b, o)); err != nil || o == nil {
+		return t, cmp.Or(err, errNothingToDelete)
+	}
+	s.version = o
+	key, all := o.recordKey(s.bucket), versionsOf(s.bucket, s.key)
+	t.when = []clientv3.Cmp{o.unchanged(s.bucket)}
+	t.then = append(s.release(o), clientv3.OpDelete(key), clientv3.OpDelete(indexKey(s.bucket, s.key, id)), s.c.markCell(cellOf(s.bucket, s.key)))
+	if h.second != nil { // which keeps the conditions cheap, however many versions there are
+		all.to = after(string(h.second.Key))
+	}
+	switch {
+	case o.rank == 0:
+	case key == string(h.newest.GetKey()):
+		t.when = append(t.when, unwrittenSince(all, h.revision))
+		if h.second != nil {
+			t.when = append(t.when, unchanged(string(h.second.Key), h.second))
+		}
+		t.then = append(t.then, s.makeCurrent(h.second.GetValue()))
+	default: // some newer version must remain. Any will do, so that many can be deleted at once
+		t.when = append(t.when, clientv3.Compare(clientv3.ModRevision(all.from), ">", 0).WithRange(min(key, all.to)))
+	}
+	return t, nil
+}
+
+// makeCurrent keeps the copy under o in step with the record of the newest version, which is nil if none is left.
+func (s *replacement) makeCurrent(record []byte) clientv3.Op {
+	if record == nil || identityOf(record).Marker {
+		return clientv3.OpDelete(objectKey(s.bucket, s.key))
+	}
+	return clientv3.OpPut(objectKey(s.bucket, s.key), string(record))
+}
+
+// versionRows are the row in the index and the record of an object that has a rank.
+func (o *Object) versionRows(bucket string) []*keyValue {
+	return []*keyValue{firstRow(indexKey(bucket, o.Key, o.VersionID), encode(o.rank)), firstRow(o.recordKey(bucket), encodeObject(o))}
+}
+
+func puts(rows []*keyValue) (ops []clientv3.Op) {
+	for _, row := range rows {
+		ops = append(ops, clientv3.OpPut(string(row.Key), string(row.Value)))
+	}
+	return ops
+}
