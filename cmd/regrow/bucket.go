@@ -14,12 +14,13 @@ import (
 )
 
 type bucketCmd struct {
-	List      bucketListCmd      `cmd:"" log:"no" help:"List the buckets, with their usage and settings."`
-	Quota     bucketQuotaCmd     `cmd:"" help:"Limit what a bucket may hold."`
-	Public    bucketPublicCmd    `cmd:"" help:"Let anyone read a bucket's objects, with no key."`
-	Private   bucketPrivateCmd   `cmd:"" help:"End the public reading of a bucket."`
-	WriteOnce bucketWriteOnceCmd `cmd:"" help:"Forbid overwrites and deletes in a bucket, for good."`
-	Confirm   bucketConfirmCmd   `cmd:"" help:"Allow overwrites and deletes again after a restore."`
+	List       bucketListCmd       `cmd:"" log:"no" help:"List the buckets, with their usage and settings."`
+	Quota      bucketQuotaCmd      `cmd:"" help:"Limit what a bucket may hold."`
+	Public     bucketPublicCmd     `cmd:"" help:"Let anyone read a bucket's objects, with no key."`
+	Private    bucketPrivateCmd    `cmd:"" help:"End the public reading of a bucket."`
+	Versioning bucketVersioningCmd `cmd:"" help:"Keep what is overwritten or deleted in a bucket, or stop that."`
+	WriteOnce  bucketWriteOnceCmd  `cmd:"" help:"Forbid overwrites and deletes in a bucket, for good."`
+	Confirm    bucketConfirmCmd    `cmd:"" help:"Allow overwrites and deletes again after a restore."`
 }
 
 func (*bucketCmd) Help() string {
@@ -31,6 +32,8 @@ func (f clusterFlags) withBucket(name string, run func(*catalog.Catalog) error) 
 	err := f.withCatalog(run)
 	if errors.Is(err, catalog.ErrNoSuchBucket) {
 		return fmt.Errorf("there is no bucket %s; make it first, as with `aws --endpoint-url URL s3 mb s3://%[1]s`", name)
+	} else if errors.Is(err, catalog.ErrVersionedWriteOnce) {
+		return fmt.Errorf("%w; `regrow bucket list` shows the settings of %s", err, name)
 	}
 	return err
 }
@@ -38,7 +41,7 @@ func (f clusterFlags) withBucket(name string, run func(*catalog.Catalog) error) 
 type bucketListCmd struct{ clusterFlags }
 
 func (*bucketListCmd) Help() string {
-	return "Usage is a few seconds old, and leaves out uploads that are not completed.\n\n" + example("regrow bucket list")
+	return "Usage is a few seconds old, and counts old versions and delete markers. It leaves out uploads that are not completed.\n\n" + example("regrow bucket list")
 }
 
 // bucketInfo is a bucket as it is printed.
@@ -51,6 +54,7 @@ type bucketInfo struct {
 	Public      bool      `json:"public"`
 	WriteOnce   bool      `json:"write_once"`
 	Unconfirmed bool      `json:"unconfirmed"`
+	Versioning  string    `json:"versioning"`
 }
 
 func (b bucketInfo) cells() []string {
@@ -66,7 +70,7 @@ func (b bucketInfo) cells() []string {
 	} else if b.Unconfirmed {
 		changes = "forbidden until `regrow bucket confirm`"
 	}
-	return []string{b.Name, b.Created.Format(time.DateOnly), units.Count(b.Objects), units.Bytes(b.Bytes), quota, readers, changes}
+	return []string{b.Name, b.Created.Format(time.DateOnly), units.Count(b.Objects), units.Bytes(b.Bytes), quota, readers, b.Versioning, changes}
 }
 
 func (c *bucketListCmd) Run(ctx context.Context) error {
@@ -86,11 +90,14 @@ func (c *bucketListCmd) Run(ctx context.Context) error {
 		infos := make([]bucketInfo, len(buckets))
 		for i, b := range buckets {
 			public := slices.ContainsFunc(keys, func(k *catalog.AccessKey) bool { return k.ID == catalog.PublicKey(b.Name) && !k.Unconfirmed })
-			infos[i] = bucketInfo{b.Name, b.Created, usage[b.Name].Objects, usage[b.Name].Bytes, b.Settings.Quota, public, b.WriteOnce, b.Unconfirmed}
+			infos[i] = bucketInfo{
+				b.Name, b.Created, usage[b.Name].Objects, usage[b.Name].Bytes, b.Settings.Quota, public, b.WriteOnce, b.Unconfirmed,
+				versioningNames[b.Versioning],
+			}
 		}
 		// Usage is exact. Scripts for earlier releases may still look for the reason why it is not.
 		return c.print(map[string]any{"buckets": infos, "stale_usage": ""}, func(w io.Writer) {
-			fmt.Fprintln(w, "BUCKET\tCREATED\tOBJECTS\tSIZE\tQUOTA\tREADERS\tOVERWRITES AND DELETES")
+			fmt.Fprintln(w, "BUCKET\tCREATED\tOBJECTS\tSIZE\tQUOTA\tREADERS\tVERSIONING\tOVERWRITES AND DELETES")
 			for _, b := range infos {
 				fmt.Fprintln(w, strings.Join(b.cells(), "\t"))
 			}
@@ -120,6 +127,49 @@ func (c *bucketQuotaCmd) Run(ctx context.Context) error {
 			} else {
 				fmt.Fprintf(w, "%s may hold %s. `regrow bucket list` shows what it does.\n", c.Bucket, units.Bytes(int64(c.Size)))
 			}
+		})
+	})
+}
+
+var versioningNames = map[catalog.Versioning]string{catalog.Unversioned: "off", catalog.Enabled: "on", catalog.Suspended: "suspended"}
+
+type bucketVersioningCmd struct {
+	clusterFlags
+	Bucket string `arg:"" help:"The bucket's name."`
+	State  string `arg:"" optional:"" name:"on|suspend" help:"The new setting. Without one, it is shown."`
+}
+
+func (*bucketVersioningCmd) Help() string {
+	return "It is the setting of S3's PutBucketVersioning. Old versions take room until they are deleted by their ids, and suspending keeps them.\n\n" +
+		example("regrow bucket versioning imagery on")
+}
+
+func (c *bucketVersioningCmd) Run(ctx context.Context) error {
+	var state catalog.Versioning
+	switch strings.ToLower(c.State) {
+	case "":
+	case "on", "enable", "enabled":
+		state = catalog.Enabled
+	case "off", "suspend", "suspended":
+		state = catalog.Suspended
+	default:
+		return fmt.Errorf("%q is no setting of versioning; write `regrow bucket versioning BUCKET on`, or `suspend` in place of `on`", c.State)
+	}
+	return c.withBucket(c.Bucket, func(cat *catalog.Catalog) (err error) {
+		if c.State == "" {
+			state, err = cat.Versioning(ctx, c.Bucket)
+		} else {
+			err = cat.SetVersioning(ctx, c.Bucket, state)
+		}
+		if err != nil {
+			return err
+		}
+		return c.print(map[string]any{"name": c.Bucket, "versioning": versioningNames[state]}, func(w io.Writer) {
+			fmt.Fprintf(w, "Versioning of %s is %s. %s\n", c.Bucket, versioningNames[state], map[catalog.Versioning]string{
+				catalog.Unversioned: "What is overwritten or deleted is gone.",
+				catalog.Enabled:     "What is overwritten or deleted is kept, and `regrow undelete` puts it back.",
+				catalog.Suspended:   "Its versions stay, but what is written from now on is gone once it is overwritten or deleted.",
+			}[state])
 		})
 	})
 }

@@ -132,6 +132,9 @@ func (c *logAccessCmd) Run(ctx context.Context) error {
 	}
 	return c.show(ctx, q, "REQUEST\tKEY\tCLIENT\tOPERATION\tRESULT\tOBJECT", func(e logbook.Entry) []string {
 		object := e.Bucket + "/" + e.Key
+		if e.VersionID != "" {
+			object += " version " + e.VersionID
+		}
 		if e.Source != "" {
 			object += " from " + e.Source
 		}

@@ -72,6 +72,8 @@ type Entry struct {
 	Result  string `json:"result"`
 	Bytes   int64  `json:"bytes,omitempty"` // of the request's body, or of the object's data in the answer
 	Millis  int64  `json:"ms,omitempty"`
+
+	VersionID string `json:"version_id,omitempty"` // of Key, if the request named one
 }
 
 // Config says where a Book is.

@@ -85,7 +85,7 @@ func (s *server) putPromptly(r *request) error {
 // openPromptly is open for a GET, given up if it becomes overdue in overload. Once its first bytes are in hand, it goes on.
 func (s *server) openPromptly(r *request, choose chooser) (*reading, error) {
 	ctx, watch, cancel := r.ticket.Watch(r.ctx, readGrace)
-	found, err := s.open(ctx, r.bucket, r.key, r.sizing(choose), func() {})
+	found, err := s.open(ctx, r.named(), r.sizing(choose), func(*catalog.Object) {})
 	switch gaveUp := watch.Stop(); {
 	case gaveUp && err == nil:
 		found.Close()

@@ -43,7 +43,7 @@ func (s *server) getAttributes(r *request) error {
 	if err != nil {
 		return err
 	}
-	o, err := s.lookup(r.ctx, r.bucket, r.key)
+	o, err := s.lookup(r)
 	if err != nil {
 		return err
 	}

@@ -15,6 +15,12 @@ type owner struct{ ID, DisplayName string }
 
 var theOwner = &owner{"regrow", "regrow"}
 
+// otherElement is a part of a configuration that we do not act on.
+type otherElement struct {
+	XMLName xml.Name
+	Content string `xml:",innerxml"`
+}
+
 func (s *server) createBucket(r *request) error {
 	if r.hasBody() {
 		claim, err := r.claim()
@@ -23,10 +29,7 @@ func (s *server) createBucket(r *request) error {
 		}
 		var config struct {
 			LocationConstraint string
-			Other              []struct {
-				XMLName xml.Name
-				Content string `xml:",innerxml"`
-			} `xml:",any"`
+			Other              []otherElement `xml:",any"`
 		}
 		if err := s.readXML(r, &config, claim); err != nil {
 			return err
@@ -71,14 +74,6 @@ func (s *server) getLocation(r *request) error {
 		return r.writeXML("LocationConstraint", "")
 	}
 	return r.writeXML("LocationConstraint", s.Region)
-}
-
-// getVersioning says that versioning was never enabled.
-func (s *server) getVersioning(r *request) error {
-	if err := s.headBucket(r); err != nil {
-		return err
-	}
-	return r.writeXML("VersioningConfiguration", "")
 }
 
 // listBuckets names the buckets that the caller may read.

@@ -17,24 +17,50 @@ func (s *server) deleteObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	if err := s.deleteKey(r, r.key, condition); err != nil {
+	done, err := s.deleteKey(r, r.named(), condition)
+	if err != nil {
 		return err
+	}
+	r.set(versionHeader, done.VersionID)
+	if done.Marker {
+		r.set(markerHeader, "true")
 	}
 	return r.noContent()
 }
 
-// deleteKey is never refused for its ration if it frees something. Such deletes are no more than the writes that were counted.
-func (s *server) deleteKey(r *request, key string, condition catalog.Condition) error {
-	refusal := s.ration(r, key)
+// deleteKey lets only the bucket's owner erase what versioning keeps. Others may remove a delete marker, which loses no data.
+// What it lets them do stays harmless whatever happens between its look and the change.
+func (s *server) deleteKey(r *request, n objectName, condition catalog.Condition) (none catalog.Deletion, _ error) {
+	switch {
+	case n.version == "" || r.ownsBucket():
+	case n.version == catalog.NullVersion: // which is how tools empty a bucket without versioning
+		if status, err := s.Catalog.Versioning(r.ctx, n.bucket); err != nil || status != catalog.Unversioned {
+			return none, cmp.Or[error](err, errNotOwner)
+		}
+		n.version = ""
+	default:
+		_, err := s.Catalog.LookupVersion(r.ctx, n.bucket, n.key, n.version)
+		if errors.Is(err, catalog.ErrNoSuchVersion) && condition.IfMatch == "" {
+			return catalog.Deletion{VersionID: n.version}, nil
+		} else if _, marker := errors.AsType[*catalog.MarkerError](err); !marker {
+			return none, cmp.Or[error](err, errNotOwner)
+		}
+	}
+	return s.deleteRationed(r, n, condition)
+}
+
+// deleteRationed is never refused for its ration if it finds something. Such deletes are in proportion to the writes that were counted.
+func (s *server) deleteRationed(r *request, n objectName, condition catalog.Condition) (catalog.Deletion, error) {
+	refusal := s.ration(r, n.key)
 	mustExist := refusal != nil && condition.IfMatch == ""
 	if mustExist { // in the transaction itself, so that only one of many at once is logged
 		condition.IfMatch = "*"
 	}
-	err := s.Catalog.Delete(r.commit, r.bucket, key, condition)
+	done, err := s.Catalog.DeleteVersion(r.commit, n.bucket, n.key, n.version, condition)
 	if mustExist && errors.Is(err, catalog.ErrNoSuchKey) {
-		return refusal
+		return done, refusal
 	}
-	return err
+	return done, err
 }
 
 // deletions is a batch delete. Its text is shielded.
@@ -89,16 +115,22 @@ func (s *server) deleteObjects(r *request) error {
 	}
 
 	type outcome struct {
-		Key           keyText
-		VersionID     string `xml:"VersionId,omitempty"`
-		Code, Message string `xml:",omitempty"`
+		Key                   keyText
+		VersionID             string `xml:"VersionId,omitempty"`
+		DeleteMarker          bool   `xml:",omitempty"`
+		DeleteMarkerVersionId string `xml:",omitempty"`
+		Code, Message         string `xml:",omitempty"`
 	}
 	var result struct{ Deleted, Error []outcome }
 	var gone error
-	r.keepAlive()
-	for i, err := range s.deleteAll(r, batch.Object) {
+	r.keepAlive("")
+	done, errs := s.deleteAll(r, batch.Object)
+	for i, err := range errs {
 		o := outcome{Key: echo(batch.Object[i].Key), VersionID: batch.Object[i].VersionID}
-		logged := logbook.Entry{Key: batch.Object[i].Key, Status: http.StatusOK, Result: succeeded}
+		if done[i].Marker {
+			o.DeleteMarker, o.DeleteMarkerVersionId = true, done[i].VersionID
+		}
+		logged := logbook.Entry{Key: batch.Object[i].Key, VersionID: o.VersionID, Status: http.StatusOK, Result: succeeded}
 		if errors.Is(err, catalog.ErrNoSuchBucket) {
 			gone = err
 		}
@@ -120,8 +152,8 @@ func (s *server) deleteObjects(r *request) error {
 }
 
 // deleteAll deletes each key by itself. Once the catalog has failed to answer, it does not wait for it again.
-func (s *server) deleteAll(r *request, keys []deletion) []error {
-	errs := make([]error, len(keys))
+func (s *server) deleteAll(r *request, keys []deletion) ([]catalog.Deletion, []error) {
+	done, errs := make([]catalog.Deletion, len(keys)), make([]error, len(keys))
 	var down atomic.Bool
 	for i, d := range keys {
 		errs[i] = d.check(r)
@@ -132,11 +164,11 @@ func (s *server) deleteAll(r *request, keys []deletion) []error {
 		}
 		errs[i] = catalog.ErrUnavailable
 		if !down.Load() {
-			errs[i] = s.deleteKey(r, keys[i].Key, catalog.Condition{IfMatch: keys[i].ifMatch()})
+			done[i], errs[i] = s.deleteKey(r, objectName{r.bucket, keys[i].Key, keys[i].VersionID}, catalog.Condition{IfMatch: keys[i].ifMatch()})
 		}
 		if errors.Is(errs[i], catalog.ErrUnavailable) || errors.Is(errs[i], catalog.ErrUnknown) {
 			down.Store(true)
 		}
 	})
-	return errs
+	return done, errs
 }

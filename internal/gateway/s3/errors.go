@@ -47,10 +47,12 @@ var answers = []struct {
 }{
 	{catalog.ErrNoSuchBucket, http.StatusNotFound, "NoSuchBucket"},
 	{catalog.ErrNoSuchKey, http.StatusNotFound, "NoSuchKey"},
+	{catalog.ErrNoSuchVersion, http.StatusNotFound, "NoSuchVersion"},
 	{catalog.ErrNoSuchUpload, http.StatusNotFound, "NoSuchUpload"},
 	{catalog.ErrNoSuchAccessKey, http.StatusForbidden, "InvalidAccessKeyId"},
 	{catalog.ErrBucketExists, http.StatusConflict, "BucketAlreadyOwnedByYou"},
 	{catalog.ErrBucketNotEmpty, http.StatusConflict, "BucketNotEmpty"},
+	{catalog.ErrVersionedWriteOnce, http.StatusConflict, "InvalidBucketState"},
 	{catalog.ErrPrecondition, http.StatusPreconditionFailed, "PreconditionFailed"},
 	{catalog.ErrReplaced, http.StatusConflict, "OperationAborted"},
 	{catalog.ErrWriteOnce, http.StatusForbidden, "AccessDenied"},

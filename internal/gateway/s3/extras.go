@@ -63,7 +63,10 @@ func checkQuery(r *request, op *operation) error {
 			return notImplemented("%s with ?%s", op.method, name)
 		}
 	}
-	return checkVersion(r.query("versionId"))
+	if op.changes() && r.hasQuery("versionId") && r.named().version == "" { // an id that was lost must not become a plain delete
+		return errVersionID
+	}
+	return checkVersion(r.named().version)
 }
 
 // ignoresParameter is for one that the operation does not read.

@@ -25,6 +25,9 @@ var readLateErrors = []string{"aws-cli/", "boto3/", "botocore/", "aiobotocore/",
 // failInBody are the operations whose answer every such client searches for an error. For others the connection is broken.
 var failInBody = []string{"CopyObject", "UploadPartCopy", "CompleteMultipartUpload"}
 
+var errOtherVersion = refusal(http.StatusServiceUnavailable, "ServiceUnavailable",
+	"The change was made, but its source or the bucket's versioning changed meanwhile, so this answer's version ids are wrong.")
+
 // mayBeKeptAlive is decided before the request is routed, so that most need no goroutine of their own.
 func (r *request) mayBeKeptAlive() bool {
 	mayTakeLong := r.http.IsPost() || r.hasHeader("X-Amz-Copy-Source")
@@ -33,15 +36,24 @@ func (r *request) mayBeKeptAlive() bool {
 }
 
 // keepAlive is for an operation that has passed its checks, so that a refusal keeps its own status. Its answer may begin
-// from now on, with the headers that it has so far.
-func (r *request) keepAlive() {
+// from now on, with the headers that it has so far, and the id of the version that it expects to write, if any.
+func (r *request) keepAlive(newVersion string) {
 	if r.working == nil || r.response != &r.http.Response {
 		return
 	}
 	r.finishCORS()
-	r.response = new(fasthttp.Response)
-	r.http.Response.CopyTo(r.response)
+	final := new(fasthttp.Response)
+	r.response.CopyTo(final)
+	r.set(versionHeader, writtenVersion(newVersion))
+	r.foretold, r.response = versionsIn(r.response), final
 	close(r.working)
+}
+
+// namedVersions are those that an answer says were read and written.
+type namedVersions struct{ source, written string }
+
+func versionsIn(answer *fasthttp.Response) namedVersions {
+	return namedVersions{string(answer.Header.Peek(sourceVersionHeader)), string(answer.Header.Peek(versionHeader))}
 }
 
 // serveKeptAlive returns when the request has been served, or has been at work for so long that its answer must begin.
@@ -90,6 +102,9 @@ func (b *lateBody) Read(p []byte) (int, error) {
 		}
 		if r.response.StatusCode() != http.StatusOK && !slices.Contains(failInBody, r.op) {
 			return 0, errors.New("the request failed after its answer had begun")
+		}
+		if r.response.StatusCode() == http.StatusOK && versionsIn(r.response) != r.foretold {
+			writeError(r.response, errOtherVersion, "")
 		}
 		b.outcome = b.server.newDocument(r.conn, bytes.TrimPrefix(r.response.SwapBody(nil), []byte(xml.Header)))
 	}

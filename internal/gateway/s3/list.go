@@ -112,15 +112,13 @@ func fetchPage[T any](s *server, r *request, limitParam string, q catalog.Query,
 		h.CommonPrefixes = append(h.CommonPrefixes, commonPrefix{h.encode(prefix)})
 	}
 	if !found.Truncated {
-		found.Next, found.NextUpload = "", ""
+		found.Next, found.NextUpload, found.NextVersion = "", "", ""
 	}
 	return page[T]{found, h, q.Limit}, nil
 }
 
 type objectEntry struct {
 	Key                             keyText
-	VersionID                       string `xml:"VersionId,omitempty"`
-	IsLatest                        bool   `xml:",omitempty"`
 	LastModified, ETag              string
 	ChecksumAlgorithm, ChecksumType string `xml:",omitempty"`
 	Size                            int64
@@ -128,15 +126,18 @@ type objectEntry struct {
 	Owner                           *owner
 }
 
-func objectEntries(p page[*catalog.Object], owner *owner, version string) []objectEntry {
+func newObjectEntry(key keyText, o *catalog.Object, owner *owner) objectEntry {
+	return objectEntry{
+		Key: key, LastModified: xmlTime(o.Modified), ETag: quoted(o.ETag()),
+		ChecksumAlgorithm: o.Checksum.Algorithm, ChecksumType: checksumType(o.Checksum),
+		Size: o.Size, StorageClass: storageClass, Owner: owner,
+	}
+}
+
+func objectEntries(p page[*catalog.Object], owner *owner) []objectEntry {
 	entries := make([]objectEntry, len(p.Entries))
 	for i, o := range p.Entries {
-		entries[i] = objectEntry{
-			Key: p.head.encode(o.Key), VersionID: version, IsLatest: version != "",
-			LastModified: xmlTime(o.Modified), ETag: quoted(o.ETag()),
-			ChecksumAlgorithm: o.Checksum.Algorithm, ChecksumType: checksumType(o.Checksum),
-			Size: o.Size, StorageClass: storageClass, Owner: owner,
-		}
+		entries[i] = newObjectEntry(p.head.encode(o.Key), o, owner)
 	}
 	return entries
 }
@@ -158,7 +159,7 @@ func (s *server) listObjects(r *request) error {
 		NextMarker keyText `xml:",omitempty"`
 		MaxKeys    int
 		Contents   []objectEntry
-	}{r.bucket, p.head, p.head.encode(after), p.head.encode(p.Next), p.limit, objectEntries(p, theOwner, "")})
+	}{r.bucket, p.head, p.head.encode(after), p.head.encode(p.Next), p.limit, objectEntries(p, theOwner)})
 }
 
 func (s *server) listObjectsV2(r *request) error {
@@ -194,37 +195,8 @@ func (s *server) listObjectsV2(r *request) error {
 	if strings.EqualFold(r.query("fetch-owner"), "true") {
 		owner = theOwner
 	}
-	result.Contents = objectEntries(p, owner, "")
+	result.Contents = objectEntries(p, owner)
 	return r.writeXML("ListBucketResult", result)
-}
-
-// listVersions lists each key's only version, as S3 does for a bucket without versioning. Tools empty buckets so.
-func (s *server) listVersions(r *request) error {
-	after, version := r.query("key-marker"), r.query("version-id-marker")
-	if err := checkVersion(version); err != nil {
-		return err
-	}
-	p, err := fetchPage(s, r, "max-keys", catalog.Query{After: after}, s.Catalog.List)
-	if err != nil {
-		return err
-	}
-	var nextVersion string
-	if p.Truncated {
-		nextVersion = onlyVersion
-	}
-	return r.writeXML("ListVersionsResult", struct {
-		Name string
-		listHead
-		KeyMarker           keyText
-		VersionIdMarker     string
-		NextKeyMarker       keyText `xml:",omitempty"`
-		NextVersionIdMarker string  `xml:",omitempty"`
-		MaxKeys             int
-		Version             []objectEntry
-	}{
-		r.bucket, p.head, p.head.encode(after), version, p.head.encode(p.Next), nextVersion, p.limit,
-		objectEntries(p, theOwner, onlyVersion),
-	})
 }
 
 // uploadEntry is what both listings of an upload say about it.

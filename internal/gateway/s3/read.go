@@ -74,28 +74,38 @@ func (r *reading) Close() error {
 	return r.body.Close()
 }
 
-// lookup finds a key's current version.
-func (s *server) lookup(ctx context.Context, bucket, key string) (*catalog.Object, error) {
-	if o := s.Catalog.Final(ctx, bucket, key); o != nil {
+// lookup finds the version that a read asks for.
+func (s *server) lookup(r *request) (*catalog.Object, error) {
+	n := r.named()
+	if o := s.final(r.ctx, n); o != nil {
 		return o, nil
 	}
-	return s.Catalog.Lookup(ctx, bucket, key)
+	o, err := s.Catalog.LookupVersion(r.ctx, n.bucket, n.key, n.version)
+	return o, r.missing(err)
+}
+
+// final gives an object of a write-once bucket, where all versions are null, or nil.
+func (s *server) final(ctx context.Context, n objectName) *catalog.Object {
+	if n.version != "" && n.version != catalog.NullVersion {
+		return nil
+	}
+	return s.Catalog.Final(ctx, n.bucket, n.key)
 }
 
 // lookAhead is lookup, which may also have begun to read. If a quorum must be asked, the fetch begins from this
 // site's copy of the catalog, which is nearly always right, and is thrown away unless they name the same version.
-func (s *server) lookAhead(ctx context.Context, bucket, key string, choose chooser) (*catalog.Object, *reading, error) {
-	if o := s.Catalog.Final(ctx, bucket, key); o != nil {
+func (s *server) lookAhead(ctx context.Context, n objectName, choose chooser) (*catalog.Object, *reading, error) {
+	if o := s.final(ctx, n); o != nil {
 		return o, nil, nil
 	}
 	var r *reading
 	var race sync.Once
 	go func() {
-		if guess := s.Catalog.Peek(ctx, bucket, key); guess != nil {
-			race.Do(func() { r = s.startReading(ctx, bucket, guess, choose) })
+		if guess := s.Catalog.Peek(ctx, n.bucket, n.key); guess != nil && (n.version == "" || n.version == versionOf(guess)) {
+			race.Do(func() { r = s.startReading(ctx, n.bucket, guess, choose) })
 		}
 	}()
-	o, err := s.Catalog.Lookup(ctx, bucket, key)
+	o, err := s.Catalog.LookupVersion(ctx, n.bucket, n.key, n.version)
 	race.Do(func() {})
 	if r != nil && (err != nil || r.object.Revision != o.Revision) {
 		go r.Close()
@@ -104,16 +114,17 @@ func (s *server) lookAhead(ctx context.Context, bucket, key string, choose choos
 	return o, r, err
 }
 
-// open starts to read a key's current version. If the chooser refuses it, open returns the reading with the error, closed.
+// open starts to read a version. If the chooser refuses it, open returns the reading with the error, closed.
 // Otherwise it calls accepted, before it waits for the first bytes.
-func (s *server) open(ctx context.Context, bucket, key string, choose chooser, accepted func()) (*reading, error) {
-	o, r, err := s.lookAhead(ctx, bucket, key, choose)
+func (s *server) open(ctx context.Context, n objectName, choose chooser, accepted func(*catalog.Object)) (*reading, error) {
+	o, r, err := s.lookAhead(ctx, n, choose)
 	for rereads := 0; err == nil; rereads++ {
 		if r == nil {
-			r = s.startReading(ctx, bucket, o, choose)
+			r = s.startReading(ctx, n.bucket, o, choose)
 		}
+		r.object = o // a guess does not know whether its bucket has versioning
 		if !r.refused {
-			accepted()
+			accepted(o)
 		}
 		<-r.done
 		if r.err == nil {
@@ -124,7 +135,7 @@ func (s *server) open(ctx context.Context, bucket, key string, choose chooser, a
 			return r, r.err
 		}
 		// The stripes of a version that was replaced or recoded since the lookup may have been freed.
-		switch o, err = s.Catalog.Lookup(ctx, bucket, key); {
+		switch o, err = s.Catalog.LookupVersion(ctx, n.bucket, n.key, n.version); {
 		case err != nil:
 		case o.Revision == r.object.Revision:
 			err = r.err
@@ -175,7 +186,7 @@ func (s *server) getObject(r *request) error {
 		r.describeRefusal(found.object, err)
 	}
 	if err != nil {
-		return err
+		return r.missing(err)
 	}
 	r.describe(found.object, found.span)
 	if found.left < found.span.length {
@@ -190,7 +201,7 @@ func (s *server) headObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	o, err := s.lookup(r.ctx, r.bucket, r.key)
+	o, err := s.lookup(r)
 	if err != nil {
 		return err
 	}
@@ -208,6 +219,9 @@ func (s *server) headObject(r *request) error {
 func (r *request) identify(o *catalog.Object) {
 	r.set("ETag", quoted(o.ETag()))
 	r.set("Last-Modified", o.Modified.UTC().Format(http.TimeFormat))
+	if r.signed() { // others cannot read by it
+		r.set(versionHeader, o.VersionID)
+	}
 }
 
 // describeRefusal adds what a client needs to act on a chooser's error: how long a cache may keep the object, or its size.
@@ -246,7 +260,7 @@ func (r *request) describe(o *catalog.Object, sp span) {
 
 // getTagging says that an object has no tags. The aws CLI asks before it copies a large one.
 func (s *server) getTagging(r *request) error {
-	if _, err := s.lookup(r.ctx, r.bucket, r.key); err != nil {
+	if _, err := s.lookup(r); err != nil {
 		return err
 	}
 	return r.writeXML("Tagging", struct{ TagSet struct{} }{})
@@ -254,7 +268,7 @@ func (s *server) getTagging(r *request) error {
 
 // listAnnotations says that an object has none. The aws CLI asks if it is told to copy all properties.
 func (s *server) listAnnotations(r *request) error {
-	if _, err := s.lookup(r.ctx, r.bucket, r.key); err != nil {
+	if _, err := s.lookup(r); err != nil {
 		return err
 	}
 	return r.writeXML("ListObjectAnnotationsOutput", struct {

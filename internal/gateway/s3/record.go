@@ -18,7 +18,8 @@ func (s *server) record(r *request, id, result string, took time.Duration) {
 	cut := func(name string, most int) string { return name[:min(len(name), most)] }
 	e := logbook.Entry{
 		ID: id, Who: r.who, Client: r.http.RemoteIP().String(), Op: r.op, Bucket: cut(r.bucket, 64), Key: cut(r.key, maxKeyBytes),
-		Source: r.copied, Status: r.response.StatusCode(), Result: result, Bytes: r.body.size, Millis: took.Milliseconds(),
+		VersionID: cut(r.named().version, 32), Source: r.copied,
+		Status: r.response.StatusCode(), Result: result, Bytes: r.body.size, Millis: took.Milliseconds(),
 	}
 	if r.op == unrouted && slices.ContainsFunc(operations, func(op operation) bool { return op.method == string(r.http.Method()) }) {
 		e.Op = string(r.http.Method())
@@ -37,6 +38,7 @@ func (s *server) record(r *request, id, result string, took time.Duration) {
 	add(e)
 	for _, one := range r.batch {
 		e.Key, e.Status, e.Result, e.Bytes = cut(one.Key, maxKeyBytes), one.Status, one.Result, 0
+		e.VersionID = cut(one.VersionID, 32)
 		add(e)
 	}
 	if changes != nil {

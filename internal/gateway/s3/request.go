@@ -45,6 +45,7 @@ type request struct {
 	response   *fasthttp.Response // that of http, until keepAlive
 	finishCORS func()
 	working    chan struct{} // is closed by keepAlive; nil if the answer may not begin early
+	foretold   namedVersions // in an answer that begins early
 
 	op          string
 	bucket, key string
@@ -56,7 +57,7 @@ type request struct {
 	// For the access log.
 	who, copied string
 	began       bool            // a change
-	batch       []logbook.Entry // the Key, Status and Result of each
+	batch       []logbook.Entry // the Key, VersionID, Status and Result of each
 }
 
 func (s *server) handle(c *fasthttp.RequestCtx) {

@@ -60,6 +60,7 @@ var operations = []operation{
 
 	{"GetBucketLocation", "GET", onBucket, "location", false, read, (*server).getLocation, nil},
 	{"GetBucketVersioning", "GET", onBucket, "versioning", false, read, (*server).getVersioning, nil},
+	{"PutBucketVersioning", "PUT", onBucket, "versioning", false, write, (*server).putVersioning, nil},
 	{"GetBucketCors", "GET", onBucket, "cors", false, read, (*server).getCORS, nil},
 	{"PutBucketCors", "PUT", onBucket, "cors", false, write, (*server).putCORS, nil},
 	{"DeleteBucketCors", "DELETE", onBucket, "cors", false, write, (*server).deleteCORS, nil},
@@ -110,13 +111,3 @@ func route(r *request) (*operation, error) {
 
 // conditional are the changes that honour If-Match and If-None-Match.
 var conditional = []string{"PutObject", "CopyObject", "CompleteMultipartUpload", "DeleteObject"}
-
-// onlyVersion is S3's name for an object's version in a bucket that never had versioning.
-const onlyVersion = "null"
-
-func checkVersion(id string) error {
-	if id != "" && id != onlyVersion {
-		return notImplemented("versioning")
-	}
-	return nil
-}

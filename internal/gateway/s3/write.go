@@ -185,6 +185,7 @@ func (s *server) putObject(r *request) error {
 		return err
 	}
 	r.set("ETag", quoted(o.ETag()))
+	r.set(versionHeader, writtenVersion(o.VersionID))
 	r.setChecksum(o.Checksum, 0)
 	r.set("x-amz-checksum-type", checksumType(o.Checksum))
 	return nil
@@ -249,35 +250,38 @@ func (r *request) userMetadata() (map[string]string, error) {
 }
 
 // source is what x-amz-copy-source names.
-type source struct{ bucket, key string }
-
-func (r *request) source() (source, error) {
+func (r *request) source() (objectName, error) {
 	path, version, _ := strings.Cut(r.header("X-Amz-Copy-Source"), "?versionId=")
 	path, err := url.QueryUnescape(path) // S3 takes a plus for a space here
 	bucket, key, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	switch {
 	case err != nil || key == "" || checkNames(bucket, key) != nil:
-		return source{}, invalidArgument("x-amz-copy-source must be a URL-encoded bucket/key.")
+		return objectName{}, invalidArgument("x-amz-copy-source must be a URL-encoded bucket/key.")
 	case r.hasBody():
-		return source{}, s3err.GetAPIError(s3err.ErrNonEmptyRequestBody)
+		return objectName{}, s3err.GetAPIError(s3err.ErrNonEmptyRequestBody)
 	}
 	r.copied = bucket + "/" + key
 	if !r.caller.Access(bucket, key).Allows(read) {
-		return source{}, errAccessDenied
+		return objectName{}, errAccessDenied
 	}
-	return source{bucket, key}, checkVersion(version)
+	return objectName{bucket, key, version}, checkVersion(version)
 }
 
 // openSource starts to read what a copy copies: all of the object, or a range such as "bytes=0-99".
-func (s *server) openSource(r *request, from source, byteRange string) (*download, error) {
+func (s *server) openSource(r *request, from objectName, byteRange, newVersion string) (*download, error) {
 	conditions := r.preconditions("X-Amz-Copy-Source-")
-	found, err := s.open(r.ctx, from.bucket, from.key, r.sizing(func(o *catalog.Object) (span, error) {
+	found, err := s.open(r.ctx, from, r.sizing(func(o *catalog.Object) (span, error) {
 		if conditions.check(o) != nil {
 			return span{}, errPrecondition
 		}
 		return copySpan(o.Size, byteRange)
-	}), r.keepAlive)
-	if err != nil {
+	}), func(o *catalog.Object) {
+		r.set(sourceVersionHeader, o.VersionID)
+		r.keepAlive(newVersion)
+	})
+	if _, marker := errors.AsType[*catalog.MarkerError](err); marker && from.version != "" {
+		return nil, refusal(http.StatusBadRequest, "InvalidRequest", "A delete marker cannot be copied.")
+	} else if err != nil {
 		return nil, err
 	}
 	return s.download(r.ctx, from.bucket, found), nil
@@ -302,7 +306,7 @@ func (s *server) copyObject(r *request) error {
 	switch {
 	case directive != "COPY" && directive != "REPLACE":
 		return s3err.GetInvalidArgumentErr(s3err.InvalidArgMetadataDirective, directive)
-	case directive == "COPY" && claim.algorithm == "" && from == source{r.bucket, r.key}:
+	case directive == "COPY" && claim.algorithm == "" && from == r.named():
 		return s3err.GetAPIError(s3err.ErrInvalidCopyDest)
 	case r.header("X-Amz-Copy-Source-Range") != "":
 		return invalidArgument("Only a part can be copied from a range.")
@@ -314,6 +318,7 @@ func (s *server) copyObject(r *request) error {
 		} else if err != nil {
 			return err
 		}
+		r.set(versionHeader, writtenVersion(o.VersionID))
 		return r.writeXML("CopyObjectResult", copyResult{
 			quoted(o.ETag()), xmlTime(o.Modified), checksumElement(o.Checksum, 0), checksumType(o.Checksum),
 		})
@@ -321,18 +326,33 @@ func (s *server) copyObject(r *request) error {
 	return errOvertaken
 }
 
+// copiesInPlace says whether a copy's source is whatever its own key now holds. A null version that is current counts,
+// since a write may put other bytes under that id.
+func (s *server) copiesInPlace(r *request, from objectName) (bool, error) {
+	if from != (objectName{r.bucket, r.key, catalog.NullVersion}) {
+		return from == r.named(), nil
+	}
+	newest, err := s.Catalog.Lookup(r.ctx, r.bucket, r.key)
+	if deleted, ok := errors.AsType[*catalog.MarkerError](err); ok {
+		newest, err = deleted.Marker, nil
+	}
+	return err == nil && versionOf(newest) == catalog.NullVersion, err
+}
+
 // copyOnce gives ErrReplaced if a copy onto its own key would undo a change that was made meanwhile.
-func (s *server) copyOnce(r *request, from source, keepHeaders bool, checksum claim) (*catalog.Object, error) {
+func (s *server) copyOnce(r *request, from objectName, keepHeaders bool, checksum claim) (*catalog.Object, error) {
 	headers, admission, err := s.admit(r)
 	if err != nil {
 		return nil, err
 	}
-	original, err := s.openSource(r, from, "")
+	original, err := s.openSource(r, from, "", admission.VersionID)
 	if err != nil {
 		return nil, err
 	}
 	defer original.Close()
-	if from == (source{r.bucket, r.key}) {
+	if inPlace, err := s.copiesInPlace(r, from); err != nil {
+		return nil, err
+	} else if inPlace {
 		admission.Condition.Still = original.object
 	}
 	if keepHeaders {

@@ -1,0 +1,234 @@
+// Package undelete puts the objects under a prefix back as they were at some time, from their versions.
+//
+// It erases no data. It removes the delete markers over a version if that is enough, and otherwise copies the version onto its key.
+// It keeps no state: a second run finds what is left to do. See journal/versions-in-s3.md.
+package undelete
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+)
+
+const (
+	versionsPerPage = 1000
+	keysAtOnce      = 64
+	mostListed      = 1000 // in each list of a Report
+	// After so many copies in a row have failed, the cause is not in their objects, and no more are tried.
+	mostFailedCopies = 100
+)
+
+// Without versioning enabled there is nothing to go back to, or else a copy could erase a null version.
+var (
+	ErrUnversioned = errors.New("the bucket has never had versioning")
+	ErrSuspended   = errors.New("the bucket's versioning is suspended")
+)
+
+var (
+	errChanged  = errors.New("a client changed it meanwhile")
+	errNotTried = fmt.Errorf("not tried, since %d copies in a row had failed", mostFailedCopies)
+)
+
+// Change is what is done to one key. The JSON names are a public interface.
+type Change struct {
+	Key       string `json:"key"`
+	Action    Action `json:"action"`
+	VersionID string `json:"version_id,omitempty"` // that comes back
+	Error     string `json:"error,omitempty"`
+}
+
+// Report counts keys. The JSON names are a public interface.
+type Report struct {
+	Undeleted   int64    `json:"undeleted"`
+	Reverted    int64    `json:"reverted"`
+	Unchanged   int64    `json:"unchanged"`
+	NewKept     int64    `json:"new_kept"`
+	NewDeleted  int64    `json:"new_deleted"`
+	Failed      int64    `json:"failed"`
+	CopiedBytes int64    `json:"copied_bytes"`
+	Changes     []Change `json:"changes"` // the first mostListed
+	Failures    []Change `json:"failures"`
+}
+
+// Job is one undelete.
+type Job struct {
+	Bucket, Prefix string
+	AsOf           time.Time
+	DeleteNew      bool
+	DryRun         bool
+	Gateways       Gateways
+	Told           func(Change) // of each, one at a time; may be nil
+
+	Report Report
+
+	after   string     // the last key that has been planned
+	pending []*history // planned, and not done
+
+	mu           sync.Mutex   // for record
+	failedCopies atomic.Int64 // in a row
+}
+
+// Run works through the prefix. After an error it may be called again, and goes on where it was.
+func (j *Job) Run(ctx context.Context, c *catalog.Catalog) error {
+	if j.Report.Changes == nil {
+		j.Report.Changes, j.Report.Failures = []Change{}, []Change{}
+	}
+	q, h := catalog.Query{Prefix: j.Prefix, After: j.after, Limit: versionsPerPage}, new(history)
+	for {
+		page, err := c.ListVersions(ctx, j.Bucket, q)
+		if err != nil {
+			return err
+		}
+		for _, o := range page.Entries {
+			if o.Key != h.key {
+				j.plan(h)
+				h = &history{key: o.Key}
+			}
+			h.add(o, j.AsOf)
+		}
+		q.After, q.AfterVersion = page.Next, page.NextVersion
+		if h.known && h.key == q.After {
+			q.AfterVersion = ""
+		}
+		if !page.Truncated {
+			j.plan(h)
+		}
+		if err := j.doPending(ctx, c); err != nil || !page.Truncated {
+			return err
+		}
+	}
+}
+
+func (j *Job) plan(h *history) {
+	j.after = max(j.after, h.key)
+	switch h.action(j.DeleteNew) {
+	case "":
+	case Unchanged:
+		j.Report.Unchanged++
+	case KeepNew:
+		j.Report.NewKept++
+	default:
+		j.pending = append(j.pending, h)
+	}
+}
+
+func (j *Job) doPending(ctx context.Context, c *catalog.Catalog) error {
+	switch status, err := c.Versioning(ctx, j.Bucket); {
+	case err != nil:
+		return err
+	case status == catalog.Unversioned:
+		return ErrUnversioned
+	case status == catalog.Suspended && !j.DryRun:
+		return ErrSuspended
+	}
+	keys, ctx := errgroup.WithContext(ctx)
+	keys.SetLimit(keysAtOnce)
+	copier := newCopier(j.Gateways, j.Bucket)
+	for i, h := range j.pending {
+		if j.DryRun {
+			j.record(i, nil)
+			continue
+		}
+		keys.Go(func() error {
+			err := j.change(ctx, c, copier, h)
+			if err != nil && (ctx.Err() != nil || errors.Is(err, catalog.ErrUnavailable) || errors.Is(err, catalog.ErrUnknown)) {
+				return err
+			}
+			j.record(i, err)
+			return nil
+		})
+	}
+	err := keys.Wait()
+	j.pending = slices.DeleteFunc(j.pending, func(h *history) bool { return h == nil })
+	return err
+}
+
+// change may be repeated. It puts nothing over what a client has written since the listing.
+func (j *Job) change(ctx context.Context, c *catalog.Catalog, copier copier, h *history) error {
+	switch {
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case h.needsCopy():
+		return j.copy(ctx, c, copier, h)
+	case h.wanted == nil:
+		switch err := c.Delete(ctx, j.Bucket, h.key, catalog.Condition{Still: h.current}); {
+		case errors.Is(err, catalog.ErrReplaced):
+			return j.expect(ctx, c, h)
+		default:
+			return err
+		}
+	}
+	for _, id := range h.markers {
+		if _, err := c.DeleteVersion(ctx, j.Bucket, h.key, id, catalog.Condition{}); err != nil {
+			return err
+		}
+	}
+	return j.expect(ctx, c, h)
+}
+
+func (j *Job) copy(ctx context.Context, c *catalog.Catalog, copier copier, h *history) error {
+	if j.failedCopies.Load() >= mostFailedCopies {
+		return errNotTried
+	}
+	switch err := copier.copy(ctx, h.wanted, h.current); {
+	case errors.Is(err, errChanged): // perhaps by a copy of ours whose answer was lost
+		return j.expect(ctx, c, h)
+	case err != nil:
+		j.failedCopies.Add(1)
+		return err
+	}
+	j.failedCopies.Store(0)
+	return nil
+}
+
+// expect gives errChanged unless the key now is as wanted.
+func (j *Job) expect(ctx context.Context, c *catalog.Catalog, h *history) error {
+	now, err := c.Lookup(ctx, j.Bucket, h.key)
+	switch {
+	case err != nil && !errors.Is(err, catalog.ErrNoSuchKey):
+		return err
+	case now == nil && h.wanted == nil, now != nil && h.wanted != nil && alike(now, h.wanted):
+		return nil
+	}
+	return errChanged
+}
+
+// record reports a pending key, which then is pending no more.
+func (j *Job) record(i int, err error) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	h, r := j.pending[i], &j.Report
+	j.pending[i] = nil
+	change, list := Change{Key: h.key, Action: h.action(j.DeleteNew)}, &r.Changes
+	if h.wanted != nil {
+		change.VersionID = h.wanted.VersionID
+	}
+	switch {
+	case err != nil:
+		change.Error, list = err.Error(), &r.Failures
+		r.Failed++
+	case change.Action == Undelete:
+		r.Undeleted++
+	case change.Action == Revert:
+		r.Reverted++
+	default:
+		r.NewDeleted++
+	}
+	if err == nil && h.needsCopy() {
+		r.CopiedBytes += h.wanted.Size
+	}
+	if len(*list) < mostListed {
+		*list = append(*list, change)
+	}
+	if j.Told != nil {
+		j.Told(change)
+	}
+}
