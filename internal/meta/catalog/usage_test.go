@@ -21,15 +21,16 @@ func TestAQuotaIsNotJudgedByAnOldFigure(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var used, delay atomic.Int64
 		ledger := network{deliver: func(c *call) (*pb.TxnResponse, error) {
-			found := new(pb.RangeResponse)
-			if IsObject(c.Success[0].GetRequestRange().Key) {
-				time.Sleep(time.Duration(delay.Load()))
-				found.Kvs = []*keyValue{{Value: binary.AppendUvarint([]byte{1}, uint64(used.Load()))}} // the total of one object
+			r := &pb.TxnResponse{Header: new(pb.ResponseHeader), Succeeded: true}
+			for _, op := range c.Success {
+				found := new(pb.RangeResponse)
+				if IsObject(op.GetRequestRange().Key) {
+					time.Sleep(time.Duration(delay.Load()))
+					found.Kvs = []*keyValue{{Value: binary.AppendUvarint([]byte{1}, uint64(used.Load()))}} // the total of one object
+				}
+				r.Responses = append(r.Responses, &pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: found}})
 			}
-			return &pb.TxnResponse{
-				Header: new(pb.ResponseHeader), Succeeded: true,
-				Responses: []*pb.ResponseOp{{Response: &pb.ResponseOp_ResponseRange{ResponseRange: found}}},
-			}, nil
+			return r, nil
 		}}
 		c := New([]*clientv3.Client{{KV: client.NewKV(ledger, nil, "")}})
 		for _, step := range []struct {
