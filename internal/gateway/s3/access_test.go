@@ -179,8 +179,8 @@ func TestWhatIsNotOfferedIsRefused(t *testing.T) {
 		{"POST", "/k?uploads", "X-Amz-Object-Lock-Mode", "COMPLIANCE"},
 		{"PUT", "", "X-Amz-Bucket-Object-Lock-Enabled", "true"},
 		{"PUT", "/k?tagging"}, {"PUT", "/k?retention"}, {"PUT", "/k?acl"}, {"PUT", "/k?partNumber=1"},
-		{"PUT", "?versioning"}, {"PUT", "?lifecycle"}, {"PUT", "?encryption"}, {"PUT", "?policy"},
-		{"DELETE", "?policy"}, {"DELETE", "/k?tagging"}, {"DELETE", "/k?versionId=7"},
+		{"DELETE", "?versioning"}, {"PUT", "?lifecycle"}, {"PUT", "?encryption"}, {"PUT", "?policy"},
+		{"DELETE", "?policy"}, {"DELETE", "/k?tagging"}, {"PUT", "/k?versionId=null"},
 		{"GET", "/k?torrent"}, {"GET", "?website"}, {"POST", ""}, {"POST", "/k?restore"}, {"PATCH", "/k"},
 	} {
 		f.rejects(strings.Join(c, " "), "NotImplemented", f.send(f.request(c[0], c[1], nil, c[2:]...)))

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -53,22 +54,21 @@ func (s *S3) InTurn(ctx context.Context, call func(*s3.Client) error) error {
 	if err != nil {
 		return err
 	}
-	at := func(url string, g *topology.Process) error {
-		return call(s3.New(s3.Options{
-			BaseEndpoint: &url, UsePathStyle: true, Region: c.Cluster().Region,
-			Credentials: credentials.NewStaticCredentialsProvider(access, secret, ""),
-			HTTPClient:  &http.Client{Transport: s.transport(url, g), Timeout: s3CallLimit},
-		}))
-	}
+	gateways := c.gateways()
 	if s.endpoint != "" {
-		return at(s.endpoint, nil)
+		gateways = gateways[:1] // which it stands in for
 	}
-	_, err = failover.InTurn(ctx, slices.Values(c.gateways()), func(_ context.Context, g *topology.Process) (none struct{}, _ error) {
+	_, err = failover.InTurn(ctx, slices.Values(gateways), func(_ context.Context, g *topology.Process) (none struct{}, _ error) {
 		scheme := "http://"
 		if _, _, secure := pki.S3(c.keys, g.Name); secure {
 			scheme = "https://"
 		}
-		err := at(scheme+g.S3Addr, g)
+		url := cmp.Or(s.endpoint, scheme+g.S3Addr)
+		err := call(s3.New(s3.Options{
+			BaseEndpoint: &url, UsePathStyle: true, Region: c.Cluster().Region,
+			Credentials: credentials.NewStaticCredentialsProvider(access, secret, ""),
+			HTTPClient:  &http.Client{Transport: s.transport(url, g), Timeout: s3CallLimit},
+		}))
 		if err == nil {
 			c.prefer(g)
 		}
@@ -93,7 +93,7 @@ func (s *S3) transport(url string, g *topology.Process) *http.Transport {
 		TLSClientConfig: &tls.Config{RootCAs: roots}, MaxIdleConnsPerHost: 64,
 		TLSHandshakeTimeout: s3SilenceLimit, ResponseHeaderTimeout: s3SilenceLimit, IdleConnTimeout: s3SilenceLimit,
 	}
-	if g != nil {
+	if s.endpoint == "" {
 		t.DialContext = func(ctx context.Context, _, _ string) (net.Conn, error) {
 			return route.Dial(ctx, s.cluster.Cluster(), g.Site, &topology.Process{Site: g.Site, Addr: g.S3Addr})
 		}

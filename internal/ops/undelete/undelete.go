@@ -5,6 +5,7 @@
 package undelete
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -69,8 +70,9 @@ type Job struct {
 
 	Report Report
 
-	after   string     // the last key that has been planned
-	pending []*history // planned, and not done
+	pageSize int        // for tests
+	after    string     // the last key that has been planned
+	pending  []*history // planned, and not done
 
 	mu           sync.Mutex   // for record
 	failedCopies atomic.Int64 // in a row
@@ -81,7 +83,7 @@ func (j *Job) Run(ctx context.Context, c *catalog.Catalog) error {
 	if j.Report.Changes == nil {
 		j.Report.Changes, j.Report.Failures = []Change{}, []Change{}
 	}
-	q, h := catalog.Query{Prefix: j.Prefix, After: j.after, Limit: versionsPerPage}, new(history)
+	q, h := catalog.Query{Prefix: j.Prefix, After: j.after, Limit: cmp.Or(j.pageSize, versionsPerPage)}, new(history)
 	for {
 		page, err := c.ListVersions(ctx, j.Bucket, q)
 		if err != nil {

@@ -187,14 +187,18 @@ func TestBoto3(t *testing.T) {
 
 func TestRclone(t *testing.T) { startTools(t).useRclone() }
 
+func (x tools) rcloneSettings(site int) []string {
+	return []string{
+		"RCLONE_CONFIG_LAB_TYPE=s3", "RCLONE_CONFIG_LAB_PROVIDER=Other", "RCLONE_CONFIG_LAB_ENV_AUTH=true",
+		"RCLONE_CONFIG_LAB_REGION=" + x.key.Region, "RCLONE_CONFIG_LAB_ENDPOINT=" + x.url(site),
+		"RCLONE_S3_UPLOAD_CUTOFF=8M", "RCLONE_RETRIES=1", "RCLONE_LOW_LEVEL_RETRIES=1",
+	}
+}
+
 func (x tools) useRclone() {
 	rclone := func(site int, args ...string) {
 		x.t.Helper()
-		x.run([]string{
-			"RCLONE_CONFIG_LAB_TYPE=s3", "RCLONE_CONFIG_LAB_PROVIDER=Other", "RCLONE_CONFIG_LAB_ENV_AUTH=true",
-			"RCLONE_CONFIG_LAB_REGION=" + x.key.Region, "RCLONE_CONFIG_LAB_ENDPOINT=" + x.url(site),
-			"RCLONE_S3_UPLOAD_CUTOFF=8M", "RCLONE_RETRIES=1", "RCLONE_LOW_LEVEL_RETRIES=1",
-		}, "rclone", args...)
+		x.run(x.rcloneSettings(site), "rclone", args...)
 	}
 	const remote = "lab:" + labtest.Bucket
 	rclone(0, "sync", x.folder("in"), remote+"/a")
