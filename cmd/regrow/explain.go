@@ -14,7 +14,7 @@ import (
 )
 
 type explainCmd struct {
-	Object string `arg:"" name:"bucket/key" help:"The object."`
+	Object string `arg:"" name:"bucket/key" help:"The object. For an old version, add ?versionId=ID."`
 	All    bool   `help:"List the fragments of every volume, not only of the one most at risk."`
 	clusterFlags
 }
@@ -39,6 +39,8 @@ func (c *explainCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("there is no bucket %s; `regrow bucket list` shows those that there are", bucket)
 	case errors.Is(err, catalog.ErrNoSuchKey):
 		return fmt.Errorf("%s has no key %q; `aws --endpoint-url URL s3 ls s3://%[1]s/` shows those that it has", bucket, key)
+	case errors.Is(err, catalog.ErrNoSuchVersion):
+		return fmt.Errorf("%s has no version %q; `aws --endpoint-url URL s3api list-object-versions --bucket %[1]s` shows those that it has", bucket, key)
 	case err != nil:
 		return err
 	}

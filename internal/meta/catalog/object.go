@@ -45,16 +45,31 @@ type Admission struct {
 	Condition Condition
 	Quota     int64 // the bucket's, for Fits
 	Life      int64 // the bucket's, for the labels
+	// VersionID is the one that the first Commit will give, unless the bucket's versioning has changed by then.
+	VersionID string
 
-	c      *Catalog
-	bucket string
-	guess  *snapshot
+	c       *Catalog
+	bucket  string
+	guess   *snapshot
+	drawnID string
 }
 
 // Commit is the catalog's, for the key that was admitted and extents that are new. If that key was absent, it
 // goes by what Admit saw and does not read again. A key that exists may be a hot one, and worth a fresh look.
 func (a *Admission) Commit(ctx context.Context, o *Object) error {
 	return a.c.commit(ctx, o, a)
+}
+
+func (a *Admission) foresee(v Versioning) {
+	switch v {
+	case Enabled:
+		a.drawnID = a.c.newVersionID()
+		a.VersionID = a.drawnID
+	case Suspended:
+		a.VersionID = NullVersion
+	default:
+		a.VersionID = ""
+	}
 }
 
 // Admit says whether Commit would be refused now, so that a doomed body need not be stored.
@@ -67,6 +82,7 @@ func (c *Catalog) Admit(ctx context.Context, bucket, key string, cond Condition)
 			return err
 		}
 		a.Quota, a.Life = b.Settings.Quota, b.Created
+		a.foresee(b.Versioning)
 		old, err := decodeObject(key, seen.first(seenRecord))
 		if err != nil {
 			return err
@@ -119,7 +135,8 @@ func (c *Catalog) commit(ctx context.Context, o *Object, a *Admission) error {
 		return err
 	}
 	o.Upload, o.Parts = "", nil
-	s := replacement{c: c, bucket: bucket, key: o.Key, cond: cond, date: o.Modified}
+	s := replacement{c: c, bucket: bucket, key: o.Key, cond: cond, date: o.Modified, drawnID: a.drawnID}
+	a.drawnID = "" // no other commit may have it
 	ch := s.change(func(ctx context.Context, b bucketRecord, seen snapshot) (txn, error) {
 		if life != 0 && life != b.Created { // a restore would go by its labels, and take it for deleted
 			return txn{}, fmt.Errorf("%w: its bucket was deleted and made again meanwhile", ErrAbandoned)

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,32 +25,49 @@ type Found struct {
 	Began time.Time // when its first byte was stored
 	// WasWriteOnce says that the nodes know its bucket's name as write-once.
 	WasWriteOnce bool
+	Superseded   bool // another that was found has a better claim to be its key's current object
 }
 
 // Vacant says that an object can have its key back. The key has no other, it is still of the same bucket, and no client
-// can have been told since that the object was deleted, aborted or refused.
+// can have been told since that the object was deleted, aborted or refused. A version needs only its former place to be free.
 func (c *Catalog) Vacant(ctx context.Context, f Found) (bool, error) {
-	when, err := c.vacancy(ctx, f)
+	when, err := c.vacancy(ctx, &f)
 	return when != nil, err
 }
 
-// vacancy gives the conditions under which the key stays Vacant, or nil if it is not.
-func (c *Catalog) vacancy(ctx context.Context, f Found) (when []clientv3.Cmp, _ error) {
+// vacancy gives the conditions under which the key stays Vacant, or nil if it is not. It gives a version its id back.
+func (c *Catalog) vacancy(ctx context.Context, f *Found) (when []clientv3.Cmp, _ error) {
 	b, err := c.readBucket(ctx, f.Bucket)
 	if err != nil && !errors.Is(err, ErrNoSuchBucket) {
 		return nil, err
 	} else if b.stored != nil && b.outlives(f.Life, f.Began) || !validBucketName(f.Bucket) {
 		return nil, nil
 	}
-	keys := []span{one(objectKey(f.Bucket, f.Key())), one(cellOf(f.Bucket, f.Key())), one(refusalCellOf(f.Bucket, f.Key()))}
-	seen, err := c.groupOf(f.Bucket, f.Key()).read(ctx, linearizable, keys...)
-	if err != nil || seen.first(0) != nil || markedSince(seen.first(1), f.Began) || markedSince(seen.first(2), f.Began) {
+	g, cells := c.groupOf(f.Bucket, f.Key()), []span{one(cellOf(f.Bucket, f.Key())), one(refusalCellOf(f.Bucket, f.Key()))}
+	seen, err := g.read(ctx, linearizable, cells...)
+	if err != nil || markedSince(seen.first(0), f.Began) || markedSince(seen.first(1), f.Began) {
 		return nil, err
 	}
-	for i, key := range keys {
-		when = append(when, unchanged(key.from, seen.first(i)))
+	for i, cell := range cells {
+		when = append(when, unchanged(cell.from, seen.first(i)))
 	}
-	return when, nil
+	h, err := g.readHead(ctx, seen.revision, f.Bucket, f.Key())
+	if err != nil {
+		return nil, err
+	}
+	switch version, free, err := g.formerPlace(ctx, h, f.Entry); {
+	case version != nil:
+		f.Object = version
+		return append(when, free...), nil
+	case err != nil || f.Superseded || cmp.Or(h.current, h.newest) != nil:
+		return nil, err
+	}
+	return append(when, unused(f.Bucket, f.Key())...), nil
+}
+
+// unused holds while a key has no object, version or delete marker.
+func unused(bucket, key string) []clientv3.Cmp {
+	return []clientv3.Cmp{unchanged(objectKey(bucket, key), nil), unwrittenSince(versionsOf(bucket, key), 0)}
 }
 
 // markCell dates a cell.
@@ -86,7 +104,7 @@ func (b bucketRecord) outlives(life int64, written time.Time) bool {
 
 // Revive records an Ownerless object under its key if that is Vacant, and says whether it did.
 func (h *Hold) Revive(ctx context.Context, f Found) (bool, error) {
-	when, err := h.c.vacancy(ctx, f)
+	when, err := h.c.vacancy(ctx, &f)
 	if when == nil {
 		return false, err
 	}
@@ -120,7 +138,7 @@ func (h *Hold) SetAside(ctx context.Context, e Entry) (bool, error) {
 		if h.c.Group(AsideBucket, o.Key) != first.Stripe.Blob().Group() { // which must own its stripes
 			continue
 		}
-		free := []clientv3.Cmp{unchanged(objectKey(AsideBucket, o.Key), nil)}
+		free := unused(AsideBucket, o.Key)
 		switch added, err := h.add(ctx, Entry{Bucket: AsideBucket, Object: &o, Parts: e.Parts}, b, free); {
 		case errors.Is(err, errOwned):
 			return false, nil
@@ -140,12 +158,17 @@ func (c *Catalog) ensureBucket(ctx context.Context, want Bucket, evenIfDeleted b
 	}
 	next := bucketRecord{State: open, Born: b.Version + 1, Created: max(c.now().UnixMilli(), b.Created+1), Guessed: true, Unconfirmed: want.Unconfirmed}
 	for _, g := range c.groups {
-		seen, err := g.read(ctx, linearizable, one(copySpace+want.Name))
+		versions := under(versionSpace + name(want.Name, ""))
+		versions.limit = 1
+		seen, err := g.read(ctx, linearizable, one(copySpace+want.Name), versions)
 		if err != nil {
 			return b, err
 		}
 		if copied, err := decodeBucket(seen.first(0)); err == nil && copied.Version > b.Version {
 			next, b.Version = copied, copied.Version
+		}
+		if seen.first(1) != nil {
+			next.Versioning = cmp.Or(next.Versioning, Enabled)
 		}
 	}
 	if _, err = c.advance(ctx, want.Name, b, func(b *bucketRecord) { *b = next }); err != nil && !errors.Is(err, errReread) {
@@ -176,15 +199,15 @@ func (h *Hold) add(ctx context.Context, e Entry, b bucketRecord, when []clientv3
 	if !added || e.Object.Upload == "" {
 		return added, err
 	}
-	return true, h.mendCurrent(ctx, Name{Bucket: e.Bucket, Key: e.Key()})
+	return true, h.mendCurrent(ctx, Name{Bucket: e.Bucket, Key: e.Key()}, e.Object.Upload)
 }
 
 // mendCurrent is for an object in parts, which may take several calls to write. Its first references had no owner for a
 // while, so Prune may have removed them.
-func (h *Hold) mendCurrent(ctx context.Context, n Name) error {
+func (h *Hold) mendCurrent(ctx context.Context, n Name, upload string) error {
 	owners, err := h.c.Owners(ctx, n, nil)
-	if len(owners) > 0 {
-		_, err = h.Mend(ctx, owners[0])
+	if i := slices.IndexFunc(owners, func(e Entry) bool { return e.Object.Upload == upload }); i >= 0 {
+		_, err = h.Mend(ctx, owners[i])
 	}
 	return err
 }
@@ -195,8 +218,7 @@ func (h *Hold) Mend(ctx context.Context, e Entry) (bool, error) {
 	if e.Upload != nil { // whose parts may be replaced meanwhile. A reference to one that is gone keeps nothing alive
 		return h.put(ctx, g, slices.DeleteFunc(rows, func(row *keyValue) bool { return row.Key[0] != refSpace[0] }), anyRevision, nil)
 	}
-	same := clientv3.Compare(clientv3.ModRevision(objectKey(e.Bucket, e.Key())), "=", e.Object.Revision)
-	return h.put(ctx, g, rows[:len(rows)-1], anyRevision, []clientv3.Cmp{same})
+	return h.put(ctx, g, rows[:len(rows)-1], anyRevision, []clientv3.Cmp{e.Object.unchanged(e.Bucket)})
 }
 
 const (
@@ -212,7 +234,11 @@ func (h *Hold) put(ctx context.Context, g *group, rows []*keyValue, revision int
 		ops = append(ops, clientv3.OpPut(string(row.Key), string(row.Value)))
 	}
 	for len(ops) > 0 {
-		t := txn{when: append(slices.Clip(when), h.stands()), then: ops[:min(fitting(ops), rowsPerCall)]}
+		n := min(fitting(ops), rowsPerCall)
+		if n > 1 && n == len(ops)-1 { // a version's record and its copy go together
+			n--
+		}
+		t := txn{when: append(slices.Clip(when), h.stands()), then: ops[:n]}
 		keys := []span{one(h.key)}
 		for _, op := range t.then {
 			key := one(string(op.KeyBytes()))
@@ -245,20 +271,16 @@ func (s snapshot) shows(puts []clientv3.Op) bool {
 	return true
 }
 
-// Owners gives what a key has now: its object, if the record can be read, and those of some uploads that are open.
-func (c *Catalog) Owners(ctx context.Context, n Name, uploads []string) (owners []Entry, _ error) {
+// Owners gives what a key has now: its object or its versions, if the records can be read, and those of some uploads that are open.
+func (c *Catalog) Owners(ctx context.Context, n Name, uploads []string) ([]Entry, error) {
 	g := c.groupOf(n.Bucket, n.Key)
-	seen, err := g.read(ctx, linearizable, one(objectKey(n.Bucket, n.Key)))
+	owners, revision, err := g.allVersions(ctx, n)
 	if err != nil {
 		return nil, err
 	}
-	if e, err := g.objectEntry(ctx, seen.revision, n, seen.first(0)); err != nil && !errors.Is(err, ErrCorrupt) {
-		return nil, err
-	} else if e != nil {
-		owners = append(owners, *e)
-	}
 	for _, id := range uploads {
-		if seen, err = g.readSince(ctx, seen.revision, one(uploadKey(n.Bucket, n.Key, id))); err != nil {
+		seen, err := g.readSince(ctx, revision, one(uploadKey(n.Bucket, n.Key, id)))
+		if err != nil {
 			return nil, err
 		} else if seen.first(0) == nil {
 			continue

@@ -162,15 +162,19 @@ func (e Entry) Rows() (rows []*mvccpb.KeyValue) {
 			}
 		}
 	}
+	var version string
+	if e.Object != nil {
+		version = e.Object.VersionID
+	}
 	for _, p := range e.Parts {
-		refer(p.Extents, reference{Bucket: e.Bucket, Key: e.Key(), Upload: e.UploadID(), Part: uint16(p.Number)})
+		refer(p.Extents, reference{Bucket: e.Bucket, Key: e.Key(), Upload: e.UploadID(), Part: uint16(p.Number), Version: version})
 		rows = append(rows, firstRow(partKey(e.UploadID(), p.Number), encodePart(&p)))
 	}
 	o := e.Object
 	if o == nil {
 		return append(rows, firstRow(e.Upload.key(), encodeUpload(e.Upload, firstVersion)))
 	}
-	refer(slices.Concat(o.Extents, o.Trace), reference{Bucket: e.Bucket, Key: o.Key, Version: o.VersionID})
+	refer(slices.Concat(o.Extents, o.Trace), reference{Bucket: e.Bucket, Key: o.Key, Version: version})
 	if o.rank != 0 {
 		rows = append(rows, o.versionRows(e.Bucket)...)
 	}

@@ -92,7 +92,7 @@ func (s *replacement) addVersion(ctx context.Context, next *Object, b bucketReco
 	}
 	next.VersionID, s.version = id, next
 	next.Modified, next.rank = s.chooseRank(h)
-	t.when = append(t.when, unwrittenSince(span{from: versionsOf(s.bucket, s.key).from, to: after(next.recordKey(s.bucket))}, 0))
+	t.when = append(t.when, next.outranksAll(s.bucket))
 	t.then = append(append(t.then, puts(next.versionRows(s.bucket))...), s.makeCurrent([]byte(encodeObject(next))))
 	return t, nil
 }
@@ -106,10 +106,15 @@ func (s *replacement) chooseID(next *Object, b bucketRecord) (id string, fresh b
 	case next.Upload != "":
 		return next.Upload, false // a backup may have both an upload and its object
 	case s.drawnID == "":
-		blob := stripe.MakeBlob(s.c.Group(s.bucket, s.key), s.c.now(), s.c.draw())
-		s.drawnID = hex.EncodeToString(blob[:])
+		s.drawnID = s.c.newVersionID()
 	}
 	return s.drawnID, true
+}
+
+// newVersionID has the form of an upload's.
+func (c *Catalog) newVersionID() string {
+	blob := stripe.MakeBlob(0, c.now(), c.draw())
+	return hex.EncodeToString(blob[:])
 }
 
 // headStart is how much later a try is dated for each race that it has lost. Without it, the writers of a hot key that
@@ -157,6 +162,10 @@ func (s *replacement) find(ctx context.Context, id string, h head) (*Object, err
 
 func (o *Object) unchanged(bucket string) clientv3.Cmp {
 	return clientv3.Compare(clientv3.ModRevision(o.recordKey(bucket)), "=", o.Revision)
+}
+
+func (o *Object) outranksAll(bucket string) clientv3.Cmp {
+	return unwrittenSince(span{from: versionsOf(bucket, o.Key).from, to: after(o.recordKey(bucket))}, 0)
 }
 
 // removeVersion is the transaction that deletes a version by its id.

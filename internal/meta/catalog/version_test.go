@@ -244,3 +244,59 @@ func TestAnOldVersionThatCannotBeReadIsReportedAndKept(t *testing.T) {
 		t.Errorf("%v is now %+v: %v", name, now[name], err)
 	}
 }
+
+func TestALostVersionGetsItsPlaceBack(t *testing.T) {
+	t.Parallel()
+	for lost := range 3 {
+		for _, also := range []string{"nothing", "its row in the index", "a delete"} {
+			w := startVersioned(t, 1)
+			began := w.now()
+			all := []*Object{w.put(key, "1"), w.put(key, "2"), w.put(key, "3")}
+			slices.Reverse(all)
+			o := all[lost]
+			losses := []clientv3.Op{clientv3.OpDelete(o.recordKey(bucket))}
+			if lost == 0 {
+				losses = append(losses, clientv3.OpDelete(objectKey(bucket, key)))
+			}
+			if also == "its row in the index" {
+				losses = append(losses, clientv3.OpDelete(indexKey(bucket, key, o.VersionID)))
+			}
+			w.must(w.home().writeAll(ctx, losses))
+			if also == "a delete" {
+				w.removeVersion(w.Catalog, o.VersionID)
+			}
+			found := Entry{Bucket: bucket, Object: &Object{Key: key, Size: o.Size, Extents: o.Extents}}
+			revived, err := w.hold().Revive(ctx, Found{Entry: found, Began: began})
+			if err != nil || revived != (also == "nothing") {
+				t.Fatalf("after %s, version %d was revived: %t, %v", also, lost, revived, err)
+			} else if revived {
+				w.wantVersions(all...)
+				_, err = w.LookupVersion(ctx, bucket, key, o.VersionID)
+				w.must(err)
+			}
+		}
+	}
+}
+
+func TestAnOldVersionGetsItsReferenceAndItsRowInTheIndexBack(t *testing.T) {
+	t.Parallel()
+	w := startVersioned(t, 1)
+	old, current := w.put(key, "old"), w.put(key, "current")
+	w.must(w.home().writeAll(ctx, []clientv3.Op{clientv3.OpDelete(refKey(old.Extents[0])), clientv3.OpDelete(indexKey(bucket, key, old.VersionID))}))
+	owners, err := w.Owners(ctx, Name{Bucket: bucket, Key: key}, nil)
+	w.must(err)
+	_, err = w.hold().Mend(ctx, owners[1])
+	w.must(err)
+	w.wantVersions(current, old)
+}
+
+func TestOnlyAnAdmissionsFirstCommitHasTheIDThatItForesaw(t *testing.T) {
+	t.Parallel()
+	w := startVersioned(t, 1)
+	a, err := w.Admit(ctx, bucket, key, Condition{})
+	first, second := w.object(key, "1", 1), w.object(key, "2", 1)
+	w.must(errors.Join(err, a.Commit(ctx, first), a.Commit(ctx, second)))
+	if first.VersionID != a.VersionID || second.VersionID == a.VersionID {
+		t.Errorf("%q was foreseen, and the commits have %q and %q", a.VersionID, first.VersionID, second.VersionID)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -18,11 +19,21 @@ type Name struct {
 	Version     string // empty for whichever is current
 }
 
+const versionQuery = "?versionId="
+
 func (n Name) String() string {
 	if n.Version != "" {
-		return n.Bucket + "/" + n.Key + "?versionId=" + n.Version
+		return n.Bucket + "/" + n.Key + versionQuery + n.Version
 	}
 	return n.Bucket + "/" + n.Key
+}
+
+// ParseName takes a key that may end in a version's id, as String gives it.
+func ParseName(bucket, key string) Name {
+	if i := strings.LastIndex(key, versionQuery); i > 0 && ValidVersionID(key[i+len(versionQuery):]) {
+		return Name{bucket, key[:i], key[i+len(versionQuery):]}
+	}
+	return Name{Bucket: bucket, Key: key}
 }
 
 // MarshalCBOR gives an array, which without a version is as 0.1 stored it.

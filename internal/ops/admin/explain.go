@@ -14,7 +14,7 @@ import (
 // readUpTo is the size of the largest object whose fragments Explain has read. For others it asks the indexes.
 const readUpTo = 1 << 30
 
-// Explain describes the current version of an object, as the nodes have it.
+// Explain describes an object as the nodes have it. The key may name a version: see catalog.ParseName.
 func (c *Client) Explain(ctx context.Context, bucket, key string) (explained *explain.Object, err error) {
 	ctx = access.Unarchived(ctx) // as for a GET, so that it answers while too few nodes can store the log
 	var facts explain.Facts
@@ -22,11 +22,12 @@ func (c *Client) Explain(ctx context.Context, bucket, key string) (explained *ex
 		return nil, err
 	}
 	err = c.withChecker(ctx, func(checker *check.Checker, _ check.Register) error {
-		o, err := checker.Catalog.Lookup(ctx, bucket, key)
+		name := catalog.ParseName(bucket, key)
+		o, err := checker.Catalog.LookupVersion(ctx, bucket, name.Key, name.Version)
 		if err != nil {
 			return err
 		}
-		stored := catalog.Stored{Name: catalog.Name{Bucket: bucket, Key: key}, Revision: o.Revision}
+		stored := catalog.Stored{Name: name, Revision: o.Revision}
 		if stored.Extents, _, err = checker.Catalog.Extents(ctx, bucket, o, 0, o.Size); err != nil {
 			return err
 		}

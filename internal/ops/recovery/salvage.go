@@ -266,10 +266,10 @@ func (s *salvage) place(ctx context.Context, v version, best bool) (err error) {
 	if ownerless, err := s.Catalog.Ownerless(ctx, v.Entry); !ownerless { // the commit checks this too, but only after making its bucket
 		return err
 	}
-	v.WasWriteOnce = s.wasWriteOnce(v.Bucket)
+	v.WasWriteOnce, v.Superseded = s.wasWriteOnce(v.Bucket), !best
 	var current bool
 	switch {
-	case !best || w.some(source.lackedByASite) || s.clusterID.Foreign(lineage.WriterOf(w.label)):
+	case w.some(source.lackedByASite) || s.clusterID.Foreign(lineage.WriterOf(w.label)):
 	case w.label.IfMatch && v.committed == 0: // an absent key cannot have met that
 	case s.DryRun:
 		current, err = s.Catalog.Vacant(ctx, v.Found)
