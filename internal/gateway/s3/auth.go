@@ -201,8 +201,6 @@ func (r *request) allowed(op *operation) bool {
 	switch {
 	case !r.signed() && (op.selector != "" || r.overrides()): // or a link could make a web page of any object
 		return false
-	case !r.signed() && r.named().version != "": // only what is current is public
-		return false
 	case op.target == onObject:
 		return r.may(op.needs, r.key)
 	case slices.Contains(op.params, "prefix"):

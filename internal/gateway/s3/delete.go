@@ -34,7 +34,7 @@ func (s *server) deleteKey(r *request, n objectName, condition catalog.Condition
 	switch {
 	case n.version == "" || r.ownsBucket():
 	case n.version == catalog.NullVersion: // which is how tools empty a bucket without versioning
-		if status, err := s.Catalog.Versioning(r.ctx, n.bucket); err != nil || status != catalog.Unversioned {
+		if current, err := s.meansCurrent(r.ctx, n); !current {
 			return none, cmp.Or[error](err, errNotOwner)
 		}
 		n.version = ""

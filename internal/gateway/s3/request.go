@@ -192,6 +192,9 @@ func (s *server) answer(r *request) (err error) {
 		}
 	}()
 	r.ctx = bill.To(admission.WithKey(r.ctx, r.caller.ID), r.account(op))
+	if err := s.hideVersions(r); err != nil {
+		return err
+	}
 	if err := s.prepareLog(r, op); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"cmp"
+	"context"
 	"encoding/xml"
 	"errors"
 	"net/http"
@@ -44,6 +45,28 @@ func (r *request) ownsBucket() bool {
 		}
 	}
 	return r.may(write, "")
+}
+
+// meansCurrent says that a version id is only another name for the key: null, in a bucket that has never had versioning.
+// The caller must then drop the id, since versioning may be enabled at any moment.
+func (s *server) meansCurrent(ctx context.Context, n objectName) (bool, error) {
+	if n.version != catalog.NullVersion {
+		return false, nil
+	}
+	b, err := s.Catalog.Bucket(ctx, n.bucket)
+	return err == nil && b.Versioning == catalog.Unversioned, err
+}
+
+// hideVersions keeps an unsigned request to the current version.
+func (s *server) hideVersions(r *request) error {
+	if r.named().version == "" || r.signed() {
+		return nil
+	}
+	if current, err := s.meansCurrent(r.ctx, r.named()); !current {
+		return cmp.Or[error](err, errAccessDenied)
+	}
+	r.http.QueryArgs().Del("versionId")
+	return nil
 }
 
 func (s *server) getVersioning(r *request) error {

@@ -231,9 +231,9 @@ func TestVersionsAreListedInOrderAtEveryPageSize(t *testing.T) {
 	f.setVersioning("Enabled")
 	var want []string
 	for _, key := range []string{"a+b c", "k"} {
-		path := "/" + url.PathEscape(key)
-		first, marker, last := f.putVersion(path, ""), f.want(204, "DELETE", path, nil).version(), f.putVersion(path, "")
 		key = urlEncoding.Replace(url.QueryEscape(key))
+		path := "/" + key
+		first, marker, last := f.putVersion(path, ""), f.want(204, "DELETE", path, nil).version(), f.putVersion(path, "")
 		want = append(want, "Version "+key+" "+last+" true", "DeleteMarker "+key+" "+marker+" false", "Version "+key+" "+first+" false")
 	}
 	want = append(want, "Version plain null true")

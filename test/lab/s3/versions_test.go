@@ -79,10 +79,13 @@ func TestAMistakeIsUndoneWhileNodesAndASiteFail(t *testing.T) {
 	if again.Unchanged != 4 || len(again.Changes) > 0 {
 		t.Errorf("a second run finds %+v", again)
 	}
-	rclone(0, "purge", remote+"/in")
-	if left := aws(1, "s3api", "list-object-versions", "--bucket", bucket, "--prefix", "in/"); strings.Contains(left, "VersionId") {
-		t.Errorf("the purge left %s", left)
-	}
+	x.Eventually("a purge leaves no version", func() error {
+		_, err := x.try(x.rcloneSettings(0), "rclone", "purge", remote+"/in") // which only adds markers if it cannot read the bucket's versioning
+		if left := aws(1, "s3api", "list-object-versions", "--bucket", bucket, "--prefix", "in/"); strings.Contains(left, "VersionId") {
+			return fmt.Errorf("it gave %v, and left %s", err, left)
+		}
+		return nil
+	})
 }
 
 // afterEveryVersion waits for a whole second that is later than every version so far, and earlier than every one to come.
