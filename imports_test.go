@@ -47,7 +47,7 @@ var layers = []struct {
 	{edge, "ledger/kv"},
 	{edge, "ledger/client"},
 	{edge, "base/atomicfile rpc/route rpc/failover ops/web node/store meta/catalog ops/metrics ledger/wal"},
-	{edge, "rpc/pki meta/disk ops/explain logbook gateway/checksum ledger/etcdapi ledger/archive"},
+	{edge, "rpc/pki meta/disk ops/explain ops/undelete logbook gateway/checksum ledger/etcdapi ledger/archive"},
 	{edge, "ledger rpc/wire meta gateway/s3 ops/console"},
 	{edge, "rpc/protocol"},
 	{edge, "control/billing control/clock control/edition stripeio/gather stripeio/listing stripeio/census meta/clustermap"},

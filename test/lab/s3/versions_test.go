@@ -17,7 +17,7 @@ import (
 
 // A request may fail while the cluster notices a fault, so each step can be repeated, and is. No answer may be wrong.
 func TestAMistakeIsUndoneWhileNodesAndASiteFail(t *testing.T) {
-	x := startTools(t, "--nodes-per-site", "12", "--racks-per-site", "12", "--gateways-per-site", "1")
+	x := startTools(t, strings.Fields(fixture.IdlesCheaply)...)
 	const bucket, remote, odd = labtest.Bucket, "lab:" + labtest.Bucket, "a b+c/50% ü&=.txt"
 	patiently := func(step func() (string, error)) (out string) {
 		t.Helper()
@@ -54,8 +54,11 @@ func TestAMistakeIsUndoneWhileNodesAndASiteFail(t *testing.T) {
 	write("good", map[string]int{"scene.tif": 9 << 20, odd: 100, "empty": 0, "tile": 300e3})
 	asOf := x.afterEveryVersion().Format(time.RFC3339)
 
-	x.Lab("destroy", x.Nodes(x.Sites[1])[0], x.Nodes(x.Sites[2])[0])
+	victims := append(x.busiest(x.Sites[1], 1), x.busiest(x.Sites[2], 1)...)
+	x.Lab("destroy", victims...)
 	write("bad", map[string]int{"scene.tif": 1000, odd: 100})
+	x.AwaitState("dead", victims...)
+	x.Healed()
 	x.Lab("cut", x.Sites[0]) // which commands try first
 	aws(1, "s3", "rm", "--recursive", s3URL+"in/")
 	if left := rclone(2, "ls", remote); left != "" {
