@@ -79,6 +79,8 @@ func (c *undeleteCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("%w, so putting an object back could erase another; run `regrow bucket versioning %s on` first", err, j.Bucket)
 	case err != nil:
 		return fmt.Errorf("stopped before the end (%w); run it again with --as-of %s", cmp.Or(context.Cause(ctx), err), asOf)
+	case j.Report.Keys() == 0:
+		return fmt.Errorf("no object or version in %s begins with %q; check the prefix, as with `regrow log access %[1]s --changes`", j.Bucket, j.Prefix)
 	}
 	err = c.print(struct {
 		AsOf   string `json:"as_of"`
@@ -110,6 +112,12 @@ func (c *undeleteCmd) summarize(w io.Writer, r undelete.Report, asOf string) {
 		row(w, "new, and deleted", units.Count(r.NewDeleted))
 	} else if r.NewKept > 0 {
 		row(w, "new, and kept", units.Count(r.NewKept)+" (--delete-new would put delete markers on them)")
+	}
+	if r.DeletedBefore > 0 {
+		row(w, "deleted earlier", fmt.Sprintf("%s (the last at %s)", units.Count(r.DeletedBefore), r.LastDeleted.Format(time.RFC3339)))
+	}
+	if r.NewAndGone > 0 {
+		row(w, "made later, and gone", units.Count(r.NewAndGone)+" (a later time would bring them back)")
 	}
 	row(w, "copied", units.Bytes(r.CopiedBytes))
 	if c.DryRun {

@@ -49,9 +49,14 @@ func (s *server) deleteKey(r *request, n objectName, condition catalog.Condition
 	return s.deleteRationed(r, n, condition)
 }
 
-// deleteRationed is never refused for its ration if it finds something. Such deletes are in proportion to the writes that were counted.
+// deleteRationed is never refused for its ration if it finds an object. Such deletes are in proportion to the writes that were counted.
 func (s *server) deleteRationed(r *request, n objectName, condition catalog.Condition) (catalog.Deletion, error) {
 	refusal := s.ration(r, n.key)
+	if refusal != nil && n.version != "" {
+		if _, err := s.Catalog.LookupVersion(r.ctx, n.bucket, n.key, n.version); errors.Is(err, catalog.ErrNoSuchKey) {
+			return catalog.Deletion{}, refusal // or a marker could be added and removed for ever
+		}
+	}
 	mustExist := refusal != nil && condition.IfMatch == ""
 	if mustExist { // in the transaction itself, so that only one of many at once is logged
 		condition.IfMatch = "*"

@@ -28,6 +28,7 @@ type history struct {
 	current *catalog.Object // nil if the key is deleted
 	newest  *catalog.Object // of those that are no markers
 	wanted  *catalog.Object // nil if the key had no object then
+	deleted time.Time       // when, if it was deleted then
 	markers []string        // over newest
 	stuck   bool            // some of those must stay
 	known   bool            // no older version matters
@@ -51,6 +52,8 @@ func (h *history) add(o *catalog.Object, asOf time.Time) {
 	h.known = !o.Modified.After(asOf)
 	if h.known && !o.DeleteMarker {
 		h.wanted = o
+	} else if h.known {
+		h.deleted = o.Modified
 	}
 }
 

@@ -57,6 +57,16 @@ type Report struct {
 	CopiedBytes int64    `json:"copied_bytes"`
 	Changes     []Change `json:"changes"` // the first mostListed
 	Failures    []Change `json:"failures"`
+
+	// These keys stay deleted. Many of the first suggest that the time is too late, and of the second that it is too early.
+	DeletedBefore int64     `json:"deleted_before"`
+	LastDeleted   time.Time `json:"last_deleted_before,omitzero"`
+	NewAndGone    int64     `json:"new_and_gone"`
+}
+
+// Keys is how many were found.
+func (r *Report) Keys() int64 {
+	return r.Undeleted + r.Reverted + r.Unchanged + r.NewKept + r.NewDeleted + r.Failed + r.DeletedBefore + r.NewAndGone
 }
 
 // Job is one undelete.
@@ -82,6 +92,9 @@ type Job struct {
 func (j *Job) Run(ctx context.Context, c *catalog.Catalog) error {
 	if j.Report.Changes == nil {
 		j.Report.Changes, j.Report.Failures = []Change{}, []Change{}
+	}
+	if err := j.checkBucket(ctx, c); err != nil {
+		return err
 	}
 	q, h := catalog.Query{Prefix: j.Prefix, After: j.after, Limit: cmp.Or(j.pageSize, versionsPerPage)}, new(history)
 	for {
@@ -111,18 +124,26 @@ func (j *Job) Run(ctx context.Context, c *catalog.Catalog) error {
 
 func (j *Job) plan(h *history) {
 	j.after = max(j.after, h.key)
-	switch h.action(j.DeleteNew) {
-	case "":
-	case Unchanged:
-		j.Report.Unchanged++
-	case KeepNew:
-		j.Report.NewKept++
+	switch r, action := &j.Report, h.action(j.DeleteNew); {
+	case h.key == "": // before the first
+	case action == "" && h.deleted.IsZero():
+		r.NewAndGone++
+	case action == "":
+		r.DeletedBefore++
+		if h.deleted.After(r.LastDeleted) {
+			r.LastDeleted = h.deleted.UTC()
+		}
+	case action == Unchanged:
+		r.Unchanged++
+	case action == KeepNew:
+		r.NewKept++
 	default:
 		j.pending = append(j.pending, h)
 	}
 }
 
-func (j *Job) doPending(ctx context.Context, c *catalog.Catalog) error {
+// checkBucket comes again before each change that adds a version, since a job may take days.
+func (j *Job) checkBucket(ctx context.Context, c *catalog.Catalog) error {
 	switch status, err := c.Versioning(ctx, j.Bucket); {
 	case err != nil:
 		return err
@@ -131,6 +152,10 @@ func (j *Job) doPending(ctx context.Context, c *catalog.Catalog) error {
 	case status == catalog.Suspended && !j.DryRun:
 		return ErrSuspended
 	}
+	return nil
+}
+
+func (j *Job) doPending(ctx context.Context, c *catalog.Catalog) error {
 	keys, ctx := errgroup.WithContext(ctx)
 	keys.SetLimit(keysAtOnce)
 	copier := newCopier(j.Gateways, j.Bucket)
@@ -141,7 +166,7 @@ func (j *Job) doPending(ctx context.Context, c *catalog.Catalog) error {
 		}
 		keys.Go(func() error {
 			err := j.change(ctx, c, copier, h)
-			if err != nil && (ctx.Err() != nil || errors.Is(err, catalog.ErrUnavailable) || errors.Is(err, catalog.ErrUnknown)) {
+			if err != nil && (ctx.Err() != nil || endsRun(err)) {
 				return err
 			}
 			j.record(i, err)
@@ -153,6 +178,11 @@ func (j *Job) doPending(ctx context.Context, c *catalog.Catalog) error {
 	return err
 }
 
+// endsRun says that an error is not about one key.
+func endsRun(err error) bool {
+	return errors.Is(err, catalog.ErrUnavailable) || errors.Is(err, catalog.ErrUnknown) || errors.Is(err, ErrSuspended)
+}
+
 // change may be repeated. It puts nothing over what a client has written since the listing.
 func (j *Job) change(ctx context.Context, c *catalog.Catalog, copier copier, h *history) error {
 	switch {
@@ -161,12 +191,7 @@ func (j *Job) change(ctx context.Context, c *catalog.Catalog, copier copier, h *
 	case h.needsCopy():
 		return j.copy(ctx, c, copier, h)
 	case h.wanted == nil:
-		switch err := c.Delete(ctx, j.Bucket, h.key, catalog.Condition{Still: h.current}); {
-		case errors.Is(err, catalog.ErrReplaced):
-			return j.expect(ctx, c, h)
-		default:
-			return err
-		}
+		return j.delete(ctx, c, h)
 	}
 	for _, id := range h.markers {
 		if _, err := c.DeleteVersion(ctx, j.Bucket, h.key, id, catalog.Condition{}); err != nil {
@@ -176,9 +201,22 @@ func (j *Job) change(ctx context.Context, c *catalog.Catalog, copier copier, h *
 	return j.expect(ctx, c, h)
 }
 
+func (j *Job) delete(ctx context.Context, c *catalog.Catalog, h *history) error {
+	if err := j.checkBucket(ctx, c); err != nil {
+		return err
+	}
+	if err := c.Delete(ctx, j.Bucket, h.key, catalog.Condition{Still: h.current}); !errors.Is(err, catalog.ErrReplaced) {
+		return err
+	}
+	return j.expect(ctx, c, h)
+}
+
 func (j *Job) copy(ctx context.Context, c *catalog.Catalog, copier copier, h *history) error {
 	if j.failedCopies.Load() >= mostFailedCopies {
 		return errNotTried
+	}
+	if err := j.checkBucket(ctx, c); err != nil {
+		return err
 	}
 	switch err := copier.copy(ctx, h.wanted, h.current); {
 	case errors.Is(err, errChanged): // perhaps by a copy of ours whose answer was lost

@@ -144,6 +144,19 @@ func TestAFailedCopyIsReportedAndStopsNoOtherKey(t *testing.T) {
 	}
 }
 
+func TestATimeThatMissesAnObjectsLifeIsReported(t *testing.T) {
+	f := start(t)
+	f.must(f.SetVersioning(t.Context(), bucket, catalog.Enabled))
+	f.put("k", "", then)
+	f.delete("k")
+	early, late := &Job{Bucket: bucket, AsOf: then.Add(-time.Hour)}, &Job{Bucket: bucket, AsOf: time.Now().Add(time.Hour)}
+	f.must(errors.Join(early.Run(t.Context(), f.Catalog), late.Run(t.Context(), f.Catalog)))
+	f.has("")
+	if early.Report.NewAndGone != 1 || late.Report.DeletedBefore != 1 || late.Report.Keys() != 1 || !late.Report.LastDeleted.After(then) {
+		t.Errorf("got %+v and %+v", early.Report, late.Report)
+	}
+}
+
 func TestItNeedsVersioningEnabled(t *testing.T) {
 	f := start(t)
 	f.put("new", "", time.Now())
