@@ -212,10 +212,10 @@ func (s *replacement) change(decide func(context.Context, bucketRecord, snapshot
 	return change{
 		group: s.c.groupOf(s.bucket, s.key), bucket: s.bucket, reads: replacementReads(s.bucket, s.key), record: key, decide: decide,
 		release: func(kv *keyValue) []clientv3.Op {
-			if s.version != nil { // what was current is kept, or else the transaction has released it
+			old, _ := decodeObject(s.key, kv)                                 // an unreadable record names no stripes
+			if old != nil && s.version != nil && old.id() != s.version.id() { // it is kept
 				return nil
 			}
-			old, _ := decodeObject(s.key, kv) // an unreadable record names no stripes
 			return s.release(old)
 		},
 		version: func() string {
@@ -230,7 +230,7 @@ func (s *replacement) change(decide func(context.Context, bucketRecord, snapshot
 // to is the transaction that leaves next, which is nil for a delete.
 func (s *replacement) to(ctx context.Context, next *Object, b bucketRecord, seen snapshot) (t txn, err error) {
 	if b.Versioning != Unversioned {
-		return s.addVersion(ctx, next, b, seen.revision)
+		return s.addVersion(ctx, next, b, seen)
 	}
 	s.version = nil
 	g, key := s.c.groupOf(s.bucket, s.key), objectKey(s.bucket, s.key)
@@ -249,8 +249,7 @@ func (s *replacement) to(ctx context.Context, next *Object, b bucketRecord, seen
 	} else {
 		t.then = append(g.deleteListed(key), s.c.markCell(cellOf(s.bucket, s.key)))
 	}
-	t.then = append(t.then, clientv3.OpDelete(secondSpace, clientv3.WithRange(secondKey(date))), clientv3.OpPut(secondKey(date), ""))
-	t.then = append(t.then, s.release(old)...)
+	t.then = slices.Concat(t.then, markSecond(date), s.release(old))
 	return t, nil
 }
 
@@ -265,15 +264,8 @@ func (s *replacement) try(b bucketRecord, old, next *Object, seen snapshot) (tim
 	if old != nil {
 		date = follow(now, date, old.Modified.Add(time.Millisecond))
 	}
-	latest := date // or another gateway's clock, if that is ahead. No deleted version has a later second
-	for _, kv := range seen.all(seenSeconds) {
-		latest = follow(now, latest, secondOf(kv.Key))
-	}
-	if latest.After(date) { // versions must not all fall on that second's start, since they are told apart by their dates
-		latest = latest.Add(time.Duration(now.Nanosecond()))
-	}
+	latest, nothingLater := latestSecond(now, date, seen)
 	same := unchanged(objectKey(s.bucket, s.key), seen.first(seenRecord))
-	nothingLater := unwrittenSince(span{from: after(secondKey(latest)), to: beyond(secondSpace)}, seen.revision)
 	switch {
 	case changed(seenRecord) && s.cond == (Condition{}) && !b.WriteOnce && !b.Unconfirmed:
 		return latest, []clientv3.Cmp{nothingLater}
@@ -285,6 +277,22 @@ func (s *replacement) try(b bucketRecord, old, next *Object, seen snapshot) (tim
 		date = latest
 	}
 	return date, []clientv3.Cmp{same, unchanged(cellOf(s.bucket, s.key), seen.first(seenCell))}
+}
+
+// latestSecond moves a date into the last second under which the group has a change. The condition holds while that stays the last.
+func latestSecond(now, date time.Time, seen snapshot) (time.Time, clientv3.Cmp) {
+	latest := date // or another gateway's clock, if that is ahead. No deleted version has a later second
+	for _, kv := range seen.all(seenSeconds) {
+		latest = follow(now, latest, secondOf(kv.Key))
+	}
+	if latest.After(date) { // versions must not all fall on that second's start, since they are told apart by their dates
+		latest = latest.Add(time.Duration(now.Nanosecond()))
+	}
+	return latest, unwrittenSince(span{from: after(secondKey(latest)), to: beyond(secondSpace)}, seen.revision)
+}
+
+func markSecond(date time.Time) []clientv3.Op {
+	return []clientv3.Op{clientv3.OpDelete(secondSpace, clientv3.WithRange(secondKey(date))), clientv3.OpPut(secondKey(date), "")}
 }
 
 func secondKey(t time.Time) string { return timeKey(secondSpace, t.Truncate(time.Second)) }

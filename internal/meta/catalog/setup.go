@@ -27,11 +27,11 @@ func (c *Catalog) Lost(ctx context.Context) ([]bool, error) { return c.lostBy(ct
 
 // Blank is Lost for a healer, which may not look at the access keys. Nothing is to be erased on its word.
 func (c *Catalog) Blank(ctx context.Context) ([]bool, error) {
-	return c.lostBy(ctx, []string{objectSpace, bucketSpace})
+	return c.lostBy(ctx, []string{objectSpace, versionSpace, bucketSpace})
 }
 
 // recordSpaces are those of which a group that is not lost has something, even without its stamp.
-var recordSpaces = []string{objectSpace, bucketSpace, accessSpace}
+var recordSpaces = []string{objectSpace, versionSpace, bucketSpace, accessSpace}
 
 func (c *Catalog) lostBy(ctx context.Context, spaces []string) ([]bool, error) {
 	lost := make([]bool, len(c.groups))

@@ -98,6 +98,12 @@ type head struct {
 	revision                int64
 }
 
+// rank is the newest's, or zero.
+func (h head) rank() int64 {
+	_, rank := versionAt(h.newest.GetKey())
+	return rank
+}
+
 func (g *group) readHead(ctx context.Context, since int64, bucket, key string) (head, error) {
 	versions := versionsOf(bucket, key)
 	versions.limit = 2

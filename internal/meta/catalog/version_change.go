@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"slices"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -59,11 +60,10 @@ var errNothingToDelete = errors.New("the key is absent")
 
 // addVersion is the transaction that makes next the key's newest version, or a delete marker if that is nil.
 //
-// It applies only while no version has its rank or a higher one, so ranks are in the ledger's order whatever the clocks
-// say. They are chosen by the time only so that the writers of a hot key need not have seen each other's versions.
-func (s *replacement) addVersion(ctx context.Context, next *Object, b bucketRecord, since int64) (t txn, _ error) {
-	g, key := s.c.groupOf(s.bucket, s.key), objectKey(s.bucket, s.key)
-	h, err := g.readHead(ctx, since, s.bucket, s.key)
+// A first try applies only on top of the version that it saw. As in any replacement, one that follows a lost race may overtake
+// others of the same second. But it must outrank them, so ranks are in the ledger's order whatever the clocks say.
+func (s *replacement) addVersion(ctx context.Context, next *Object, b bucketRecord, seen snapshot) (t txn, _ error) {
+	h, err := s.c.groupOf(s.bucket, s.key).readHead(ctx, seen.revision, s.bucket, s.key)
 	if err != nil {
 		return t, err
 	}
@@ -78,23 +78,44 @@ func (s *replacement) addVersion(ctx context.Context, next *Object, b bucketReco
 		next = &Object{Key: s.key, DeleteMarker: true}
 	}
 	id, fresh := s.chooseID(next, b)
-	if !fresh {
-		if t, err = s.displace(ctx, id, b, h); err != nil {
-			return t, err
+	overtakes := s.races > 0 && h.newest != nil && s.cond == (Condition{}) && !b.Unconfirmed
+	rank := s.bid(h)
+	if newest := identityOf(h.newest.GetValue()); overtakes && newest.Version == id {
+		// It takes the place of whichever null version is there by then, and apply releases that.
+		rank, t.then = newest.Rank, s.release(old)
+		t.when = []clientv3.Cmp{hasRank(indexKey(s.bucket, s.key, id), rank), noneAbove(s.bucket, s.key, rank)}
+	} else {
+		if !fresh {
+			if t, err = s.displace(ctx, id, b, h); err != nil {
+				return t, err
+			}
 		}
+		t.when = append(t.when, noneAbove(s.bucket, s.key, rank-1))
 	}
 	if old != nil && old.rank == 0 && id != NullVersion {
 		old.VersionID, old.rank = NullVersion, firstRank
 		t.then = append(t.then, puts(old.versionRows(s.bucket))...)
 	}
-	if h.newest == nil || s.cond != (Condition{}) || b.Unconfirmed { // else only a copy is overwritten, and any will do
-		t.when = append(t.when, unchanged(key, h.current))
-	}
-	next.VersionID, s.version = id, next
-	next.Modified, next.rank = s.chooseRank(h)
-	t.when = append(t.when, next.outranksAll(s.bucket))
-	t.then = append(append(t.then, puts(next.versionRows(s.bucket))...), s.makeCurrent([]byte(encodeObject(next))))
+	date, inOrder := s.dateVersion(h, seen, overtakes)
+	next.VersionID, next.rank, next.Modified = id, rank, fromMillis(cmp.Or(s.date, date).UnixMilli())
+	s.version, s.races = next, s.races+1
+	t.when = append(t.when, inOrder...)
+	t.then = slices.Concat(s.makeCurrent([]byte(encodeObject(next))), t.then, puts(next.versionRows(s.bucket)), markSecond(next.Modified))
 	return t, nil
+}
+
+// dateVersion also gives the conditions under which that date is in order.
+func (s *replacement) dateVersion(h head, seen snapshot, overtakes bool) (time.Time, []clientv3.Cmp) {
+	now := s.c.now()
+	date := now
+	if before, _ := decodeObject(s.key, cmp.Or(h.newest, h.current)); before != nil {
+		date = follow(now, date, before.Modified.Add(time.Millisecond))
+	}
+	if overtakes {
+		date, nothingLater := latestSecond(now, date, seen)
+		return date, []clientv3.Cmp{nothingLater}
+	}
+	return date, []clientv3.Cmp{unchanged(objectKey(s.bucket, s.key), h.current), noneAbove(s.bucket, s.key, h.rank())}
 }
 
 // chooseID also says that no version can have the id yet. That of an upload is the upload's, since the references of
@@ -117,22 +138,12 @@ func (c *Catalog) newVersionID() string {
 	return hex.EncodeToString(blob[:])
 }
 
-// headStart is how much later a try is dated for each race that it has lost. Without it, the writers of a hot key that
-// are nearest to the log's leader would starve the others.
-const headStart = 5 * time.Millisecond
-
-func (s *replacement) chooseRank(h head) (date time.Time, rank int64) {
-	now := s.c.now()
-	date, rank = now.Add(time.Duration(s.races)*headStart), firstRank
-	if before, _ := decodeObject(s.key, cmp.Or(h.newest, h.current)); before != nil {
-		date = follow(now, date, before.Modified.Add(time.Millisecond))
-	}
-	if h.newest != nil {
-		_, rank = versionAt(h.newest.Key)
-	}
-	s.races++
-	tieBreak := int64(s.c.draw() % 1000) // in microseconds
-	return fromMillis(cmp.Or(s.date, date).UnixMilli()), max(rank+1, date.UnixMilli()*1000) + tieBreak
+// bid gives a rank above the newest. Going by the time lets tries that are under way together apply one after the other.
+// Each lost race doubles a head start, or the writers that are nearest to the log's leader would starve the others.
+func (s *replacement) bid(h head) int64 {
+	const headStart, mostDoublings = 2000, 16 // in microseconds
+	lead := int64(headStart) << min(s.races, mostDoublings)
+	return max(h.rank(), firstRank, s.c.now().UnixMicro()) + lead + int64(s.c.draw()%headStart)
 }
 
 // displace removes the version with an id, if there is one, for another that takes the id.
@@ -164,8 +175,12 @@ func (o *Object) unchanged(bucket string) clientv3.Cmp {
 	return clientv3.Compare(clientv3.ModRevision(o.recordKey(bucket)), "=", o.Revision)
 }
 
-func (o *Object) outranksAll(bucket string) clientv3.Cmp {
-	return unwrittenSince(span{from: versionsOf(bucket, o.Key).from, to: after(o.recordKey(bucket))}, 0)
+func noneAbove(bucket, key string, rank int64) clientv3.Cmp {
+	return unwrittenSince(span{from: versionsOf(bucket, key).from, to: versionKey(bucket, key, rank)}, 0)
+}
+
+func hasRank(indexKey string, rank int64) clientv3.Cmp {
+	return clientv3.Compare(clientv3.Value(indexKey), "=", encode(rank))
 }
 
 // removeVersion is the transaction that deletes a version by its id.
@@ -192,7 +207,7 @@ func (s *replacement) removeVersion(ctx context.Context, id string, b bucketReco
 		if h.second != nil {
 			t.when = append(t.when, unchanged(string(h.second.Key), h.second))
 		}
-		t.then = append(t.then, s.makeCurrent(h.second.GetValue()))
+		t.then = append(t.then, s.makeCurrent(h.second.GetValue())...)
 	default: // some newer version must remain. Any will do, so that many can be deleted at once
 		t.when = append(t.when, clientv3.Compare(clientv3.ModRevision(all.from), ">", 0).WithRange(min(key, all.to)))
 	}
@@ -200,11 +215,12 @@ func (s *replacement) removeVersion(ctx context.Context, id string, b bucketReco
 }
 
 // makeCurrent keeps the copy under o in step with the record of the newest version, which is nil if none is left.
-func (s *replacement) makeCurrent(record []byte) clientv3.Op {
+func (s *replacement) makeCurrent(record []byte) []clientv3.Op {
+	g, key := s.c.groupOf(s.bucket, s.key), objectKey(s.bucket, s.key)
 	if record == nil || identityOf(record).Marker {
-		return clientv3.OpDelete(objectKey(s.bucket, s.key))
+		return g.deleteListed(key)
 	}
-	return clientv3.OpPut(objectKey(s.bucket, s.key), string(record))
+	return g.putListed(key, string(record))
 }
 
 // versionRows are the row in the index and the record of an object that has a rank.

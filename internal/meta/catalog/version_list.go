@@ -55,10 +55,7 @@ func (c *Catalog) resume(ctx context.Context, bucket string, q Query) (start str
 		return "", 0, err
 	}
 	h, err := g.readHead(ctx, latest.revision, bucket, q.After)
-	if h.newest != nil {
-		_, newest = versionAt(h.newest.Key)
-	}
-	return start, newest, err
+	return start, h.rank(), err
 }
 
 // readVersions is a scanner's read of keys under v. In the same call it reads the objects that are only under o, and

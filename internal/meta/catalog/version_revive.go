@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"context"
 	"errors"
 
@@ -11,7 +12,8 @@ import (
 // Those are nil unless its reference and its row in the index have outlived its record. A delete would have removed that row.
 func (g *group) formerPlace(ctx context.Context, h head, e Entry) (*Object, []clientv3.Cmp, error) {
 	o, writes, since := *e.Object, e.Writes(), h.revision
-	if len(writes) == 0 {
+	onlyCurrent := h.current != nil && !bytes.Equal(h.current.Value, h.newest.GetValue()) // so it is no copy, and must stay
+	if len(writes) == 0 || onlyCurrent {
 		return nil, nil, nil
 	}
 	n := Name{Bucket: e.Bucket, Key: o.Key, Version: o.Upload}
@@ -38,10 +40,10 @@ func (g *group) formerPlace(ctx context.Context, h head, e Entry) (*Object, []cl
 	if seen, err = g.readSince(ctx, since, one(key)); err != nil || seen.first(0) != nil {
 		return nil, nil, err
 	}
-	o.VersionID, o.Latest = n.Version, h.newest == nil || key < string(h.newest.Key)
-	when := []clientv3.Cmp{clientv3.Compare(clientv3.Value(index), "=", encode(o.rank)), unchanged(key, nil)}
+	o.VersionID, o.Latest = n.Version, o.rank > h.rank()
+	when := []clientv3.Cmp{hasRank(index, o.rank), unchanged(key, nil)}
 	if o.Latest {
-		return &o, append(when, o.outranksAll(e.Bucket)), nil
+		return &o, append(when, noneAbove(e.Bucket, o.Key, o.rank), unchanged(objectKey(e.Bucket, o.Key), h.current)), nil
 	}
 	return &o, append(when, unchanged(string(h.newest.Key), h.newest)), nil
 }

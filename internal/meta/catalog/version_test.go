@@ -11,6 +11,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 
 func startVersioned(t testing.TB, groups int) *world {
@@ -298,5 +300,31 @@ func TestOnlyAnAdmissionsFirstCommitHasTheIDThatItForesaw(t *testing.T) {
 	w.must(errors.Join(err, a.Commit(ctx, first), a.Commit(ctx, second)))
 	if first.VersionID != a.VersionID || second.VersionID == a.VersionID {
 		t.Errorf("%q was foreseen, and the commits have %q and %q", a.VersionID, first.VersionID, second.VersionID)
+	}
+}
+
+func TestANullVersionThatIsOvertakenIsReleasedAndNoOther(t *testing.T) {
+	t.Parallel()
+	for _, answered := range []bool{true, false} {
+		w := startVersioned(t, 1)
+		kept, last := w.put(key, "kept"), w.object(key, "last", 1)
+		w.must(w.SetVersioning(ctx, bucket, Suspended))
+		var replaced []stripe.Extent
+		slow := w.gateway(func(c *call) (*pb.TxnResponse, error) {
+			if c.writes() && len(replaced) < 2 {
+				replaced = append(replaced, w.put(key, "rival").Extents...)
+			}
+			r, err := c.send()
+			if c.writes() && err == nil && succeeded(r) && !answered {
+				return nil, errLost
+			}
+			return r, err
+		})
+		shareClock(w.Catalog, slow)
+		w.must(slow.Commit(ctx, bucket, last, Condition{}))
+		w.wantVersions(last, kept)
+		if !slices.Equal(w.released(), ids(replaced)) {
+			t.Errorf("%d of %d were released", len(w.released()), len(replaced))
+		}
 	}
 }
