@@ -34,12 +34,16 @@ These are single runs in virtual time: 32 clients, eight in each of four sites, 
 | no versioning | 187, 184, 168, 168 | 0 |
 | the newest plus one | 71, 7, 0, 0 | 19 |
 | the time in microseconds, if that is more | 139, 354, 100, 82 | 0 |
-| **the same, and 5 ms more for each lost race** | 143, 228, 150, 141 | 0 |
-| versioning suspended | 72, 6, 0, 0 | 19 |
+| the same, and 5 ms more for each lost race | 143, 228, 150, 141 | 0 |
+| **the newest or the time, plus a lead that doubles with each lost race** | 120, 111, 64, 63 | 0 |
+| suspended, comparing the null version that is replaced | 72, 6, 0, 0 | 19 |
+| **suspended, replacing whichever is there after a lost race** | 182, 174, 168, 168 | 0 |
 
-**The last row is a miss.** A write to a suspended bucket erases the null version, so it must have seen the one that it replaces. One key there takes about ten
-writes a second, and the site nearest to the log's leader wins. Unversioned buckets avoid that by releasing the replaced object afterwards. That was not repeated here,
-since a mistake in it would release a version that is kept.
+The row with 5 ms looked best, and was the first choice. A review showed that a gateway whose clock is half a second behind then never wins. The lead is now added on top of the newest rank,
+and a write takes at most eight tries with a clock 3 s behind. That costs such a key nearly half of its rate. Dates no longer follow from ranks, so they are kept in order as without versioning: a first try
+applies only to what it saw, and a later one overtakes only changes of the same second.
+
+Suspended buckets were first left to starve, for fear of releasing a version that is kept. The rule that makes it safe is short: a change releases what it found current only if that had the same id.
 
 ## Turning it on
 
@@ -54,10 +58,10 @@ Calls to a ledger for an object of one stripe, counted in the catalog's test har
 
 | | before | unversioned | enabled |
 |---|---|---|---|
-| PUT of a new key | 1 + 1, 828 | 1 + 1, 828 | 2 + 1, 1,201 |
-| overwrite | 2 + 1, 1,538 | 2 + 1, 1,538 | 3 + 1, 2,092 |
-| GET | 0 + 1, 228 | 0 + 1, 228 | 0 + 1, 285 |
-| DELETE | 1 + 1, 1,220 | 1 + 1, 1,220 | 2 + 1, 1,682 |
+| PUT of a new key | 1 + 1, 828 | 1 + 1, 828 | 2 + 1, 1,371 |
+| overwrite | 2 + 1, 1,538 | 2 + 1, 1,538 | 3 + 1, 2,503 |
+| GET | 0 + 1, 228 | 0 + 1, 228 | 0 + 1, 290 |
+| DELETE | 1 + 1, 1,220 | 1 + 1, 1,220 | 2 + 1, 2,053 |
 | a healer asks about a current object's stripe | 2 + 0 | 2 + 0 | 2 + 0 |
 | and about a deleted one's | 2 + 0 | 3 + 0 | 4 + 0 |
 
@@ -68,3 +72,5 @@ a lost or forged bucket record cannot have old versions erased.
 
 The ledgers' log and checkpoints hold rows, so a restore needed no change. `restore --lost-objects` goes by the stripes' labels, which have no version id. A lost version gets its id and
 its place back if its reference and its index row are left. Otherwise it becomes the null version of a key that has no other, or is set aside. A lost delete marker has no stripe, and cannot be found.
+
+The first form of this could lose data. An older version that came back as the newest under `v` overwrote an object that was only under `o`, such as a null version that had just been brought back. It is now set aside.

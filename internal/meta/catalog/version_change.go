@@ -80,8 +80,8 @@ func (s *replacement) addVersion(ctx context.Context, next *Object, b bucketReco
 	id, fresh := s.chooseID(next, b)
 	overtakes := s.races > 0 && h.newest != nil && s.cond == (Condition{}) && !b.Unconfirmed
 	rank := s.bid(h)
-	if newest := identityOf(h.newest.GetValue()); overtakes && newest.Version == id {
-		// It takes the place of whichever null version is there by then, and apply releases that.
+	if newest := identityOf(h.newest.GetValue()); newest.Version == id {
+		// Null versions that follow each other keep one rank. If a try overtakes one, apply releases that.
 		rank, t.then = newest.Rank, s.release(old)
 		t.when = []clientv3.Cmp{hasRank(indexKey(s.bucket, s.key, id), rank), noneAbove(s.bucket, s.key, rank)}
 	} else {
@@ -115,7 +115,8 @@ func (s *replacement) dateVersion(h head, seen snapshot, overtakes bool) (time.T
 		date, nothingLater := latestSecond(now, date, seen)
 		return date, []clientv3.Cmp{nothingLater}
 	}
-	return date, []clientv3.Cmp{unchanged(objectKey(s.bucket, s.key), h.current), noneAbove(s.bucket, s.key, h.rank())}
+	newer := span{from: versionsOf(s.bucket, s.key).from, to: after(versionKey(s.bucket, s.key, h.rank()))}
+	return date, []clientv3.Cmp{unchanged(objectKey(s.bucket, s.key), h.current), unwrittenSince(newer, h.revision)}
 }
 
 // chooseID also says that no version can have the id yet. That of an upload is the upload's, since the references of
