@@ -98,7 +98,7 @@ func ParseExactTime(text string, now time.Time) (time.Time, error) {
 
 func parseTime(text string, now time.Time, zone *time.Location) (time.Time, error) {
 	words := strings.Join(strings.Fields(text), " ")
-	for _, layout := range []string{"Mon, 2 Jan 2006 15:04:05 GMT", "Mon Jan 2 15:04:05 UTC 2006"} {
+	for _, layout := range []string{"Mon, 2 Jan 2006 15:04:05 GMT", "Mon, 2 Jan 2006 15:04:05 -0700", "Mon Jan 2 15:04:05 UTC 2006"} {
 		if t, err := time.Parse(layout, words); err == nil {
 			return t, nil
 		}

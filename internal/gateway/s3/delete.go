@@ -40,7 +40,7 @@ func (s *server) deleteKey(r *request, n objectName, condition catalog.Condition
 		n.version = ""
 	default:
 		_, err := s.Catalog.LookupVersion(r.ctx, n.bucket, n.key, n.version)
-		if errors.Is(err, catalog.ErrNoSuchVersion) && condition.IfMatch == "" {
+		if errors.Is(err, catalog.ErrNoSuchVersion) {
 			return catalog.Deletion{VersionID: n.version}, nil
 		} else if _, marker := errors.AsType[*catalog.MarkerError](err); !marker {
 			return none, cmp.Or[error](err, errNotOwner)
@@ -62,8 +62,11 @@ func (s *server) deleteRationed(r *request, n objectName, condition catalog.Cond
 		condition.IfMatch = "*"
 	}
 	done, err := s.Catalog.DeleteVersion(r.commit, n.bucket, n.key, n.version, condition)
-	if mustExist && errors.Is(err, catalog.ErrNoSuchKey) {
+	switch absent := errors.Is(err, catalog.ErrNoSuchKey); {
+	case absent && mustExist:
 		return done, refusal
+	case absent && n.version != "" && n.version != catalog.NullVersion: // whatever the condition, so that the request can be repeated
+		return catalog.Deletion{VersionID: n.version}, nil
 	}
 	return done, err
 }

@@ -9,11 +9,16 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/time/rate"
 
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/gateway/admission"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
@@ -124,6 +129,7 @@ func TestEachVersionIsReadAndDeletedByItsID(t *testing.T) {
 	f.holds("/k", []byte("second"))
 	f.want(412, "DELETE", "/k?versionId="+two, nil, "If-Match", "other")
 	f.says(f.want(204, "DELETE", "/k?versionId="+two, nil), markerHeader, "", versionHeader, two)
+	f.want(204, "DELETE", "/k?versionId="+two, nil, "If-Match", "other")
 	f.holds("/k", []byte("one"))
 
 	f.setVersioning("Suspended")
@@ -295,6 +301,23 @@ func TestOnlyABucketsOwnerUndoesWhatVersioningKeeps(t *testing.T) {
 	f.holds("/in/k", []byte("one"))
 	f.answers(owner, 204, "DELETE /in/k?versionId="+one)
 	f.holds("/in/k", []byte("before"))
+}
+
+func TestARationStopsMarkersButNotWhatFreesRoom(t *testing.T) {
+	spent, cluster := new(Rations), new(topology.Cluster)
+	spent.of, spent.lasts = cluster, time.Hour
+	spent.byKey, _ = lru.New[string, *rate.Limiter](1)
+	f := startVersioned(t)
+	one, marker := f.putVersion("/k", "one"), f.want(204, "DELETE", "/k", nil).version()
+	f.must(f.catalog.Configure(t.Context(), bucket, func(s *catalog.Settings) { s.Quota = 1e9 }))
+	s := &server{Options: Options{Catalog: f.catalog, Rations: spent, Cluster: func() *topology.Cluster { return cluster }}}
+	r := &request{ctx: t.Context(), commit: t.Context(), bucket: bucket, caller: rootKey}
+	f.eventually("the quota is known", func() bool { return s.ration(r, "k") != nil })
+	if _, err := s.deleteKey(r, objectName{bucket, "k", marker}, catalog.Condition{}); err != admission.ErrOverloaded {
+		t.Errorf("removing a marker gave %v", err)
+	}
+	f.must(second(s.deleteKey(r, objectName{bucket, "k", one}, catalog.Condition{})))
+	f.want(404, "GET", "/k?versionId="+one, nil)
 }
 
 func TestThePublicSeesOnlyWhatIsCurrent(t *testing.T) {
