@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -17,6 +18,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
 
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/gateway/admission"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
@@ -229,6 +231,23 @@ func TestAReadByIDDoesNotFallBackOnAnotherVersion(t *testing.T) {
 		return nil, fmt.Errorf("its stripes were freed (%v)", err)
 	}))
 	f.want(404, "GET", "/k?versionId="+one, nil)
+}
+
+func TestAReadUnderWayFollowsARecodedOldVersion(t *testing.T) {
+	f := startVersioned(t)
+	data := random(700_000)
+	old := f.putVersion("/k", string(data))
+	f.putVersion("/k", string(random(len(data))))
+	f.archive.onRead.Store(new(func(r io.Reader) (io.Reader, error) {
+		f.archive.onRead.Store(nil)
+		o, err := f.catalog.LookupVersion(t.Context(), bucket, "k", old)
+		if err == nil {
+			copied, _ := f.archive.Write(t.Context(), f.catalog.Group(bucket, "k"), stripe.Label{}, bytes.NewReader(data), -1)
+			err = f.catalog.Relocate(t.Context(), bucket, o, catalog.Write{Extents: o.Extents}, copied.Extents)
+		}
+		return io.MultiReader(io.LimitReader(r, 300_001), iotest.ErrReader(stripe.ErrUnreadable)), err
+	}))
+	f.holds("/k?versionId="+old, data)
 }
 
 func TestVersionsAreListedInOrderAtEveryPageSize(t *testing.T) {
