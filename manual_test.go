@@ -24,11 +24,13 @@ var budgets = map[string]int{
 	"docs/bill.md":       400,
 	"docs/logs.md":       400,
 	"docs/moving-in.md":  400,
+	"docs/versions.md":   750,
 
 	"docs/glossary.md":     750,
 	"docs/known-issues.md": 900,
 	"docs/performance.md":  1100,
 	"docs/promises.md":     1900,
+	"docs/s3.md":           1800,
 	"docs/security.md":     1400,
 
 	"docs/architecture.md": 1200,
