@@ -41,3 +41,21 @@ display name, and give `[s3 alt]` and `[s3 tenant]` each a key from `regrow key 
     BOTO_DISABLE_CRT=true S3TEST_CONF=lab.conf pytest s3tests/functional/test_s3.py s3tests/functional/test_headers.py
 
 We ran it with `-n 12`, and `test_list_buckets_paginated` by itself, since it needs a cluster without buckets.
+
+## The part on versioning
+
+We ran `test_s3.py` at `5b39871`, with boto3 1.43.107, against a lab of 32 nodes:
+
+    pytest s3tests/functional/test_s3.py -k '(version or delete_marker or current_if) and not lifecycle and not logging and not object_lock'
+
+At first 30 of 47 passed. One failure was mended: a conditional delete of a version that is already gone now succeeds, so that it can be repeated. The whole suite was not run again.
+
+| tests | |
+|---:|---|
+| 31 | pass |
+| 8 | delete on condition of a size or a date, which gets `NotImplemented` |
+| 3 | read an ACL. One of them stops earlier, when it makes its bucket a second time |
+| 2 | `*_current_if_match`: a conditional delete of an absent key gets 404, as above |
+| 1 | `versioning_concurrent_multi_object_delete` makes its bucket a second time, and gets 409. It passes with that call taken out |
+| 1 | `delete_marker_nonversioned`, as above |
+| 1 | skips itself |
