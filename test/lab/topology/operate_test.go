@@ -47,8 +47,10 @@ func TestCertificatesAreRenewedAndEveryProcessRestarted(t *testing.T) {
 	}
 	s := c.Healed()
 	next.StopClean()
-	if s.Repair.CrossSiteBytes > 0 {
-		t.Errorf("restarts sent %d bytes of repair between sites", s.Repair.CrossSiteBytes)
+	t.Logf("repair counts %+v", s.Repair.Totals)
+	// A segment of the ledgers' log that meets a node as it stops may miss a whole site, and repair then completes it.
+	if r := s.Repair; r.CrossSiteBytes > r.RebuiltLogBytes || r.CrossSiteBytes > 0 && r.RebuiltBytes > r.RebuiltLogBytes {
+		t.Error("restarts sent bytes between sites that the log does not explain")
 	}
 	c.Verify(c.Clients)
 }
