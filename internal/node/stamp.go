@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -26,8 +27,9 @@ var stampFormat = versioned.Format{Version: 1}
 // diskStamp is what the cluster file said when the disk was first used.
 type diskStamp struct {
 	topology.Stamp
-	Site string
-	Disk uint32 // drawn at random; see health.Boot
+	Site  string
+	Disk  uint32 // drawn at random; see health.Boot
+	Since int64  `cbor:",omitzero"` // Unix milliseconds; zero if it was stamped before 0.2.0
 }
 
 // checkStamp refuses a cluster file that does not fit the disk, and stamps a disk that is new. A stamp that has
@@ -47,7 +49,7 @@ func checkStamp(c Config) (diskStamp, error) {
 		if !errors.Is(err, fs.ErrNotExist) {
 			c.Log.Warn("stamping the disk again", "error", err)
 		}
-		fresh := diskStamp{cluster.Stamp(), site, rand.Uint32()}
+		fresh := diskStamp{cluster.Stamp(), site, rand.Uint32(), time.Now().UnixMilli()}
 		if err := writeStamp(files, c.Dir, fresh); err != nil {
 			c.Log.Error("cannot stamp the disk", "error", err)
 		}

@@ -36,7 +36,11 @@ func (s *Snapshot) Saved() Saved {
 func Restore(ctx context.Context, etcd *clientv3.Client, s Saved) error {
 	ops := []clientv3.Op{put(stampKey, stampRecord{s.Stamp, s.Cluster})}
 	for id, v := range s.Volumes {
-		ops = append(ops, put(volumeKey(id), v))
+		op, err := putVolume(id, v)
+		if err != nil {
+			return err
+		}
+		ops = append(ops, op)
 	}
 	for node, draining := range s.Draining {
 		ops = append(ops, put(drainKey(node), draining))

@@ -162,6 +162,14 @@ func check(v *volume.Volume, id volume.ID) error {
 	return v.Check()
 }
 
+// putVolume refuses a record with which no process could load the map, not even a restore.
+func putVolume(id volume.ID, v *volume.Volume) (clientv3.Op, error) {
+	if err := check(v, id); err != nil {
+		return clientv3.Op{}, fmt.Errorf("%s was not written to the cluster map: %w", volumeKey(id), err)
+	}
+	return put(volumeKey(id), v), nil
+}
+
 func set[K comparable, V any](m map[K]V, key K, value []byte, deleted bool) error {
 	if deleted {
 		delete(m, key)

@@ -177,9 +177,13 @@ func (t *Term) Create(ctx context.Context, from *Snapshot, volumes []*volume.Vol
 	for _, v := range volumes {
 		first := *v
 		first.Epoch = max(v.Epoch, volume.Epoch(from.Era))
+		write, err := putVolume(v.ID, &first)
+		if err != nil {
+			return err
+		}
 		// An id can be taken already only by a forged record, which must not keep the others from being opened.
 		key := volumeKey(v.ID)
-		ops = append(ops, clientv3.OpTxn([]clientv3.Cmp{unchanged(key, 0)}, []clientv3.Op{put(key, &first)}, nil))
+		ops = append(ops, clientv3.OpTxn([]clientv3.Cmp{unchanged(key, 0)}, []clientv3.Op{write}, nil))
 	}
 	_, err := t.commitCurrent(ctx, guards, ops...)
 	return err
@@ -226,7 +230,11 @@ func (t *Term) Update(ctx context.Context, id volume.ID, change func(*volume.Vol
 		if err != nil {
 			return err
 		}
-		op := clientv3.OpTxn([]clientv3.Cmp{unchanged(key, s.revisions[key])}, []clientv3.Op{put(key, next)}, nil)
+		write, err := putVolume(id, next)
+		if err != nil {
+			return err
+		}
+		op := clientv3.OpTxn([]clientv3.Cmp{unchanged(key, s.revisions[key])}, []clientv3.Op{write}, nil)
 		request := &update{id: id, op: op, done: make(chan error, 1)}
 		select {
 		case t.updates <- request:

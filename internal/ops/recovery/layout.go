@@ -48,12 +48,15 @@ func layOut(
 	if v.Sites, err = sitesOf(c, nodes, coder, holdings, all); err != nil && was == nil {
 		return nil, held, err
 	} else if was != nil {
-		v.Full, v.Gaps = was.Full, was.Gaps
 		// A share may have moved since, and any healer can forge a record's sites. So they yield to what most of the volume's slots show.
 		shown, recorded := positionsIn(v.Sites, coder.Width(), holdings), positionsIn(was.Sites, coder.Width(), all.current(holdings, v.Sites))
 		retired := func(s *topology.Site) bool { return s.State == topology.Retired && was.Index(s.ID) >= 0 }
 		if (2*shown <= len(v.Nodes) || shown <= recorded) && (err != nil || !slices.ContainsFunc(c.Sites, retired)) {
 			v.Sites = was.Sites
+		}
+		v.Full, v.Gaps = was.Full, slices.Clone(was.Gaps)
+		for i, g := range v.Gaps { // each goes with its positions
+			v.Gaps[i].Site = v.Sites[was.Index(g.Site)]
 		}
 	}
 	for _, h := range holdings {

@@ -140,8 +140,8 @@ func (r remap) findVolumes(ctx context.Context, was map[volume.ID]*volume.Volume
 		r.report.Doubts = append(r.report.Doubts, doubt.Error())
 	}
 	for id, v := range found {
-		if hiddenInSites(r.File, nodes.now(), v, holdings[id]) {
-			r.report.Doubts = append(r.report.Doubts, "some volumes cannot be read without sites whose nodes are all silent or on empty disks")
+		if hiddenInSites(r.File, nodes.now(), v, holdings[id]) || was[id] == nil && r.onEarlierDisks(ctx, nodes.now(), v, holdings[id]) {
+			r.report.Doubts = append(r.report.Doubts, "some volumes cannot be read without sites whose nodes are silent, or on empty or new disks")
 			break
 		}
 	}
@@ -158,6 +158,25 @@ func hiddenInSites(c *topology.Cluster, nodes census.Census, v *volume.Volume, h
 		}
 	}
 	return len(holdings) > 0 && !v.Code().Decodable(unheard)
+}
+
+// onEarlierDisks says that a volume needs sites which show nothing of it, and whose disks are newer than its first stripe.
+// Which of those had which share is then a guess. Older disks that lack it show that it has only writes which failed.
+func (r remap) onEarlierDisks(ctx context.Context, nodes census.Census, v *volume.Volume, holdings []census.Holding) bool {
+	unseen := v.Everywhere()
+	for _, h := range holdings {
+		unseen = unseen.Minus(v.Positions(h.Node.Site))
+	}
+	if v.Code().Decodable(unseen) {
+		return false
+	}
+	written, known := r.firstWritten(ctx, holdings)
+	for _, site := range v.Sites {
+		if nodes.NewerIn(site, written)+nodes.SilentIn(site) < v.Width() {
+			unseen = unseen.Minus(v.Positions(site))
+		}
+	}
+	return known && !v.Code().Decodable(unseen)
 }
 
 // findVolume gives nil for one that only one site shows, unless enough disks are missing elsewhere to have held the rest.

@@ -117,6 +117,18 @@ func (c Cluster) firstManifest(ctx context.Context, h census.Holding) (*stripe.M
 	return stripe.ParseManifest(*manifest)
 }
 
+// firstWritten dates the oldest stripe of the first slot that answers. The ledgers' files have no date.
+func (c Cluster) firstWritten(ctx context.Context, holdings []census.Holding) (_ time.Time, known bool) {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	for _, h := range holdings {
+		if l, err := c.listSlot(ctx, h.Node.ID, &protocol.ListRequest{Slot: h.Slot, Limit: 1}); err == nil && len(l.Entries) > 0 {
+			return l.Entries[0].ID.Blob().Time(), !l.Entries[0].ID.Ledger()
+		}
+	}
+	return time.Time{}, false
+}
+
 func (c Cluster) listSlot(ctx context.Context, id topology.NodeID, q *protocol.ListRequest) (*protocol.Listing, error) {
 	n := c.File.Node(id)
 	return protocol.List.Call(ctx, c.Via(n.Site), wire.Control, n, q)

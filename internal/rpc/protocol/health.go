@@ -119,6 +119,7 @@ type Holdings struct {
 	Slots []SlotUsage
 	Used  bool   // it has witnessed a founded group, so the cluster is not new
 	Disk  uint32 // as in its Boot
+	Since int64  `cbor:",omitzero"` // when that disk was first used, in Unix milliseconds; zero if before 0.2.0
 }
 
 // SlotUsage is what a node has in one slot.

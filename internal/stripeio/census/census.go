@@ -32,11 +32,12 @@ const (
 type Census struct {
 	Holdings []Holding
 	Silent   []*topology.Process
-	blank    []*topology.Process          // they answered, and hold nothing or are on other disks
-	used     bool                         // some node has seen metadata before, so a blank one may have lost its disk
-	stamps   map[uint32]*topology.Process // a node for each
-	disks    map[topology.NodeID]uint32   // of those that answered and said which they are on
-	verified map[topology.NodeID]bool     // see Recall
+	blank    []*topology.Process             // they answered, and hold nothing or are on other disks
+	used     bool                            // some node has seen metadata before, so a blank one may have lost its disk
+	stamps   map[uint32]*topology.Process    // a node for each
+	disks    map[topology.NodeID]uint32      // of those that answered and said which they are on
+	since    map[*topology.Process]time.Time // when their disks were first used
+	verified map[topology.NodeID]bool        // see Recall
 }
 
 // Recall compares the nodes' disks with those on which they were last known to have all that they should. One that is
@@ -85,6 +86,16 @@ func (c Census) SilentIn(site topology.SiteID) int { return countIn(c.Silent, si
 // UnheardIn counts those that are silent or Emptied.
 func (c Census) UnheardIn(site topology.SiteID) int { return c.SilentIn(site) + countIn(c.blank, site) }
 
+// NewerIn counts a site's nodes whose disks were first used after a time, whatever they have taken since.
+func (c Census) NewerIn(site topology.SiteID, t time.Time) (count int) {
+	for n, since := range c.since {
+		if n.Site == site && since.After(t) {
+			count++
+		}
+	}
+	return count
+}
+
 // Holding is a slot that is not empty.
 type Holding struct {
 	Node *topology.Process
@@ -100,7 +111,7 @@ func Take(ctx context.Context, sites []*topology.Site, via func(topology.SiteID)
 
 // Of is Take with any way to ask.
 func Of(ctx context.Context, sites []*topology.Site, ask func(context.Context, *topology.Process) (*protocol.Holdings, error)) Census {
-	c := Census{stamps: make(map[uint32]*topology.Process), disks: make(map[topology.NodeID]uint32)}
+	c := Census{stamps: make(map[uint32]*topology.Process), disks: make(map[topology.NodeID]uint32), since: make(map[*topology.Process]time.Time)}
 	var mu sync.Mutex
 	each(ctx, sites, func(ctx context.Context, n *topology.Process) {
 		state, err := ask(ctx, n)
@@ -111,7 +122,7 @@ func Of(ctx context.Context, sites []*topology.Site, ask func(context.Context, *
 			return
 		}
 		c.stamps[state.Stamp], c.used = n, c.used || state.Used
-		c.disks[n.ID] = state.Disk
+		c.disks[n.ID], c.since[n] = state.Disk, time.UnixMilli(state.Since)
 		if len(state.Slots) == 0 {
 			c.blank = append(c.blank, n)
 		}

@@ -531,8 +531,11 @@ func TestFormerHoldersAreNoWitnesses(t *testing.T) {
 // Two sites answer from empty folders for long enough that the healers take those in, and clients write to them.
 func TestEmptyDisksThatHealersTookInAreNoWitnesses(t *testing.T) {
 	t.Parallel()
-	for _, groups := range []string{"catalog", ""} {
-		t.Run("without "+cmp.Or(groups, "anything"), func(t *testing.T) {
+	for name, k := range map[string]struct {
+		groups     string
+		acceptLoss bool
+	}{"without catalog": {"catalog", false}, "without anything": {"", false}, "with the loss accepted": {"", true}} {
+		t.Run(name, func(t *testing.T) {
 			labtest.Simulate(t, "--nodes-per-site 6 --racks-per-site 6 --fragments-per-site 4 --profile mbr --grace-period 168h", func(t *testing.T, c *labtest.Cluster) {
 				c.Fill(5e6, load.Sizes{Large: 500e3})
 				nodes := slices.Concat(c.Processes("node", "a"), c.Processes("node", "b"))
@@ -554,23 +557,22 @@ func TestEmptyDisksThatHealersTookInAreNoWitnesses(t *testing.T) {
 					_ = c.Clients[0].Put(t.Context(), load.Object{Key: "later", Seed: uint64(i), Size: 300e3})
 				}
 				time.Sleep(time.Minute)
-				fixture.EraseMembers(c, groups)
-				fixture.RestoreMetadata(c) // which gives up no record, since the log is whole
+				fixture.EraseMembers(c, k.groups)
+				if k.groups != "" {
+					fixture.RestoreMetadata(c) // which gives up no record, since the log is whole
+				} else if out, err := c.Try("restore"); err == nil || !strings.Contains(err.Error(), "new disks") {
+					t.Fatalf("with no map, the restore gives %s, %v", out, err)
+				}
+				again := []string{"--accept-loss"} // without what went to the other disks
+				if k.acceptLoss {
+					fixture.RestoreMetadata(c, "--accept-loss")
+					time.Sleep(time.Minute) // for the healers to record the gaps
+					again = append(again, "--group", "map")
+				}
 				swap(".empty", ".own")
-				c.Must(fixture.WithSimulatedMetadata(t, c, func(cluster recovery.Cluster) error { // without what went to the other disks
-					_, err := recovery.Restore(t.Context(), cluster, recovery.Options{AcceptLoss: true, Progress: func(string, int, int) {}})
-					return err
-				}))
+				fixture.RestoreMetadata(c, again...)
 				time.Sleep(20 * time.Second)
-				var lost int
-				for _, o := range c.Stored {
-					if load.StatusOf(c.Clients[0].Get(t.Context(), o)) == http.StatusNotFound {
-						lost++
-					}
-				}
-				if lost > 0 {
-					t.Errorf("%d of %d are 404", lost, len(c.Stored))
-				}
+				c.Verify(c.Clients)
 			})
 		})
 	}
