@@ -10,6 +10,7 @@
 //
 //	o name               the object's record
 //	r blob offset        a reference: who committed this blob, at this offset
+//	r blob offset id     a reference of an object that was set aside
 //	u name 0 id          a multipart upload in progress
 //	p id number          one of its parts; a large object keeps them as its table of extents
 //	m blob               a tombstone: the blob's dead stripes

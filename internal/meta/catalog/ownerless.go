@@ -5,85 +5,106 @@ import (
 	"encoding/hex"
 	"errors"
 	"slices"
+	"strings"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
+
+// A found object may have rows in common with a live one. All attempts at a write have the same reference, and all
+// attempts at an upload the same part keys, as has an object whose parts have moved. To take such a row would have the
+// live one erased. So what is set aside gets rows of its own, and what gets its key back takes only rows that nothing needs.
 
 var errOwned = errors.New("another record has one of its writes")
 
-// Ownerless says that a found object can be recorded without taking a reference from a live object or upload.
-// All attempts at one write have the same reference, so this is false of one that failed, if another was committed.
-func (c *Catalog) Ownerless(ctx context.Context, e Entry) (bool, error) {
-	_, err := c.disentangle(ctx, e)
-	if errors.Is(err, errOwned) {
-		return false, nil
+// refersTo says that a reference's key is of this extent's write. That of an object which was set aside has a suffix.
+func refersTo(key string, e stripe.Extent) bool { return strings.HasPrefix(key, refKey(e)) }
+
+// RecordedAttempts gives the extents that live records list for the write of which first begins an attempt.
+func (c *Catalog) RecordedAttempts(ctx context.Context, first stripe.Extent) (attempts [][]stripe.Extent, _ error) {
+	g := c.groups[first.Stripe.Blob().Group()]
+	seen, err := g.read(ctx, linearizable, under(refKey(first)))
+	if err != nil {
+		return nil, err
 	}
-	return err == nil, err
+	claims, err := g.claimsOf(ctx, seen.revision, seen.all(0))
+	for _, claim := range claims {
+		if len(claim.write) > 0 {
+			attempts = append(attempts, claim.write)
+		}
+	}
+	return attempts, err
 }
 
-// disentangle gives a found object in a form whose rows no other record needs, or errOwned. That stays so while those rows
-// are not written, since an owner never takes a stripe back. An object whose parts have moved may still have the trace and
-// the part keys. The found one then goes without a trace, and gets an upload id of its own.
-func (c *Catalog) disentangle(ctx context.Context, e Entry) (Entry, error) {
-	g, o := c.groupOf(e.Bucket, e.Key()), *e.Object
-	e.Object = &o
-	if o.Size > 0 && len(o.Trace) > 0 {
-		if owned, err := g.anyLive(ctx, []string{refKey(o.Trace[0])}); err != nil {
-			return e, err
-		} else if owned {
-			o.Trace = nil
-		}
+// freeRows gives those of a found object if no other record needs any, and else errOwned. That stays so while they are
+// not written, since an owner never takes a stripe back.
+func (c *Catalog) freeRows(ctx context.Context, e Entry) ([]*keyValue, error) {
+	g := c.groupOf(e.Bucket, e.Key())
+	if e.Bucket == AsideBucket {
+		id, err := c.NewBlob(ctx, g.id)
+		return e.ownRows(id), err
 	}
 	var refs []string
 	for _, w := range e.Writes() {
 		refs = append(refs, refKey(w.Extents[0]))
 	}
-	if owned, err := g.anyLive(ctx, refs); err != nil {
-		return e, err
-	} else if owned {
-		return e, errOwned
-	}
-	if !o.paged() {
-		return e, nil
-	}
-	if owned, err := g.anyLivePart(ctx, o.Upload); !owned {
-		return e, err
-	}
-	id, err := c.NewBlob(ctx, g.id)
-	o.Upload = hex.EncodeToString(id[:])
-	return e, err
-}
-
-func (g *group) anyLivePart(ctx context.Context, upload string) (bool, error) {
-	var refs []string
-	err := g.walkLatest(ctx, under(partSpace+upload), func(kv *keyValue) error {
-		if p, _ := decodePart(kv); len(p.Extents) > 0 { // an unreadable part names no stripes
-			refs = append(refs, refKey(p.Extents[0]))
+	if e.Object.paged() {
+		err := g.walkLatest(ctx, under(partSpace+e.Object.Upload), func(kv *keyValue) error {
+			if p, _ := decodePart(kv); len(p.Extents) > 0 { // an unreadable part names no stripes
+				refs = append(refs, refKey(p.Extents[0]))
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
 		}
-		return nil
-	})
-	if err != nil {
-		return false, err
 	}
-	return g.anyLive(ctx, refs)
+	return e.Rows(), g.checkSpent(ctx, refs)
 }
 
-// anyLive says that one of some references keeps a stripe alive. It sees every change acknowledged before it began.
-func (g *group) anyLive(ctx context.Context, refs []string) (bool, error) {
-	var claims []*claim
+// ownRows has a new id as the suffix of each reference, and in the place of the upload's.
+func (e Entry) ownRows(id stripe.Blob) []*keyValue {
+	if e.Object.Upload != "" {
+		e.Object = new(*e.Object)
+		e.Object.Upload = hex.EncodeToString(id[:])
+	}
+	rows := e.Rows()
+	for _, row := range rows {
+		if row.Key[0] == refSpace[0] {
+			row.Key = append(row.Key, id[:]...)
+		}
+	}
+	return rows
+}
+
+// checkSpent gives errOwned if one of some references keeps a stripe alive. It sees every change acknowledged before it began.
+func (g *group) checkSpent(ctx context.Context, keys []string) error {
+	var refs []*keyValue
 	var since int64
-	err := g.eachLatest(ctx, refs, func(_ int, kv *keyValue, revision int64) error {
+	err := g.eachLatest(ctx, keys, func(_ int, kv *keyValue, revision int64) error {
 		since = revision
 		if kv != nil {
-			claims = append(claims, new(decodeClaim(kv)))
+			refs = append(refs, kv)
 		}
 		return nil
 	})
 	if err != nil {
-		return false, err
+		return err
+	}
+	claims, err := g.claimsOf(ctx, since, refs)
+	if slices.ContainsFunc(claims, func(c *claim) bool { return c.garbled || len(c.live) > 0 }) {
+		return errOwned
+	}
+	return err
+}
+
+func (g *group) claimsOf(ctx context.Context, since int64, refs []*keyValue) (claims []*claim, _ error) {
+	for _, kv := range refs {
+		claims = append(claims, new(decodeClaim(kv)))
 	}
 	for some := range slices.Chunk(claims, ownersPerCall) {
 		if err := g.askOwners(ctx, since, some); err != nil {
-			return false, err
+			return nil, err
 		}
 	}
-	return slices.ContainsFunc(claims, func(c *claim) bool { return c.garbled || len(c.live) > 0 }), nil
+	return claims, nil
 }

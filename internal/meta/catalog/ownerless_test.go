@@ -11,13 +11,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 
-func (w *world) setAside(h *Hold, e Entry, want bool) {
-	w.t.Helper()
-	if done, err := h.SetAside(ctx, e); err != nil || done != want {
-		w.t.Fatalf("it was set aside: %t, %v", done, err)
-	}
-}
-
 // attempt is another one at the same write.
 func attempt(extents []stripe.Extent) []stripe.Extent {
 	other := slices.Clone(extents)
@@ -40,36 +33,46 @@ func (w *world) before(space string, f func()) *Catalog {
 	})
 }
 
-func TestOnlyOneAttemptAtAWriteIsRecorded(t *testing.T) {
+func TestAFoundAttemptAtAWriteTakesNothingFromTheCommittedOne(t *testing.T) {
 	t.Parallel()
 	for _, order := range []string{"first", "at the last moment", "afterwards"} {
 		for _, kind := range []string{"an object", "a part"} {
-			t.Run(kind+" is committed "+order, func(t *testing.T) {
-				w := start(t, 2)
-				o, u, h := w.object(key, "twice", 1), w.upload(key), w.hold()
-				failed := Entry{Bucket: bucket, Object: &Object{Key: key, Size: o.Size, Extents: attempt(o.Extents)}}
-				commit := func() error { return w.Commit(ctx, bucket, o, Condition{}) }
-				if kind == "a part" {
-					commit = func() error { return w.PutPart(ctx, u, &Part{Number: 1, Size: o.Size, Extents: o.Extents}) }
-				}
-				switch order {
-				case "first":
-					h.c = w.lagging()
-					w.must(commit())
-				case "at the last moment":
-					h.c = w.before(refSpace, func() { w.must(commit()) })
-				default:
-					w.setAside(h, failed, true)
-					w.want(commit(), ErrUnknown)
-					w.wantDead(w.Catalog, ids(failed.Extents()), nil)
-					return
-				}
-				w.setAside(h, failed, false)
-				if revived, err := h.Revive(ctx, Found{Entry: failed, Began: w.now()}); revived || err != nil {
-					t.Errorf("it was revived: %t, %v", revived, err)
-				}
-				w.wantDead(w.Catalog, ids(o.Extents), nil)
-			})
+			for _, way := range []string{"set aside", "revived"} {
+				t.Run(way+" while "+kind+" is committed "+order, func(t *testing.T) {
+					w := start(t, 2)
+					o, u, h := w.object(key, "twice", 1), w.upload(key), w.hold()
+					failed := Entry{Bucket: bucket, Object: &Object{Key: key, Size: o.Size, Extents: attempt(o.Extents)}}
+					commit := sync.OnceValue(func() error {
+						if kind == "a part" {
+							return w.PutPart(ctx, u, &Part{Number: 1, Size: o.Size, Extents: o.Extents})
+						}
+						return w.Commit(ctx, bucket, o, Condition{})
+					})
+					switch order {
+					case "first":
+						h.c = w.lagging()
+						w.must(commit())
+					case "at the last moment":
+						h.c = w.before(refSpace, func() { _ = commit() })
+					}
+					if way == "set aside" {
+						w.must(h.SetAside(ctx, failed))
+						w.must(commit())
+						w.wantDead(w.Catalog, ids(o.Extents, failed.Extents()), nil)
+						return
+					}
+					revived, err := h.Revive(ctx, Found{Entry: failed, Began: w.now()})
+					if err != nil || revived != (order == "afterwards") {
+						t.Fatalf("it was revived: %t, %v", revived, err)
+					} else if revived {
+						w.want(commit(), ErrUnknown)
+						w.wantDead(w.Catalog, ids(failed.Extents()), nil)
+					} else {
+						w.must(commit())
+						w.wantDead(w.Catalog, ids(o.Extents), nil)
+					}
+				})
+			}
 		}
 	}
 }
@@ -101,7 +104,7 @@ func TestPartsThatHaveMovedAreSetAsideWithoutHarmToTheirObject(t *testing.T) {
 		w.must(w.Relocate(ctx, bucket, o, Write{p.Number, p.Extents}, copied))
 		moved = append(moved, copied...)
 	}
-	w.setAside(w.hold(), old, true)
+	w.must(w.hold().SetAside(ctx, old))
 	w.wantDead(w.Catalog, ids(moved, old.Extents()), nil)
 	page, err := w.List(ctx, AsideBucket, Query{Limit: 1})
 	w.must(err)
@@ -122,8 +125,7 @@ func TestTwoSearchesDoNotShareALargeObject(t *testing.T) {
 			t.Errorf("the later search did not revive it: %v", err)
 		}
 	})
-	_, err := first.SetAside(ctx, e)
-	w.want(err, errHoldEnded)
+	w.want(first.SetAside(ctx, e), errHoldEnded)
 	w.wantDead(w.Catalog, ids(e.Extents()), nil)
 }
 
@@ -133,7 +135,7 @@ func TestALargeObjectKeepsTheReferencesThatWerePrunedWhileItWasRecorded(t *testi
 	e, h := w.large(w.upload(key)), w.hold()
 	w.wantDead(w.Catalog, ids(e.Extents()), ids(e.Extents()))
 	h.c = w.before(objectSpace, func() { w.must(w.later(keepMarks + time.Hour).Prune(ctx)) })
-	w.setAside(h, e, true)
+	w.must(h.SetAside(ctx, e))
 	w.wantDead(w.Catalog, ids(e.Extents()), nil)
 }
 
@@ -146,7 +148,7 @@ func TestALargeObjectIsSetAsideOnceThoughEveryCallArrivesTwice(t *testing.T) {
 		_, _ = c.send()
 		return c.send()
 	})
-	w.setAside(h, e, true)
+	w.must(h.SetAside(ctx, e))
 	if n := w.count(objectSpace); n != 1 {
 		t.Errorf("there are %d objects", n)
 	}
@@ -159,7 +161,7 @@ func TestObjectsThatShareABlobKeepEachOfItsAttemptsAlive(t *testing.T) {
 	run, h := w.written(key, 1), w.hold()
 	run[0].Sharers = firstClaims + 1
 	for range firstClaims {
-		w.setAside(h, Entry{Bucket: bucket, Object: &Object{Key: key, Size: 100, Extents: run}}, true)
+		w.must(h.SetAside(ctx, Entry{Bucket: bucket, Object: &Object{Key: key, Size: 100, Extents: run}}))
 		run[0].Offset += 200
 	}
 	live := &Object{Key: key, Size: 100, Extents: attempt(run)}

@@ -121,7 +121,7 @@ func (g *group) confirmOccupants(ctx context.Context, since int64, claims []occu
 		}
 		for i, c := range some {
 			o, _ := decodeObject(c.key, seen.first(i)) // one that cannot be read stays where it is
-			if o != nil && o.Upload == "" && len(o.Extents) == 1 && refKey(o.Extents[0]) == c.reference {
+			if o != nil && o.Upload == "" && len(o.Extents) == 1 && refersTo(c.reference, o.Extents[0]) {
 				c.of.Objects = append(c.of.Objects, o)
 			}
 		}

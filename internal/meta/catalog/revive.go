@@ -84,7 +84,7 @@ func (b bucketRecord) outlives(life int64, written time.Time) bool {
 	return b.Born > 1 && written.Before(fromMillis(b.Created).Add(clocksDiffer))
 }
 
-// Revive records an Ownerless object under its key if that is Vacant, and says whether it did.
+// Revive records an object under its key if that is Vacant and no other record needs its rows, and says whether it did.
 func (h *Hold) Revive(ctx context.Context, f Found) (bool, error) {
 	when, err := h.c.vacancy(ctx, f)
 	if when == nil {
@@ -103,11 +103,11 @@ func (h *Hold) Revive(ctx context.Context, f Found) (bool, error) {
 	return added, err
 }
 
-// SetAside records an object in AsideBucket if it is Ownerless, and says whether it did.
-func (h *Hold) SetAside(ctx context.Context, e Entry) (bool, error) {
+// SetAside records an object in AsideBucket. That takes nothing from any other, even if they list the same stripes.
+func (h *Hold) SetAside(ctx context.Context, e Entry) error {
 	b, err := h.c.ensureBucket(ctx, Bucket{Name: AsideBucket}, true)
 	if err != nil {
-		return false, err
+		return err
 	}
 	const maxOldName, tries = 900, 8 // S3 allows 1,024 bytes
 	o, first := *e.Object, e.Extents()[0]
@@ -121,15 +121,12 @@ func (h *Hold) SetAside(ctx context.Context, e Entry) (bool, error) {
 			continue
 		}
 		free := []clientv3.Cmp{unchanged(objectKey(AsideBucket, o.Key), nil)}
-		switch added, err := h.add(ctx, Entry{Bucket: AsideBucket, Object: &o, Parts: e.Parts}, b, free); {
-		case errors.Is(err, errOwned):
-			return false, nil
-		case added || err != nil:
-			return added, err
+		if added, err := h.add(ctx, Entry{Bucket: AsideBucket, Object: &o, Parts: e.Parts}, b, free); added || err != nil {
+			return err
 		}
 		taken++
 	}
-	return false, fmt.Errorf("%w: the bucket %s does not take %q", ErrUnavailable, AsideBucket, o.Key)
+	return fmt.Errorf("%w: the bucket %s does not take %q", ErrUnavailable, AsideBucket, o.Key)
 }
 
 // ensureBucket makes a bucket whose record is gone, from a group's copy if there is one. One that was deleted has a record.
@@ -169,23 +166,24 @@ func (h *Hold) add(ctx context.Context, e Entry, b bucketRecord, when []clientv3
 	if copied, err := decodeBucket(seen.first(0)); err != nil || copied.State != open || copied.Created != b.Created {
 		return false, err
 	}
-	if e, err = h.c.disentangle(ctx, e); err != nil {
+	rows, err := h.c.freeRows(ctx, e)
+	if err != nil {
 		return false, err
 	}
-	added, err := h.put(ctx, g, e.Rows(), seen.revision, append(when, unchanged(copySpace+e.Bucket, seen.first(0))))
+	added, err := h.put(ctx, g, rows, seen.revision, append(when, unchanged(copySpace+e.Bucket, seen.first(0))))
 	if !added || e.Object.Upload == "" {
 		return added, err
 	}
-	return true, h.mendCurrent(ctx, Name{Bucket: e.Bucket, Key: e.Key()})
+	return true, h.putAgain(ctx, g, rows)
 }
 
-// mendCurrent is for an object in parts, which may take several calls to write. Its first references had no owner for a
-// while, so Prune may have removed them.
-func (h *Hold) mendCurrent(ctx context.Context, n Name) error {
-	owners, err := h.c.Owners(ctx, n, nil)
-	if len(owners) > 0 {
-		_, err = h.Mend(ctx, owners[0])
-	}
+// putAgain is for an object in parts, which may take several calls to write. Its first references and parts had no owner
+// for a while, so Prune may have removed them.
+func (h *Hold) putAgain(ctx context.Context, g *group, rows []*keyValue) error {
+	key, value := string(rows[len(rows)-1].Key), string(rows[len(rows)-1].Value)
+	untouched := []clientv3.Cmp{clientv3.Compare(clientv3.Version(key), "=", 1), clientv3.Compare(clientv3.Value(key), "=", value)}
+	isRecord := func(row *keyValue) bool { return row.Key[0] != refSpace[0] && row.Key[0] != partSpace[0] }
+	_, err := h.put(ctx, g, slices.DeleteFunc(rows, isRecord), anyRevision, untouched)
 	return err
 }
 

@@ -94,7 +94,7 @@ func TestASetAsideKeyStaysInItsGroup(t *testing.T) {
 	f := w.lose()
 	f.Object.Key = strings.Repeat("é", 512)
 	w.wantDead(w.Catalog, ids(f.Object.Extents), ids(f.Object.Extents))
-	w.setAside(w.hold(), f.Entry, true)
+	w.must(w.hold().SetAside(ctx, f.Entry))
 	w.wantDead(w.Catalog, ids(f.Object.Extents), nil)
 	if page, err := w.List(ctx, AsideBucket, Query{Limit: 2}); err != nil || len(page.Entries) != 1 || len(page.Entries[0].Key) > 1024 {
 		t.Errorf("set aside as %+v: %v", page, err)

@@ -157,8 +157,8 @@ type claim struct {
 	blob    stripe.Blob
 	owner   reference
 	live    []uint16
-	sharer  stripe.Extent // the owner's, if it has one of a stripe that objects share
-	written int64         // the revision of its key
+	write   []stripe.Extent // those of its own write that the owner lists
+	written int64           // the revision of its key
 
 	orphan  bool // it is of a part whose key has outlived both its upload and its object
 	garbled bool // it, or its owner's record, cannot be read
@@ -360,8 +360,8 @@ func (g *group) askOwners(ctx context.Context, since int64, claims []*claim) err
 			if e.Stripe.Blob() == c.blob {
 				live[e.Stripe.Seq()] = true
 			}
-			if e.Sharers > 1 && refKey(e) == c.key {
-				c.sharer = e
+			if refersTo(c.key, e) {
+				c.write = append(c.write, e)
 			}
 		}
 		c.live = slices.Collect(maps.Keys(live))

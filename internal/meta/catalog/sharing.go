@@ -175,8 +175,8 @@ func (c *Catalog) Unaccounted(ctx context.Context, ids []stripe.ID) (short []str
 			var last stripe.Extent
 			accounted := make(map[string]bool)
 			for _, claim := range h.claims {
-				if claim.sharer.Sharers > 0 {
-					last, accounted[vacancyKey(claim.sharer)] = claim.sharer, true
+				if len(claim.write) > 0 && claim.write[0].Sharers > 1 {
+					last, accounted[vacancyKey(claim.write[0])] = claim.write[0], true
 				}
 			}
 			if len(accounted) >= int(last.Sharers) || !slices.Contains(b.asked[h.blob], last.Stripe.Seq()) {

@@ -5,14 +5,16 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
 // version is an object of which every byte was found.
 type version struct {
 	catalog.Found
-	last      *write // the one that was committed with it: its trace, if it has one
-	committed int64  // see catalog.CommittedAt
+	last      *write   // the one that was committed with it: its trace, if it has one
+	writes    []*write // that hold its bytes, or else its trace
+	committed int64    // see catalog.CommittedAt
 }
 
 // completes says that a record is of this version, and lacks some of its parts.
@@ -34,9 +36,21 @@ func dataOf(e catalog.Entry) []catalog.Write {
 	return slices.DeleteFunc(e.Writes(), func(w catalog.Write) bool { return w.Part == catalog.TracePart })
 }
 
+func writesOf(e catalog.Entry, byExtent map[stripe.Extent]*write) (writes []*write) {
+	for _, w := range e.Writes() {
+		if w.Part != catalog.TracePart || len(writes) == 0 {
+			writes = append(writes, byExtent[w.Extents[0]])
+		}
+	}
+	return writes
+}
+
 // assemble makes objects of one key's writes, and counts the writes that make no sense.
 func assemble(writes []*write) (versions []version, malformed int) {
-	found := distinct(writes)
+	found, byExtent := distinct(writes), make(map[stripe.Extent]*write, len(writes))
+	for _, w := range writes {
+		byExtent[w.extents[0]] = w
+	}
 	for _, w := range slices.SortedFunc(maps.Values(found), (*write).compare) {
 		if w.label.Part > 0 {
 			continue
@@ -48,7 +62,7 @@ func assemble(writes []*write) (versions []version, malformed int) {
 		if !whole {
 			continue
 		}
-		v := version{Found: catalog.Found{Entry: e, Life: w.label.Life, Began: w.time()}, last: w}
+		v := version{Found: catalog.Found{Entry: e, Life: w.label.Life, Began: w.time()}, last: w, writes: writesOf(e, byExtent)}
 		for _, part := range found {
 			if w.label.Upload != "" && part.label.Upload == w.label.Upload && part.time().Before(v.Began) {
 				v.Began = part.time()

@@ -235,3 +235,16 @@ func TestOneDiskDoesNotDecideAVolumesSites(t *testing.T) {
 		t.Errorf("it lies in the sites %v, and %d slots are held: %v", v.Sites, held.Len(), err)
 	}
 }
+
+func TestAGapMovesWithItsShare(t *testing.T) {
+	c := fourSites()
+	was := wholeVolume(c)
+	was.Gaps = []volume.Gap{{Site: 0, Positions: was.Positions(0), Count: 1}}
+	var holdings []census.Holding
+	for i := range 40 {
+		holdings = append(holdings, holding(c.Sites[[]int{1, 0, 2, 3}[i/10]].Nodes[i%10], i, 7))
+	}
+	if v := must2(layOut(c, census.Census{}, shape, holdings, was)); v.Check() != nil || v.GapOf(1) == nil {
+		t.Errorf("%+v: %v", v, v.Check())
+	}
+}

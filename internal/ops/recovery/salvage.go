@@ -25,7 +25,7 @@ const keysAtOnce = 256
 //
 //   - What the log of releases names was deleted or given up, and is left alone. In a write-once bucket that may be forged.
 //   - A record that still lists such stripes gets its references back.
-//   - A failed attempt at a write that has an owner is left alone: see catalog.Ownerless.
+//   - A failed attempt at a write is left alone, if the one that was committed has the same bytes.
 //   - Any other whole object gets its key if that is catalog.Vacant, and is otherwise set aside. So nothing is displaced.
 type salvage struct {
 	Cluster
@@ -170,7 +170,7 @@ func (s *salvage) settle(ctx context.Context, writes []*write) error {
 	all := slices.Clone(writes)
 	for _, e := range owners {
 		if e.Object != nil && slices.Contains(uploads, e.Object.Upload) { // its trace says which of those parts it was made of
-			all = append(all, s.readListed(ctx, e.Object.Trace)...)
+			all = append(all, s.readBlob(ctx, s.sourcesOf(e.Object.Trace))...)
 		}
 	}
 	versions, malformed := assemble(all)
@@ -212,9 +212,8 @@ func (s *salvage) withoutVacated(ctx context.Context, writes []*write) ([]*write
 	return slices.DeleteFunc(writes, func(w *write) bool { return w.released && !s.wasWriteOnce(w.label.Bucket) }), err
 }
 
-// readListed reads a write that a record lists.
-func (s *salvage) readListed(ctx context.Context, extents []stripe.Extent) []*write {
-	var blob []source
+// sourcesOf gives the stripes of a write that a record lists.
+func (s *salvage) sourcesOf(extents []stripe.Extent) (blob []source) {
 	for _, x := range extents {
 		v := s.volumes[x.Volume]
 		if v == nil {
@@ -224,7 +223,7 @@ func (s *salvage) readListed(ctx context.Context, extents []stripe.Extent) []*wr
 			blob = append(blob, source{e, v, v.Everywhere(), v.Everywhere(), catalog.Alive})
 		}
 	}
-	return s.readBlob(ctx, blob)
+	return blob
 }
 
 func (s *salvage) mend(ctx context.Context, e catalog.Entry) (err error) {
@@ -256,6 +255,26 @@ func (s *salvage) rank(ctx context.Context, versions []version) (err error) {
 	return nil
 }
 
+// recordedElsewhere says that live records have all of a version's writes, or other attempts at them.
+func (s *salvage) recordedElsewhere(ctx context.Context, v version) (bool, error) {
+	for _, w := range v.writes {
+		attempts, err := s.Catalog.RecordedAttempts(ctx, w.extents[0])
+		if !slices.ContainsFunc(attempts, func(extents []stripe.Extent) bool { return s.sameBytes(ctx, w, extents) }) {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// sameBytes reads what a record lists, since a forged one may name an attempt that was never made.
+func (s *salvage) sameBytes(ctx context.Context, w *write, listed []stripe.Extent) bool {
+	if slices.Equal(listed, w.extents) {
+		return true
+	}
+	others, _ := s.reader.read(ctx, s.sourcesOf(listed)) // in doubt, w is kept too
+	return slices.ContainsFunc(others, func(other *write) bool { return other.md5 == w.md5 && slices.Equal(other.extents, listed) })
+}
+
 // place gives a version its key, if it is the best and nothing speaks against that, or else sets it aside.
 func (s *salvage) place(ctx context.Context, v version, best bool) (err error) {
 	w := v.last
@@ -263,7 +282,7 @@ func (s *salvage) place(ctx context.Context, v version, best bool) (err error) {
 		s.count(&s.report.Recent)
 		return nil
 	}
-	if ownerless, err := s.Catalog.Ownerless(ctx, v.Entry); !ownerless { // the commit checks this too, but only after making its bucket
+	if needless, err := s.recordedElsewhere(ctx, v); needless || err != nil {
 		return err
 	}
 	v.WasWriteOnce = s.wasWriteOnce(v.Bucket)
@@ -276,13 +295,12 @@ func (s *salvage) place(ctx context.Context, v version, best bool) (err error) {
 	default:
 		current, err = s.hold.Revive(ctx, v.Found)
 	}
-	aside := err == nil && !current
-	if aside && !s.DryRun {
-		aside, err = s.hold.SetAside(ctx, v.Entry)
+	if err == nil && !current && !s.DryRun {
+		err = s.hold.SetAside(ctx, v.Entry)
 	}
 	if current {
 		s.count(&s.report.FromFragments)
-	} else if aside {
+	} else if err == nil {
 		s.count(&s.report.SetAside)
 	}
 	return err
