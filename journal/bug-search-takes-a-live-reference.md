@@ -23,6 +23,7 @@ Whether to set an attempt aside is now only a matter of tidiness. The search rea
 |---|---|---|
 | A large upload's parts from before a recoding overwrote the live object's part keys. | Its own upload id. | `TestPartsThatHaveMovedAreSetAside...` |
 | A small object's references led to the part keys of a larger attempt at its upload. | The same. | `TestALargeAttemptAtAnUpload...` |
+| Mending an object that had been set aside wrote the plain references again. | It gets its own. | `mendaside_test.go` |
 | Of a pack's references, only enough were read to find one object alive. If eight were set aside from a failed attempt, the committed one was erased. | They are read until each stripe in question is found alive. | `TestObjectsThatShareABlob...` |
 | A large object takes several calls, so two searches could each take some of its rows. | A search ends any other in its group. | `TestTwoSearchesDoNotShare...` |
 | Pruning could remove its first references and parts before its record was written. | They are written again afterwards. | `TestALargeObjectKeepsThe...` (two) |

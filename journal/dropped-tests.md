@@ -30,7 +30,7 @@ Tests with "verdict" in their names were renamed. `TestAnErasedGroupAnswersNothi
 | `TestARestoreKeepsAWholeWriteOverAHalfWrittenCopy` | The record is lost, and sought. | A replay repeats the recoder's commit. |
 | `TestARestoreDoesNotFreeWhatEmptyDisksLack`, `TestASoundGroupKeepsTheRecordsOfLostObjects` | The gateways run. With a sound map the restore may go on, and every object must then be read. | Ledgers need one. The first showed that the map was rebuilt without two sites' disks, which is fixed. |
 | `TestARestoreMissesNoVolumeOfCopies` | **Weaker:** ten of the twelve holders are erased, and not eleven. | Ledgers want two sites' word on the end of the log. Ten are what is promised. |
-| `TestEmptyDisksThatHealersTookInAreNoWitnesses` | The first restore may go on. No object may give 404 afterwards, as before. | It gives up no record. |
+| `TestEmptyDisksThatHealersTookInAreNoWitnesses` | With a sound map, the first restore may go on. | It gives up no record. |
 | `TestDisksFromAnEarlierClusterFenceNothing` | Simulated. In the first round the disks keep only their tokens. | Every cluster now leaves a log on them. |
 | Those in [this table](ledger-role.md#the-existing-simulations-on-ledgers) | As it says. | |
 | The tests of keepalive_test.go and socket_linux_test.go | A ledger holds its answer back, in the place of a verdict. | |
@@ -67,7 +67,7 @@ Most demands for a client are kept: the right bytes, a 404 for what was deleted,
 | `TestARestoreNeverWidensAccess` | As strict on access. It no longer asks that `/healthz` fails meanwhile. |
 | `TestWhatEachReleaseStoredIsRead` | Nothing bounds repair after an upgrade from 0.1. Its stand-in shows only that a node's store reads each fragment. |
 | `TestRandomHistories` | It no longer restores with every gateway down. Its judge still lets a restore undo an unanswered change that a client has read, which the outside check does not. |
-| `TestEmptyDisksThatHealersTookIn...` | **Weaker, and it hides [a fault](#what-the-reading-found).** The restore had to refuse, and now must succeed, also with no map. What is left counts only 404s. |
+| `TestEmptyDisksThatHealersTookIn...` | It hid [a fault](#what-the-reading-found), since it let the restore succeed with no map and counted only 404s. It now demands the refusal again, and reads every object. |
 
 The promises excuse less than before about rollbacks and restores. In these points they promise less:
 
@@ -84,6 +84,4 @@ The README cited 100 random histories that ran on the deleted restore. [On ledge
 
 **The search for lost objects revived a write whose `If-Match` had failed.** That is [fixed](bug-lost-records-stay-lost.md#a-write-whose-condition-had-failed).
 
-**Objects stay unreadable although their disks are back. This is open,** and beyond the tolerances. In `TestEmptyDisksThatHealersTookInAreNoWitnesses` two sites run on empty disks for two minutes, all the metadata is lost, and the restore raises no doubt.
-The true disks then return. A minute later 4 of the 10 objects still gave 503, and the status named them. With the map kept, all ten were read. To see it, have the test count every error.
-`restore --group map --accept-loss` then failed, saying that the ledgers cannot start because the map is fenced. **It left a map that cannot be loaded:** two more restores failed with "volume 10 has a gap that is out of bounds". Neither cause was traced.
+**Objects stayed unreadable although their disks were back, and a restore left a map that could not be loaded.** Both are [fixed](empty-witnesses.md#two-sites-on-new-disks).

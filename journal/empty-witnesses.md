@@ -45,6 +45,20 @@ With the new rule, `regrow bench simulate --seed 1000 --runs 200 --faults 1` had
   Two more ways past it were found by reading, and are closed. The limits came from the cluster file, although older volumes may be narrower, so the shapes that were found or backed up count too.
   And a restore takes no single site's word for a volume, so three silent holders in each of the other three sites were enough (`TestWhatElseMayHideAVolume`).
 
+## Two sites on new disks
+
+Two sites ran on empty disks for two minutes, all the metadata was lost, and the restore raised no doubt. When the true disks returned, 4 of 10 objects stayed unreadable.
+Those sites showed nothing of the old volumes, so which had which share was a guess, right half the time. The doubt had asked only whether their nodes were blank, and they had taken other data by then.
+
+| option | |
+|---|---|
+| Doubt every volume that cannot be decoded | One with only a failed write, in two sites, looks the same. That is within the tolerances, and must not need `--accept-loss`. |
+| Go on, and have a later restore put the order right | Writes may go to the volume meanwhile, and then neither order reads all of it. |
+| **A disk's stamp says when it was first used** | Chosen. The restore stops if the missing sites' disks are newer than the volume's first stripe. Disks of 0.1 count as old. A wrong clock can raise or hide this doubt, and nothing else. |
+
+After `--accept-loss`, `--group map` puts the order right once the disks are back. That used to leave a map which nothing could load, since a gap kept its site while its positions went to another.
+A gap now goes with its positions, and no writer of the map stores a record that its reader would refuse. `TestEmptyDisksThatHealersTookInAreNoWitnesses` plays both ways.
+
 ## What it still misses
 
 In these cases a swap may still leave stripes behind, which then cannot be read. No list can show that, so the cure comes afterwards. When a former holder returns, reclaim finds the stripes

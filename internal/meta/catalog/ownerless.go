@@ -67,7 +67,10 @@ func (e Entry) ownRows(id stripe.Blob) []*keyValue {
 		e.Object = new(*e.Object)
 		e.Object.Upload = hex.EncodeToString(id[:])
 	}
-	rows := e.Rows()
+	return withSuffix(e.Rows(), id)
+}
+
+func withSuffix(rows []*keyValue, id stripe.Blob) []*keyValue {
 	for _, row := range rows {
 		if row.Key[0] == refSpace[0] {
 			row.Key = append(row.Key, id[:]...)

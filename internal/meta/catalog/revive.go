@@ -125,6 +125,7 @@ func (h *Hold) SetAside(ctx context.Context, e Entry) error {
 			return err
 		}
 		taken++
+		n += int(h.c.draw() % 1e6) // past the names of any number of earlier searches
 	}
 	return fmt.Errorf("%w: the bucket %s does not take %q", ErrUnavailable, AsideBucket, o.Key)
 }
@@ -190,6 +191,13 @@ func (h *Hold) putAgain(ctx context.Context, g *group, rows []*keyValue) error {
 // Mend writes again the references of an entry that Owners gave, and the records of its parts. It says whether that was still current.
 func (h *Hold) Mend(ctx context.Context, e Entry) (bool, error) {
 	g, rows := h.c.groupOf(e.Bucket, e.Key()), e.Rows()
+	if e.Bucket == AsideBucket { // the plain references may be another's
+		id, err := h.c.NewBlob(ctx, g.id)
+		if err != nil {
+			return false, err
+		}
+		rows = withSuffix(rows, id)
+	}
 	if e.Upload != nil { // whose parts may be replaced meanwhile. A reference to one that is gone keeps nothing alive
 		return h.put(ctx, g, slices.DeleteFunc(rows, func(row *keyValue) bool { return row.Key[0] != refSpace[0] }), anyRevision, nil)
 	}

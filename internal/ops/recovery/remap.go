@@ -167,7 +167,8 @@ func (r remap) onEarlierDisks(ctx context.Context, nodes census.Census, v *volum
 	for _, h := range holdings {
 		unseen = unseen.Minus(v.Positions(h.Node.Site))
 	}
-	if v.Code().Decodable(unseen) {
+	leftovers := 2*len(holdings) <= len(v.Nodes)-unseen.Len() // of deletes that a few nodes missed
+	if leftovers || v.Code().Decodable(unseen) {
 		return false
 	}
 	written, known := r.firstWritten(ctx, holdings)
