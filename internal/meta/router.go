@@ -40,8 +40,9 @@ const (
 	unknown health = iota // not being probed, or not yet
 	silent
 	leaderless
-	shunned // it has a leader, but lately gave a bad checksum
-	slow    // it has a leader, but said so late
+	readOnly // a ledger that cannot commit, but can confirm reads
+	shunned  // it has a leader, but lately gave a bad checksum
+	slow     // it has a leader, but said so late
 	healthy
 )
 
@@ -186,6 +187,8 @@ func (r *router) ask(ctx context.Context, e *endpoint, tardy bool) (health, erro
 	case e.ledger && state.Leader == 0 && len(state.Errors) > 0:
 		if state.IsLearner {
 			return silent, errors.New(state.Errors[0])
+		} else if access.ReadOnly(header) {
+			return readOnly, errors.New(state.Errors[0])
 		}
 		return leaderless, errors.New(state.Errors[0])
 	case state.IsLearner:
@@ -301,7 +304,7 @@ func (r *router) pick(ctx context.Context, k kind) (*endpoint, context.Context, 
 		switch {
 		case e != nil && e.health >= shunned && k == write:
 			until = e.writes.get()
-		case e != nil && (e.health >= shunned || k == localRead):
+		case e != nil && (k == linearizableRead && e.health >= readOnly || k == localRead):
 			until = e.reads.get()
 		case wait <= 0:
 			err = r.outage()

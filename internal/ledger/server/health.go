@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/meta/access"
@@ -28,6 +29,7 @@ var (
 	errStranded   = errors.New("it was away for longer than the others keep their log")
 	errCutOff     = errors.New("it hears too few of the other ledgers")
 	errNoLog      = errors.New("the etcd group that orders its log has no leader that it can reach")
+	errLogFull    = errors.New("the etcd group that orders its log is full")
 	errStuck      = errors.New("its entries are not applied; check its disk and its processors")
 )
 
@@ -94,6 +96,8 @@ func (s *server) health() error {
 		return errCutOff
 	case unready != nil || !s.votes():
 		return errCatchingUp
+	case s.waited() > lateAfter && errors.Is(s.etcd.Ready(), rpctypes.ErrNoSpace):
+		return errLogFull
 	case s.waited() > stuckAfter:
 		return errStuck
 	}
@@ -121,6 +125,9 @@ func (p probed) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResp
 	state := &pb.StatusResponse{Leader: 1, IsLearner: unready != nil || !p.votes()}
 	if err := p.health(); err != nil {
 		state.Leader, state.Errors = 0, []string{err.Error()}
+		if err == errLogFull { // a read asks only the other ledgers
+			access.SayReadOnly(ctx)
+		}
 	} else if err := p.ledger.Untidy(); err != nil {
 		state.Errors = []string{err.Error()}
 	}

@@ -20,6 +20,7 @@ const ArchiveLimit = time.Minute
 const (
 	appliedKey      = "regrow-applied"
 	notArchivingKey = "regrow-not-archiving"
+	readOnlyKey     = "regrow-read-only"
 )
 
 // SayApplied tells the caller at once that its call now waits only for the archive.
@@ -35,6 +36,12 @@ func SayNotArchiving(ctx context.Context) {
 
 // NotArchiving reads that from the answer's header.
 func NotArchiving(header metadata.MD) bool { return len(header[notArchivingKey]) > 0 }
+
+// SayReadOnly adds to the answer to a probe that the ledger can confirm reads, though it cannot commit.
+func SayReadOnly(ctx context.Context) { _ = grpc.SetHeader(ctx, metadata.Pairs(readOnlyKey, "1")) }
+
+// ReadOnly reads that from the answer's header.
+func ReadOnly(header metadata.MD) bool { return len(header[readOnlyKey]) > 0 }
 
 type patienceKey struct{}
 
