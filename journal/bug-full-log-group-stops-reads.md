@@ -1,8 +1,8 @@
 # A full log group stops reads
 
-**Open.** `TestReadsGoOnWhileTheLogsGroupIsFull` shows it.
+**Fixed.** When the etcd group that orders the ledgers' log reached its quota, GETs failed with 503 too. The embedded etcd compacts itself, so this takes an etcd of your own.
 
-When the etcd group that orders the ledgers' log reaches its quota, GETs fail with 503 too. With the catalog in etcd they went on. Nothing is lost, and the status names the group.
-The embedded etcd compacts itself, so this takes an etcd of your own that is not compacted, or that something else fills.
-
-A ledger whose entries are not logged says that it has no leader, and its clients then send it no lookup. A fix would have it say apart whether it can commit and whether it can confirm a read.
+- **Cause:** a ledger whose entries are not logged said only that it has no leader, and its clients then sent it no lookup. But a read asks the other ledgers, and not etcd.
+- **Fix:** while that group is full, a ledger that hears a majority tells its clients that it can still confirm reads. That only chooses where a read goes: each is confirmed as always.
+- **Not done:** the same while the group has no leader. The ledgers' logs may then end apart for longer, and a read would wait where it is now refused at once.
+- **Test:** `TestReadsGoOnWhileTheLogsGroupIsFull`.

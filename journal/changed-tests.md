@@ -716,7 +716,7 @@ A second tester compared the list with the old tests' names, read the migration'
 | `TestAGroupWithoutItsQuorumIsNotHealthy` | It covers the ledgers too. |
 | `TestAnUpgradeFailsNoRequestAndRepairsNothing` | It upgrades the ledgers too. Repair completes segments that a restart tore, 166 of 633 bytes in one run. A bound on the mean fragment was read as weaker, so repair now counts the log apart, and nothing else may be rebuilt. The links may carry that much, and 20 kB of lists. |
 | `TestAFullCatalogRefusesNewObjectsAndGoesOnDeleting` | It fills the ledgers instead of etcd. |
-| `TestAFullExternalGroupThatTellsNoQuotaRefusesNewObjects` | The refusal is 503 and not 507: it is the log's group that is full, and no delete would help. Its GET fails on ledgers, and is now the test of an [open bug](bug-full-log-group-stops-reads.md), which was found after that reading. |
+| `TestAFullExternalGroupThatTellsNoQuotaRefusesNewObjects` | The refusal is 503 and not 507: it is the log's group that is full, and no delete would help. Its GET failed on ledgers, and is now the test of a [fixed bug](bug-full-log-group-stops-reads.md), which was found after that reading. |
 | `TestTheDashboardAndAlertsAskForWhatIsExported` | One run, with no metric excused. |
 | `TestAHealerChangesOnlyWhatConcernsItsSite`, `TestAHealerCannotUndoABurial` | A healer may now neither fence the catalog nor take a lease there. It is given the operator's lease to try with. |
 | `TestWhatEachReleaseStoredIsRead` | Its run in etcd and its run on ledgers are one, with the demands of both, but for the bound on what is rebuilt, which a torn checkpoint could pass. `TestEveryFragmentThatAReleaseStoredIsRead` demands what that stood for. The restore replays the log, and the backup is read by `migrate`. |

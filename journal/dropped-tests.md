@@ -75,7 +75,7 @@ The promises excuse less than before about rollbacks and restores. In these poin
 - An object whose record was lost mostly returns in `regrow-set-aside`, if the cluster deletes steadily. A trusted backup used to give it its key.
 - An upgrade rebuilds "no object", where it rebuilt "nothing".
 - With five sites or more, a stolen healer's certificate can take over another site's share and erase it, with no grace period for write-once stripes.
-- A full etcd group now stops reads, which is an [open bug](bug-full-log-group-stops-reads.md).
+- A full etcd group stopped reads, which is [fixed](bug-full-log-group-stops-reads.md).
 - Promise 3 now assumes that the nodes are not rolled back with the metadata. That was always beyond the tolerances.
 
 The README cited 100 random histories that ran on the deleted restore. [On ledgers](random-histories.md#on-ledgers) 32 are recorded, all from before `--lost-objects` and packing.
