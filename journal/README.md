@@ -337,7 +337,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [healer-fences-ledgers](bug-healer-fences-ledgers.md) | fixed | A healer's certificate could close the ledgers' catalog for good. |
 | [dying-gateways-raise-the-bill](bug-dying-gateways-raise-the-bill.md) | **open** | Gateways that keep dying make a site's rebuild send more between sites than promise 5 allows. |
 | [restarting-targets-raise-the-bill](bug-restarting-targets-raise-the-bill.md) | fixed | Nodes that restarted in a site that was rebuilt had some stripes cross twice. |
-| [search-takes-a-live-reference](bug-search-takes-a-live-reference.md) | **open** | `restore --lost-objects` can have a live object erased. |
+| [search-takes-a-live-reference](bug-search-takes-a-live-reference.md) | fixed | `restore --lost-objects` could have a live object erased. |
 | [lost-records-stay-lost](bug-lost-records-stay-lost.md) | fixed | On ledgers, an object whose record was lost or forged is named, but nothing brings it back. |
 
 ## With a stolen key or certificate
