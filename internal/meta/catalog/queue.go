@@ -124,7 +124,7 @@ func (g *group) confirmOccupants(ctx context.Context, since int64, claims []occu
 	}
 	for i, c := range claims {
 		o, _ := decodeObject(c.owner.Key, records[i]) // one that cannot be read stays where it is
-		if o != nil && o.Upload == "" && len(o.Extents) == 1 && refKey(o.Extents[0]) == c.reference {
+		if o != nil && o.Upload == "" && len(o.Extents) == 1 && refersTo(c.reference, o.Extents[0]) {
 			c.of.Objects = append(c.of.Objects, o)
 		}
 	}
