@@ -26,7 +26,7 @@ func (*drainCmd) Help() string {
 		"shows it as drained, take it out of the cluster file, `regrow apply` that, and stop it.\n\n" +
 		"A site's share of each volume moves to another site. The command shows the price, waits for that, and retires the site. " +
 		"It can be broken off and run again. In a lab it also moves the site's etcd members and ledgers. Run it where pki/authority is kept.\n\n" +
-		example("regrow drain a-node007 --cluster cluster.yaml", "regrow drain a/rack3", "regrow drain a --dir /tmp/lab")
+		example("regrow drain harbor-node007 --cluster cluster.yaml", "regrow drain harbor/rack3", "regrow drain a --dir /tmp/lab")
 }
 
 func (c *drainCmd) Run(ctx context.Context) error {

@@ -26,7 +26,7 @@ func (*maintenanceCmd) Help() string {
 	return "The nodes take no more writes, and are not rebuilt while they are stopped. It is refused unless data keeps a margin of 2, " +
 		"writes go on, and every metadata group keeps its quorum, given what is down or in maintenance already. Once it returns, stop the " +
 		"machines. If later deaths put some data in danger, that much is rebuilt. Once the time runs out, they have `dead_after` like any others.\n\n" +
-		example("regrow maintenance a/rack3 --for 4h --cluster cluster.yaml", "regrow maintenance a/rack3 --end", "regrow maintenance b --dry-run", "regrow maintenance")
+		example("regrow maintenance harbor/rack3 --for 4h --cluster cluster.yaml", "regrow maintenance harbor/rack3 --end", "regrow maintenance mesa --dry-run", "regrow maintenance")
 }
 
 func (c *maintenanceCmd) Validate() error {
