@@ -716,7 +716,7 @@ A second tester compared the list with the old tests' names, read the migration'
 | `TestAGroupWithoutItsQuorumIsNotHealthy` | It covers the ledgers too. |
 | `TestAnUpgradeFailsNoRequestAndRepairsNothing` | It upgrades the ledgers too. Repair completes segments that a restart tore, 166 of 633 bytes in one run. A bound on the mean fragment was read as weaker, so repair now counts the log apart, and nothing else may be rebuilt. The links may carry that much, and 20 kB of lists. |
 | `TestAFullCatalogRefusesNewObjectsAndGoesOnDeleting` | It fills the ledgers instead of etcd. |
-| `TestAFullExternalGroupThatTellsNoQuotaRefusesNewObjects` | The refusal is 503 and not 507: it is the log's group that is full, and no delete would help. Its GET fails on ledgers, and is now the test of an [open bug](bug-full-log-group-stops-reads.md), which was found after that reading. |
+| `TestAFullExternalGroupThatTellsNoQuotaRefusesNewObjects` | The refusal is 503 and not 507: it is the log's group that is full, and no delete would help. Its GET failed on ledgers, and is now the test of a [fixed bug](bug-full-log-group-stops-reads.md), which was found after that reading. |
 | `TestTheDashboardAndAlertsAskForWhatIsExported` | One run, with no metric excused. |
 | `TestAHealerChangesOnlyWhatConcernsItsSite`, `TestAHealerCannotUndoABurial` | A healer may now neither fence the catalog nor take a lease there. It is given the operator's lease to try with. |
 | `TestWhatEachReleaseStoredIsRead` | Its run in etcd and its run on ledgers are one, with the demands of both, but for the bound on what is rebuilt, which a torn checkpoint could pass. `TestEveryFragmentThatAReleaseStoredIsRead` demands what that stood for. The restore replays the log, and the backup is read by `migrate`. |
@@ -739,3 +739,12 @@ A tester who wrote none of them read each beside today's tests.
 
 `TestRacksThatReturnOneByOneCostTheLinksNothing` demanded that no byte cross. It now allows the measured size of the segments that never reached the dark site, which is [a few kilobytes](occasional-failures.md).
 A second reader found it as strict: no object's fragment fits under that limit.
+
+## Two rolling restarts
+
+A second tester read both. [Another entry](steady-tests.md) has the causes.
+
+| test | change | reading |
+|---|---|---|
+| `TestCertificatesAreRenewedAndEveryProcessRestarted` | It demanded that no byte of repair crosses a link. Now as much may cross as was rebuilt of the ledgers' log. | At first **weaker**: a small object's copy could hide under that. So if anything crosses, nothing but the log may have been rebuilt. |
+| `TestRollingRestartFailsNoCall` | Calls may fail only if Raft's term rose by more than the leaders that were stopped. | At first **weaker**: the product might cause that election. So `TestPlannedRestartsFailNoCall`, whose elections take 10 s, now forbids any extra term. It had none in 12 runs on a starved machine. An extra election that needs the timeout of 1 s is no longer caught. |
