@@ -28,6 +28,9 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [virtual-hosts](virtual-hosts.md) | A bucket may be named in the host. A host that the cluster does not know is refused. |
 | [grants](grants.md) | Keys can be limited to a prefix or to adding, and a public bucket is one more key. |
 | [usage](usage.md) | A bucket's usage is counted by following etcd's history, so a commit costs no more. |
+| [versions](versions.md) | A key has all its versions in one range, and a copy of the newest serves plain reads and listings. |
+| [versions-in-s3](versions-in-s3.md) | Only a bucket's owner erases a version. `undelete` removes markers where that is enough, and otherwise copies through S3. |
+| [s3-tests](s3-tests.md) | Which of Ceph's s3-tests pass, and why the others are left to fail. |
 | [shared-syncs](shared-syncs.md) | Writes go to a few volumes at a time, and are committed in rounds. |
 | [small-objects](small-objects.md) | Small objects are kept as whole copies, because coding them used most of the disks' time. |
 | [packing](packing.md) | Small objects begin as copies, and are packed into large stripes, which are freed only when each of them is on record as gone. |
@@ -146,6 +149,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [logbook](logbook.md) | Each gateway keeps the access log in its own files, and one command searches them all. |
 | [background-jobs](background-jobs.md) | The gateways' background work shares one runner, which chooses owners by who answers. |
 | [releases](releases.md) | Tests keep the data and the calls of each release, so that later ones stay compatible. |
+| [release-check](release-check.md) | The package, the guides and the upgrade from 0.1 were tried by hand. A migrated cluster may now drop its spare etcd members. |
 | [formats-that-grow](formats-that-grow.md) | Records and messages have keyed fields, old layouts are migrated as they are read, and a cluster has one format version. |
 | [console](console.md) | The server renders the console, from the same code as `regrow status`. |
 
@@ -337,7 +341,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [healer-fences-ledgers](bug-healer-fences-ledgers.md) | fixed | A healer's certificate could close the ledgers' catalog for good. |
 | [dying-gateways-raise-the-bill](bug-dying-gateways-raise-the-bill.md) | **open** | Gateways that keep dying make a site's rebuild send more between sites than promise 5 allows. |
 | [restarting-targets-raise-the-bill](bug-restarting-targets-raise-the-bill.md) | fixed | Nodes that restarted in a site that was rebuilt had some stripes cross twice. |
-| [search-takes-a-live-reference](bug-search-takes-a-live-reference.md) | **open** | `restore --lost-objects` can have a live object erased. |
+| [search-takes-a-live-reference](bug-search-takes-a-live-reference.md) | fixed | `restore --lost-objects` could have a live object erased. |
 | [lost-records-stay-lost](bug-lost-records-stay-lost.md) | fixed | On ledgers, an object whose record was lost or forged is named, but nothing brings it back. |
 
 ## With a stolen key or certificate
@@ -387,7 +391,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [write-once-replaced-unwarned](bug-write-once-replaced-unwarned.md) | fixed | A gateway's certificate could point a write-once key at other bytes. The true ones went after the grace period, with no warning. |
 | [healer-stops-writes](bug-healer-stops-writes.md) | **open** | A healer's certificate can fence the map for no reason, which stops every site's writes. |
 | [bug-relays-slow-reads](bug-relays-slow-reads.md) | Open: relays on nearly full links slow the median read by up to a half. |
-| [bug-full-log-group-stops-reads](bug-full-log-group-stops-reads.md) | Open: reads fail too while the etcd group that orders the log is full. |
+| [bug-full-log-group-stops-reads](bug-full-log-group-stops-reads.md) | Reads failed too while the etcd group that orders the log was full. |
 | [missed-deletes-look-lost](bug-missed-deletes-look-lost.md) | fixed | If most holders were replaced in three sites while objects were deleted, a new leader named those as lost, and the erasing stopped. |
 | [forged-move-erases-thinned-object](bug-forged-move-erases-thinned-object.md) | fixed | A forged move had a site erase an object that the catalog had lost, if the site lacked a quarter of its fragments. |
 | [all-holders-missed-deletes](bug-all-holders-missed-deletes.md) | fixed | Deletes that nearly all holders had missed in three sites looked like lost objects when those returned. |
