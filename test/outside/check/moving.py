@@ -122,3 +122,10 @@ def moved(t):
         lab.sites.remove(old)  # so that the run ends without another site
         t.serves(lab.sites, "after a site was drained")
         lose(t, True, lab.metadata())
+
+
+@scenario(*AT_ONCE, "--pack-after", "2s")
+def repacked(t):
+    """As moved, while small objects are packed and packed again, and their old stripes are freed at once."""
+    with beside(t, *[lambda: siblings(t, [])] * 3):
+        moved(t)
