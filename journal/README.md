@@ -337,7 +337,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [healer-fences-ledgers](bug-healer-fences-ledgers.md) | fixed | A healer's certificate could close the ledgers' catalog for good. |
 | [dying-gateways-raise-the-bill](bug-dying-gateways-raise-the-bill.md) | **open** | Gateways that keep dying make a site's rebuild send more between sites than promise 5 allows. |
 | [restarting-targets-raise-the-bill](bug-restarting-targets-raise-the-bill.md) | fixed | Nodes that restarted in a site that was rebuilt had some stripes cross twice. |
-| [search-takes-a-live-reference](bug-search-takes-a-live-reference.md) | **open** | `restore --lost-objects` can have a live object erased. |
+| [search-takes-a-live-reference](bug-search-takes-a-live-reference.md) | fixed | `restore --lost-objects` could have a live object erased. |
 | [lost-records-stay-lost](bug-lost-records-stay-lost.md) | fixed | On ledgers, an object whose record was lost or forged is named, but nothing brings it back. |
 
 ## With a stolen key or certificate
@@ -387,7 +387,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [write-once-replaced-unwarned](bug-write-once-replaced-unwarned.md) | fixed | A gateway's certificate could point a write-once key at other bytes. The true ones went after the grace period, with no warning. |
 | [healer-stops-writes](bug-healer-stops-writes.md) | **open** | A healer's certificate can fence the map for no reason, which stops every site's writes. |
 | [bug-relays-slow-reads](bug-relays-slow-reads.md) | Open: relays on nearly full links slow the median read by up to a half. |
-| [bug-full-log-group-stops-reads](bug-full-log-group-stops-reads.md) | Open: reads fail too while the etcd group that orders the log is full. |
+| [bug-full-log-group-stops-reads](bug-full-log-group-stops-reads.md) | Reads failed too while the etcd group that orders the log was full. |
 | [missed-deletes-look-lost](bug-missed-deletes-look-lost.md) | fixed | If most holders were replaced in three sites while objects were deleted, a new leader named those as lost, and the erasing stopped. |
 | [forged-move-erases-thinned-object](bug-forged-move-erases-thinned-object.md) | fixed | A forged move had a site erase an object that the catalog had lost, if the site lacked a quarter of its fragments. |
 | [all-holders-missed-deletes](bug-all-holders-missed-deletes.md) | fixed | Deletes that nearly all holders had missed in three sites looked like lost objects when those returned. |
