@@ -154,6 +154,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | entry | decision |
 |---|---|
 | [promise-checks](promise-checks.md) | Someone who did not write the code checks what clients saw against the promises. Every run is listed. |
+| [steady-load](steady-load.md) | What levels off in half an hour of overwrites and deletes, and the worst day on 1,200 nodes. |
 | [changed-tests](changed-tests.md) | Every change to what a test demands, with a second person's verdict on it. |
 | [dropped-tests](dropped-tests.md) | What became of the tests of verdicts and of the old restore. |
 | [model](model.md) | A model checker tries every order of writes, repair and erasing on a small volume. |
