@@ -3,7 +3,6 @@ package catalog
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -46,16 +45,31 @@ type Admission struct {
 	Condition Condition
 	Quota     int64 // the bucket's, for Fits
 	Life      int64 // the bucket's, for the labels
+	// VersionID is the one that the first Commit will give, unless the bucket's versioning has changed by then.
+	VersionID string
 
-	c      *Catalog
-	bucket string
-	guess  *snapshot
+	c       *Catalog
+	bucket  string
+	guess   *snapshot
+	drawnID string
 }
 
 // Commit is the catalog's, for the key that was admitted and extents that are new. If that key was absent, it
 // goes by what Admit saw and does not read again. A key that exists may be a hot one, and worth a fresh look.
 func (a *Admission) Commit(ctx context.Context, o *Object) error {
 	return a.c.commit(ctx, o, a)
+}
+
+func (a *Admission) foresee(v Versioning) {
+	switch v {
+	case Enabled:
+		a.drawnID = a.c.newVersionID()
+		a.VersionID = a.drawnID
+	case Suspended:
+		a.VersionID = NullVersion
+	default:
+		a.VersionID = ""
+	}
 }
 
 // Admit says whether Commit would be refused now, so that a doomed body need not be stored.
@@ -68,6 +82,7 @@ func (c *Catalog) Admit(ctx context.Context, bucket, key string, cond Condition)
 			return err
 		}
 		a.Quota, a.Life = b.Settings.Quota, b.Created
+		a.foresee(b.Versioning)
 		old, err := decodeObject(key, seen.first(seenRecord))
 		if err != nil {
 			return err
@@ -120,35 +135,24 @@ func (c *Catalog) commit(ctx context.Context, o *Object, a *Admission) error {
 		return err
 	}
 	o.Upload, o.Parts = "", nil
-	s := replacement{c: c, bucket: bucket, key: o.Key, cond: cond, date: o.Modified}
-	ch := s.change(func(_ context.Context, b bucketRecord, seen snapshot) (txn, error) {
+	s := replacement{c: c, bucket: bucket, key: o.Key, cond: cond, date: o.Modified, drawnID: a.drawnID}
+	a.drawnID = "" // no other commit may have it
+	ch := s.change(func(ctx context.Context, b bucketRecord, seen snapshot) (txn, error) {
 		if life != 0 && life != b.Created { // a restore would go by its labels, and take it for deleted
 			return txn{}, fmt.Errorf("%w: its bucket was deleted and made again meanwhile", ErrAbandoned)
 		}
-		return s.to(o, b, seen)
+		return s.to(ctx, o, b, seen)
 	})
 	ch.owner, ch.extents = reference{Bucket: bucket, Key: o.Key}, slices.Concat(o.Extents, o.Trace)
 	ch.guess = a.guess
 	return c.apply(ctx, ch)
 }
 
-// Delete removes a key. Without a condition, an absent key is no error.
+// Delete removes a key, or with versioning adds a delete marker. Without a condition, an absent key is no error.
 func (c *Catalog) Delete(ctx context.Context, bucket, key string, cond Condition) error {
-	s := replacement{c: c, bucket: bucket, key: key, cond: cond}
-	ch := s.change(func(_ context.Context, b bucketRecord, seen snapshot) (txn, error) {
-		t, err := s.to(nil, b, seen)
-		if err == nil && seen.first(seenRecord) == nil && c.Room(bucket, key) != nil {
-			err = errNothingToDelete // its receipt would take room, and free none. As any refusal, a quorum confirms it
-		}
-		return t, err
-	})
-	if err := c.apply(ctx, ch); !errors.Is(err, errNothingToDelete) {
-		return err
-	}
-	return ch.group.writeAll(ctx, []clientv3.Op{c.markCell(cellOf(bucket, key))}) // in case its record was lost
+	_, err := c.DeleteVersion(ctx, bucket, key, "", cond)
+	return err
 }
-
-var errNothingToDelete = errors.New("the key is absent")
 
 func checkSize(size int64, extents []stripe.Extent) error {
 	var stored int64
@@ -177,12 +181,18 @@ func (c *Catalog) date(t *time.Time) {
 // But then the writers of a hot key would starve each other. So without a condition, a try that follows a lost race
 // asks only that nothing has been changed under a later second. It logs the version that it expects to replace, and if
 // etcd reports another, logs that one afterwards. The same goes for a cell that keeps changing, perhaps for another key.
+//
+// In a bucket with versioning, addVersion and removeVersion make the tries.
 type replacement struct {
 	c           *Catalog
 	bucket, key string
 	cond        Condition
 	date        time.Time // zero unless the caller has chosen it
 	tried       *snapshot // what its last try saw
+
+	version *Object // that its last try adds or removes; nil without versioning
+	drawnID string  // the same for every try
+	races   int     // that addVersion has lost
 }
 
 // The spans that a replacement reads.
@@ -202,14 +212,27 @@ func (s *replacement) change(decide func(context.Context, bucketRecord, snapshot
 	return change{
 		group: s.c.groupOf(s.bucket, s.key), bucket: s.bucket, reads: replacementReads(s.bucket, s.key), record: key, decide: decide,
 		release: func(kv *keyValue) []clientv3.Op {
-			old, _ := decodeObject(s.key, kv) // an unreadable record names no stripes
+			old, _ := decodeObject(s.key, kv)                                 // an unreadable record names no stripes
+			if old != nil && s.version != nil && old.id() != s.version.id() { // it is kept
+				return nil
+			}
 			return s.release(old)
+		},
+		version: func() string {
+			if s.version == nil {
+				return ""
+			}
+			return s.version.VersionID
 		},
 	}
 }
 
 // to is the transaction that leaves next, which is nil for a delete.
-func (s *replacement) to(next *Object, b bucketRecord, seen snapshot) (t txn, err error) {
+func (s *replacement) to(ctx context.Context, next *Object, b bucketRecord, seen snapshot) (t txn, err error) {
+	if b.Versioning != Unversioned {
+		return s.addVersion(ctx, next, b, seen)
+	}
+	s.version = nil
 	g, key := s.c.groupOf(s.bucket, s.key), objectKey(s.bucket, s.key)
 	old, err := decodeObject(s.key, seen.first(seenRecord))
 	if err != nil {
@@ -221,13 +244,12 @@ func (s *replacement) to(next *Object, b bucketRecord, seen snapshot) (t txn, er
 	date, when := s.try(b, old, next, seen)
 	date, t.when = cmp.Or(s.date, date), when
 	if next != nil {
-		next.Modified = fromMillis(date.UnixMilli())
+		next.Modified, next.VersionID, next.rank = fromMillis(date.UnixMilli()), "", 0
 		t.then = g.putListed(key, encodeObject(next))
 	} else {
 		t.then = append(g.deleteListed(key), s.c.markCell(cellOf(s.bucket, s.key)))
 	}
-	t.then = append(t.then, clientv3.OpDelete(secondSpace, clientv3.WithRange(secondKey(date))), clientv3.OpPut(secondKey(date), ""))
-	t.then = append(t.then, s.release(old)...)
+	t.then = slices.Concat(t.then, markSecond(date), s.release(old))
 	return t, nil
 }
 
@@ -242,15 +264,8 @@ func (s *replacement) try(b bucketRecord, old, next *Object, seen snapshot) (tim
 	if old != nil {
 		date = follow(now, date, old.Modified.Add(time.Millisecond))
 	}
-	latest := date // or another gateway's clock, if that is ahead. No deleted version has a later second
-	for _, kv := range seen.all(seenSeconds) {
-		latest = follow(now, latest, secondOf(kv.Key))
-	}
-	if latest.After(date) { // versions must not all fall on that second's start, since they are told apart by their dates
-		latest = latest.Add(time.Duration(now.Nanosecond()))
-	}
+	latest, nothingLater := latestSecond(now, date, seen)
 	same := unchanged(objectKey(s.bucket, s.key), seen.first(seenRecord))
-	nothingLater := unwrittenSince(span{from: after(secondKey(latest)), to: beyond(secondSpace)}, seen.revision)
 	switch {
 	case changed(seenRecord) && s.cond == (Condition{}) && !b.WriteOnce && !b.Unconfirmed:
 		return latest, []clientv3.Cmp{nothingLater}
@@ -262,6 +277,22 @@ func (s *replacement) try(b bucketRecord, old, next *Object, seen snapshot) (tim
 		date = latest
 	}
 	return date, []clientv3.Cmp{same, unchanged(cellOf(s.bucket, s.key), seen.first(seenCell))}
+}
+
+// latestSecond moves a date into the last second under which the group has a change. The condition holds while that stays the last.
+func latestSecond(now, date time.Time, seen snapshot) (time.Time, clientv3.Cmp) {
+	latest := date // or another gateway's clock, if that is ahead. No deleted version has a later second
+	for _, kv := range seen.all(seenSeconds) {
+		latest = follow(now, latest, secondOf(kv.Key))
+	}
+	if latest.After(date) { // versions must not all fall on that second's start, since they are told apart by their dates
+		latest = latest.Add(time.Duration(now.Nanosecond()))
+	}
+	return latest, unwrittenSince(span{from: after(secondKey(latest)), to: beyond(secondSpace)}, seen.revision)
+}
+
+func markSecond(date time.Time) []clientv3.Op {
+	return []clientv3.Op{clientv3.OpDelete(secondSpace, clientv3.WithRange(secondKey(date))), clientv3.OpPut(secondKey(date), "")}
 }
 
 func secondKey(t time.Time) string { return timeKey(secondSpace, t.Truncate(time.Second)) }
@@ -293,18 +324,9 @@ func (s *replacement) release(old *Object) []clientv3.Op {
 }
 
 // Lookup reads a key's current version in one linearizable call. If there is none, the error is
-// ErrNoSuchKey or ErrNoSuchBucket, and only the latter costs a second call.
+// ErrNoSuchKey or ErrNoSuchBucket, and only the latter costs a second call. A delete marker gives a MarkerError.
 func (c *Catalog) Lookup(ctx context.Context, bucket, key string) (*Object, error) {
-	ctx, cancel := c.bound(ctx)
-	defer cancel()
-	seen, _, err := c.readInBucket(ctx, linearizable, bucket, key, one(objectKey(bucket, key)))
-	if err != nil {
-		return nil, err
-	}
-	if seen.first(0) == nil {
-		return nil, ErrNoSuchKey
-	}
-	return decodeObject(key, seen.first(0))
+	return c.LookupVersion(ctx, bucket, key, "")
 }
 
 // Peek guesses what Lookup will say, without crossing a link, or returns nil. Compare Versions.

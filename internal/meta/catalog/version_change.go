@@ -1,0 +1,237 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+)
+
+// Deletion is the delete marker that a delete added, or else the version that it named. It is zero without versioning.
+type Deletion struct {
+	VersionID string
+	Marker    bool
+}
+
+// DeleteVersion removes the version with an id for good. If that was the current one, the next newest takes its place
+// in the same step. Without a condition, an absent one is no error. With an empty id it is Delete.
+func (c *Catalog) DeleteVersion(ctx context.Context, bucket, key, id string, cond Condition) (Deletion, error) {
+	if err := checkVersionID(id); err != nil {
+		return Deletion{}, err
+	}
+	s := replacement{c: c, bucket: bucket, key: key, cond: cond}
+	ch := s.change(func(ctx context.Context, b bucketRecord, seen snapshot) (txn, error) {
+		switch {
+		case id != "" && b.Versioning != Unversioned:
+			return s.removeVersion(ctx, id, b, seen.revision)
+		case id != "" && id != NullVersion:
+			return txn{}, cmp.Or(cond.check(b, nil), ErrNoSuchVersion)
+		}
+		t, err := s.to(ctx, nil, b, seen)
+		switch full := c.Room(bucket, key); {
+		case err != nil || full == nil:
+		case b.Versioning != Unversioned:
+			err = full // a marker frees nothing
+		case seen.first(seenRecord) == nil:
+			err = errNothingToDelete // its receipt would take room, and free none. As any refusal, a quorum confirms it
+		}
+		return t, err
+	})
+	switch err := c.apply(ctx, ch); {
+	case errors.Is(err, errNothingToDelete): // the cell is in case its record was lost
+		return Deletion{VersionID: id}, ch.group.writeAll(ctx, []clientv3.Op{c.markCell(cellOf(bucket, key))})
+	case errors.Is(err, ErrNoSuchVersion):
+		return Deletion{}, nil
+	case err != nil:
+		return Deletion{}, err
+	case s.version == nil:
+		return Deletion{}, nil
+	}
+	return Deletion{s.version.id(), s.version.DeleteMarker}, nil
+}
+
+var errNothingToDelete = errors.New("the key is absent")
+
+// addVersion is the transaction that makes next the key's newest version, or a delete marker if that is nil.
+//
+// A first try applies only on top of the version that it saw. As in any replacement, one that follows a lost race may overtake
+// others of the same second. But it must outrank them, so ranks are in the ledger's order whatever the clocks say.
+func (s *replacement) addVersion(ctx context.Context, next *Object, b bucketRecord, seen snapshot) (t txn, _ error) {
+	h, err := s.c.groupOf(s.bucket, s.key).readHead(ctx, seen.revision, s.bucket, s.key)
+	if err != nil {
+		return t, err
+	}
+	old, err := decodeObject(s.key, h.current)
+	if err == nil {
+		err = s.cond.check(b, old)
+	}
+	if err != nil {
+		return t, err
+	}
+	if next == nil {
+		next = &Object{Key: s.key, DeleteMarker: true}
+	}
+	id, fresh := s.chooseID(next, b)
+	overtakes := s.races > 0 && h.newest != nil && s.cond == (Condition{}) && !b.Unconfirmed
+	rank := s.bid(h)
+	if newest := identityOf(h.newest.GetValue()); newest.Version == id {
+		// Null versions that follow each other keep one rank. If a try overtakes one, apply releases that.
+		rank, t.then = newest.Rank, s.release(old)
+		t.when = []clientv3.Cmp{hasRank(indexKey(s.bucket, s.key, id), rank), noneAbove(s.bucket, s.key, rank)}
+	} else {
+		if !fresh {
+			if t, err = s.displace(ctx, id, b, h); err != nil {
+				return t, err
+			}
+		}
+		t.when = append(t.when, noneAbove(s.bucket, s.key, rank-1))
+	}
+	if old != nil && old.rank == 0 && id != NullVersion {
+		old.VersionID, old.rank = NullVersion, firstRank
+		t.then = append(t.then, puts(old.versionRows(s.bucket))...)
+	}
+	date, inOrder := s.dateVersion(h, seen, overtakes)
+	next.VersionID, next.rank, next.Modified = id, rank, fromMillis(cmp.Or(s.date, date).UnixMilli())
+	s.version, s.races = next, s.races+1
+	t.when = append(t.when, inOrder...)
+	t.then = slices.Concat(s.makeCurrent([]byte(encodeObject(next))), t.then, puts(next.versionRows(s.bucket)), markSecond(next.Modified))
+	return t, nil
+}
+
+// dateVersion also gives the conditions under which that date is in order.
+func (s *replacement) dateVersion(h head, seen snapshot, overtakes bool) (time.Time, []clientv3.Cmp) {
+	now := s.c.now()
+	date := now
+	if before, _ := decodeObject(s.key, cmp.Or(h.newest, h.current)); before != nil {
+		date = follow(now, date, before.Modified.Add(time.Millisecond))
+	}
+	if overtakes {
+		date, nothingLater := latestSecond(now, date, seen)
+		return date, []clientv3.Cmp{nothingLater}
+	}
+	newer := span{from: versionsOf(s.bucket, s.key).from, to: after(versionKey(s.bucket, s.key, h.rank()))}
+	return date, []clientv3.Cmp{unchanged(objectKey(s.bucket, s.key), h.current), unwrittenSince(newer, h.revision)}
+}
+
+// chooseID also says that no version can have the id yet. That of an upload is the upload's, since the references of
+// its parts were written before it, and must lead to it.
+func (s *replacement) chooseID(next *Object, b bucketRecord) (id string, fresh bool) {
+	switch {
+	case b.Versioning == Suspended:
+		return NullVersion, false
+	case next.Upload != "":
+		return next.Upload, false // a backup may have both an upload and its object
+	case s.drawnID == "":
+		s.drawnID = s.c.newVersionID()
+	}
+	return s.drawnID, true
+}
+
+// newVersionID has the form of an upload's.
+func (c *Catalog) newVersionID() string {
+	blob := stripe.MakeBlob(0, c.now(), c.draw())
+	return hex.EncodeToString(blob[:])
+}
+
+// bid gives a rank above the newest. Going by the time lets tries that are under way together apply one after the other.
+// Each lost race doubles a head start, or the writers that are nearest to the log's leader would starve the others.
+func (s *replacement) bid(h head) int64 {
+	const headStart, mostDoublings = 2000, 16 // in microseconds
+	lead := int64(headStart) << min(s.races, mostDoublings)
+	return max(h.rank(), firstRank, s.c.now().UnixMicro()) + lead + int64(s.c.draw()%headStart)
+}
+
+// displace removes the version with an id, if there is one, for another that takes the id.
+func (s *replacement) displace(ctx context.Context, id string, b bucketRecord, h head) (t txn, _ error) {
+	o, err := s.find(ctx, id, h)
+	if o == nil {
+		return txn{when: []clientv3.Cmp{unwrittenSince(one(indexKey(s.bucket, s.key, id)), h.revision)}}, err
+	}
+	t = txn{when: []clientv3.Cmp{o.unchanged(s.bucket)}, then: s.release(o)}
+	if o.rank != 0 {
+		t.then = append(t.then, clientv3.OpDelete(o.recordKey(s.bucket)))
+	}
+	return t, Condition{AddOnly: s.cond.AddOnly}.check(b, o)
+}
+
+// find reads a version's own record, and never the copy. It gives errReread if that is later than the head.
+func (s *replacement) find(ctx context.Context, id string, h head) (*Object, error) {
+	n := Name{Bucket: s.bucket, Key: s.key, Version: id}
+	record, err := s.c.groupOf(s.bucket, s.key).findVersion(ctx, h.revision, n, cmp.Or(h.newest, h.current))
+	if err != nil {
+		return nil, err
+	} else if record.GetModRevision() > h.revision {
+		return nil, errReread
+	}
+	return decodeObject(s.key, record)
+}
+
+func (o *Object) unchanged(bucket string) clientv3.Cmp {
+	return clientv3.Compare(clientv3.ModRevision(o.recordKey(bucket)), "=", o.Revision)
+}
+
+func noneAbove(bucket, key string, rank int64) clientv3.Cmp {
+	return unwrittenSince(span{from: versionsOf(bucket, key).from, to: versionKey(bucket, key, rank)}, 0)
+}
+
+func hasRank(indexKey string, rank int64) clientv3.Cmp {
+	return clientv3.Compare(clientv3.Value(indexKey), "=", encode(rank))
+}
+
+// removeVersion is the transaction that deletes a version by its id.
+func (s *replacement) removeVersion(ctx context.Context, id string, b bucketRecord, since int64) (t txn, _ error) {
+	h, err := s.c.groupOf(s.bucket, s.key).readHead(ctx, since, s.bucket, s.key)
+	if err != nil {
+		return t, err
+	}
+	o, err := s.find(ctx, id, h)
+	if err := cmp.Or(err, s.cond.check(b, o)); err != nil || o == nil {
+		return t, cmp.Or(err, errNothingToDelete)
+	}
+	s.version = o
+	key, all := o.recordKey(s.bucket), versionsOf(s.bucket, s.key)
+	t.when = []clientv3.Cmp{o.unchanged(s.bucket)}
+	t.then = append(s.release(o), clientv3.OpDelete(key), clientv3.OpDelete(indexKey(s.bucket, s.key, id)), s.c.markCell(cellOf(s.bucket, s.key)))
+	if h.second != nil { // which keeps the conditions cheap, however many versions there are
+		all.to = after(string(h.second.Key))
+	}
+	switch {
+	case o.rank == 0:
+	case key == string(h.newest.GetKey()):
+		t.when = append(t.when, unwrittenSince(all, h.revision))
+		if h.second != nil {
+			t.when = append(t.when, unchanged(string(h.second.Key), h.second))
+		}
+		t.then = append(t.then, s.makeCurrent(h.second.GetValue())...)
+	default: // some newer version must remain. Any will do, so that many can be deleted at once
+		t.when = append(t.when, clientv3.Compare(clientv3.ModRevision(all.from), ">", 0).WithRange(min(key, all.to)))
+	}
+	return t, nil
+}
+
+// makeCurrent keeps the copy under o in step with the record of the newest version, which is nil if none is left.
+func (s *replacement) makeCurrent(record []byte) []clientv3.Op {
+	g, key := s.c.groupOf(s.bucket, s.key), objectKey(s.bucket, s.key)
+	if record == nil || identityOf(record).Marker {
+		return g.deleteListed(key)
+	}
+	return g.putListed(key, string(record))
+}
+
+// versionRows are the row in the index and the record of an object that has a rank.
+func (o *Object) versionRows(bucket string) []*keyValue {
+	return []*keyValue{firstRow(indexKey(bucket, o.Key, o.VersionID), encode(o.rank)), firstRow(o.recordKey(bucket), encodeObject(o))}
+}
+
+func puts(rows []*keyValue) (ops []clientv3.Op) {
+	for _, row := range rows {
+		ops = append(ops, clientv3.OpPut(string(row.Key), string(row.Value)))
+	}
+	return ops
+}
