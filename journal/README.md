@@ -213,6 +213,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 
 | entry | state | what went wrong |
 |---|---|---|
+| [a-read-change-is-undone](bug-a-read-change-is-undone.md) | **open** | A change that a client had read, but that was never acknowledged, is undone if every ledger is lost just then. |
 | [self-copy-undoes-writes](bug-self-copy-undoes-writes.md) | fixed | A copy of an object onto itself, which is how tools change metadata, could undo an overwrite or a delete that was acknowledged while it ran. |
 | [restore-stale-topology](bug-restore-stale-topology.md) | fixed | A restore run from a `pki` folder that predated some nodes never asked them, deleted the records of their objects, and exited 0. |
 | [restore-no-guard-for-merges](bug-restore-no-guard-for-merges.md) | fixed | With two sites' nodes on empty folders, a merge deleted the record of every object and exited 0. |
