@@ -63,7 +63,8 @@ def disks(t):
     lab, c = t.lab, t.clients
     c.stop()
     t.heals()
-    for bucket in (MAIN, ONCE, *CYCLES):
+    t.purge()
+    for bucket in (MAIN, ONCE, *CYCLES, *c.versioned.buckets):
         wait(SERVICE, lambda: end_uploads(t, bucket))
     names = [f"{bucket}/{name}" for bucket in (MAIN, ONCE, PUBLIC, ODD, *CYCLES, *(f"cycle-{s}" for s in lab.sites))
              for name in listed(t, bucket)]

@@ -90,7 +90,7 @@ def reopen(t):
     lab, c, earlier = t.lab, t.clients, t.lab.binary
     t.stock()
     c.large = False
-    c.start(only_browse=release_of(earlier) == "0.1.0")
+    c.start(only_browse=release_of(earlier) == "0.1.0", versions=False)
     t.sleep(15)
     c.stop()
     t.heals()
