@@ -66,7 +66,7 @@ def disks(t):
     t.purge()
     for bucket in (MAIN, ONCE, *CYCLES, *c.versioned.buckets):
         wait(SERVICE, lambda: end_uploads(t, bucket))
-    names = [f"{bucket}/{name}" for bucket in (MAIN, ONCE, PUBLIC, ODD, *CYCLES, *(f"cycle-{s}" for s in lab.sites))
+    names = [f"{bucket}/{name}" for bucket in (MAIN, ONCE, PUBLIC, ODD, "regrow-set-aside", *CYCLES, *(f"cycle-{s}" for s in lab.sites))
              for name in listed(t, bucket)]
 
     def explain(name):

@@ -5,18 +5,38 @@ import threading
 import time
 
 import content
+import s3
 from clients import MIB, ok, together
-from endurance import AT_ONCE, disks, stream, thin
+from endurance import AT_ONCE, disks, end_uploads, stream, thin
 from judge import VERSIONED
 from scenarios import break_site, lose, mend, restore, scenario
-from stacks import ENABLED
+from stacks import ENABLED, SUSPENDED
 from trial import SERVICE, wait
+from versioned import configuration
 
 
 def bucket_of(t):
     bucket = t.insist(lambda g: t.clients.simple("create-bucket", g, "PUT", f"{VERSIONED}{next(t.history.numbers)}"))["bucket"]
     t.clients.versioned.others.append(bucket)
     return bucket
+
+
+def trespass(t, bucket):
+    """Neither the public nor a key for part of the bucket gets at what versioning keeps."""
+    c, editor = t.clients, t.clients.keys["editor"]
+
+    def refused(key, method, name, query, **options):
+        record = c.send("odd", c.gateway(random), method, bucket, name, key=key, query=query, **options)[0]
+        if ok(record):
+            t.breach("access", f"{key.name} may {method} {bucket}/{name} with {query}")
+
+    for name, id, etag, *_ in t.versions(t.lab.sites)[bucket]:
+        refused(s3.ANONYMOUS, "GET", name, {"versionId": id})
+        if etag:
+            refused(editor, "DELETE" if name.startswith("work/") else "GET", name, {"versionId": id})
+    refused(s3.ANONYMOUS, "GET", "", {"versions": ""})
+    refused(editor, "GET", "", {"versions": ""})
+    refused(editor, "PUT", "", {"versioning": ""}, **configuration(SUSPENDED))
 
 
 @scenario(*AT_ONCE, "--pack-after", "4s")
@@ -32,11 +52,16 @@ def undone(t):
     def write(gateway, name):
         return c.assemble(random, name, [5 * MIB, 99], bucket) if random.random() < .05 else c.put(gateway, bucket, name, c.size(random))
 
+    def entries():
+        return wait(SERVICE, lambda: c.versioned.pages(lambda: c.gateway(random), bucket, "", 1000).get("entries"))
+
     def current(prefix):
         etags = {}
         wait(SERVICE, lambda: c.unjudged_list(c.gateway(random), bucket, etags))
         return {(name, etag) for name, etag in etags.items() if name.replace("%2F", "/").startswith(prefix)}
 
+    t.make_key("editor", "--write", f"{bucket}/work/")
+    t.must("bucket", "public", bucket)
     each(names[::3], write)
     t.insist(lambda g: c.versioned.set(g, bucket, ENABLED))
     with t.span("apart", site=None):
@@ -59,6 +84,7 @@ def undone(t):
         restore(t, ("restore", "--lost-objects"))
         t.heals()
     c.stop()
+    trespass(t, bucket)
     t.sweep(lab.sites, "before `undelete`")
     kept, beside = t.versions(lab.sites)[bucket], current("works/")
     t.must("undelete", f"{bucket}/work/", "--as-of", moment, "--dry-run")
@@ -70,15 +96,18 @@ def undone(t):
     t.must(*words)
     if before - current("work/") or current("works/") != beside:
         t.breach("undelete", f"not back: {before - current('work/')}; changed outside the prefix: {current('works/') ^ beside}")
-    left = wait(SERVICE, lambda: c.versioned.pages(lambda: c.gateway(random), bucket, "", 1000).get("entries"))
-    lost = {tuple(e[:3]) for e in kept if e[2]} - {tuple(e[:3]) for e in left}
+    lost = {tuple(e[:3]) for e in kept if e[2]} - {tuple(e[:3]) for e in entries()}
     if lost:
         t.breach("undelete", f"it erased {lost}")
     for name, etag in current("work/"):
         record, _, body = wait(SERVICE, lambda: ok((got := c.send("odd", c.gateway(random), "GET", bucket, name.replace("%2F", "/")))[0]) and got)
         if body != content.render(c.contents[etag.strip('"')]):
             t.breach("undelete", f"{name} came back with other bytes")
-    each(left, lambda g, e: c.send("odd", g, "DELETE", bucket, e[0], query={"versionId": e[1]})[0])
+    each(names, lambda g, name: c.send("odd", g, "DELETE", bucket, name)[0])
+    if ok(c.send("odd", c.gateway(random), "DELETE", bucket)[0]):
+        t.stuck("buckets", "a bucket was deleted with its old versions")
+    each(entries(), lambda g, e: c.send("odd", g, "DELETE", bucket, e[0], query={"versionId": e[1]})[0])
+    wait(SERVICE, lambda: end_uploads(t, bucket))
     thin(t)
     disks(t)
 

@@ -22,6 +22,10 @@ def document(text):
     return {"body": text.encode(), "headers": {"content-md5": base64.b64encode(hashlib.md5(text.encode()).digest()).decode()}}
 
 
+def configuration(mode):
+    return document(f"<VersioningConfiguration><Status>{mode}</Status></VersioningConfiguration>")
+
+
 class Versioned:
     def __init__(self, clients):
         self.c = clients
@@ -33,8 +37,7 @@ class Versioned:
         self._lock = threading.Lock()
 
     def set(self, gateway, bucket, mode):
-        return self.c.simple("put-versioning", gateway, "PUT", bucket, query={"versioning": ""}, note={"mode": mode},
-                             **document(f"<VersioningConfiguration><Status>{mode}</Status></VersioningConfiguration>"))
+        return self.c.simple("put-versioning", gateway, "PUT", bucket, query={"versioning": ""}, note={"mode": mode}, **configuration(mode))
 
     def setting(self, gateway, bucket):
         record, _, body = self.c.send("get-versioning", gateway, "GET", bucket, query={"versioning": ""})
