@@ -40,7 +40,7 @@ func (s *server) deleteKey(r *request, n objectName, condition catalog.Condition
 		n.version = ""
 	default:
 		_, err := s.Catalog.LookupVersion(r.ctx, n.bucket, n.key, n.version)
-		if errors.Is(err, catalog.ErrNoSuchVersion) && condition.IfMatch == "" {
+		if errors.Is(err, catalog.ErrNoSuchVersion) {
 			return catalog.Deletion{VersionID: n.version}, nil
 		} else if _, marker := errors.AsType[*catalog.MarkerError](err); !marker {
 			return none, cmp.Or[error](err, errNotOwner)
@@ -49,16 +49,24 @@ func (s *server) deleteKey(r *request, n objectName, condition catalog.Condition
 	return s.deleteRationed(r, n, condition)
 }
 
-// deleteRationed is never refused for its ration if it finds something. Such deletes are in proportion to the writes that were counted.
+// deleteRationed is never refused for its ration if it finds an object. Such deletes are in proportion to the writes that were counted.
 func (s *server) deleteRationed(r *request, n objectName, condition catalog.Condition) (catalog.Deletion, error) {
 	refusal := s.ration(r, n.key)
+	if refusal != nil && n.version != "" {
+		if _, err := s.Catalog.LookupVersion(r.ctx, n.bucket, n.key, n.version); errors.Is(err, catalog.ErrNoSuchKey) {
+			return catalog.Deletion{}, refusal // or a marker could be added and removed for ever
+		}
+	}
 	mustExist := refusal != nil && condition.IfMatch == ""
 	if mustExist { // in the transaction itself, so that only one of many at once is logged
 		condition.IfMatch = "*"
 	}
 	done, err := s.Catalog.DeleteVersion(r.commit, n.bucket, n.key, n.version, condition)
-	if mustExist && errors.Is(err, catalog.ErrNoSuchKey) {
+	switch absent := errors.Is(err, catalog.ErrNoSuchKey); {
+	case absent && mustExist:
 		return done, refusal
+	case absent && n.version != "" && n.version != catalog.NullVersion: // whatever the condition, so that the request can be repeated
+		return catalog.Deletion{VersionID: n.version}, nil
 	}
 	return done, err
 }

@@ -9,11 +9,18 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/iotest"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/time/rate"
 
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/gateway/admission"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
@@ -124,6 +131,7 @@ func TestEachVersionIsReadAndDeletedByItsID(t *testing.T) {
 	f.holds("/k", []byte("second"))
 	f.want(412, "DELETE", "/k?versionId="+two, nil, "If-Match", "other")
 	f.says(f.want(204, "DELETE", "/k?versionId="+two, nil), markerHeader, "", versionHeader, two)
+	f.want(204, "DELETE", "/k?versionId="+two, nil, "If-Match", "other")
 	f.holds("/k", []byte("one"))
 
 	f.setVersioning("Suspended")
@@ -225,6 +233,23 @@ func TestAReadByIDDoesNotFallBackOnAnotherVersion(t *testing.T) {
 	f.want(404, "GET", "/k?versionId="+one, nil)
 }
 
+func TestAReadUnderWayFollowsARecodedOldVersion(t *testing.T) {
+	f := startVersioned(t)
+	data := random(700_000)
+	old := f.putVersion("/k", string(data))
+	f.putVersion("/k", string(random(len(data))))
+	f.archive.onRead.Store(new(func(r io.Reader) (io.Reader, error) {
+		f.archive.onRead.Store(nil)
+		o, err := f.catalog.LookupVersion(t.Context(), bucket, "k", old)
+		if err == nil {
+			copied, _ := f.archive.Write(t.Context(), f.catalog.Group(bucket, "k"), stripe.Label{}, bytes.NewReader(data), -1)
+			err = f.catalog.Relocate(t.Context(), bucket, o, catalog.Write{Extents: o.Extents}, copied.Extents)
+		}
+		return io.MultiReader(io.LimitReader(r, 300_001), iotest.ErrReader(stripe.ErrUnreadable)), err
+	}))
+	f.holds("/k?versionId="+old, data)
+}
+
 func TestVersionsAreListedInOrderAtEveryPageSize(t *testing.T) {
 	f := start(t)
 	f.putVersion("/plain", "")
@@ -295,6 +320,23 @@ func TestOnlyABucketsOwnerUndoesWhatVersioningKeeps(t *testing.T) {
 	f.holds("/in/k", []byte("one"))
 	f.answers(owner, 204, "DELETE /in/k?versionId="+one)
 	f.holds("/in/k", []byte("before"))
+}
+
+func TestARationStopsMarkersButNotWhatFreesRoom(t *testing.T) {
+	spent, cluster := new(Rations), new(topology.Cluster)
+	spent.of, spent.lasts = cluster, time.Hour
+	spent.byKey, _ = lru.New[string, *rate.Limiter](1)
+	f := startVersioned(t)
+	one, marker := f.putVersion("/k", "one"), f.want(204, "DELETE", "/k", nil).version()
+	f.must(f.catalog.Configure(t.Context(), bucket, func(s *catalog.Settings) { s.Quota = 1e9 }))
+	s := &server{Options: Options{Catalog: f.catalog, Rations: spent, Cluster: func() *topology.Cluster { return cluster }}}
+	r := &request{ctx: t.Context(), commit: t.Context(), bucket: bucket, caller: rootKey}
+	f.eventually("the quota is known", func() bool { return s.ration(r, "k") != nil })
+	if _, err := s.deleteKey(r, objectName{bucket, "k", marker}, catalog.Condition{}); err != admission.ErrOverloaded {
+		t.Errorf("removing a marker gave %v", err)
+	}
+	f.must(second(s.deleteKey(r, objectName{bucket, "k", one}, catalog.Condition{})))
+	f.want(404, "GET", "/k?versionId="+one, nil)
 }
 
 func TestThePublicSeesOnlyWhatIsCurrent(t *testing.T) {
