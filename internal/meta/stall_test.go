@@ -14,11 +14,11 @@ func TestLedgersThatOrderNothingHaveStalledAndBusyOnesHaveNot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, members := laggingRouter(t, 1, true)
 		var stalls atomic.Int32
-		(&Conn{router: r}).OnStall(func() { stalls.Add(1) })
+		(&Conn{router: r}).OnStall(func(time.Duration) { stalls.Add(1) })
 		read := func() { must(pb.NewKVClient(r).Range(t.Context(), &pb.RangeRequest{})) }
 
 		var reads sync.WaitGroup
-		for lag := time.Duration(0); lag < 2*electionTimeout; lag += electionTimeout / 20 {
+		for lag := time.Duration(0); lag < 3*leastStall; lag += electionTimeout / 20 {
 			members[0].lag.Store(int64(lag))
 			reads.Go(read)
 			time.Sleep(electionTimeout / 10)
@@ -31,13 +31,14 @@ func TestLedgersThatOrderNothingHaveStalledAndBusyOnesHaveNot(t *testing.T) {
 		}
 
 		members[0].lag.Store(int64(electionTimeout))
-		for range 10 {
-			reads.Go(func() {
-				if read(); stalls.Load() != 1 {
-					t.Errorf("a read that waited for an election ended after %d stalls", stalls.Load())
-				}
-			})
-		}
+		reads.Go(func() {
+			if read(); stalls.Load() != 1 {
+				t.Errorf("a read that waited for an election ended after %d stalls", stalls.Load())
+			}
+		})
+		time.Sleep(electionTimeout - time.Millisecond)
+		members[0].lag.Store(0)
+		read() // a young call is the first to be answered
 		reads.Wait()
 	})
 }
