@@ -12,6 +12,7 @@
 //	v name 0 rank        the record of a version or a delete marker, newest first
 //	i name 0 id          the index of versions: the rank of the one with this id
 //	r blob offset        a reference: who committed this blob, at this offset
+//	r blob offset id     a reference of an object that was set aside
 //	u name 0 id          a multipart upload in progress
 //	p id number          one of its parts; a large object keeps them as its table of extents
 //	m blob               a tombstone: the blob's dead stripes
