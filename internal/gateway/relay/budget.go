@@ -20,7 +20,7 @@ import (
 const spendAhead = 20 * time.Millisecond
 
 // paced gives the Before of a message of repair or recoding, with a payload of this size. It counts the bytes too.
-func (r *Relay) paced(ctx context.Context, to topology.SiteID, size int) func(n int) error {
+func (r *Relay) paced(ctx context.Context, to topology.SiteID, size int, forRelay bool) func(n int) error {
 	l, spent, sent := r.links[to], 0, 0
 	return func(n int) error {
 		if err := r.AwaitSettled(ctx); err != nil {
@@ -28,12 +28,14 @@ func (r *Relay) paced(ctx context.Context, to topology.SiteID, size int) func(n 
 		}
 		if budget := r.budget(to); budget > 0 && sent+n > spent {
 			upTo := max(sent+n, min(size, sent+int(float64(budget)*spendAhead.Seconds())))
-			if err := r.spend(ctx, &protocol.SpendRequest{To: to, Bytes: upTo - max(spent, sent)}); err != nil {
+			if err := r.spend(ctx, &protocol.SpendRequest{To: to, Bytes: upTo - max(spent, sent), ForRelay: forRelay}); err != nil {
 				return err
 			}
 			spent = upTo
 		}
-		if err := l.spare.Fill(ctx, n, repairOneIn); err != nil {
+		if forRelay && sent+n <= spent { // they have passed the shared gate
+			l.shared.used.Store(new(time.Now()))
+		} else if err := l.spare.Fill(ctx, n, repairOneIn); err != nil {
 			return err
 		}
 		sent += n
@@ -88,5 +90,14 @@ func (r *Relay) serveSpend(ctx context.Context, q *protocol.SpendRequest) (*wire
 	if err := r.AwaitSettled(ctx); err != nil {
 		return nil, err
 	}
-	return new(wire.Empty), r.links[q.To].budget.Fill(ctx, q.Bytes, repairOneIn)
+	l := r.links[q.To]
+	if q.Clients {
+		l.shared.gate.Note(q.Bytes)
+		return new(wire.Empty), nil
+	}
+	err := l.budget.Fill(ctx, q.Bytes, repairOneIn)
+	if err == nil && q.ForRelay {
+		err = l.shared.gate.Fill(ctx, q.Bytes, repairOneIn)
+	}
+	return new(wire.Empty), err
 }

@@ -166,6 +166,7 @@ func (r *Relay) refresh() map[topology.SiteID]placement.View {
 	sharers, r.hearing = max(sharers, 1), r.hear(c)
 	for to, l := range r.links[:len(c.Sites)] {
 		l.spare.SetRate((c.Links[r.Site][to].Rate + sharers - 1) / sharers)
+		l.shared.gate.SetRate(c.Links[r.Site][to].Rate)
 		l.budget.SetRate(r.hearing.share(r.budget(topology.SiteID(to)), topology.SiteID(to)))
 	}
 	return views

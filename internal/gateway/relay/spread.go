@@ -46,13 +46,13 @@ func (r *Relay) Spread(
 	var answer *protocol.Spreading
 	err := r.call(ctx, site, extraWait, func(ctx context.Context, gateway *topology.Process) (err error) {
 		if class == pace.Foreground {
-			l.spare.Note(q.Len() + len(manifest))
+			r.noteClients(ctx, site, q.Len()+len(manifest))
 			q.Before = func(n int) error { // another site's failure may end the call before it has sent anything
 				l.sent[pace.Foreground].Add(int64(n))
 				return nil
 			}
 		} else {
-			q.Before = r.paced(ctx, site, q.Len())
+			q.Before = r.paced(ctx, site, q.Len(), false)
 		}
 		answer, err = protocol.Spread.Call(ctx, r.Client, lane, gateway, q)
 		return err

@@ -119,8 +119,10 @@ type CheckInRequest struct {
 
 // SpendRequest asks for bytes of the budget of the link to a site. It is answered when they may be sent.
 type SpendRequest struct {
-	To    topology.SiteID `cbor:"1,keyasint,omitzero"`
-	Bytes int             `cbor:"2,keyasint,omitzero"`
+	To       topology.SiteID `cbor:"1,keyasint,omitzero"`
+	Bytes    int             `cbor:"2,keyasint,omitzero"`
+	ForRelay bool            `cbor:"3,keyasint,omitzero"` // they also wait for what all of the site's clients send over the link
+	Clients  bool            `cbor:"4,keyasint,omitzero"` // they are those, and have gone already
 }
 
 // WriteRequest stores a client's fragment, which is the payload.
