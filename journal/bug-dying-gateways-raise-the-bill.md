@@ -6,5 +6,7 @@
 - **Cause:** as above, by reading. The status shows too little, since a gateway that restarts loses its last counts.
 - **Measured,** once each in virtual time, for 60 MB and a plan of 2.0: the meter reads 2.02 with no fault, and 2.38 with 15 deaths in 52 s. The same deaths with no rebuild cost 0.02.
   So each wastes 1.3 MB, which is a little over one stripe's pieces, or 0.4 s of the nine links. The bound allows 0.4 MB for each.
+- **The status,** in one such run, showed 138.0 MB where the meter read 142.6, which includes the calls' overhead. The healer reads a gateway's counts about every 0.5 s, so each death loses up to that much.
+  Not built: faster polls only shrink the error, and counting ahead turns it round. An exact count needs another gateway to witness every send.
 - **Fix to try:** a relay that forwards a stripe block by block, since it would have to hold under half of one. The two tests of relays that allow 1.1 times the plan should then get the promise's bound.
 - **Test:** `TestGatewaysThatKeepRestartingCostASitesRebuildFewBytes` in test/sim/traffic, marked as expected to fail.

@@ -173,3 +173,9 @@ func TestClientsKeepTheirRateBesideARelaysSums(t *testing.T) {
 		fixture.AtMost(t, "the time until the last read ended, likewise", healing.Seconds/quiet.Seconds, 1.05)
 	})
 }
+
+func TestClientsGoBeforeARelaysSums(t *testing.T) {
+	readBesideRelays(t, func(t *testing.T, quiet, healing load.Summary) {
+		fixture.AtMost(t, "the median read, beside that before repair", healing.P50/quiet.P50, 1.5)
+	})
+}
