@@ -44,10 +44,8 @@ var budgets = map[string]int{
 	"docs/testing.md":       850,
 }
 
-// unbudgeted pages are generated, or yet to be given a budget.
-var unbudgeted = []string{
-	"docs/commands.md", "docs/metrics.md", "docs/settings.md",
-}
+// generated pages are as long as the code makes them.
+var generated = []string{"docs/commands.md", "docs/metrics.md", "docs/settings.md"}
 
 var (
 	word        = regexp.MustCompile(`\S*[\pL\pN]\S*`)
@@ -64,7 +62,7 @@ func manualPages() []string {
 func TestEachPageKeepsToItsBudgetOfWords(t *testing.T) {
 	for _, page := range manualPages() {
 		words := len(word.FindAllString(document(t, page), -1))
-		if budget, has := budgets[page]; has && words > budget && !slices.Contains(unbudgeted, page) {
+		if budget := budgets[page]; words > budget && !slices.Contains(generated, page) {
 			t.Errorf("%s has %d words, and a budget of %d", page, words, budget)
 		}
 	}
@@ -72,9 +70,6 @@ func TestEachPageKeepsToItsBudgetOfWords(t *testing.T) {
 
 func TestTheManualLeavesHistoryToTheJournal(t *testing.T) {
 	for _, page := range append(manualPages(), "CHANGELOG.md") {
-		if budgets[page] == 0 && page != "CHANGELOG.md" && !slices.Contains(unbudgeted, page) {
-			continue
-		}
 		text := document(t, page)
 		switch links := len(journalLink.FindAllString(text, -1)); {
 		case page == "docs/known-issues.md", page == "docs/README.md" && links == 1:

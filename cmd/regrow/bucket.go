@@ -200,7 +200,7 @@ func (c *bucketWriteOnceCmd) Run(ctx context.Context) error {
 }
 
 // bucketPublicCmd lets clients with no key, such as a web map, read a bucket. Buckets are private at first, since anyone who reaches a
-// gateway could read them. Use it only for data that you publish. There is no gain to measure. See journal/grants.md.
+// gateway could read them. Use it only for data that you publish. See journal/grants.md.
 type bucketPublicCmd struct {
 	clusterFlags
 	Bucket string `arg:"" help:"The bucket's name."`

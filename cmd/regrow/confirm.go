@@ -57,7 +57,7 @@ type keyConfirmCmd struct {
 	clusterFlags
 	Keys []string `arg:"" optional:"" help:"The keys' ids."`
 	// All saves naming each key. It is off because it also revives those that were revoked in the lost time, so revoke them again
-	// first. There is no gain to measure. See journal/grants.md and docs/recovery.md.
+	// first. See journal/grants.md and docs/recovery.md.
 	All bool `help:"Every key but those of public buckets. First revoke again those that were revoked after the backup."`
 }
 
@@ -82,7 +82,7 @@ type bucketConfirmCmd struct {
 	clusterFlags
 	Buckets []string `arg:"" optional:"" help:"The buckets' names."`
 	// All saves naming each bucket. It is off because it also opens those that became write-once in the lost time, so set them again
-	// first. There is no gain to measure. No journal entry covers it; see docs/recovery.md.
+	// first. See docs/recovery.md.
 	All bool `help:"Every bucket. First make write-once again those that became so after the backup."`
 }
 

@@ -15,7 +15,7 @@ import (
 type migrateCmd struct {
 	File string `arg:"" optional:"" help:"A backup to take, if the catalog's etcd groups were lost." type:"existingfile"`
 	// AcceptLoss lets a migration take a catalog that is in doubt. It is off because acknowledged changes may be missing from that. Use
-	// it only if the old release cannot restore the groups. There is no gain to measure. See journal/ledger-archive.md.
+	// it only if the old release cannot restore the groups. See journal/ledger-archive.md.
 	AcceptLoss bool `help:"Take groups that may have gone back in time, or a backup, which lacks all later changes."`
 	clusterFlags
 }
