@@ -21,6 +21,7 @@ Each old program filled a lab of three catalog groups: 155 objects from 0 B to 7
 Each lab was opened twice: by `regrow lab up`, and by the changelog's steps.
 
 In all four runs the listing was the same to the date and the ETag, every byte was equal, and `regrow check --read` found nothing. The key and the buckets' settings held, and the upload could be completed.
+All four runs were repeated at 1d9413f9, after versions had come into the catalog, with the same result. There an old object that was deleted under versioning could still be read as the version `null`.
 
 ### The spare groups could not be stopped for good
 
@@ -44,7 +45,7 @@ With that, the spare members ended by themselves, and maintenance was allowed. A
 |---|---|---|
 | lab | the quick start | as written |
 | operations | maintenance, a drain, the controls of repair and jobs, a ledger and an etcd member replaced under new names | as written |
-| recovery | all ledgers lost; their group lost; three members of each group lost; everything lost | all 154 objects equal after each |
+| recovery | all ledgers lost; their group lost; three members of each group lost; everything lost; everything put back to old copies; all five members of the map replaced with `apply --offline` | all 154 objects equal after each |
 | sites | a fifth site added, and the first retired | all objects equal |
 | moving in | rclone 1.60 between two buckets, over HTTPS | equal by `check --download`. In the machine's worst minutes, many PUTs timed out and rclone sent them again. |
 | cache, bill, logs | `cache fetch` and `status`, `bill`, `log access` and `commands` | as written. `cache status` showed 0 B used straight after a fetch, since that figure is sampled now and then. |
