@@ -32,12 +32,15 @@ Nothing was excused. The machine's load was between 200 and 850 for most. `1d941
 | `f5dbace` | `merge` | 85009 | local | 7 | 12,084 | 2,897 | held |
 | `f5dbace` | `reopen --earlier 0.1.1` | 85012 | mbr | 29 | 20,501 | 3,112 | held |
 | `9e46f43` | `undone` | 85016 | local | 19 | 19,575 | 5,599 | held |
+| `1d9413f` | `overtaken` | 85014 | local | 4 | 3,456 | 997 | held |
 
 **The breach in 85002 is put down to the checker.** It found 86 stripes on the disks that it could not explain, and allowed 16. `restore --lost-objects` had set 69 objects aside, and the checker did not list that bucket,
 since no earlier scenario did both. It now holds those objects' fragments to the same rule as all others. The lab was gone by then, so the stripes were not matched one by one. The later runs of `undone` left none over.
 
+Scenarios that are not in the table have not been run with the new clients. `full`, `brim` and `churn`, which count on free space, are the likeliest to need attention.
+
 A lab cannot cut power. So a throw-away simulation cut all four sites' power three times, just after markers and deletes by id were acknowledged, and once erased the catalog too. Every version was there, and none came back
-(seeds 85103 and 85105 at `004ec3a`; the results of three more seeds were cut from the output, and not read).
+(seeds 85101 to 85105). The first results of three of those seeds were cut from the output unread, so they were run again on the finished feature.
 
 ## Found by reading, and shown by tests
 
