@@ -30,6 +30,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [usage](usage.md) | A bucket's usage is counted by following etcd's history, so a commit costs no more. |
 | [versions](versions.md) | A key has all its versions in one range, and a copy of the newest serves plain reads and listings. |
 | [versions-in-s3](versions-in-s3.md) | Only a bucket's owner erases a version. `undelete` removes markers where that is enough, and otherwise copies through S3. |
+| [versions-checked](versions-checked.md) | The outside check judges each key as a stack of versions. Its runs are listed. |
 | [s3-tests](s3-tests.md) | Which of Ceph's s3-tests pass, and why the others are left to fail. |
 | [shared-syncs](shared-syncs.md) | Writes go to a few volumes at a time, and are committed in rounds. |
 | [small-objects](small-objects.md) | Small objects are kept as whole copies, because coding them used most of the disks' time. |
@@ -392,7 +393,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [junk-passes-the-check](bug-junk-passes-the-check.md) | fixed | Junk that a hostile node had stored with a manifest to match passed `regrow check --read`. |
 | [write-once-replaced-unwarned](bug-write-once-replaced-unwarned.md) | fixed | A gateway's certificate could point a write-once key at other bytes. The true ones went after the grace period, with no warning. |
 | [healer-stops-writes](bug-healer-stops-writes.md) | **open** | A healer's certificate can fence the map for no reason, which stops every site's writes. |
-| [bug-relays-slow-reads](bug-relays-slow-reads.md) | Open: relays on nearly full links slow the median read by up to a half. |
+| [bug-relays-slow-reads](bug-relays-slow-reads.md) | Relays on nearly full links slowed the median read by up to a half. |
 | [bug-full-log-group-stops-reads](bug-full-log-group-stops-reads.md) | Reads failed too while the etcd group that orders the log was full. |
 | [missed-deletes-look-lost](bug-missed-deletes-look-lost.md) | fixed | If most holders were replaced in three sites while objects were deleted, a new leader named those as lost, and the erasing stopped. |
 | [forged-move-erases-thinned-object](bug-forged-move-erases-thinned-object.md) | fixed | A forged move had a site erase an object that the catalog had lost, if the site lacked a quarter of its fragments. |

@@ -63,9 +63,10 @@ def disks(t):
     lab, c = t.lab, t.clients
     c.stop()
     t.heals()
-    for bucket in (MAIN, ONCE, *CYCLES):
+    t.purge()
+    for bucket in (MAIN, ONCE, *CYCLES, *c.versioned.buckets):
         wait(SERVICE, lambda: end_uploads(t, bucket))
-    names = [f"{bucket}/{name}" for bucket in (MAIN, ONCE, PUBLIC, ODD, *CYCLES, *(f"cycle-{s}" for s in lab.sites))
+    names = [f"{bucket}/{name}" for bucket in (MAIN, ONCE, PUBLIC, ODD, "regrow-set-aside", *CYCLES, *(f"cycle-{s}" for s in lab.sites))
              for name in listed(t, bucket)]
 
     def explain(name):
