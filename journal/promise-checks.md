@@ -988,3 +988,28 @@ Another tester ran the same checker, with nothing excused, one lab at a time on 
 | `51fcec5` | `packed` | 84008 | mbr | 28 | 33,328 | 6,008 | held |
 
 Scenarios that are not in the table had not been run on these builds when this was written.
+
+## The last check of 0.2.0
+
+By a tester who wrote none of the product. Nothing was excused, and these are all the runs. Load averages were 230 to 400 on 32 cores. `repacked` is new: it is `moved` while small objects are packed.
+It does not confirm that any was packed, as `packed` does. [Steady load and the worst day](steady-load.md) have their own entry.
+
+| build | what | seed | profile | faults | requests | acknowledged writes | outcome |
+|---|---|---:|---|---:|---:|---:|---|
+| `c856265a` | 20 random histories | 86001 to 86020 | | | | | all held |
+| `ffdd49be` | `bench faults --rate 50 --rounds 0 --partial 2 --copies --merge` | 86001 | local | 13 | 8,811 | 2,204 | held |
+| `35a0910e` | `packed` | 86003 | rs | 26 | 25,698 | 4,596 | held |
+| `35a0910e` | `repacked` | 86006 | hybrid | 33 | 18,300 | 3,000 | held |
+| `35a0910e` | `bench faults --rate 50 --rounds 2 --copies` | 86002 | mbr | 26 | 4,976 | 1,084 | held |
+| `35a0910e` | `again` | 86004 | rs | 11 | 11,832 | 1,791 | **broke `order` and `dates`** |
+| `35a0910e` | `packed`, again, to see why ledgers had ended | 86003 | rs | 28 | 23,927 | 4,592 | **broke `order`** |
+| `35a0910e` | `bench faults --rate 50 --rounds 0 --partial 2 --copies --merge` | 86005 | rs | 14 | 9,906 | 2,357 | held |
+| `32ecd6cb` | `medley` | 86009 | local | 30 | 18,727 | 2,654 | held |
+| `1d9413f9` | `repacked` | 86008 | rs | 28 | 21,104 | 3,551 | held |
+
+**Both breaches are one [open bug](bug-a-read-change-is-undone.md).** A client read a change that had not been acknowledged, and the loss of every ledger undid it. No acknowledged change was lost.
+
+**Processes that end by themselves in `packed`:** four ledgers did so in its second run. Each had been given a read-only disk by the checker 4 to 6 s earlier, and a ledger that cannot write stops.
+The checker does the same to two etcd members at a time, which probably explains the two that once ended. That was not seen again.
+
+None of these runs had versioned clients. `restore` and `rollback` were not run on these builds.
