@@ -84,6 +84,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 |---|---|
 | [store](store.md) | Fragments are appended to a log, and the index can be rebuilt from it. |
 | [rack-verdict](rack-verdict.md) | With all of 0.2.0's changes, the projected heals meet their goals, and the lab's rate and read p99 do not. |
+| [last-figures](last-figures.md) | On ledgers a rack heals 23% faster than in 0.1.1, and a short heal sends slightly more between sites. |
 | [repair-processor](repair-processor.md) | Half of repair's processor time is TLS and sockets, and no small change made it less. |
 | [relays](relays.md) | The survivors take turns to add up a lost site's shares, so that nine links carry them and not three. |
 | [streaming](streaming.md) | Each slot has its own files, and repair reads them in long runs. |
@@ -168,6 +169,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [mutation](mutation.md) | Conditions are forced false one by one, to find what the tests would not notice. |
 | [suite-time](suite-time.md) | The longest tests run only with `--all`, so that the rest fit on two cores. |
 | [seeds](seeds.md) | Every simulated process draws from a seed that follows from the test's name. New seeds are tried in a soak, outside the gate. |
+| [margins](margins.md) | Simulations that fail now and then are found by repeats, and by how near they come to their limits. |
 | [occasional-failures](occasional-failures.md) | New tests are repeated on their own seeds, on a starved machine. |
 | [steady-tests](steady-tests.md) | The race detector gets a lock around virtual timers. Unit tests and labs build their premises. |
 | [random-failures](random-failures.md) | Each test that failed now and then had its cause mended, and labs no longer run beside real etcd members. |
