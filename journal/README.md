@@ -30,6 +30,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [usage](usage.md) | A bucket's usage is counted by following etcd's history, so a commit costs no more. |
 | [versions](versions.md) | A key has all its versions in one range, and a copy of the newest serves plain reads and listings. |
 | [versions-in-s3](versions-in-s3.md) | Only a bucket's owner erases a version. `undelete` removes markers where that is enough, and otherwise copies through S3. |
+| [versions-checked](versions-checked.md) | The outside check judges each key as a stack of versions. Its runs are listed. |
 | [s3-tests](s3-tests.md) | Which of Ceph's s3-tests pass, and why the others are left to fail. |
 | [shared-syncs](shared-syncs.md) | Writes go to a few volumes at a time, and are committed in rounds. |
 | [small-objects](small-objects.md) | Small objects are kept as whole copies, because coding them used most of the disks' time. |
@@ -84,6 +85,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 |---|---|
 | [store](store.md) | Fragments are appended to a log, and the index can be rebuilt from it. |
 | [rack-verdict](rack-verdict.md) | With all of 0.2.0's changes, the projected heals meet their goals, and the lab's rate and read p99 do not. |
+| [last-figures](last-figures.md) | On ledgers a rack heals 23% faster than in 0.1.1, and a short heal sends slightly more between sites. |
 | [repair-processor](repair-processor.md) | Half of repair's processor time is TLS and sockets, and no small change made it less. |
 | [relays](relays.md) | The survivors take turns to add up a lost site's shares, so that nine links carry them and not three. |
 | [streaming](streaming.md) | Each slot has its own files, and repair reads them in long runs. |
@@ -158,6 +160,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | entry | decision |
 |---|---|
 | [promise-checks](promise-checks.md) | Someone who did not write the code checks what clients saw against the promises. Every run is listed. |
+| [steady-load](steady-load.md) | What levels off in half an hour of overwrites and deletes, and the worst day on 1,200 nodes. |
 | [changed-tests](changed-tests.md) | Every change to what a test demands, with a second person's verdict on it. |
 | [dropped-tests](dropped-tests.md) | What became of the tests of verdicts and of the old restore. |
 | [model](model.md) | A model checker tries every order of writes, repair and erasing on a small volume. |
@@ -168,6 +171,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [mutation](mutation.md) | Conditions are forced false one by one, to find what the tests would not notice. |
 | [suite-time](suite-time.md) | The longest tests run only with `--all`, so that the rest fit on two cores. |
 | [seeds](seeds.md) | Every simulated process draws from a seed that follows from the test's name. New seeds are tried in a soak, outside the gate. |
+| [margins](margins.md) | Simulations that fail now and then are found by repeats, and by how near they come to their limits. |
 | [occasional-failures](occasional-failures.md) | New tests are repeated on their own seeds, on a starved machine. |
 | [steady-tests](steady-tests.md) | The race detector gets a lock around virtual timers. Unit tests and labs build their premises. |
 | [random-failures](random-failures.md) | Each test that failed now and then had its cause mended, and labs no longer run beside real etcd members. |
@@ -212,6 +216,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 
 | entry | state | what went wrong |
 |---|---|---|
+| [a-read-change-is-undone](bug-a-read-change-is-undone.md) | **open** | A change that a client had read, but that was never acknowledged, is undone if every ledger is lost just then. |
 | [self-copy-undoes-writes](bug-self-copy-undoes-writes.md) | fixed | A copy of an object onto itself, which is how tools change metadata, could undo an overwrite or a delete that was acknowledged while it ran. |
 | [restore-stale-topology](bug-restore-stale-topology.md) | fixed | A restore run from a `pki` folder that predated some nodes never asked them, deleted the records of their objects, and exited 0. |
 | [restore-no-guard-for-merges](bug-restore-no-guard-for-merges.md) | fixed | With two sites' nodes on empty folders, a merge deleted the record of every object and exited 0. |
@@ -390,7 +395,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [junk-passes-the-check](bug-junk-passes-the-check.md) | fixed | Junk that a hostile node had stored with a manifest to match passed `regrow check --read`. |
 | [write-once-replaced-unwarned](bug-write-once-replaced-unwarned.md) | fixed | A gateway's certificate could point a write-once key at other bytes. The true ones went after the grace period, with no warning. |
 | [healer-stops-writes](bug-healer-stops-writes.md) | **open** | A healer's certificate can fence the map for no reason, which stops every site's writes. |
-| [bug-relays-slow-reads](bug-relays-slow-reads.md) | Open: relays on nearly full links slow the median read by up to a half. |
+| [bug-relays-slow-reads](bug-relays-slow-reads.md) | Relays on nearly full links slowed the median read by up to a half. |
 | [bug-full-log-group-stops-reads](bug-full-log-group-stops-reads.md) | Reads failed too while the etcd group that orders the log was full. |
 | [missed-deletes-look-lost](bug-missed-deletes-look-lost.md) | fixed | If most holders were replaced in three sites while objects were deleted, a new leader named those as lost, and the erasing stopped. |
 | [forged-move-erases-thinned-object](bug-forged-move-erases-thinned-object.md) | fixed | A forged move had a site erase an object that the catalog had lost, if the site lacked a quarter of its fragments. |
