@@ -52,6 +52,14 @@ func (w *world) costs(d time.Duration) func(*Ticket) {
 	}
 }
 
+// inOrder has requests that are admitted at one instant begin their work in that order, and not in the scheduler's.
+func inOrder(work func(*Ticket)) func(*Ticket) {
+	return func(t *Ticket) {
+		time.Sleep(time.Duration(t.beside) * time.Nanosecond)
+		work(t)
+	}
+}
+
 type outcome struct {
 	served, refused []time.Duration
 }
@@ -87,8 +95,9 @@ var small, large = Request{Allowance: allowance}, Request{Bytes: 60e6}
 func TestOverloadIsRefusedQuicklyAndEverySizeKeepsItsShare(t *testing.T) {
 	inWorld(t, func(w *world) {
 		const length = 60 * time.Second // in which the server could do 48,000 small requests and 300 large ones
-		smalls := w.send(small, 4*800, length, w.costs(time.Millisecond))
-		larges := w.send(large, 4*5, length, w.costs(40*time.Millisecond))
+		smalls := w.send(small, 4*800, length, inOrder(w.costs(time.Millisecond)))
+		synctest.Wait() // or the first of each size would race
+		larges := w.send(large, 4*5, length, inOrder(w.costs(40*time.Millisecond)))
 		time.Sleep(length)
 		if s := w.State(); s.Refusing < 0.7 || s.Refusing > 0.8 {
 			t.Errorf("at four times saturation: %+v", s)
