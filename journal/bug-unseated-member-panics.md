@@ -9,3 +9,5 @@
 - **Test:** `TestAMemberThatHasLostItsSeatSurvivesAProbe` in internal/meta/removed_test.go.
 - **Cost:** None.
 - **Tried to break it:** A second tester, on real processes, thawed four members that had been seated elsewhere, among them two leaders, while asking for the status. None panicked. That is one run.
+- **A second crash of the kind:** a second after its removal etcd closes its database, while the client port is still open. A read that arrived then crashed the member, in one run of `TestALabGainsASiteAndRetiresItsFirst`.
+  Closing now waits for the reads under way, and later ones are refused (`TestReadsAreAnsweredOrRefusedWhileEtcdClosesItsDatabase`). To fail the read inside the store would not do: etcd takes a comparison that it cannot read for false.

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"reflect"
 	"slices"
+	"sync"
 	"sync/atomic"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/pkg/v3/traceutil"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
@@ -21,6 +23,27 @@ import (
 type carefulStore struct {
 	mvcc.WatchableKV
 	suspicion *suspicion
+
+	reads  sync.RWMutex
+	closed bool
+}
+
+// whileOpen makes a client's read. A member that learns of its own removal closes its database under the port, and etcd
+// would crash on a read then.
+func (s *carefulStore) whileOpen(read func() (any, error)) (any, error) {
+	s.reads.RLock()
+	defer s.reads.RUnlock()
+	if s.closed {
+		return nil, rpctypes.ErrGRPCStopped
+	}
+	return read()
+}
+
+func (s *carefulStore) Close() error {
+	s.reads.Lock()
+	s.closed = true
+	s.reads.Unlock()
+	return s.WatchableKV.Close()
 }
 
 // maxSuspicions bounds the queue. Rot is found by the first, so only values that every member has wrong can fill it.
@@ -49,11 +72,11 @@ func takeCare(server *etcdserver.EtcdServer, s *suspicion) {
 		field := reflect.ValueOf(server).Elem().FieldByName(name)
 		reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem().Set(reflect.ValueOf(value))
 	}
-	set("kv", carefulStore{server.KV(), s})
+	set("kv", &carefulStore{WatchableKV: server.KV(), suspicion: s})
 	set("uberApply", server.NewUberApplier())
 }
 
-func (s carefulStore) Read(mode mvcc.ReadTxMode, trace *traceutil.Trace) mvcc.TxnRead {
+func (s *carefulStore) Read(mode mvcc.ReadTxMode, trace *traceutil.Trace) mvcc.TxnRead {
 	read := carefulRead{TxnRead: s.WatchableKV.Read(mode, trace)}
 	if mode == mvcc.SharedBufReadTxMode { // which is how etcd reads the comparisons of a transaction that writes
 		read.suspicion = s.suspicion
@@ -61,7 +84,7 @@ func (s carefulStore) Read(mode mvcc.ReadTxMode, trace *traceutil.Trace) mvcc.Tx
 	return read
 }
 
-func (s carefulStore) Write(trace *traceutil.Trace) mvcc.TxnWrite {
+func (s *carefulStore) Write(trace *traceutil.Trace) mvcc.TxnWrite {
 	return carefulWrite{s.WatchableKV.Write(trace)}
 }
 
