@@ -1013,3 +1013,17 @@ It does not confirm that any was packed, as `packed` does. [Steady load and the 
 The checker does the same to two etcd members at a time, which probably explains the two that once ended. That was not seen again.
 
 None of these runs had versioned clients. `restore` and `rollback` were not run on these builds.
+
+## After the last fixes of 0.2.0
+
+By another tester who wrote none of the product, at `678bf892`. Nothing was excused, and these are all the runs. Load averages were about 230 on 32 cores.
+
+| what | seed | profile | faults | requests | of those, to versioned buckets | acknowledged writes | outcome |
+|---|---:|---|---:|---:|---:|---:|---|
+| `full` | 87001 | local | 2 | 9,107 | 1,927 | 1,155 | held |
+| `rollback` | 87002 | local | 15 | 18,829 | 4,871 | 2,482 | held |
+| `absent` | 87003 | rs | 3 | 4,725 | 1,040 | 690 | held |
+| `bench faults --rate 50 --rounds 0 --partial 2 --copies --merge` | 87005 | rs | 13 | 8,196 | | 2,002 | held |
+
+In `absent`, repair sent 1,960 bytes between sites for a site that returned with all its 218 MB.
+The [open bug](bug-a-read-change-is-undone.md) was not met, which does not show that it is gone. Scenarios that are not in the table were not run on this build.
