@@ -69,7 +69,8 @@ func TestSpaceComesBack(t *testing.T) {
 	kept := used(c.Status())
 	awaitReturn := func(after string) {
 		t.Helper()
-		c.Await("space back after "+after, func(s *report.Status) bool { return used(s) <= kept+kept/20 })
+		s := c.Await("space back after "+after, func(s *report.Status) bool { return used(s) <= kept+kept/20 })
+		c.Note("%d bytes are used against %d, beside a log of %+v in one site", used(s), kept, s.Sites[0].Log)
 	}
 
 	doomed := c.Fresh(600e6, load.Sizes{Large: 10e6, SmallShare: 0.5})
@@ -133,9 +134,11 @@ func TestSpaceComesBack(t *testing.T) {
 	}
 }
 
+// used leaves out the ledgers' log, to which each call for the status adds a segment.
 func used(s *report.Status) (bytes int64) {
+	const framing = 1700 // of a segment's three copies in one site: their headers, manifests and index entries
 	for _, site := range s.Sites {
-		bytes += site.Used
+		bytes += site.Used - site.Log.Bytes - framing*site.Log.Stripes
 	}
 	return bytes
 }
