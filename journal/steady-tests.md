@@ -26,7 +26,7 @@ The last two change the runtime. `test/detector/flags` makes the change in a cop
 | `TestRollingRestartFailsNoCall` | in a full run | A member that is held up for a second causes an election, which may fail a write. | [It counts Raft's terms](changed-tests.md#two-rolling-restarts). |
 | all of `internal/meta` | the same | 160 members started beside the compiler and every other package. Many of its tests demand that a lone write succeeds. | `test/run` starts it after those packages, with half as many tests at once. Only `test/races` is left by then. |
 | `TestOverloadIsRefusedQuicklyAndEverySizeKeepsItsShare` | 3 runs of 306 | Requests that were admitted at one instant reached the test's server in any order. The slowest took 0.76 to 1.10 s, against a limit of 1 s. The gate promises no bound for one request. | They begin in the order of admission, and 69 runs all gave 0.980 s. A second tester found that as strict but narrower. With a margin of 2%, a change to the gate may tip it. |
-| `TestSpaceComesBack` | in a full run | Every stripe had been freed. But each call for the status stores a segment, which takes 10 kB on the nodes. The test allows 5%, or 2.8 MB, so about 280 of its own polls used that up. In virtual time, 100 polls of an idle cluster added 1.00 MB, of which the status counts 0.32 as the log. | It leaves out the log, and the 1,700 bytes that frame each segment in a site. |
+| `TestSpaceComesBack` | in a full run | Every stripe had been freed. But each call for the status stores a segment, which takes 10 kB on the nodes. The test allows 5%, or 2.8 MB, so about 280 of its own polls used that up. In virtual time, 100 polls of an idle cluster added 1.00 MB, of which the status counts 0.32 as the log. | It leaves out the log, and the 1,700 bytes that frame each segment in a site. It also runs in virtual time now, on real files, where 14 runs on 9 seeds used at most 38% of the allowance. |
 | `TestBatchDelete` | once, when starved | An SDK's answer begins after a second. The batch in a deleted bucket took longer, so its connection was broken, as it should be. | That request comes from a client that waits for the status. |
 | `TestTheLargestObject` | once, when starved | One call outlasted the catalog's patience. | More patience, also in `test/races` and the test of `bench keys`. |
 | `TestCertificatesAreRenewedAndEveryProcessRestarted` | by reading | An attempt at a segment is cancelled when one node fails it, and may so miss a whole site. Repair completes it across a link. | [It allows for the log](changed-tests.md#two-rolling-restarts). |
