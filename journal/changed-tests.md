@@ -751,4 +751,5 @@ A second tester read both. [Another entry](steady-tests.md) has the causes.
 
 A third, `TestNodesThatRestartOneAfterAnotherAreNotDeadAndCostTheLinksNothing`, sent 252 unplanned bytes in one run of about eight. That is less than any piece of an object. We did not trace them. By reading, repair met a segment of the log
 that was being deleted, and asked another site for it, which promise 5 allows. We first gave it the rule of the first row. A second reader refused that, since a move's bytes could hide under it. **The first row still has that hole.**
-Its limit is now 1,023 bytes, one less than the smallest object. Several segments at once would still fail it. The cure for both tests is to count the log's bytes apart where they cross.
+Its limit is now 1,023 bytes, one less than the smallest object, and none may be of offloaded reads. Another reader accepted that as **slightly weaker**: an object's fold or manifest could hide under it.
+Several segments at once would still fail it. The cure for both tests is to count the log's bytes apart where they cross.
