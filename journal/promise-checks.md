@@ -1016,7 +1016,7 @@ None of these runs had versioned clients. `restore` and `rollback` were not run 
 
 ## After the last fixes of 0.2.0
 
-By another tester who wrote none of the product, at `678bf892`. Nothing was excused, and these are all the runs. Load averages were about 230 on 32 cores.
+By another tester who wrote none of the product, at `678bf892`. Nothing was excused, and these are all the runs. Load averages were 230 to 250 on 32 cores.
 
 | what | seed | profile | faults | requests | of those, to versioned buckets | acknowledged writes | outcome |
 |---|---:|---|---:|---:|---:|---:|---|
@@ -1024,6 +1024,8 @@ By another tester who wrote none of the product, at `678bf892`. Nothing was excu
 | `rollback` | 87002 | local | 15 | 18,829 | 4,871 | 2,482 | held |
 | `absent` | 87003 | rs | 3 | 4,725 | 1,040 | 690 | held |
 | `bench faults --rate 50 --rounds 0 --partial 2 --copies --merge` | 87005 | rs | 13 | 8,196 | | 2,002 | held |
+| `merge` | 87006 | hybrid | 7 | 10,992 | 2,533 | 1,630 | held |
+| `moved` | 87004 | msr | 33 | 17,732 | 4,234 | 2,551 | held |
 
 In `absent`, repair sent 1,960 bytes between sites for a site that returned with all its 218 MB.
-The [open bug](bug-a-read-change-is-undone.md) was not met, which does not show that it is gone. Scenarios that are not in the table were not run on this build.
+The [open bug](bug-a-read-change-is-undone.md) was not met, which does not show that it is gone. Scenarios that are not in the table were not run on this build. Among them are `relayed`, which aims at a site's rebuild, `restore`, `undone` and `overtaken`.
