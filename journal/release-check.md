@@ -64,3 +64,8 @@ What a new user would have tripped over:
 
 `regrow plan` read 31 variants of the example file. Fifteen gave the expected plan, 16 were refused, and none was misread.
 The refusals were for names outside `a-z0-9-`, a misspelt profile, a missing name, an empty file and broken YAML. All name the line, except that for a Markdown fence round the file.
+
+## The README's two commands on two cores
+
+In a fresh clone of 678bf892, held to two cores, the demo passed, and so did the simulations and unit tests, in 20 minutes. **Then `TestPromisesHoldUnderFaultsAndALightLoad` failed:** its cluster was still healing after three minutes. Nothing was lost or wrong.
+Other labs shared those cores for a part of that time, so we do not know whether two are too few. The remaining labs were not waited for.
