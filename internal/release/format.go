@@ -11,8 +11,10 @@ import (
 // A program stores and sends nothing of a later format than the cluster's, even if it could.
 type Format uint16
 
-// FirstFormat is that of 0.2.0. Earlier releases state none.
-const FirstFormat Format = 1
+const (
+	FirstFormat  Format = 1 // is that of 0.2.0. Earlier releases state none
+	SecondFormat Format = 2 // is that of 0.2.1
+)
 
 // Formats is a range of formats, with both ends. The zero value is that of a release before 0.2.0.
 type Formats struct {
@@ -21,7 +23,7 @@ type Formats struct {
 }
 
 // supported is a string so that a test can link a later release's.
-var supported = "1-1"
+var supported = "1-2"
 
 // Supported are the formats at which this program can work. It reads what was stored at any earlier one.
 var Supported = ParseFormats(supported)
