@@ -58,9 +58,9 @@ func (c *Core) judgeSites() {
 	c.standing = make([]schedule.SiteStanding, len(cluster.Sites))
 	for _, site := range cluster.Sites {
 		var deadCapacity int64
-		living, excused := 0, false
+		living, excused := 0, true // only a window for the whole site explains why it is out
 		for _, n := range site.Nodes {
-			excused = excused || c.world.Maintenance[n.ID]
+			excused = excused && c.world.Maintenance[n.ID]
 			if c.world.Standings[n.ID].Dead {
 				deadCapacity += n.Capacity
 			} else {
