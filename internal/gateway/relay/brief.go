@@ -36,7 +36,7 @@ func spanOf(q *protocol.SumRequest) (_ protocol.Span, worth bool) {
 		return protocol.Span{}, false
 	}
 	for i, c := range cuts {
-		if c.Length != c.PartSize || i > 0 && c.Stripe.Compare(cuts[i-1].Stripe) <= 0 {
+		if !c.Whole() || i > 0 && c.Stripe.Compare(cuts[i-1].Stripe) <= 0 {
 			return protocol.Span{}, false
 		}
 	}
