@@ -26,12 +26,11 @@ var budgets = map[string]int{
 	"docs/moving-in.md":  400,
 	"docs/versions.md":   750,
 
-	"docs/glossary.md":     750,
-	"docs/known-issues.md": 900,
-	"docs/performance.md":  1100,
-	"docs/promises.md":     1900,
-	"docs/s3.md":           1800,
-	"docs/security.md":     1400,
+	"docs/glossary.md":    750,
+	"docs/performance.md": 1100,
+	"docs/promises.md":    1900,
+	"docs/s3.md":          1800,
+	"docs/security.md":    1400,
 
 	"docs/architecture.md": 1200,
 	"docs/codes.md":        1200,
@@ -59,9 +58,14 @@ func manualPages() []string {
 	return append(pages, "README.md")
 }
 
+// manual leaves out the known issues, which take as many words as they need, and link to the journal.
+func manual(t *testing.T, page string) string {
+	return knownIssues.ReplaceAllString(document(t, page), "\n## ")
+}
+
 func TestEachPageKeepsToItsBudgetOfWords(t *testing.T) {
 	for _, page := range manualPages() {
-		words := len(word.FindAllString(document(t, page), -1))
+		words := len(word.FindAllString(manual(t, page), -1))
 		if budget := budgets[page]; words > budget && !slices.Contains(generated, page) {
 			t.Errorf("%s has %d words, and a budget of %d", page, words, budget)
 		}
@@ -70,9 +74,9 @@ func TestEachPageKeepsToItsBudgetOfWords(t *testing.T) {
 
 func TestTheManualLeavesHistoryToTheJournal(t *testing.T) {
 	for _, page := range append(manualPages(), "CHANGELOG.md") {
-		text := document(t, page)
+		text := manual(t, page)
 		switch links := len(journalLink.FindAllString(text, -1)); {
-		case page == "docs/known-issues.md", page == "docs/README.md" && links == 1:
+		case page == "docs/README.md" && links == 1:
 		case links > 0:
 			t.Errorf("%s links into the journal; give the fact in place", page)
 		}

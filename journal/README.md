@@ -198,12 +198,13 @@ An entry's figures are those of the commit at which it was written. Today's figu
 
 # Bugs
 
-Each entry says how one bug showed, what caused it, how it was fixed, at what cost, and which test shows it. The open ones are also in the [known issues](../docs/known-issues.md).
+Each entry says how one bug showed, what caused it, how it was fixed, at what cost, and which test shows it. The open ones are also in the [known issues](../README.md#known-issues).
 
 ## Reviews
 
 | entry | what was looked at |
 |---|---|
+| [suspicions-settled](suspicions-settled.md) | Each suspicion, with the run that tried it or the code that rules it out. |
 | [what-erases](what-erases.md) | Every place that erases, releases or overwrites, and the evidence that it acts on. |
 | [restore-suspicions](restore-suspicions.md) | Faults of the restore that were suspected from reading, and what became of each. |
 | [suspicions-metadata](suspicions-metadata.md) | The same for the metadata and `apply`. |
@@ -216,7 +217,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 
 | entry | state | what went wrong |
 |---|---|---|
-| [a-read-change-is-undone](bug-a-read-change-is-undone.md) | **open** | A change that a client had read, but that was never acknowledged, is undone if every ledger is lost just then. |
+| [a-read-change-is-undone](bug-a-read-change-is-undone.md) | fixed | A change that a client had read, but that was never acknowledged, was undone if every ledger was lost just then. |
 | [self-copy-undoes-writes](bug-self-copy-undoes-writes.md) | fixed | A copy of an object onto itself, which is how tools change metadata, could undo an overwrite or a delete that was acknowledged while it ran. |
 | [restore-stale-topology](bug-restore-stale-topology.md) | fixed | A restore run from a `pki` folder that predated some nodes never asked them, deleted the records of their objects, and exited 0. |
 | [restore-no-guard-for-merges](bug-restore-no-guard-for-merges.md) | fixed | With two sites' nodes on empty folders, a merge deleted the record of every object and exited 0. |
@@ -415,6 +416,10 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 
 | entry | state | what went wrong |
 |---|---|---|
+| [site-out-stops-commands](bug-site-out-stops-commands.md) | fixed | With one of three sites out, `check`, `backup` and the lists of keys and buckets failed. |
+| [tiny-stripes-never-heal](bug-tiny-stripes-never-heal.md) | fixed | A site on new disks never got back a coded stripe with parts of one byte. |
+| [tiny-pack-never-heals](bug-tiny-pack-never-heals.md) | fixed | The same, for a pack with one tiny object left. |
+| [one-window-excuses-a-lost-site](bug-one-window-excuses-a-lost-site.md) | fixed | One node's maintenance kept a lost site from being rebuilt. |
 | [healerless-site-stops-writes](bug-healerless-site-stops-writes.md) | fixed | When one site lost its healers and two or more nodes while a gateway of it still answered, writes failed in every site. |
 | [requests-that-ask-for-nothing](bug-requests-that-ask-for-nothing.md) | fixed | The current aws CLI could not copy a small object, and other valid requests failed at the edge of S3's limits. |
 | [cut-off-site-is-slow-to-refuse](bug-cut-off-site-is-slow-to-refuse.md) | fixed | A site that was cut off took 5 s to refuse a read, or said `SlowDown`. |

@@ -1,11 +1,15 @@
 # A change that was read, but never acknowledged, can be undone
 
-**Open.** A client can read a change whose writer is still waiting for its answer. If every ledger loses its disk just then, the change is gone, and later reads show what the key had before. No acknowledged change is lost.
+**Fixed.** A client could read a change whose writer was still waiting for its answer. If every ledger lost its disk just then, the change was gone, and later reads showed what the key had before. No acknowledged change was lost.
 
 - **Found by:** the [outside check](promise-checks.md), in `again` with seed 86004 and in `packed` with 86003, at `35a0910e`. It breaks P11 and P87.
 - **Evidence:** in the first, three gateways were killed, and no change was acknowledged for the next 1.2 s. In that time reads showed a delete, a PUT and a completed upload. Then all five ledgers and both etcd groups were put back to old copies. After the restore all three keys were as before.
   In the second, no gateway had died yet. A HEAD found a key deleted while the ledgers were being killed, and the object came back.
-- **Cause:** a change is visible once the ledgers have applied it, and safe from their loss only once its segment is on the nodes. Writers wait for both. `prepareLog` in `gateway/s3` has GET, HEAD and listings wait only for the first, [on purpose](ledger-archive.md).
+- **Cause:** a change is visible once the ledgers have applied it, and safe from their loss only once its segment is on the nodes. Writers wait for both. `prepareLog` in `gateway/s3` had GET, HEAD and listings wait only for the first, [on purpose](ledger-archive.md).
 - **Who is harmed:** a client whose PUT gets no answer, that then finds the object with a HEAD, and deletes its own copy. Sending the PUT again is safe.
-- **Fix to try:** to have every read wait would add a segment's time to each under load, and stop them all while the log cannot be stored. A lookup need wait only if its key's record, or the cell that dates its deletes, is newer than the archive. Listings need more thought, since they do not see what was deleted.
-- **Test:** `TestAChangeThatWasReadOutlastsTheLedgers`, in `test/sim/ledger`.
+- **Fix:** the ledger decides. Each view of its store has the keys that unarchived entries changed, deleted ones too (`kv/pending.go`). A read notes the spans that it consulted, as far as it went, and waits for the last entry that changed a key in them.
+  That covers lookups, 404s, listings, totals, S3 keys and reads of write-once buckets. Only guesses that a write then checks do not wait, nor do the operator's `check`, `explain`, `backup` and the figures of `bucket list`. Writes and a healer's reads still wait for everything.
+- **After a restart** the store does not know what its last entries changed. Counting every key as changed would have stopped all reads in a cluster that cannot store a segment, such as one with one of three sites out. So the ledger reads its log from the last segment that the survey found whole, and counts all that those commands could have written.
+- **Not chosen:** answering from the store as it was at the last archived entry. Another ledger may have acknowledged more, so that breaks promise 3, unless every write waits for one more round trip to tell a majority.
+- **Cost:** a read of a key that has just changed, or a page that covers one, waits for one or two segments. While the log cannot be stored they get 503, where they used to show the change. With one of three sites out that lasts as long as the outage, for the keys whose changes were under way when it began. A ledger keeps up to 64 MiB of such keys.
+- **Tests:** `TestAChangeThatWasReadOutlastsTheLedgers` and `TestAChangeThatCannotBeStoredIsShownToNobodyAndHoldsUpNoOtherKey` in `test/sim/ledger`. `TestAnAnswerShowsNoLaterEntryThanItSays` in `internal/ledger/kv` compares random reads with those of a store that lags.

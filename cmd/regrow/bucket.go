@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/base/units"
+	"github.com/regrow-archive/regrow/internal/meta/access"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
@@ -83,7 +84,7 @@ func (c *bucketListCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		usage, err := cat.Usage(ctx)
+		usage, err := cat.Usage(access.Unarchived(ctx)) // or one write under way would fail the list while the log cannot be stored
 		if err != nil {
 			return err
 		}

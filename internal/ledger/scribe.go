@@ -94,6 +94,17 @@ func (s *scribe) finish(entries []consensus.Entry) {
 	s.work.raise()
 }
 
+// remember takes entries from before the start, so that a peer's word on them can be believed.
+func (s *scribe) remember(entries []consensus.Entry) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, e := range entries {
+		if e.Index <= s.applied.Index {
+			s.recent[e.Index%keptPositions] = e.Position
+		}
+	}
+}
+
 func (s *scribe) hear(from consensus.ID, n news, recovering bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

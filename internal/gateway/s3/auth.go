@@ -22,7 +22,6 @@ import (
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 
-	"github.com/regrow-archive/regrow/internal/meta/access"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
@@ -37,7 +36,7 @@ type signatureForm struct{ presigned, body bool }
 
 func newSignatures(ctx context.Context, o Options) signatures {
 	root := middlewares.RootUserConfig{Access: o.RootAccess, Secret: o.RootSecret}
-	keys := secrets{ctx: access.Unarchived(ctx), catalog: o.Catalog}
+	keys := secrets{ctx: ctx, catalog: o.Catalog}
 	s := signatures{}
 	for _, body := range []bool{false, true} {
 		s[signatureForm{false, body}] = middlewares.VerifyV4Signature(root, keys, o.Region, body, true, false)

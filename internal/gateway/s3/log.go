@@ -6,17 +6,13 @@ import (
 	"net/http"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/meta/access"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
-// prepareLog lets reads go on while the catalog's log cannot be stored. It refuses changes then, since one would
-// take effect and never be acknowledged.
+// prepareLog refuses changes while the catalog's log cannot be stored. One would be applied and never acknowledged, and
+// its key could not be read meanwhile.
 func (s *server) prepareLog(r *request, op *operation) error {
-	if s.LogRoom == nil {
-		return nil
-	} else if !op.changes() {
-		r.ctx = access.Unarchived(r.ctx)
+	if s.LogRoom == nil || !op.changes() {
 		return nil
 	}
 	storesBytes := op.target == onObject && op.method == http.MethodPut && (op.copies || r.body.size != 0)
@@ -27,7 +23,7 @@ func (s *server) prepareLog(r *request, op *operation) error {
 	err := s.LogRoom(r.ctx, adds)
 	if makesBucket := op.target == onBucket && op.method == http.MethodPut && op.selector == ""; makesBucket && errors.Is(err, stripe.ErrNoSpace) {
 		// Tools such as rclone make their bucket first, and go on only if they hear that it exists.
-		if _, absent := s.Catalog.Bucket(access.Unarchived(r.ctx), r.bucket); absent == nil {
+		if _, absent := s.Catalog.Bucket(r.ctx, r.bucket); absent == nil {
 			return nil
 		}
 	}

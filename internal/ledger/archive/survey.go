@@ -22,6 +22,8 @@ type Survey struct {
 	Anchor consensus.Position
 	// Tail goes on from there. Its writer may not have finished storing it.
 	Tail []consensus.Entry
+	// Safe is as far as every later survey will reach: the anchor, or more if the tail was stored whole.
+	Safe consensus.Position
 	// Digest is that of a store after the tail, or zero.
 	Digest uint64
 	// NewCluster says that an empty archive has lost nothing.
@@ -59,8 +61,11 @@ func (a *Archive) Survey(ctx context.Context) (*Survey, error) {
 			unsure++
 		} else if !anchored {
 			s.Anchor, s.Tail, s.Digest, anchored = found.After, found.Entries, found.Digest, true
+			s.Safe = s.Anchor
+			s.secure(f, found)
 		} else if rest, joins := found.from(s.Anchor); joins {
 			s.Tail, s.Digest = rest.Entries, rest.Digest
+			s.secure(f, found)
 		}
 	}
 	for f, err := range unread {
@@ -69,6 +74,15 @@ func (a *Archive) Survey(ctx context.Context) (*Survey, error) {
 		}
 	}
 	return s, ctx.Err()
+}
+
+// secure takes the segment that has given the tail.
+func (s *Survey) secure(f file, of segment) {
+	for _, e := range s.Tail {
+		if f.Whole && e.Epoch == of.After.Epoch {
+			s.Safe = e.Position
+		}
+	}
 }
 
 // getPlace reads a checkpoint as a segment with no entries.

@@ -24,6 +24,7 @@ type Ledger interface {
 	Local() (*kv.Store, error)
 	Latest(context.Context) (*kv.Store, error)
 	Commit(context.Context, kv.Command) (kv.Result, error)
+	AwaitSafe(_ context.Context, entry uint64) error
 }
 
 type server struct {
@@ -70,7 +71,11 @@ func (s *server) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnRespon
 			return nil, err
 		}
 	}
-	return store.Read(request)
+	answer, shows, err := store.Show(request)
+	if err == nil && shows > 0 {
+		err = s.ledger.AwaitSafe(ctx, shows)
+	}
+	return answer, err
 }
 
 func (s *server) alone(ctx context.Context, op *pb.RequestOp) (*pb.ResponseOp, error) {

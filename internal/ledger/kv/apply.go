@@ -56,7 +56,7 @@ func (s *Store) run(commands []Command, through consensus.Prefix) ([]Result, err
 }
 
 func (b *batch) apply(c Command) (result Result) {
-	t, first, leases := txn{batch: b}, len(b.events), b.leases
+	t, first, leases := txn{batch: b, entry: c.entry}, len(b.events), b.leases
 	if c.Lease != nil {
 		result.Lease = t.changeLease(c.Lease)
 	} else {
@@ -109,6 +109,7 @@ func (s *Store) publish(b *batch) {
 	v := &view{
 		state: b.state, disk: s.db.NewSnapshot(), leases: b.leases, superseded: make(chan struct{}),
 		resident: tree{old.resident.Clone()}, residentSpans: old.residentSpans,
+		pending: old.pending.next(s.settled.Load(), b.events),
 	}
 	v.users.Add(1)
 	for _, keys := range v.residentSpans {

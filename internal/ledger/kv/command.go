@@ -13,6 +13,8 @@ import (
 type Command struct {
 	Txn   *pb.TxnRequest
 	Lease *LeaseCommand
+
+	entry uint64 // that it was unpacked from
 }
 
 // In the log, a command is one of these bytes, a length and the content.

@@ -23,6 +23,7 @@
 //   - Leases run out only by a command, and there are few of them.
 //
 // It adds weights and their totals (see Weigh and AskTotals), ranges that seek past folders (see Fold), and a digest of its contents.
+// It can also say which entries an answer shows (see Show).
 //
 // # Layout
 //

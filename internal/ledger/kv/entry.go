@@ -43,15 +43,22 @@ func newUnpacker() *zstd.Decoder {
 	return decoder
 }
 
-func (s *Store) unpack(data []byte) ([]Command, error) {
-	if data[0] != entryFormat {
+func (s *Store) unpack(e consensus.Entry) ([]Command, error) {
+	data := e.Data
+	if len(data) == 0 {
+		return nil, nil
+	} else if data[0] != entryFormat {
 		return nil, fmt.Errorf("it has format %d, and this version of regrow reads only %d; use the one that wrote it", data[0], entryFormat)
 	}
 	joined, err := s.unpacker.DecodeAll(data[1:], nil)
 	if err != nil {
 		return nil, err
 	}
-	return decode(joined)
+	commands, err := decode(joined)
+	for i := range commands {
+		commands[i].entry = e.Index
+	}
+	return commands, err
 }
 
 // firstFew gives as many entries as may be unpacked together.
@@ -91,10 +98,7 @@ func (s *Store) Apply(entries []consensus.Entry) ([]Outcome, error) {
 			if !e.Follows(previous) {
 				return fmt.Errorf("%v is damaged, or does not follow %v", e.Position, previous)
 			}
-			if len(e.Data) == 0 {
-				return nil
-			}
-			if commands[i], err = s.unpack(e.Data); err != nil {
+			if commands[i], err = s.unpack(e); err != nil {
 				return fmt.Errorf("%v: %w", e.Position, err)
 			}
 			return nil

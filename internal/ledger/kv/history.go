@@ -22,6 +22,7 @@ const changesBytes = 1 << 20 // about the most that Changes gives at once
 // event is one change of one key.
 type event struct {
 	key           []byte
+	entry         uint64
 	revision      int64
 	before, after *row
 }

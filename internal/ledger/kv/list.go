@@ -61,6 +61,11 @@ func (t *txn) readInForm(q *pb.RangeRequest) *pb.RangeResponse {
 	case t.past == nil || q.KeysOnly || q.CountOnly:
 		t.fail(ErrUnsupported)
 	case field == totalsField && q.Revision <= 0:
+		if len(q.RangeEnd) == 0 { // an account begins each of its keys
+			t.consult(under(string(q.Key)))
+		} else {
+			t.consult(spanOf(q.Key, q.RangeEnd))
+		}
 		t.fail(t.base.walk(totalSpace, spanOf(q.Key, q.RangeEnd), func(account, stored []byte) (bool, error) {
 			total := &row{}
 			total.Key, total.Value = bytes.Clone(account), bytes.Clone(stored)

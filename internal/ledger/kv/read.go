@@ -11,20 +11,29 @@ import (
 
 // Read answers a transaction that writes nothing, from what has been applied so far.
 func (s *Store) Read(request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	answer, _, err := s.Show(request)
+	return answer, err
+}
+
+// Show is Read, and also gives the last entry that the answer may show the effect of, or zero if that one is settled. But for
+// the revision in its header, the answer is what the store would have given after that entry.
+func (s *Store) Show(request *pb.TxnRequest) (_ *pb.TxnResponse, shows uint64, _ error) {
 	if Classify(request) == Writes {
-		return nil, ErrUnsupported
+		return nil, 0, ErrUnsupported
 	}
 	v, err := s.acquire()
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	defer s.release(v)
 	t := txn{batch: &batch{base: v, state: v.state}, past: s}
 	answer := t.run(request)
 	if err := cmp.Or(t.fault, t.err); err != nil {
-		return nil, err
+		return nil, 0, err
+	} else if t.shows <= s.settled.Load() {
+		return answer, 0, nil
 	}
-	return answer, nil
+	return answer, t.shows, nil
 }
 
 // charge counts a row against the transaction's limits, and says whether it may go on.
@@ -39,6 +48,7 @@ func (t *txn) charge(r *row) bool {
 // get is scan for one key, which is most of what a commit does.
 func (t *txn) get(key []byte) *row {
 	name := string(key)
+	t.consult(span{from: name})
 	r, written := t.written.get(name)
 	if !written {
 		r = t.getBase(name)
@@ -51,9 +61,11 @@ func (t *txn) get(key []byte) *row {
 
 // scan visits a span's rows in order. Those in overlay take the place of the view's.
 func (t *txn) scan(s span, overlay tree, visit func(*row) bool) {
-	more := t.err == nil
+	more, visited := t.err == nil, s
 	emit := func(r *row) bool {
-		more = more && (r == nil || t.charge(r) && visit(r))
+		if more && r != nil && !(t.charge(r) && visit(r)) {
+			more, visited.end = false, string(r.Key)+"\x00"
+		}
 		return more
 	}
 	keys, rows := overlay.collect(s)
@@ -71,6 +83,7 @@ func (t *txn) scan(s span, overlay tree, visit func(*row) bool) {
 	for _, r := range rows {
 		emit(r)
 	}
+	t.consult(visited)
 }
 
 func (t *txn) holds(c *pb.Compare) bool {

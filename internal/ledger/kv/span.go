@@ -54,6 +54,16 @@ func (s span) bounds(space string) *pebble.IterOptions {
 	return &pebble.IterOptions{LowerBound: []byte(min(space+s.from, end)), UpperBound: []byte(end)}
 }
 
+func (s span) upper() btreemap.UpperBound[string] {
+	switch {
+	case s.single():
+		return btreemap.LE(s.from)
+	case s.end == endless:
+		return btreemap.Max[string]()
+	}
+	return btreemap.LT(s.end)
+}
+
 // tree holds rows in order. A copy costs nothing until one of the two changes. The zero value can be read.
 type tree struct {
 	*btreemap.BTreeMap[string, *row]
@@ -70,17 +80,9 @@ func (t tree) get(key string) (r *row, found bool) {
 
 // each visits a span's rows for as long as visit says.
 func (t tree) each(s span, visit func(string, *row) bool) {
-	if t.BTreeMap == nil {
-		return
+	if t.BTreeMap != nil {
+		t.AscendFunc(btreemap.GE(s.from), s.upper(), visit)
 	}
-	end := btreemap.LT(s.end)
-	switch {
-	case s.single():
-		end = btreemap.LE(s.from)
-	case s.end == endless:
-		end = btreemap.Max[string]()
-	}
-	t.AscendFunc(btreemap.GE(s.from), end, visit)
 }
 
 func (t tree) within(s span) iter.Seq2[string, *row] {

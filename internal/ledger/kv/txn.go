@@ -12,6 +12,8 @@ type txn struct {
 	*batch
 	past   *Store // nil in Apply, since ledgers remember different stretches of the past
 	header *pb.ResponseHeader
+	entry  uint64 // that it is of, in Apply
+	shows  uint64 // in Show
 	wrote  bool
 	err    error // the first. From then on every range looks empty, and all that was written is undone
 
@@ -125,6 +127,6 @@ func (t *txn) delete(q *pb.DeleteRangeRequest) *pb.DeleteRangeResponse {
 func (t *txn) write(key []byte, before, after *row) {
 	if t.err == nil {
 		t.written.ReplaceOrInsert(string(key), after)
-		t.events, t.wrote = append(t.events, event{key, t.Revision + 1, before, after}), true
+		t.events, t.wrote = append(t.events, event{key, t.entry, t.Revision + 1, before, after}), true
 	}
 }

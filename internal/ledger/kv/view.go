@@ -17,6 +17,7 @@ type view struct {
 	resident      tree   // a copy of the rows in residentSpans
 	residentSpans []span // from Options.Resident
 	leases        leases
+	pending       pending
 
 	users      atomic.Int32
 	superseded chan struct{}

@@ -91,6 +91,7 @@ type alone struct {
 
 func (a *alone) Connected() bool                           { return true }
 func (a *alone) Local() (*kv.Store, error)                 { return a.store, nil }
+func (a *alone) AwaitSafe(context.Context, uint64) error   { return nil }
 func (a *alone) Latest(context.Context) (*kv.Store, error) { return a.store, nil }
 
 func (a *alone) Commit(_ context.Context, c kv.Command) (kv.Result, error) {

@@ -31,7 +31,7 @@ func (s *server) serveCatalog(ctx context.Context, l net.Listener) error {
 		return s.archived(ctx, request, handle)
 	}
 	port := s.port(grpc.UnaryInterceptor(check), grpc.StreamInterceptor(door.CheckStream))
-	etcdapi.Register(port, s.ledger)
+	etcdapi.Register(port, showing{s.ledger})
 	pb.RegisterMaintenanceServer(port, probed{server: s})
 	port.RegisterService(&peerService, s)
 	defer port.Stop()

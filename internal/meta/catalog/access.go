@@ -185,8 +185,11 @@ func (c *Catalog) AccessKey(ctx context.Context, id string) (k *AccessKey, err e
 	}
 	err = c.confirmRefusal(ctx, func(ctx context.Context, how consistency) error {
 		ctx, g := clientv3.WithRequireLeader(ctx), c.home()
-		seen, err := g.read(ctx, how, one(accessSpace+id))
-		if recent := g.confirmed(); err == nil && seen.how == local && (recent == 0 || seen.revision < recent) {
+		var seen snapshot
+		var err error
+		if how == local {
+			seen, err = g.readRecent(ctx, one(accessSpace+id))
+		} else {
 			seen, err = g.read(ctx, linearizable, one(accessSpace+id))
 		}
 		if err != nil {

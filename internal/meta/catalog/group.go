@@ -67,7 +67,7 @@ func under(prefix string) span { return span{from: prefix, to: beyond(prefix)} }
 type consistency bool
 
 const (
-	local        consistency = false // serializable: whatever this site's ledger has applied
+	local        consistency = false // a guess: whatever this site's ledger has applied, even if that is not safe yet
 	linearizable consistency = true
 )
 
@@ -261,12 +261,7 @@ func unknown(err error) error { return fmt.Errorf("%w: %v", ErrUnknown, err) }
 
 func (g *group) read(ctx context.Context, how consistency, spans ...span) (snapshot, error) {
 	if how == local {
-		r, _, err := g.repeat(ctx, txn{when: g.usable, then: gets(local, spans), via: g.via})
-		if err != nil {
-			return snapshot{}, err
-		} else if r.Succeeded {
-			return snapshotOf(r, local), nil
-		}
+		return g.readSince(access.Unarchived(ctx), 0, spans...)
 	}
 	r, _, err := g.guarded(ctx, txn{then: gets(linearizable, spans), via: g.via})
 	if err != nil {
@@ -277,11 +272,13 @@ func (g *group) read(ctx context.Context, how consistency, spans ...span) (snaps
 
 // readSince sees at least what revision saw. It crosses a link only if this site's ledger lags.
 func (g *group) readSince(ctx context.Context, revision int64, spans ...span) (snapshot, error) {
-	s, err := g.read(ctx, local, spans...)
-	if err == nil && s.revision < revision {
-		return g.read(ctx, linearizable, spans...)
+	r, _, err := g.repeat(ctx, txn{when: g.usable, then: gets(local, spans), via: g.via})
+	if err != nil {
+		return snapshot{}, err
+	} else if r.Succeeded && r.Header.Revision >= revision {
+		return snapshotOf(r, local), nil
 	}
-	return s, err
+	return g.read(ctx, linearizable, spans...)
 }
 
 // walk visits a range of moderate size in pages, none older than revision.

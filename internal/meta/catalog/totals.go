@@ -6,6 +6,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
+	"github.com/regrow-archive/regrow/internal/meta/access"
 )
 
 // A ledger adds up its rows' weights in the step that writes them. So usage is always exact, and nothing is ever recounted.
@@ -59,9 +60,9 @@ func (g *group) eachUsage(ctx context.Context, revision int64, visit func(bucket
 	return nil
 }
 
-// Objects counts a group's objects, as this site has them.
+// Objects counts a group's objects, as this site has them. It is a guess, for the status.
 func (c *Catalog) Objects(ctx context.Context, group stripe.Group) (n int64, _ error) {
-	err := c.groups[group].eachUsage(ctx, 0, func(_ string, u Usage) { n += u.Objects })
+	err := c.groups[group].eachUsage(access.Unarchived(ctx), 0, func(_ string, u Usage) { n += u.Objects })
 	return n, err
 }
 

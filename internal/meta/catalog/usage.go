@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/base/units"
+	"github.com/regrow-archive/regrow/internal/meta/access"
 )
 
 // Usage is what a bucket holds, in the sizes that clients see. Uploads count once they are completed.
@@ -133,6 +134,9 @@ func (c *Catalog) survey(ctx context.Context, how consistency, bucket string) *s
 
 func (c *Catalog) take(ctx context.Context, s *survey, how consistency, bucket string, limit time.Duration) {
 	defer close(s.done)
+	if how == local {
+		ctx = access.Unarchived(ctx)
+	}
 	ctx, cancel := c.home().within(ctx, limit)
 	defer cancel()
 	s.err = c.eachGroup(func(g *group) error { return g.measure(ctx, how, bucket, &s.groups[g.id]) })

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/regrow-archive/regrow/internal/check"
+	"github.com/regrow-archive/regrow/internal/meta/access"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
@@ -17,6 +18,7 @@ import (
 func (c *Client) Check(
 	ctx context.Context, bucket, prefix string, depth protocol.Depth, progress func(checked int64),
 ) (result *check.Result, err error) {
+	ctx = access.Unarchived(ctx) // it is needed most while too few nodes can store the log
 	err = c.withChecker(ctx, func(checker *check.Checker, register check.Register) error {
 		if m := checker.Map.Snapshot(); !m.Founded() || m.Refusal() != nil {
 			return errors.New("the cluster map is empty or has gone back, so nothing says where objects lie; see `regrow restore --help`")

@@ -16,7 +16,7 @@ const readUpTo = 1 << 30
 
 // Explain describes an object as the nodes have it. The key may name a version: see catalog.ParseName.
 func (c *Client) Explain(ctx context.Context, bucket, key string) (explained *explain.Object, err error) {
-	ctx = access.Unarchived(ctx) // as for a GET, so that it answers while too few nodes can store the log
+	ctx = access.Unarchived(ctx) // so that it answers while too few nodes can store the log
 	var facts explain.Facts
 	if facts.Status, err = c.Status(ctx, true); err != nil {
 		return nil, err

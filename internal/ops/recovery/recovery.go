@@ -17,6 +17,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/control/clock"
 	"github.com/regrow-archive/regrow/internal/ledger/archive"
+	"github.com/regrow-archive/regrow/internal/meta/access"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
@@ -57,5 +58,6 @@ type Progress func(step string, done, total int)
 // Backup is backup.Take for an operator.
 func Backup(ctx context.Context, c Cluster, path string, progress Progress) (*backup.Saved, error) {
 	source := backup.Source{File: c.File, Map: c.Map, Catalog: c.Catalog, Clock: c.clock(ctx), RootSecret: c.RootSecret}
-	return backup.Take(ctx, source, path, func(objects int) { progress("saving the catalog", objects, 0) })
+	// A backup may have a change that is under way. So it need not wait, which it would do in vain while the log cannot be stored.
+	return backup.Take(access.Unarchived(ctx), source, path, func(objects int) { progress("saving the catalog", objects, 0) })
 }

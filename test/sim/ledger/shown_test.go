@@ -8,14 +8,12 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
 // A delete waits for the nodes to store its segment. A client reads the key meanwhile, and then every ledger is erased.
 func TestAChangeThatWasReadOutlastsTheLedgers(t *testing.T) {
-	bug.Known(t, "a_read_change_is_undone")
 	labtest.Simulate(t, fixture.TinySites, func(t *testing.T, c *labtest.Cluster) {
 		o, client := fixture.PutEach(t, c, "read/", 1)[0], c.Clients[0]
 		nodes := labtest.Names(c.Processes("node", ""))

@@ -13,7 +13,6 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/meta/access"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
@@ -168,10 +167,9 @@ func (c Catalog) commit(ctx context.Context) error {
 	return admission.Commit(ctx, o)
 }
 
-// lookup and the listings do not wait for the archive, as a gateway's do not.
 func (c Catalog) lookup(ctx context.Context) error {
 	want := c.image(rand.IntN(c.Images))
-	got, err := c.Lookup(access.Unarchived(ctx), bucket, want.Key)
+	got, err := c.Lookup(ctx, bucket, want.Key)
 	if errors.Is(err, catalog.ErrNoSuchKey) || err == nil && !slices.Equal(got.Extents, want.Extents) {
 		return errWrong
 	}
@@ -180,7 +178,7 @@ func (c Catalog) lookup(ctx context.Context) error {
 
 func (c Catalog) listKeys(ctx context.Context) error {
 	after := rand.IntN(c.Images - page)
-	p, err := c.List(access.Unarchived(ctx), bucket, catalog.Query{After: keyOf(after), Limit: page})
+	p, err := c.List(ctx, bucket, catalog.Query{After: keyOf(after), Limit: page})
 	if err == nil && (len(p.Entries) != page || p.Entries[page-1].Key != keyOf(after+page)) {
 		return errWrong
 	}
@@ -192,7 +190,7 @@ func (c Catalog) listFolders(ctx context.Context) error {
 	folders := c.Images / perFolder
 	n := min(page, folders-1)
 	after := rand.IntN(folders-n) * perFolder
-	p, err := c.List(access.Unarchived(ctx), bucket, catalog.Query{Prefix: "scenes/", Delimiter: "/", After: folderOf(after), Limit: n})
+	p, err := c.List(ctx, bucket, catalog.Query{Prefix: "scenes/", Delimiter: "/", After: folderOf(after), Limit: n})
 	if err == nil && (len(p.Prefixes) != n || p.Prefixes[n-1] != folderOf(after+n*perFolder)) {
 		return errWrong
 	}
