@@ -6,4 +6,4 @@
 - **Cause:** `judgeSites` in `healer/core/takeover.go` excused a site if any of its nodes was excused.
 - **Fix:** only windows that cover all of the site's nodes explain why it is out.
 - **Cost:** if the maintenance of a rack stops the site's last gateway and healer for over 48 times `dead_after`, the site is rebuilt elsewhere. Its data is out of reach for that long.
-- **Test:** `TestOnlyMaintenanceOfAllOfALostSiteHoldsItsRebuildBack` in `test/sim/takeover`.
+- **Tests:** `TestOneNodesMaintenanceDoesNotExcuseItsLostSite` and `TestASiteInMaintenanceIsNotRebuilt` in `test/sim/takeover`.
