@@ -12,7 +12,7 @@ func loseSiteWithWindow(c *labtest.Cluster, part string) (shares int) {
 	c.Fill(10e6, labtest.Mixed)
 	c.Healed()
 	shares = volume.CountIn(c.Map().Volumes, id(c, "e"))
-	c.Run("maintenance", part, "--for", "7d")
+	c.Run("maintenance", part, "--for", "24h")
 	c.Lab("destroy", "e")
 	return shares
 }
