@@ -13,6 +13,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/release"
 )
 
@@ -21,6 +22,8 @@ import (
 func fill(v reflect.Value, path string) {
 	n := crc32.ChecksumIEEE([]byte(path))%126 + 1
 	switch t := v.Type(); {
+	case t == reflect.TypeFor[stripe.Framing](): // of which an unknown one is refused
+		v.SetUint(uint64(stripe.Authenticated))
 	case v.CanInt():
 		v.SetInt(int64(n) << (t.Bits() - 8)) // which a narrower type cannot take
 	case v.CanUint():
@@ -92,6 +95,7 @@ func TestTheCallsOfEachReleaseAreUnderstood(t *testing.T) {
 		var err error
 		today[name], err = cbor.Marshal(v.Interface())
 		must(t, err)
+		must(t, cbor.Unmarshal(today[name], reflect.New(message).Interface())) // or its recording would be of no use
 	}
 	own := filepath.Join("testdata", release.Version+".json")
 	// REGROW_TEST_RECORD saves what later releases must still understand. It is off because it overwrites this version's recording.

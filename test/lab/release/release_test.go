@@ -56,7 +56,7 @@ func run(t *testing.T, command ...string) []byte {
 }
 
 // record stores something of each kind in a lab, and packs its disks. Of the lab's keys it takes only the
-// first S3 key, which opens the backup.
+// first S3 key, which opens the backup, and the archive key, which opens the ledgers' log.
 func record(t *testing.T) {
 	c := labtest.Start(t, "--nodes-per-site", "12", "--racks-per-site", "6", "--rtt", "0", "--copies-up-to", "2KiB")
 	ctx, client, has := t.Context(), c.Clients[0], contents{Deleted: "deleted", WriteOnce: load.Object{Key: "kept", Size: 100}}
@@ -109,8 +109,8 @@ func record(t *testing.T) {
 	c.Must(os.Rename(string(c.PKI()), filepath.Join(c.Dir, "public")))
 	c.Must(os.WriteFile(filepath.Join(c.Dir, "lab.json"), []byte(`{"version": 1}`), 0o600))
 	run(t, "tar", "--create", "--sparse", "--hole-detection=raw", "--owner=0", "--group=0", "--xz", "--file", releases+release.Version+".tar.xz",
-		"--directory", c.Dir, "data", "backup", "public/trust", "--transform=s,^public/root-key,pki/root-key,", "public/root-key.json",
-		"contents.json", "lab.json")
+		"--directory", c.Dir, "data", "backup", "public/trust", "public/root-key.json", "public/archive-key",
+		`--transform=s,^public/\(root\|archive\)-key,pki/\1-key,`, "contents.json", "lab.json")
 	c.Must(os.Rename(filepath.Join(c.Dir, "public"), string(c.PKI())))
 }
 
@@ -123,7 +123,7 @@ func TestWhatEachReleaseStoredIsRead(t *testing.T) {
 	}
 	t.Parallel()
 	// A recording has its addresses, so each of these ends before the next lab starts on it.
-	for name, test := range map[string]func(*testing.T, string){"from its groups": readRelease, "from its backup": migrateBackup} {
+	for name, test := range map[string]func(*testing.T, string){"from its groups": readRelease, "with its metadata lost": recoverRelease} {
 		t.Run(name, func(t *testing.T) {
 			for _, version := range release.Published {
 				t.Run(version, func(t *testing.T) { test(t, releases+version+".tar.xz") })
@@ -214,18 +214,26 @@ func checkOf(t *testing.T, c *labtest.Cluster) func() {
 	}
 }
 
-func migrateBackup(t *testing.T, file string) {
+// recoverRelease has only what the release left on the nodes, and its backup.
+func recoverRelease(t *testing.T, file string) {
 	c, cluster := unpack(t, file)
+	lost, backup := slices.Clone(cluster.Ledgers.Members), filepath.Join(c.Dir, "backup")
 	for _, g := range cluster.Groups {
-		for _, m := range g.Members {
-			c.Must(os.RemoveAll(filepath.Join(c.Dir, "data", m.Name)))
+		lost = append(lost, g.Members...)
+	}
+	for _, m := range lost {
+		c.Must(os.RemoveAll(filepath.Join(c.Dir, "data", m.Name)))
+	}
+	if cluster.OnLedgers() { // so the nodes have its log
+		startAsItIs(c, cluster)
+		c.Run("restore", backup)
+	} else {
+		if _, err := c.Try("lab", "up"); err == nil {
+			t.Fatal("a lab with no catalog has come up")
 		}
+		awaitGroups(c)
+		c.Run("migrate", backup, "--accept-loss")
 	}
-	if _, err := c.Try("lab", "up"); err == nil {
-		t.Fatal("a lab with no catalog has come up")
-	}
-	awaitGroups(c)
-	c.Run("migrate", filepath.Join(c.Dir, "backup"), "--accept-loss")
 	c.Up()
 	checkOf(t, c)()
 }
@@ -247,10 +255,32 @@ func readRelease(t *testing.T, file string) {
 		t.Errorf("a check that reads finds %v degraded: %v", read.Degraded, err)
 	}
 
+	// The restore then meets what was stored at both formats.
+	finishUpgrade(t, c)
+	check()
 	fixture.EraseMembers(c, "")
 	fixture.RestoreMetadata(c)
 	check()
 	c.VerifyAtTolerance(c.Sites[0]) // the parities too are as they were
+}
+
+func finishUpgrade(t *testing.T, c *labtest.Cluster) {
+	var raised struct {
+		From release.Format `json:"from_format"`
+		To   release.Format `json:"format"`
+	}
+	was, err := edition.Read(c.PKI())
+	c.Must(err)
+	c.Await("all have checked in", fixture.AllRun(uint64(was.Edition.Version)))
+	c.Must(json.Unmarshal(c.Run("upgrade", "finish", "--json"), &raised))
+	recorded, err := edition.Read(pki.Folder(filepath.Join(c.Dir, "public")))
+	c.Must(err)
+	if raised.From != recorded.Edition.ClusterFormat() || raised.To != release.Supported.Newest {
+		t.Errorf("it was recorded at format %d, and has gone from %d to %d", recorded.Edition.ClusterFormat(), raised.From, raised.To)
+	}
+	now, err := edition.Read(c.PKI())
+	c.Must(err)
+	c.Await("all are at the new format", fixture.AllRun(uint64(now.Edition.Version)))
 }
 
 // The steps are those of docs/operations.md.
