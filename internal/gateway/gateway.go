@@ -89,6 +89,7 @@ type Gateway struct {
 func New(c Config) *Gateway {
 	g := &Gateway{Config: c, client: wire.NewClient(c.Cluster, c.Self.Site, c.Identity), server: wire.NewServer(c.Cluster, c.Self.Site)}
 	c.Wall.Serve(g.server)
+	protocol.AnswerLatest(g.server, c.Cluster)
 	g.clock = clock.New(clock.Config{Cluster: c.Cluster, Self: c.Self, Wall: c.Wall, Read: clock.OverWire(g.client)})
 	g.S3.Catalog = c.S3.Catalog.WithClock(g.clock)
 	g.watcher = fence.NewWatcher(fence.Config{

@@ -34,6 +34,7 @@ func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*repor
 		for _, group := range groups {
 			s.Add(group.Problems()...)
 		}
+		s.JudgeUnheard()
 		addHalfSites(s, sites)
 		g.addRecords(ctx, s)
 		naming, cancel := context.WithTimeout(ctx, reportLimit)

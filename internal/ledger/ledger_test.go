@@ -300,7 +300,7 @@ func TestAStandbyServesAndTakesOver(t *testing.T) {
 		c.machines[0].stop(nil)
 		must(t, standby.put("k", "v"))
 		voters := []consensus.ID{c.machines[1].config.Self, c.machines[2].config.Self, standby.config.Self}
-		must(t, standby.ledger().ChangeVoters(t.Context(), voters))
+		must(t, standby.ledger().ChangeVoters(t.Context(), voters, 1))
 		eventually(t, "it voted", func() bool { return slices.Equal(standby.ledger().Status().Members.Voters, voters) })
 		c.machines[1].stop(nil)
 		must(t, standby.put("k", "w"))

@@ -125,14 +125,14 @@ func (r *router) survey(ctx context.Context) (g report.Group, led bool) {
 	endpoints := r.follow()
 	g = report.Group{Name: r.group, Members: len(endpoints), Ledgers: r.ledgers, External: len(endpoints) > 0 && !endpoints[0].member}
 	var term uint64
-	states, hung := askAll(ctx, endpoints)
+	states, headers := askAll(ctx, endpoints)
 	for i, state := range states {
 		name := endpoints[i].name
-		if hung[i] && state == nil {
+		if _, hung := headers[i][hungHeader]; hung && state == nil {
 			g.Hung = append(g.Hung, name)
 		}
 		if g.Ledgers && state != nil {
-			noteLedger(&g, name, state)
+			noteLedger(&g, name, state, headers[i])
 		}
 		if state == nil || state.IsLearner {
 			g.Down = append(g.Down, name)
@@ -152,27 +152,26 @@ func (r *router) survey(ctx context.Context) (g report.Group, led bool) {
 			g.Quota = quota
 		}
 	}
-	for _, names := range [][]string{g.Up, g.Down, g.Hung, g.Troubles, g.Untidy} {
+	for _, names := range [][]string{g.Up, g.Down, g.Hung, g.Troubles, g.Untidy, g.Voters} {
 		slices.Sort(names)
 	}
+	g.Voters = slices.Compact(g.Voters)
 	return g, led
 }
 
-// askAll gives each member's state, or nil, and whether it said that its disk hangs.
-func askAll(ctx context.Context, endpoints []*endpoint) (states []*pb.StatusResponse, hung []bool) {
+// askAll gives each member's state, or nil, and the header of its answer.
+func askAll(ctx context.Context, endpoints []*endpoint) (states []*pb.StatusResponse, headers []metadata.MD) {
 	ctx, cancel := pace.WithRunningLimit(ctx, askTimeout)
 	defer cancel()
-	states, hung = make([]*pb.StatusResponse, len(endpoints)), make([]bool, len(endpoints))
+	states, headers = make([]*pb.StatusResponse, len(endpoints)), make([]metadata.MD, len(endpoints))
 	var wg sync.WaitGroup
 	for i, e := range endpoints {
 		wg.Go(func() {
-			var header metadata.MD
-			states[i], _ = pb.NewMaintenanceClient(e.conn).Status(ctx, &pb.StatusRequest{}, grpc.Header(&header))
-			_, hung[i] = header[hungHeader]
+			states[i], _ = pb.NewMaintenanceClient(e.conn).Status(ctx, &pb.StatusRequest{}, grpc.Header(&headers[i]))
 		})
 	}
 	wg.Wait()
-	return states, hung
+	return states, headers
 }
 
 // try spares busy nodes. On ledgers a write costs a segment, and so a sync on a dozen disks. If that was late, then clients

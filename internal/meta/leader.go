@@ -111,6 +111,8 @@ func (m *member) vacate(ctx context.Context, run *run, asker string) error {
 		i = slices.IndexFunc(members, func(old *membership.Member) bool { return old.Name != m.Self.Name && m.peer(old.Name) == nil })
 		if i < 0 {
 			return nil
+		} else if !m.hasLeft(members[i].Name) {
+			return fmt.Errorf("%s has its seat from a later topology than this member's", members[i].Name)
 		}
 		// That one may still be running, and needed.
 		reports := callAll[guard.Report](ctx, m.caller, "report", askTimeout, struct{}{})

@@ -10,11 +10,13 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	grpccreds "google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/ledger/client"
+	"github.com/regrow-archive/regrow/internal/meta/access"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/route"
 )
@@ -58,7 +60,10 @@ func (c *Conn) ExamineLog(ctx context.Context) report.Group {
 }
 
 // noteLedger adds what only a ledger says. Each may have another quota, so the figures are those of the fullest.
-func noteLedger(g *report.Group, name string, state *pb.StatusResponse) {
+func noteLedger(g *report.Group, name string, state *pb.StatusResponse, header metadata.MD) {
+	if state.Leader != 0 { // or its word may be old
+		g.Voters = append(g.Voters, access.Voters(header)...)
+	}
 	for _, why := range state.Errors {
 		if state.Leader == 0 {
 			g.Troubles = append(g.Troubles, name+": "+why)

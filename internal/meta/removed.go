@@ -21,6 +21,8 @@ const nowhere = "https://127.0.0.1:0"
 // hasLeft tells a member that was removed from a successor of which this process has yet to hear.
 func (m *member) hasLeft(name string) bool {
 	latest := m.Latest()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	if latest.Process(name) != nil {
 		m.listed[name] = true
 		return false

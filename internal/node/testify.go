@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
-	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/node/store"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
@@ -41,14 +40,6 @@ func (n *node) testify(ctx context.Context, q *protocol.WitnessRequest) (*lineag
 		}
 	}
 	return t, nil
-}
-
-// latest tells an operator of a later topology, also while there is no map and no healer.
-func (n *node) latest(_ context.Context, known *topology.EditionID) (*topology.Edition, error) {
-	if own := n.Cluster().Edition; own.After(*known) {
-		return &own, nil
-	}
-	return new(topology.Edition), nil
 }
 
 func (n *node) sealAll(ctx context.Context, q *protocol.SealAllRequest) (*wire.Empty, error) {

@@ -226,6 +226,7 @@ func (p *Process) healer(ctx context.Context) error {
 	wg.Go(func() {
 		pace.Every(ctx, time.Second, func() { p.recordEdition(ctx, groups[0].Client, clusterMap.Snapshot()) })
 	})
+	wg.Go(func() { p.held.Search(ctx, p.Self, p.Identity, func() bool { return !groups.Led(0) }) })
 	return healer.Run(ctx, l, healer.Config{
 		Cluster: p.Cluster, Self: p.Self, Identity: p.Identity, Map: clusterMap, Catalog: objects, Wall: p.Wall, Log: p.Log,
 		Dir: p.Dir, Desk: edition.NewDesk(p.held), Led: groups.Led, Seed: p.Seed,

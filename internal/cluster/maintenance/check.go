@@ -106,8 +106,8 @@ func (k *check) quorum(g *topology.Group) {
 		}
 	}
 	left := len(g.Members) - len(gone)
-	k.Groups = append(k.Groups, Group{g.Name, len(g.Members), left})
-	if 2*left <= len(g.Members) {
+	k.Groups = append(k.Groups, Group{g.Name, k.now.Seats(g), left})
+	if 2*left <= k.now.Seats(g) {
 		k.refuse("Metadata group %s would have no quorum without %s.", g.Name, strings.Join(gone, ", "))
 	}
 }

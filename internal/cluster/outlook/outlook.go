@@ -6,6 +6,7 @@
 package outlook
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -134,6 +135,12 @@ func (o *Outlook) Group(g *topology.Group) (_ report.Group, reports bool) {
 func (o *Outlook) Votes(g *topology.Group, member *topology.Process) bool {
 	now, reports := o.Group(g)
 	return reports && now.Has(member.Name) && o.Stays(member.Name)
+}
+
+// Seats counts a group's voters. Those of the ledgers follow the topology only as new ledgers catch up.
+func (o *Outlook) Seats(g *topology.Group) int {
+	now, _ := o.Group(g)
+	return cmp.Or(len(now.Voters), len(g.Members))
 }
 
 // LedgersBehind names the ledgers that are known to run an earlier topology.

@@ -31,6 +31,7 @@ type Group struct {
 	Log      bool     `json:"orders_log,omitempty"` // it holds no objects, and only orders the ledgers' log
 	Troubles []string `json:"troubles,omitempty"`   // why each ledger that runs cannot commit
 	Untidy   []string `json:"untidy,omitempty"`     // why some cannot merge the log in the archive, or store a checkpoint
+	Voters   []string `json:"voters,omitempty"`     // as those that can commit say. One that has left the topology is a number
 	Fullest  string   `json:"fullest,omitempty"`    // the ledger that Used and Quota are of
 }
 

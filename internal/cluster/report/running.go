@@ -76,6 +76,25 @@ func (s *Status) JudgeRunning(known uint64) {
 	}
 }
 
+// JudgeUnheard names the ledgers and etcd members that serve, but have not checked in. No other problem would show them.
+func (s *Status) JudgeUnheard() {
+	var unheard []string
+	for _, g := range s.Metadata {
+		for _, name := range g.Up {
+			if slices.ContainsFunc(s.Sites, func(site Site) bool { return len(site.Running) > 0 && !site.Hears(name) }) {
+				unheard = append(unheard, name)
+			}
+		}
+	}
+	if len(unheard) > 0 && s.Topology > 1 { // nobody can be behind the first
+		s.Add(Problem{
+			Kind: TopologyLag, Severity: Warning,
+			Text:   fmt.Sprintf("The topology is at version %d, and no healer has heard which is run by %s.", s.Topology, Some(unheard)),
+			Action: "That should pass in seconds. If not, check that they reach their site's healers, or copy pki/trust to their machines and restart them.",
+		})
+	}
+}
+
 // Unapplied is the problem of an operator's cluster file that is not what the cluster runs.
 func Unapplied(file string, version uint64) Problem {
 	return Problem{

@@ -83,6 +83,14 @@ func (e Edition) contents() (file string, removed []string) {
 	return e.Text[:at], strings.Fields(e.Text[at+len(removedComment):])
 }
 
+// IfAfter gives the edition if it is later than id, and otherwise an empty one.
+func (e Edition) IfAfter(id EditionID) *Edition {
+	if e.After(id) {
+		return &e
+	}
+	return new(Edition)
+}
+
 // Same compares all of two editions, so it tells one from a forgery of it.
 func (e Edition) Same(o Edition) bool {
 	same := e.EditionID == o.EditionID && e.Text == o.Text && e.Format == o.Format

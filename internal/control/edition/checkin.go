@@ -38,6 +38,17 @@ func (h *Holder) Follow(ctx context.Context, started *topology.Cluster, self *to
 	expires := func() int64 { return unservedNotAfter(h.Cluster(), self, id) }
 	var callers sync.WaitGroup
 	defer callers.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	var failing sync.Map // by healer: whether the last call there has failed
+	callers.Go(func() {
+		h.Search(ctx, self, id, func() bool {
+			return !slices.ContainsFunc(h.Cluster().Sites[self.Site].Healers, func(healer *topology.Process) bool {
+				failed, _ := failing.Load(healer.Name)
+				return failed != true
+			})
+		})
+	})
 	for ctx.Err() == nil {
 		now := h.current.Load()
 		e := now.cluster.Edition
@@ -48,7 +59,14 @@ func (h *Holder) Follow(ctx context.Context, started *topology.Cluster, self *to
 		q.Runs.Restart = strings.Join(topology.Pending(started, now.cluster, self), ", ")
 		calls, end := context.WithCancel(ctx)
 		for _, healer := range now.cluster.Sites[self.Site].Healers {
-			callers.Go(func() { pace.Every(calls, retryAfter, func() { h.checkIn(calls, client, healer, q, expires) }) })
+			outcome := func(err error) {
+				if calls.Err() == nil {
+					failing.Store(healer.Name, err != nil)
+				}
+			}
+			callers.Go(func() {
+				pace.Every(calls, retryAfter, func() { h.checkIn(calls, client, healer, q, expires, outcome) })
+			})
 		}
 		select {
 		case <-now.replaced:
@@ -76,12 +94,13 @@ func unservedNotAfter(c *topology.Cluster, self *topology.Process, id *pki.Ident
 }
 
 // checkIn makes one call after another, until one fails or brings an edition.
-func (h *Holder) checkIn(ctx context.Context, client *wire.Client, healer *topology.Process, q protocol.CheckInRequest, expires func() int64) {
+func (h *Holder) checkIn(ctx context.Context, client *wire.Client, healer *topology.Process, q protocol.CheckInRequest, expires func() int64, outcome func(error)) {
 	for {
 		q.Expires = expires()
 		limited, cancel := context.WithTimeout(ctx, callLimit)
 		later, err := protocol.CheckIn.Call(limited, client, wire.Control, healer, &q)
 		cancel()
+		outcome(err)
 		if err != nil {
 			return
 		} else if later.Version != 0 {
@@ -110,9 +129,10 @@ func NewDesk(held *Holder) *Desk { return &Desk{held: held, heard: make(map[stri
 
 // Serve adds the desk's calls to a server. They are held no longer than open lasts.
 func (d *Desk) Serve(open context.Context, s *wire.Server) {
+	protocol.AnswerLatest(s, d.held.Cluster)
 	protocol.Trade.Handle(s, func(_ context.Context, e *topology.Edition) (*topology.Edition, error) {
 		err := d.held.Take(*e)
-		return d.after(e.EditionID), err
+		return d.held.Cluster().Edition.IfAfter(e.EditionID), err
 	})
 	protocol.CheckIn.Handle(s, func(ctx context.Context, q *protocol.CheckInRequest) (*topology.Edition, error) {
 		if len(q.Runs.Version)+len(q.Runs.Commit)+len(q.Runs.Restart) > mostSaid {
@@ -136,16 +156,8 @@ func (d *Desk) Serve(open context.Context, s *wire.Server) {
 				maps.DeleteFunc(d.heard, func(_ string, last *visit) bool { return last == v })
 			}
 		}
-		return d.after(q.Edition), nil
+		return d.held.Cluster().Edition.IfAfter(q.Edition), nil
 	})
-}
-
-// after gives the healer's edition if it is later than id, and otherwise an empty one.
-func (d *Desk) after(id topology.EditionID) *topology.Edition {
-	if own := d.held.Cluster().Edition; own.After(id) {
-		return &own
-	}
-	return new(topology.Edition)
 }
 
 // runs needs the mutex.

@@ -7,6 +7,7 @@
 //     process. Each is a record of package versioned.
 //   - It keeps a call open at the Desk of each of its site's healers, which answers with any later edition.
 //   - Gateways and healers also follow the cluster map, in which `regrow apply` puts each edition first.
+//   - A process that reaches none of those healers, and a healer that does not reach the map, asks the others that it knows.
 package edition
 
 import (

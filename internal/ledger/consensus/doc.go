@@ -56,6 +56,9 @@
 //     both. Once that entry is stable, a second names only the successors. A ledger goes by the last such entry in its
 //     log. It counts vouches only from that entry on, and only if it is among that entry's voters.
 //
+// A ledger proposes a vote only for a standby that it hears and that has recovered. It proposes no change at all if a later
+// topology than its own has chosen the voters. Both only narrow the changes that rule 9 makes safe.
+//
 // # Reading
 //
 //  10. Polls. A ledger has every entry that was stable before its poll, once a majority of stable voters have answered that, and the

@@ -276,7 +276,7 @@ func ids(some []*ledger) (all []ID) {
 func (w *world) mustChange(by *ledger, voters []*ledger) {
 	w.t.Helper()
 	w.run(2)
-	if err := by.ChangeVoters(ids(voters)); err != nil {
+	if err := by.ChangeVoters(ids(voters), 1); err != nil {
 		w.t.Fatal(err)
 	}
 }
@@ -338,13 +338,13 @@ func TestChangesThatWouldStopTheLogAreRefused(t *testing.T) {
 	w := serving(t, 3, 1)
 	a, b, c, standby := w.four()
 	for _, voters := range [][]ID{nil, {a.id, b.id}, {a.id, b.id, standby.id}, {a.id, b.id, b.id}, {a.id, NewID(1, 9), NewID(2, 9)}} {
-		if a.ChangeVoters(voters) == nil {
+		if a.ChangeVoters(voters, 1) == nil {
 			t.Errorf("%v were accepted", voters)
 		}
 	}
 	w.mustChange(a, w.ledgers[1:])
 	w.within(1, func() bool { return a.members().changing() })
-	if err := a.ChangeVoters([]ID{a.id, b.id, c.id}); !errors.Is(err, ErrChanging) {
+	if err := a.ChangeVoters([]ID{a.id, b.id, c.id}, 1); !errors.Is(err, ErrChanging) {
 		t.Errorf("during another change: %v", err)
 	}
 }

@@ -154,7 +154,8 @@ func (m *Machine) put(p Proposal) Proposal {
 func (m *Machine) extend(e Entry) {
 	e.Epoch, e.Index = m.promised, m.end().Index+1
 	if e.Members != nil {
-		e.Members = &Members{Index: e.Index, Voters: e.Members.Voters, Next: e.Members.Next}
+		e.Members = new(*e.Members)
+		e.Members.Index = e.Index
 	}
 	e.Hash = e.HashAfter(m.end().Hash)
 	m.write(e)

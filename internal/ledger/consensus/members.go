@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,6 +13,7 @@ const fewestVoters = 3
 var (
 	ErrChanging = errors.New("the ledgers have not yet agreed on their present voters")
 	ErrUnheard  = errors.New("too many of the new voters are silent or still recovering")
+	ErrOutdated = errors.New("a later topology has chosen the present voters")
 )
 
 // Members are the ledgers whose word counts.
@@ -19,6 +21,10 @@ type Members struct {
 	Index  uint64 `cbor:"1,keyasint"` // of the entry that names them
 	Voters []ID   `cbor:"2,keyasint"`
 	Next   []ID   `cbor:"3,keyasint,omitempty"` // the voters' successors, during a change
+
+	// Topology is the version that chose them. It decides nothing in the log, but only who may propose the next change.
+	// So an entry's hash leaves it out, and a release that does not know it makes the same entries.
+	Topology uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 func (m Members) changing() bool { return len(m.Next) > 0 }
@@ -64,25 +70,51 @@ func checkVoters(voters []ID) error {
 	return nil
 }
 
-// ChangeVoters proposes other voters. The proposal may be lost, so ask again until Status shows them.
-func (m *Machine) ChangeVoters(voters []ID) error {
-	if err := checkVoters(voters); err != nil {
+// towards gives the next voters on the way to the wanted ones. A new one must be ready, since it would else count as a failure.
+// One that is not wanted stays only while the others alone would be too few, or too many of them in one site.
+func towards(now, wanted []ID, ready func(ID) bool) []ID {
+	next := slices.DeleteFunc(slices.Clone(wanted), func(id ID) bool { return !slices.Contains(now, id) && !ready(id) })
+	leaving := slices.DeleteFunc(slices.Clone(now), func(id ID) bool { return slices.Contains(wanted, id) })
+	inSiteOf := func(id ID) int { return count(next, func(other ID) bool { return other.Site() == id.Site() }) }
+	for checkVoters(next) != nil {
+		if len(leaving) == 0 {
+			return now
+		}
+		stays := slices.MinFunc(leaving, func(a, b ID) int { return cmp.Or(inSiteOf(a)-inSiteOf(b), cmp.Compare(a, b)) })
+		next, leaving = append(next, stays), slices.DeleteFunc(leaving, func(id ID) bool { return id == stays })
+	}
+	return next
+}
+
+// Are says that just these vote, in whichever order.
+func (m Members) Are(voters []ID) bool {
+	return slices.Equal(slices.Sorted(slices.Values(m.Voters)), slices.Sorted(slices.Values(voters)))
+}
+
+// ChangeVoters proposes a step towards the voters that a version of the topology wants. The proposal may be lost,
+// so ask again until Status shows them.
+func (m *Machine) ChangeVoters(wanted []ID, topology uint64) error {
+	if err := checkVoters(wanted); err != nil {
 		return err
 	}
 	now := m.members()
 	if now.changing() || !m.log.membersAreStable() {
 		return ErrChanging
 	}
-	if !(Members{Voters: voters}).majority(m.available) {
+	if topology < now.Topology {
+		return ErrOutdated
+	}
+	voters := towards(now.Voters, wanted, m.available)
+	if now.Are(voters) && !now.Are(wanted) || !(Members{Voters: voters}).majority(m.available) {
 		return ErrUnheard
 	}
-	m.put(Proposal{Members: &Members{Index: now.Index, Voters: now.Voters, Next: slices.Clone(voters)}})
+	m.put(Proposal{Members: &Members{Index: now.Index, Voters: now.Voters, Next: voters, Topology: topology}})
 	return nil
 }
 
 // finishChange is every ledger's job, since the one that began the change may be gone. The first proposal wins.
 func (m *Machine) finishChange() {
 	if now := m.members(); now.changing() && m.log.membersAreStable() {
-		m.put(Proposal{Members: &Members{Index: now.Index, Voters: now.Next}})
+		m.put(Proposal{Members: &Members{Index: now.Index, Voters: now.Next, Topology: now.Topology}})
 	}
 }

@@ -92,7 +92,7 @@ func (s storm) changeVoters(l *ledger) {
 	for _, i := range s.Perm(len(s.ledgers)) {
 		voters = append(voters, s.ledgers[i].id)
 	}
-	if l.ChangeVoters(voters[:max(fewestVoters, len(voters)-s.IntN(4))]) == nil {
+	if l.ChangeVoters(voters[:max(fewestVoters, len(voters)-s.IntN(4))], 1) == nil {
 		s.tangled = true
 	}
 }

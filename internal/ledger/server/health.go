@@ -121,6 +121,7 @@ func (p probed) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResp
 	if _, failure := p.ledger.Archiving(); failure != nil {
 		access.SayNotArchiving(ctx)
 	}
+	access.SayVoters(ctx, p.voterNames())
 	_, unready := p.ledger.Local()
 	state := &pb.StatusResponse{Leader: 1, IsLearner: unready != nil || !p.votes()}
 	if err := p.health(); err != nil {

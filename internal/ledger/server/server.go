@@ -24,6 +24,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/ops/metrics"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
 
@@ -98,6 +99,7 @@ func (s *server) serve(ctx context.Context) error {
 		return err
 	}
 	calls := wire.NewServer(s.Cluster, s.Self.Site)
+	protocol.AnswerLatest(calls, s.Cluster)
 	jobs, ctx := errgroup.WithContext(ctx)
 	jobs.Go(func() error { return s.ledger.Run(ctx) })
 	jobs.Go(func() error { return calls.Serve(ctx, inside, s.Identity, s.Log) })

@@ -59,7 +59,7 @@ var doors = []door{
 	opensFor(SealAll, admin),
 	opensFor(PollNode, healer, admin),
 	opensFor(Census, gateway, healer, farHealer, admin),
-	opensFor(Latest, admin),
+	opensFor(Latest, admin, node, gateway, healer, farHealer, member, ledger),
 	opensFor(Spread, gateway),
 	opensFor(Spend, gateway),
 	opensFor(Sum, gateway, node, admin),

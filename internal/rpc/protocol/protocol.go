@@ -1,6 +1,6 @@
 // Package protocol lists every call that one process makes to another, and who may make it.
 //
-// Nodes never start a conversation outside their site, and can ask a gateway for nothing but pieces, and a healer for the topology and its orders.
+// Nodes never start a conversation outside their site, and can ask a gateway for nothing but pieces and the topology, and a healer for the topology and its orders.
 // They install on each other only what a healer has ordered. Only a site's own healers can have a write-once fragment erased
 // in it, and the console can ask for nothing but the status, the bill and the topology.
 package protocol
@@ -54,7 +54,6 @@ var (
 	SealAll  = endpoint[SealAllRequest, wire.Empty]("seal-all", admin)
 	PollNode = endpoint[NodePoll, NodeState]("poll-node", healer, admin)
 	Census   = endpoint[wire.Empty, Holdings]("census", gateway, healer, farHealer, admin)
-	Latest   = endpoint[topology.EditionID, topology.Edition]("latest", admin) // answers with a later edition, or with none
 
 	ProbeNode = endpoint[wire.Empty, time.Duration]("probe-node", gateway) // answers with NodeState.Stalled
 )
@@ -103,6 +102,9 @@ var (
 	// Trade gives the healer an edition, and is answered at once with a later one, or with none.
 	Trade = endpoint[topology.Edition, topology.Edition]("trade", admin, console)
 )
+
+// Latest is answered by every process but an etcd member, with a later edition or with none.
+var Latest = endpoint[topology.EditionID, topology.Edition]("latest", admin, node, gateway, healer, farHealer, member, ledger)
 
 // KeptRequest names at most MaxInspected stripes of one volume.
 type KeptRequest struct {
