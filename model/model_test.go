@@ -41,6 +41,7 @@ var worlds = []world{
 	}},
 	{"it goes back again", "rollback.pml", "-DTOKENS=2 -DROLLBACKS=2 -DERASING=1", nil},
 	{"the map goes back", "rollback.pml", "-DTOKENS=2 -DROLLBACKS=1 -DERASING=0", nil},
+	{"a healer is stolen", "rollback.pml", "-DTOKENS=2 -DROLLBACKS=1 -DERASING=1 -DTHIEF", []string{"SECONDING", "GATEWAYS_TOKENS"}},
 	{"etcd splits under the ledgers", "ledger_watch.pml", "-DPUTS=4", []string{"MARKER", "NEW_MARKER", "PUTTING_ONCE"}},
 	{"the log of three ledgers forks", "ledger_fork.pml", "-DLEDGERS=3", []string{"SAME_BRANCH", "STAY_ON_BRANCH"}},
 	{"the log of four ledgers forks", "ledger_fork.pml", "-DLEDGERS=4", []string{"MORE_THAN_TWO"}},

@@ -7,6 +7,8 @@
  * Each token ever made has its own bit. A token is written as the set of itself and all before it, and
  * so is a history. No healer or gateway remembers anything from before a rollback, which is the worst case.
  *
+ * With THIEF, the first site's healer does whatever its certificate allows. Its nodes then count for nothing.
+ *
  * Each WITHOUT_ flag takes one safeguard out, and must make the check fail.
  * That shows that the safeguard is needed, and that the model can see it. They are off because the product has them all,
  * and `go test ./model` turns each on in turn. There is no gain to measure. See journal/rollback.md.
@@ -51,7 +53,13 @@ byte made, rollbacks = ROLLBACKS;
 bit copied, rolled, acknowledged;
 byte after; /* the tokens that were made while the group had the change */
 bit known;  /* those have reached all sites but one */
+#ifdef THIEF
+#define reached ((held[1] & after) != 0 && (held[2] & after) != 0)
+#define alarm (now.fenced || now.objects[1] || now.objects[2])
+#else
+#define alarm (now.fenced || objections)
 #define reached (((held[0] & after) != 0) + ((held[1] & after) != 0) + ((held[2] & after) != 0) >= SITES - 1)
+#endif
 
 inline assign(to, from) {
 	to.tokens = from.tokens; to.era = from.era; to.fenced = from.fenced;
@@ -65,7 +73,7 @@ active proctype world() {
 	/* A gateway stores the stripe, and commits it. */
 	:: d_step { !stored && !acknowledged && !now.fenced -> stored = 1; now.listed = 1; acknowledged = 1 }
 
-	/* Any healer makes a token. */
+	/* A gateway makes a token. */
 	:: d_step {
 		made < TOKENS && !now.fenced ->
 		now.tokens = now.tokens | 1 << made;
@@ -78,13 +86,26 @@ active proctype world() {
 
 	:: d_step { objections >= 2 && !now.fenced -> now.fenced = 1 }
 
+#ifdef THIEF
+	:: now.vouched[0] = now.tokens
+	:: now.objects[0] = 1
+#ifdef WITHOUT_SECONDING
+	:: now.fenced = 1
+#else
+	:: d_step { now.objects[1] || now.objects[2] -> now.fenced = 1 }
+#endif
+#ifdef WITHOUT_GATEWAYS_TOKENS
+	:: now.tokens = (1 << made) - 1
+#endif
+#endif
+
 	/* An operator copies the members' folders, and later puts the copies back. */
 	:: d_step { !copied && rollbacks -> copied = 1; assign(copy, now) }
 	:: d_step { copied && rollbacks -> rollbacks--; rolled = 1; assign(now, copy); if :: !rollbacks -> assign(copy, blank) :: else fi }
 
 	/* The restore merges what the nodes have, and its era lacks no earlier token. */
 	:: d_step {
-		(now.fenced || objections) ->
+		rolled && (now.fenced || objections) ->
 		now.listed = stored;
 #ifndef WITHOUT_UNBURY
 		now.tombstone = now.tombstone && !stored;
@@ -157,7 +178,7 @@ active proctype healer() {
 /* There is no false alarm, and nothing that a restore has brought back is left buried. */
 never {
 	do
-	:: !rolled && (now.fenced || objections) -> assert(false)
+	:: !rolled && alarm -> assert(false)
 	:: now.listed && now.tombstone -> assert(false)
 	:: true
 	od

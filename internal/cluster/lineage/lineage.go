@@ -2,7 +2,7 @@
 // started on old copies of their folders. etcd's revision cannot tell, because a busy group passes the
 // old number again within seconds.
 //
-// Every few seconds a healer commits a random Token to each group, and each site's healer hands it to some
+// Every few seconds a gateway commits a random Token to each group, and each site's healer hands it to some
 // of its nodes. A group that lacks a token which was once committed to it has gone back.
 //
 //   - A site vouches for a token once it has seen that the group lacks nothing that its nodes hold, and
@@ -11,7 +11,7 @@
 //     After a restriction, half its nodes must have a token that shows it, so that a few silent ones hide nothing.
 //   - A site objects if Quorum of its nodes hold what the group lacks. One objection stops all erasing.
 //     Quorum of them fence the group, which then answers nothing.
-//   - A process that has itself read what the group now lacks fences it alone.
+//   - A gateway that has itself read what the group now lacks fences it alone. A healer speaks only for its site, so it objects.
 //   - Only a restore takes an objection or a fence away. It begins a new Era, which has merged all that
 //     came before, and so lacks no token of an earlier one.
 //   - Founding a cluster begins an era too, so what a disk has from an earlier cluster is no evidence.
@@ -79,6 +79,7 @@ type History struct {
 	Tokens     []Token // consecutive, ending with Head
 	Nonces     Nonces
 	Vouched    map[topology.SiteID]uint64 // the Seq
+	Wished     uint64                     // the latest Seq that a healer waits for
 	Objections map[topology.SiteID]string
 	Fence      string // why it is fenced, or empty
 	FencedAt   int64  // the revision

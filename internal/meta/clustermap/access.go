@@ -18,7 +18,7 @@ const mostCreated = 128
 // HealerRules are what a site's healer may do in the map's group: open volumes, and change what concerns its own site.
 func HealerRules(c *topology.Cluster, site topology.SiteID) []access.Rule {
 	h, open := healerOf{c, site}, unfenced(nil)
-	return append(FenceOf(nil).HealerRules(site), []access.Rule{
+	return append(FenceOf(nil).HealerRules(c, site), []access.Rule{
 		{May: access.Read, On: access.Prefix(prefix)},
 		{May: access.Read, On: access.Prefix(leaderKeys)},
 		{May: access.Read, On: access.Prefix(recordKeys)},

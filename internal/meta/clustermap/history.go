@@ -30,6 +30,11 @@ func (m *Map) RequireToken(current func(context.Context) (lineage.Token, error))
 	m.required = current
 }
 
+// OnLoss says what Follow does, in the place of fencing the map, on finding that it has gone back. Call it before Follow.
+func (m *Map) OnLoss(report func(_ context.Context, _ lineage.Era, why string) error) {
+	m.lost = report
+}
+
 // commitCurrent is commit for a change that gives out an id or an epoch.
 func (t *Term) commitCurrent(ctx context.Context, guards []clientv3.Cmp, ops ...clientv3.Op) (*clientv3.TxnResponse, error) {
 	if t.m.required != nil && t.began.Fenced == "" {

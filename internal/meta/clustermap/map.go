@@ -47,6 +47,7 @@ type Map struct {
 	etcd     *clientv3.Client
 	log      *slog.Logger
 	required func(context.Context) (lineage.Token, error)
+	lost     func(context.Context, lineage.Era, string) error
 	latest   func() *topology.Cluster // nil if any name may lead
 
 	file   func() *topology.Cluster // nil if nothing is required
@@ -60,7 +61,7 @@ type Map struct {
 
 // New returns a map that is empty until Follow has loaded it.
 func New(etcd *clientv3.Client, log *slog.Logger) *Map {
-	return &Map{etcd: etcd, log: log, current: newSnapshot(), changed: make(chan struct{})}
+	return &Map{etcd: etcd, lost: FenceOf(etcd).Fence, log: log, current: newSnapshot(), changed: make(chan struct{})}
 }
 
 // Get gives the latest snapshot, and a channel that closes when there is a later one.
@@ -98,7 +99,7 @@ func (m *Map) Follow(ctx context.Context) {
 		s, err := Load(ctx, m.etcd)
 		if err == nil && s.Fenced == "" && s.behind(m.Snapshot()) {
 			s.Fenced = "a gateway or a healer has read changes that it lacks"
-			err = m.Fence().Fence(ctx, s.Era, s.Fenced)
+			err = m.lost(ctx, s.Era, s.Fenced)
 		}
 		if err == nil {
 			m.publish(s)

@@ -9,20 +9,27 @@ import (
 )
 
 // HealerRules are what a site's healer may do to the history. It speaks only for its own site, and takes back no fence and no
-// objection.
-func (g *Group) HealerRules(site topology.SiteID) []access.Rule {
-	isToken := valid(func(lineage.Token) bool { return true })
+// objection. It writes no token, or it could put back those that a rollback has lost. It fences only if another site objects.
+func (g *Group) HealerRules(c *topology.Cluster, site topology.SiteID) []access.Rule {
+	isSeq := valid(func(uint64) bool { return true })
 	isFence := valid(func(f fenceRecord) bool { return f.Restore == 0 && !Sound(&lineage.History{Fence: f.Reason}) })
-	return []access.Rule{
+	rules := []access.Rule{
 		{May: access.Read, On: access.Prefix(g.state)},
 		{May: access.Read, On: access.Prefix(g.log)},
-		{May: access.Put, On: access.Key(g.headKey()), Valid: isToken},
-		{May: access.Put | access.Delete, On: access.Prefix(g.log + "t/"), Valid: isToken},
-		{May: access.Put, On: access.Key(g.vouchKey(site)), Valid: valid(func(uint64) bool { return true })},
+		{May: access.Put, On: access.Key(g.vouchKey(site)), Valid: isSeq},
+		{May: access.Put, On: access.Key(g.wishKey(site)), Valid: isSeq},
 		{May: access.Put, On: access.Key(g.objectionKey(site)), Valid: valid(func(why string) bool { return why != "" })},
-		{May: access.Put, On: access.Key(g.fenceKey()), Valid: isFence, If: []clientv3.Cmp{g.Open()}},
-		{May: access.Put, On: access.Key(g.fenceKey()), Valid: isFence, If: []clientv3.Cmp{g.paused()}},
 	}
+	for _, other := range c.Sites {
+		if other.ID == site {
+			continue
+		}
+		for _, state := range []clientv3.Cmp{g.Open(), g.paused()} {
+			seconded := []clientv3.Cmp{state, exists(g.objectionKey(other.ID))}
+			rules = append(rules, access.Rule{May: access.Put, On: access.Key(g.fenceKey()), Valid: isFence, If: seconded})
+		}
+	}
+	return rules
 }
 
 func valid[V any](test func(V) bool) func(string, []byte) bool {

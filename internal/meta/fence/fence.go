@@ -10,6 +10,7 @@
 //	LOG a/head        the latest token
 //	LOG a/v/SITE      the Seq that the site has vouched for
 //	LOG a/o/SITE      its objection
+//	LOG a/w/SITE      the Seq that its healer waits for
 //	LOG t/ERA SEQ     the last lineage.Kept tokens, in hex
 //
 // A value is a version byte and CBOR. Every write is conditional on the history that it was decided
@@ -19,6 +20,7 @@ package fence
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -54,6 +56,7 @@ func (g *Group) headKey() string  { return g.log + "a/head" }
 
 func (g *Group) vouchKey(site topology.SiteID) string     { return fmt.Sprint(g.VouchPrefix(), site) }
 func (g *Group) objectionKey(site topology.SiteID) string { return fmt.Sprint(g.log, "a/o/", site) }
+func (g *Group) wishKey(site topology.SiteID) string      { return fmt.Sprint(g.log, "a/w/", site) }
 func (g *Group) nonceKey(kind lineage.Restriction) string { return fmt.Sprint(g.NoncePrefix(), kind) }
 
 func (g *Group) tokenKey(era lineage.Era, seq uint64) string {
@@ -117,7 +120,7 @@ func (g *Group) Parse(kvs []*mvccpb.KeyValue) (*lineage.History, error) {
 			return nil, err
 		}
 	}
-	// Any healer writes the head, and none may change the era. A head of another era is forged, and counts as none.
+	// Before 0.2.1 a healer could write the head, but not the era. A head of another era is forged, and counts as none.
 	if i := slices.IndexFunc(kvs, func(kv *mvccpb.KeyValue) bool { return string(kv.Key) == g.eraKey() }); i >= 0 {
 		var era lineage.Era
 		_ = decode(kvs[i], &era) // which has worked above
@@ -152,6 +155,10 @@ func (g *Group) parse(h *lineage.History, kv *mvccpb.KeyValue) (err error) {
 		var why string
 		err = decode(kv, &why)
 		h.Objections[topology.SiteID(site)] = why
+	case strings.HasPrefix(key, g.log+"a/w/"):
+		var seq uint64
+		err = decode(kv, &seq)
+		h.Wished = max(h.Wished, seq)
 	case strings.HasPrefix(key, g.log+"t/"):
 		h.Tokens = append(h.Tokens, lineage.Token{})
 		err = decode(kv, &h.Tokens[len(h.Tokens)-1])
@@ -213,7 +220,7 @@ func Describe(h *lineage.History) string {
 	return fmt.Sprintf("it is fenced, because it was erased or has gone back in time (%s); %s", h.Fence, remedy)
 }
 
-// mint commits the token after h's Head, unless another healer was quicker.
+// mint commits the token after h's Head, unless another gateway was quicker.
 func (g *Group) mint(ctx context.Context, h *lineage.History, now time.Time) error {
 	t := lineage.Token{
 		Era: h.Head.Era, Seq: h.Head.Seq + 1, Random: rand.Uint64(), Nonces: h.Nonces, Millis: now.UnixMilli(),
@@ -241,6 +248,12 @@ func (g *Group) vouch(ctx context.Context, site topology.SiteID, t lineage.Token
 	return err
 }
 
+// wish asks the gateways for a token after t.
+func (g *Group) wish(ctx context.Context, site topology.SiteID, t lineage.Token) error {
+	_, err := g.do(ctx, []clientv3.Cmp{g.Has(t)}, clientv3.OpPut(g.wishKey(site), encode(t.Seq+1)))
+	return err
+}
+
 // object records that the group, in this era, lacks something that a site's nodes hold.
 func (g *Group) object(ctx context.Context, site topology.SiteID, era lineage.Era, why string) error {
 	_, err := g.do(ctx, []clientv3.Cmp{is(g.eraKey(), era)}, clientv3.OpPut(g.objectionKey(site), encode(why)))
@@ -250,6 +263,18 @@ func (g *Group) object(ctx context.Context, site topology.SiteID, era lineage.Er
 // Fence closes the group until it is restored, unless it is so closed already or has been restored since this era.
 func (g *Group) Fence(ctx context.Context, era lineage.Era, why string) error {
 	_, err := g.do(ctx, []clientv3.Cmp{is(g.eraKey(), era)}, g.close(why))
+	return err
+}
+
+// second is Fence for a site that finds enough objections in h. It shows one that is not its own.
+func (g *Group) second(ctx context.Context, site topology.SiteID, h *lineage.History) error {
+	when := []clientv3.Cmp{is(g.eraKey(), h.Head.Era)}
+	for _, other := range slices.Sorted(maps.Keys(h.Objections)) {
+		if other != site {
+			when = append(when, exists(g.objectionKey(other)))
+		}
+	}
+	_, err := g.do(ctx, when, g.close(h.Doubt()))
 	return err
 }
 

@@ -33,6 +33,7 @@ type world struct {
 
 func (w *world) Fence() *Group                                             { return w.group }
 func (w *world) RequireToken(func(context.Context) (lineage.Token, error)) {}
+func (w *world) OnLoss(func(context.Context, lineage.Era, string) error)   {}
 func (w *world) Holders(topology.SiteID) map[topology.NodeID]bool          { return nil }
 func (w *world) OpenIn(lineage.Era) bool                                   { return true }
 func (w *world) Ahead(context.Context, lineage.Era, lineage.Testimonies) (int, error) {

@@ -18,10 +18,10 @@ import (
 
 const (
 	lookEvery = 250 * time.Millisecond // at this site's member
-	// Unless someone waits for a token, each healer draws its own pause, so that they seldom collide. The
+	// Unless someone waits for a token, each gateway draws its own pause, so that they seldom collide. The
 	// shortest of eight is about two seconds.
 	leastPause, pauseSpread = 1500 * time.Millisecond, 4 * time.Second
-	standbyDelay            = 4 * time.Second // comes before that pause, so a standby's is the longer
+	standbyDelay            = 4 * time.Second
 	// After a longer gap between two looks, tokens may have come and been rolled back unseen.
 	gapLimit  = 5 * time.Second
 	warnEvery = time.Minute
@@ -43,6 +43,7 @@ type watch struct {
 	wanted        lineage.Token // someone waits for a later one
 	changed       chan struct{}
 	actAt, mintAt time.Time
+	disowned      *lineage.Era // in which the group has lost changes that this process had read
 	warnAt        map[slog.Level]time.Time
 }
 
@@ -94,7 +95,7 @@ func (g *watch) act(ctx context.Context, h *lineage.History, said lineage.Testim
 	if h.Fence != "" {
 		return nil
 	} else if len(h.Objections) >= min(lineage.Quorum, len(g.Cluster().Sites)) {
-		return g.etcd.Fence(ctx, h.Head.Era, h.Doubt())
+		return g.etcd.second(ctx, g.Site, h)
 	} else if h.Objections[g.Site] != "" {
 		return nil
 	}
@@ -105,11 +106,18 @@ func (g *watch) act(ctx context.Context, h *lineage.History, said lineage.Testim
 	case ahead >= lineage.Quorum:
 		why := fmt.Sprintf("%d nodes of site %s know of changes that it lacks", ahead, g.Cluster().Sites[g.Site].Name)
 		return g.etcd.object(ctx, g.Site, h.Head.Era, why)
-	case !enough || g.standingBy():
+	case !enough:
 		return nil
 	case g.Now().UnixMilli() > 0 && h.Head.Time().Sub(g.Now()) > mostAhead:
 		// A restore takes a group to lack nothing from before its confirmed token's date.
-		return g.etcd.mint(ctx, h, g.Now())
+		if g.standingBy() {
+			return nil
+		}
+		return g.renew(ctx, h)
+	case g.standingBy() && h.Confirmed(len(g.Cluster().Sites)) != h.Head:
+		return nil // a later token would keep it standing by for ever, even if no healer is left to hand this one out
+	case g.standingBy():
+		return g.renewIfDue(ctx, h)
 	}
 	witnessed := said.Witnessed(g.id, h)
 	if max(witnessed.Seq, h.Vouched[g.Site]) < h.Head.Seq && g.nodes.hand(ctx, g.id, h, said) {
@@ -117,10 +125,38 @@ func (g *watch) act(ctx context.Context, h *lineage.History, said lineage.Testim
 	}
 	if witnessed.Seq > h.Vouched[g.Site] {
 		return g.etcd.vouch(ctx, g.Site, witnessed)
-	} else if g.due(h) {
+	}
+	return g.renewIfDue(ctx, h)
+}
+
+func (g *watch) renewIfDue(ctx context.Context, h *lineage.History) error {
+	if !g.due(h) {
+		return nil
+	}
+	return g.renew(ctx, h)
+}
+
+// renew sees to it that there will be a token after h's Head.
+func (g *watch) renew(ctx context.Context, h *lineage.History) error {
+	switch {
+	case !g.Healer:
 		return g.etcd.mint(ctx, h, g.Now())
+	case h.Wished <= h.Head.Seq:
+		return g.etcd.wish(ctx, g.Site, h.Head)
 	}
 	return nil
+}
+
+// disown acts on this process's own evidence. A healer's fences nothing until another site agrees, or a gateway has seen the
+// same. But that healer gives out no more ids or epochs, whatever the others confirm.
+func (g *watch) disown(ctx context.Context, era lineage.Era, why string) error {
+	g.mu.Lock()
+	g.disowned = &era
+	g.mu.Unlock()
+	if g.Healer {
+		return g.etcd.object(ctx, g.Site, era, why)
+	}
+	return g.etcd.Fence(ctx, era, why)
 }
 
 // look reads the group. It asks a quorum only after a gap, or if this site's member lacks something.
@@ -142,7 +178,7 @@ func (g *watch) look(ctx context.Context, said lineage.Testimonies) (h *lineage.
 	}
 	if old != nil && h.Lacks(old.Head) && h.Fence == "" {
 		why := fmt.Sprintf("a process of site %s has read changes that it lacks", g.Cluster().Sites[g.Site].Name)
-		if err := g.etcd.Fence(ctx, h.Head.Era, why); err != nil {
+		if err := g.disown(ctx, h.Head.Era, why); err != nil {
 			return nil, err
 		}
 		h.Fence = why
@@ -150,11 +186,10 @@ func (g *watch) look(ctx context.Context, said lineage.Testimonies) (h *lineage.
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if old == nil || h.Head != old.Head {
-		g.actAt = time.Now()
+		g.actAt, g.mintAt = time.Now(), time.Now().Add(leastPause+random.Duration(g.jitter, pauseSpread))
 		if g.Standby {
 			g.actAt = g.actAt.Add(standbyDelay)
 		}
-		g.mintAt = g.actAt.Add(leastPause + random.Duration(g.jitter, pauseSpread))
 	}
 	if old == nil || time.Since(g.seenAt) >= gapLimit || cutOff || rejoined || h.Fence != "" {
 		g.since, g.wanted = h.Head, h.Head
@@ -187,13 +222,15 @@ func (g *watch) standingBy() bool {
 func (g *watch) due(h *lineage.History) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return !h.Head.After(g.wanted) || time.Now().After(g.mintAt)
+	return !h.Head.After(g.wanted) || !g.Healer && (h.Wished > h.Head.Seq || time.Now().After(g.mintAt))
 }
 
 // trusted waits until the group has been confirmed during the present unbroken watch, and gives its Head. What is
 // committed on condition that the group still holds that, cannot be part of a history that has gone back.
 func (g *watch) trusted(ctx context.Context) (lineage.Token, error) {
-	return g.await(ctx, func() bool { return g.seen.Fence == "" && g.confirmed() })
+	return g.await(ctx, func() bool {
+		return g.seen.Fence == "" && (g.disowned == nil || *g.disowned != g.seen.Head.Era) && g.confirmed()
+	})
 }
 
 // confirmed needs the lock.

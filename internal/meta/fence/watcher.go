@@ -20,6 +20,8 @@ type Map interface {
 	Fence() *Group
 	// RequireToken is given the wait that must come before a volume id or an epoch is given out.
 	RequireToken(func(context.Context) (lineage.Token, error))
+	// OnLoss is given what to do on finding that the map, in an era, lacks changes which the process has read.
+	OnLoss(func(_ context.Context, _ lineage.Era, why string) error)
 	// Ahead counts the nodes that know of a volume id or an epoch which the map, in this era, has yet to give out.
 	Ahead(context.Context, lineage.Era, lineage.Testimonies) (int, error)
 	// Holders are the nodes of a site that have a slot, as far as the process knows.
@@ -40,14 +42,15 @@ type Config struct {
 	Now     func() time.Time // for the tokens
 	Seed    random.Seed
 	Log     *slog.Logger
-	Standby bool // it makes, hands out and vouches for tokens only when nobody else has for a while
+	Standby bool // it hands out and vouches for tokens only when nobody else has for a while
+	Healer  bool // it keeps to HealerRules
 
 	// Led says that a group has a leader which this process can reach, or had one a moment ago. The map's group is number 0.
 	Led func(group int) bool
 }
 
-// Watcher makes the cluster map's tokens, hands them to the site's nodes, compares what those hold with the group, and
-// vouches, objects or fences.
+// Watcher hands the cluster map's tokens to the site's nodes, compares what those hold with the group, and
+// vouches, objects or fences. A gateway's also makes the tokens.
 //
 // Every healer runs one, whether it leads or not, so it needs no working map. So does every gateway, which
 // must not go by a map that is behind while the healers are down. Each token goes to a
@@ -66,6 +69,7 @@ func NewWatcher(c Config) *Watcher {
 		jitter: c.Seed.For(topology.MapGroup).Rand(),
 	}
 	c.Map.RequireToken(w.group.trusted)
+	c.Map.OnLoss(w.group.disown)
 	return w
 }
 

@@ -21,7 +21,7 @@ func TestCommandsThatOnlyReadWorkWithOneOfThreeSitesOut(t *testing.T) {
 		t.Fatal("a delete was acknowledged in two sites")
 	}
 	c.Lab("kill", "c")
-	c.AwaitState("dead", c.Nodes("c")...)
+	c.Eventually("a read", func() error { return c.At("a")[0].Get(t.Context(), objects[1]) })
 	for _, command := range [][]string{{"key", "list"}, {"bucket", "list"}, {"check"}, {"backup", filepath.Join(t.TempDir(), "saved")}} {
 		c.Run(command...)
 	}
