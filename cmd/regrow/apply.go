@@ -79,7 +79,12 @@ func (c *applyCmd) Run(ctx context.Context) error {
 	case !c.DryRun && !same:
 		result.Applied, err = c.apply(ctx, cluster, result.Reviewed)
 	case !c.DryRun:
-		result.Applied, err = cluster.Resume(ctx)
+		if !c.Offline {
+			err = cluster.Confirm(ctx)
+		}
+		if err == nil {
+			result.Applied, err = cluster.Resume(ctx)
+		}
 	}
 	return errors.Join(err, c.print(result, func(w io.Writer) { printApplied(w, result.Applied) }))
 }

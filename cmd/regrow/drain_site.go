@@ -53,7 +53,9 @@ func (c *drainCmd) setState(ctx context.Context, cluster *admin.Client, site *to
 	if c.Cancel {
 		state = topology.Active
 	}
-	if site.State == state || site.State == topology.Retired && !c.Cancel {
+	if site.State == state && !c.DryRun {
+		return nil, cluster.Confirm(ctx)
+	} else if site.State == state || site.State == topology.Retired && !c.Cancel {
 		return nil, nil
 	}
 	r, err := cluster.ReviewSiteState(ctx, site.Name, state)

@@ -48,7 +48,7 @@ func (s *server) getAttributes(r *request) error {
 		return err
 	}
 	r.identify(o)
-	if err := r.preconditions("").check(o); err != nil {
+	if err := r.preconditions("").check(o, r.named().version); err != nil {
 		return err
 	}
 	r.response.Header.Del("ETag") // by which clients tell a server that has answered a plain GET
@@ -62,7 +62,9 @@ func (s *server) getAttributes(r *request) error {
 		case name == s3response.ObjectAttributesStorageClass:
 			a.StorageClass = storageClass
 		case name == s3response.ObjectAttributesChecksum && o.Checksum.Algorithm != "":
-			a.Checksum = &checksumAttribute{checksumElement(o.Checksum, len(o.Parts)), checksumType(o.Checksum)}
+			bare := o.Checksum
+			bare.Composite = false // here S3 gives the number of parts in a field of its own
+			a.Checksum = &checksumAttribute{checksumElement(bare, 0), checksumType(o.Checksum)}
 		case name == s3response.ObjectAttributesObjectParts && len(o.Parts) > 0:
 			if a.ObjectParts, err = r.pageOfParts(o.Parts); err != nil {
 				return err

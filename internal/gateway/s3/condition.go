@@ -23,20 +23,24 @@ func (r *request) preconditions(prefix string) preconditions {
 }
 
 // check follows RFC 9110, section 13.2.2: a tag overrides its date, and a date that does not parse is ignored.
-func (p preconditions) check(o *catalog.Object) error {
-	modified := o.Modified.Truncate(time.Second)
+// version is the id by which o was asked for, if any.
+func (p preconditions) check(o *catalog.Object, version string) error {
+	changedSince := o.ChangedSince
+	if writtenVersion(version) != "" { // which has never named another
+		changedSince = o.Modified.Truncate(time.Second).After
+	}
 	if p.match != "" {
 		if !listsTag(p.match, o.ETag()) {
 			return errPrecondition
 		}
-	} else if since, ok := parseDate(p.unmodifiedSince); ok && modified.After(since) {
+	} else if since, ok := parseDate(p.unmodifiedSince); ok && changedSince(since) {
 		return errPrecondition
 	}
 	if p.noneMatch != "" {
 		if listsTag(strings.ReplaceAll(p.noneMatch, "W/", ""), o.ETag()) {
 			return errNotModified
 		}
-	} else if since, ok := parseDate(p.modifiedSince); ok && !modified.After(since) {
+	} else if since, ok := parseDate(p.modifiedSince); ok && !changedSince(since) {
 		return errNotModified
 	}
 	return nil
@@ -69,6 +73,7 @@ func unquoted(etag string) string { return strings.Trim(etag, `" `) }
 func (r *request) condition() (catalog.Condition, error) {
 	p := r.preconditions("")
 	c := catalog.Condition{IfMatch: unquoted(p.match), AddOnly: !r.may(write, r.key)}
+	c.Basis = catalog.Basis{Newest: r.header(catalog.NewestHeader), Kept: r.header(catalog.KeptHeader)}
 	if tag := unquoted(strings.TrimPrefix(p.noneMatch, "W/")); tag == "*" {
 		c.IfAbsent = true
 	} else {

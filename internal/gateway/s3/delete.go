@@ -41,7 +41,7 @@ func (s *server) deleteKey(r *request, n objectName, condition catalog.Condition
 	default:
 		_, err := s.Catalog.LookupVersion(r.ctx, n.bucket, n.key, n.version)
 		if errors.Is(err, catalog.ErrNoSuchVersion) {
-			return catalog.Deletion{VersionID: n.version}, nil
+			return s.deleteAbsent(r, n)
 		} else if _, marker := errors.AsType[*catalog.MarkerError](err); !marker {
 			return none, cmp.Or[error](err, errNotOwner)
 		}
@@ -66,9 +66,15 @@ func (s *server) deleteRationed(r *request, n objectName, condition catalog.Cond
 	case absent && mustExist:
 		return done, refusal
 	case absent && n.version != "" && n.version != catalog.NullVersion: // whatever the condition, so that the request can be repeated
-		return catalog.Deletion{VersionID: n.version}, nil
+		return s.deleteAbsent(r, n)
 	}
 	return done, err
+}
+
+// deleteAbsent is for a version that was not found. Its delete must still leave a trace, since its record may have been lost.
+func (s *server) deleteAbsent(r *request, n objectName) (catalog.Deletion, error) {
+	_, err := s.deleteRationed(r, n, catalog.Condition{IfAbsent: true})
+	return catalog.Deletion{VersionID: n.version}, err
 }
 
 // deletions is a batch delete. Its text is shielded.
@@ -81,8 +87,15 @@ type deletions struct {
 type deletion struct {
 	Key                    string
 	ETag                   *string
-	VersionID              string `xml:"VersionId"`
+	VersionID              *string `xml:"VersionId"`
 	Size, LastModifiedTime string
+}
+
+func (d deletion) version() string {
+	if d.VersionID == nil {
+		return ""
+	}
+	return *d.VersionID
 }
 
 func (d deletion) ifMatch() string {
@@ -102,8 +115,10 @@ func (d deletion) check(r *request) error {
 		return notImplemented("deletes on condition of a size or a date")
 	case d.ETag != nil && d.ifMatch() == "":
 		return errPrecondition
+	case d.VersionID != nil && d.version() == "": // an id that was lost must not become a plain delete
+		return errVersionID
 	}
-	return cmp.Or(checkNames(r.bucket, d.Key), checkVersion(d.VersionID))
+	return cmp.Or(checkNames(r.bucket, d.Key), checkVersion(d.version()))
 }
 
 func (s *server) deleteObjects(r *request) error {
@@ -134,7 +149,7 @@ func (s *server) deleteObjects(r *request) error {
 	r.keepAlive("")
 	done, errs := s.deleteAll(r, batch.Object)
 	for i, err := range errs {
-		o := outcome{Key: echo(batch.Object[i].Key), VersionID: batch.Object[i].VersionID}
+		o := outcome{Key: echo(batch.Object[i].Key), VersionID: batch.Object[i].version()}
 		if done[i].Marker {
 			o.DeleteMarker, o.DeleteMarkerVersionId = true, done[i].VersionID
 		}
@@ -172,7 +187,7 @@ func (s *server) deleteAll(r *request, keys []deletion) ([]catalog.Deletion, []e
 		}
 		errs[i] = catalog.ErrUnavailable
 		if !down.Load() {
-			done[i], errs[i] = s.deleteKey(r, objectName{r.bucket, keys[i].Key, keys[i].VersionID}, catalog.Condition{IfMatch: keys[i].ifMatch()})
+			done[i], errs[i] = s.deleteKey(r, objectName{r.bucket, keys[i].Key, keys[i].version()}, catalog.Condition{IfMatch: keys[i].ifMatch()})
 		}
 		if errors.Is(errs[i], catalog.ErrUnavailable) || errors.Is(errs[i], catalog.ErrUnknown) {
 			down.Store(true)

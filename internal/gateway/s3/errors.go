@@ -53,6 +53,7 @@ var answers = []struct {
 	{catalog.ErrBucketExists, http.StatusConflict, "BucketAlreadyOwnedByYou"},
 	{catalog.ErrBucketNotEmpty, http.StatusConflict, "BucketNotEmpty"},
 	{catalog.ErrVersionedWriteOnce, http.StatusConflict, "InvalidBucketState"},
+	{catalog.ErrNotEnabled, http.StatusConflict, "InvalidBucketState"},
 	{catalog.ErrPrecondition, http.StatusPreconditionFailed, "PreconditionFailed"},
 	{catalog.ErrReplaced, http.StatusConflict, "OperationAborted"},
 	{catalog.ErrWriteOnce, http.StatusForbidden, "AccessDenied"},

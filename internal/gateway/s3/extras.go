@@ -29,7 +29,7 @@ var arguments = [...][]string{
 // honouredHeaders are the x-amz headers that some operation reads, beside those under meta- and checksum-.
 var honouredHeaders = strings.Fields("content-sha256 date decoded-content-length trailer sdk-checksum-algorithm metadata-directive " +
 	"mp-object-size copy-source copy-source-range copy-source-if-match copy-source-if-none-match copy-source-if-modified-since " +
-	"copy-source-if-unmodified-since object-attributes max-parts part-number-marker")
+	"copy-source-if-unmodified-since object-attributes max-parts part-number-marker regrow-if-newest regrow-if-kept")
 
 // idleHeaders ask for nothing, or with the values listed for what is so anyway.
 var idleHeaders = map[string][]string{

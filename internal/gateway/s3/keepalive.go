@@ -56,6 +56,14 @@ func versionsIn(answer *fasthttp.Response) namedVersions {
 	return namedVersions{string(answer.Header.Peek(sourceVersionHeader)), string(answer.Header.Peek(versionHeader))}
 }
 
+// checkForetold is for a request that has been done. From now on its answer cannot begin early.
+func (r *request) checkForetold() error {
+	if beganEarly := r.headChosen.Swap(true); beganEarly && versionsIn(r.response) != r.foretold {
+		return errOtherVersion
+	}
+	return nil
+}
+
 // serveKeptAlive returns when the request has been served, or has been at work for so long that its answer must begin.
 func (s *server) serveKeptAlive(r *request) {
 	r.working = make(chan struct{})
@@ -70,6 +78,10 @@ func (s *server) serveKeptAlive(r *request) {
 		select {
 		case <-served:
 		case <-time.After(keepAliveEvery):
+			if r.headChosen.Swap(true) {
+				<-served
+				break
+			}
 			answer.Header.SetContentType("application/xml")
 			answer.Header.Set("X-Accel-Buffering", "no") // or nginx would hold the spaces back
 			answer.SetBodyStream(&lateBody{server: s, request: r, served: served, start: strings.NewReader(xml.Header)}, -1)
@@ -102,9 +114,6 @@ func (b *lateBody) Read(p []byte) (int, error) {
 		}
 		if r.response.StatusCode() != http.StatusOK && !slices.Contains(failInBody, r.op) {
 			return 0, errors.New("the request failed after its answer had begun")
-		}
-		if r.response.StatusCode() == http.StatusOK && versionsIn(r.response) != r.foretold {
-			writeError(r.response, errOtherVersion, "")
 		}
 		b.outcome = b.server.newDocument(r.conn, bytes.TrimPrefix(r.response.SwapBody(nil), []byte(xml.Header)))
 	}

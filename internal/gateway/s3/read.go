@@ -107,7 +107,7 @@ func (s *server) lookAhead(ctx context.Context, n objectName, choose chooser) (*
 	}()
 	o, err := s.Catalog.LookupVersion(ctx, n.bucket, n.key, n.version)
 	race.Do(func() {})
-	if r != nil && (err != nil || r.object.Revision != o.Revision) {
+	if r != nil && (err != nil || !r.object.SameRecord(o)) {
 		go r.Close()
 		r = nil
 	}
@@ -137,7 +137,7 @@ func (s *server) open(ctx context.Context, n objectName, choose chooser, accepte
 		// The stripes of a version that was replaced or recoded since the lookup may have been freed.
 		switch o, err = s.Catalog.LookupVersion(ctx, n.bucket, n.key, n.version); {
 		case err != nil:
-		case o.Revision == r.object.Revision:
+		case o.SameRecord(r.object):
 			err = r.err
 		case rereads == maxRereads:
 			err = errOvertaken
@@ -150,6 +150,7 @@ func (s *server) open(ctx context.Context, n objectName, choose chooser, accepte
 // chooser reads the conditions, the range and the part number of a GET or a HEAD.
 func (r *request) chooser() (chooser, error) {
 	conditions, byteRange, ifRange := r.preconditions(""), r.header("Range"), r.header("If-Range")
+	version := r.named().version
 	var part int
 	if r.query("partNumber") != "" {
 		var err error
@@ -161,7 +162,7 @@ func (r *request) chooser() (chooser, error) {
 		}
 	}
 	return func(o *catalog.Object) (span, error) {
-		if err := conditions.check(o); err != nil {
+		if err := conditions.check(o, version); err != nil {
 			return span{}, err
 		}
 		if part > 0 {

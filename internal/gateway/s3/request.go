@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -39,12 +40,13 @@ type request struct {
 	fiber fiber.Ctx
 	conn  *clientConn
 	ctx   context.Context // ends when the client has gone
-	// commit is for changes to the catalog. None is sent once the client has gone, but one that was sent is seen through.
+	// commit is for changes to the catalog. None is sent once the client has gone or its key has been revoked, but one that was sent is seen through.
 	commit context.Context
 
 	response   *fasthttp.Response // that of http, until keepAlive
 	finishCORS func()
 	working    chan struct{} // is closed by keepAlive; nil if the answer may not begin early
+	headChosen atomic.Bool   // by whichever comes first: the early answer, or the outcome
 	foretold   namedVersions // in an answer that begins early
 
 	op          string
@@ -172,7 +174,7 @@ func (s *server) answer(r *request) (err error) {
 		}
 	}
 	defer r.conn.stopWatching()
-	r.commit = catalog.WhileWanted(s.ctx, r.conn.present)
+	r.commit = catalog.WhileWanted(s.ctx, func() error { return s.stillWanted(r) })
 	r.body.atEnd = func() {
 		if op.changes() {
 			r.conn.present() // so that nothing is stored in vain
@@ -207,7 +209,20 @@ func (s *server) answer(r *request) (err error) {
 		}
 	}
 	r.began = op.changes()
-	return op.run(s, r)
+	if err := op.run(s, r); err != nil {
+		return err
+	}
+	return r.checkForetold()
+}
+
+// stillWanted asks for the key again, since a body may take days, and a revocation must not wait for it.
+func (s *server) stillWanted(r *request) error {
+	if r.caller != rootKey {
+		if _, err := s.Catalog.AccessKey(s.ctx, r.caller.ID); err != nil {
+			return err
+		}
+	}
+	return r.conn.present()
 }
 
 func (r *request) account(op *operation) bill.Account {

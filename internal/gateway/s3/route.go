@@ -103,7 +103,8 @@ func route(r *request) (*operation, error) {
 	if err := checkQuery(r, op); err != nil {
 		return nil, err
 	}
-	if op.changes() && !slices.Contains(conditional, op.name) && (r.hasHeader("If-Match") || r.preconditions("") != preconditions{}) {
+	hasConditions := slices.ContainsFunc([]string{"If-Match", catalog.NewestHeader, catalog.KeptHeader}, r.hasHeader) || r.preconditions("") != preconditions{}
+	if op.changes() && !slices.Contains(conditional, op.name) && hasConditions {
 		return nil, notImplemented("conditions on %s, but only on %s", op.name, strings.Join(conditional, ", "))
 	}
 	return op, checkHeaders(r, op)

@@ -138,7 +138,8 @@ func (r *request) missing(err error) error {
 	return refusal(http.StatusMethodNotAllowed, "MethodNotAllowed", "That version is a delete marker.")
 }
 
-// listedVersion is a version or a delete marker. They are listed in one sequence, since their dates cannot order them.
+// listedVersion is a version or a delete marker. They are listed in one sequence. Most clients part them, and
+// can then order them only by their dates, so those keep their milliseconds.
 type listedVersion struct {
 	*catalog.Object
 	key keyText
@@ -149,11 +150,13 @@ func (v listedVersion) MarshalXML(e *xml.Encoder, start xml.StartElement) error 
 		VersionId string
 		IsLatest  bool
 	}
+	entry := newObjectEntry(v.key, v.Object, theOwner)
+	entry.LastModified = v.Listed.UTC().Format(xmlMillis)
 	if !v.DeleteMarker {
 		return e.EncodeElement(struct {
 			objectEntry
 			version
-		}{newObjectEntry(v.key, v.Object, theOwner), version{v.VersionID, v.Latest}}, start)
+		}{entry, version{v.VersionID, v.Latest}}, start)
 	}
 	start.Name.Local = "DeleteMarker"
 	return e.EncodeElement(struct {
@@ -161,7 +164,7 @@ func (v listedVersion) MarshalXML(e *xml.Encoder, start xml.StartElement) error 
 		version
 		LastModified string
 		Owner        *owner
-	}{v.key, version{v.VersionID, v.Latest}, xmlTime(v.Modified), theOwner}, start)
+	}{v.key, version{v.VersionID, v.Latest}, entry.LastModified, theOwner}, start)
 }
 
 func (s *server) listVersions(r *request) error {
@@ -172,6 +175,8 @@ func (s *server) listVersions(r *request) error {
 	p, err := fetchPage(s, r, "max-keys", q, s.Catalog.ListVersions)
 	if errors.Is(err, catalog.ErrInvalid) {
 		err = cmp.Or(checkVersion(q.AfterVersion), err)
+	} else if errors.Is(err, catalog.ErrLostPlace) {
+		err = invalidArgument("The version-id-marker names a version that has been deleted. Give NextVersionIdMarker, which keeps its place.")
 	}
 	if err != nil {
 		return err

@@ -137,7 +137,9 @@ func TestEachVersionIsReadAndDeletedByItsID(t *testing.T) {
 	f.setVersioning("Suspended")
 	f.says(f.want(200, "PUT", "/k", []byte("after")), versionHeader, "")
 	f.holds("/k?versionId=null", []byte("after"))
-	if d := f.deleteVersions(root, "k", "").Deleted[0]; !aws.ToBool(d.DeleteMarker) || aws.ToString(d.DeleteMarkerVersionId) != "null" {
+	plain, err := f.deleteBatch(root, "k")
+	f.must(err)
+	if d := plain.Deleted[0]; !aws.ToBool(d.DeleteMarker) || aws.ToString(d.DeleteMarkerVersionId) != "null" {
 		t.Errorf("a batch's marker: %+v", d)
 	}
 	f.deleteVersions(root, "k", "null", one, two)

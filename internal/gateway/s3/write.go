@@ -123,7 +123,7 @@ func (s *server) storeObject(r *request, h catalog.Headers, a *catalog.Admission
 		return nil, err
 	}
 	o := &catalog.Object{Key: r.key, Headers: h}
-	label := stripe.Label{Bucket: r.bucket, Key: r.key, Meta: h.Encode(), Life: a.Life, IfMatch: a.Condition.IfMatch != ""}
+	label := stripe.Label{Bucket: r.bucket, Key: r.key, Meta: h.Encode(), Life: a.Life, IfMatch: a.Condition.Matches()}
 	return o, s.store(r.ctx, label, body, size, func(b stored) error {
 		o.Size, o.MD5, o.Checksum, o.Extents = b.size, b.md5, b.checksum, b.extents
 		o.CRC = body.crc
@@ -251,12 +251,14 @@ func (r *request) userMetadata() (map[string]string, error) {
 
 // source is what x-amz-copy-source names.
 func (r *request) source() (objectName, error) {
-	path, version, _ := strings.Cut(r.header("X-Amz-Copy-Source"), "?versionId=")
+	path, version, hasVersion := strings.Cut(r.header("X-Amz-Copy-Source"), "?versionId=")
 	path, err := url.QueryUnescape(path) // S3 takes a plus for a space here
 	bucket, key, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	switch {
 	case err != nil || key == "" || checkNames(bucket, key) != nil:
 		return objectName{}, invalidArgument("x-amz-copy-source must be a URL-encoded bucket/key.")
+	case hasVersion && version == "": // an id that was lost must not stand for the current version
+		return objectName{}, errVersionID
 	case r.hasBody():
 		return objectName{}, s3err.GetAPIError(s3err.ErrNonEmptyRequestBody)
 	}
@@ -271,7 +273,7 @@ func (r *request) source() (objectName, error) {
 func (s *server) openSource(r *request, from objectName, byteRange, newVersion string) (*download, error) {
 	conditions := r.preconditions("X-Amz-Copy-Source-")
 	found, err := s.open(r.ctx, from, r.sizing(func(o *catalog.Object) (span, error) {
-		if conditions.check(o) != nil {
+		if conditions.check(o, from.version) != nil {
 			return span{}, errPrecondition
 		}
 		return copySpan(o.Size, byteRange)

@@ -119,7 +119,7 @@ func Resume(ctx context.Context, etcd *clientv3.Client, site topology.SiteID) (a
 	if err := records[""].Decode(&p); err != nil || !p.Warns {
 		return false, err
 	}
-	return true, clustermap.SiteRecords(etcd, site).Set(ctx, map[string]any{resumeRecord: p.Served + 1})
+	return true, clustermap.Controls{Records: clustermap.SiteRecords(etcd, site)}.Set(ctx, map[string]any{resumeRecord: p.Served + 1})
 }
 
 // heed looks for that word.

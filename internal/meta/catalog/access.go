@@ -1,9 +1,11 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"maps"
+	"strings"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -141,12 +143,26 @@ func (c *Catalog) revocation(id string) []clientv3.Op {
 
 // RevokeAccessKey ends a key. Every gateway refuses it within a few seconds. Doing it twice is no error.
 func (c *Catalog) RevokeAccessKey(ctx context.Context, id string) error {
-	r, err := c.home().write(ctx, txn{when: []clientv3.Cmp{unchanged(accessSpace+id, nil)}, otherwise: c.revocation(id)})
-	c.accessKeys.Remove(id)
-	if err == nil && r.Succeeded {
-		return ErrNoSuchAccessKey
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
+	defer c.accessKeys.Remove(id)
+	for key := accessSpace + id; ; {
+		seen, err := c.home().read(ctx, linearizable, one(key))
+		if err != nil {
+			return err
+		}
+		t, outcome := txn{when: []clientv3.Cmp{unchanged(key, seen.first(0))}, then: c.revocation(id)}, error(nil)
+		if seen.first(0) == nil {
+			bucket, public := strings.CutPrefix(id, PublicKey(""))
+			if !public {
+				return ErrNoSuchAccessKey
+			}
+			t.then, outcome = []clientv3.Op{touch(bucketSpace + bucket)}, ErrNoSuchAccessKey // which stops a Publish that is on its way
+		}
+		if r, err := c.home().write(ctx, t); err != nil || r.Succeeded {
+			return cmp.Or(err, outcome)
+		}
 	}
-	return err
 }
 
 // ConfirmAccessKey lets a key work again after a restore. Doing it twice is no error.

@@ -44,6 +44,8 @@
 //   - A change applies at most once, however late a copy of it arrives: it writes a receipt (for a
 //     commit, the reference), and requires that there is none yet. A restore writes references too, so a commit
 //     takes one for its own only if the record that was written with it is the one that it sent.
+//   - A change applies only if nothing that it depends on was changed or confirmed since it last looked. So one that is
+//     acknowledged writes something even if it finds nothing to do, or one that was given up could still land on top of it.
 //   - A version is not dated in an earlier second than any that its key has had, unless that one's date is in the future.
 //   - A key's versions are ranked in the order of their commits. The copy under o changes in the same step as the newest.
 //   - Tombstones and receipts are forgotten only behind the floor.

@@ -171,9 +171,21 @@ func TestWhatFreesNothingWritesNothingToACrowdedGroup(t *testing.T) {
 	if w.count(markSpace)+w.count(logSpace) != receipts {
 		t.Error("a delete has left more than the date in its cell, of which there is a fixed number")
 	}
+	rows := func() (n, bytes int) {
+		w.must(w.home().walk(ctx, 0, span{from: "\x00", to: "\xff"}, func(kv *keyValue) error {
+			n, bytes = n+1, bytes+len(kv.Key)+len(kv.Value)
+			return nil
+		}))
+		return n, bytes
+	}
+	n, bytes := rows()
+	w.must(setRules(crowded, "")) // which must write, or new rules that were given up could land on it
+	const writers = 2 * 8         // each of the bucket's two rows has a random number of up to 8 bytes
+	if nAfter, bytesAfter := rows(); nAfter != n || bytesAfter > bytes+writers {
+		t.Errorf("%d rows of %d bytes have become %d of %d", n, bytes, nAfter, bytesAfter)
+	}
 	before := revision()
 	w.want(crowded.Delete(ctx, "none", "absent", Condition{}), ErrNoSuchBucket)
-	w.must(setRules(crowded, ""))
 	w.want(setRules(crowded, "new"), ErrFull)
 	if revision() != before {
 		t.Error("the group was written to")

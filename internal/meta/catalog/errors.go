@@ -22,6 +22,8 @@ var (
 	ErrFull            = errors.New("the catalog is full")
 	ErrInvalid         = errors.New("invalid catalog request")
 
+	ErrNotEnabled         = errors.New("the bucket's versioning is not enabled")
+	ErrLostPlace          = errors.New("the version that the listing should go on from has been deleted")
 	ErrVersionedWriteOnce = errors.New("a bucket cannot both be write-once and have versioning")
 )
 

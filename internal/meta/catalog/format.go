@@ -47,16 +47,17 @@ type stampRecord struct {
 }
 
 type objectRecord struct {
-	Size     int64           `cbor:"1,keyasint"`
-	MD5      [16]byte        `cbor:"2,keyasint"`
-	CRC      CRC             `cbor:"20,keyasint,omitempty"`
-	Modified int64           `cbor:"3,keyasint"`
-	Headers  Headers         `cbor:"4,keyasint,omitempty"`
-	Checksum Checksum        `cbor:"5,keyasint,omitempty"`
-	Extents  []extentRun     `cbor:"6,keyasint,omitempty"`
-	Upload   string          `cbor:"7,keyasint,omitempty"`
-	Parts    []partRun       `cbor:"8,keyasint,omitempty"`
-	Trace    []stripe.Extent `cbor:"9,keyasint,omitempty"`
+	Size       int64           `cbor:"1,keyasint"`
+	MD5        [16]byte        `cbor:"2,keyasint"`
+	CRC        CRC             `cbor:"20,keyasint,omitempty"`
+	Modified   int64           `cbor:"3,keyasint"`
+	Headers    Headers         `cbor:"4,keyasint,omitempty"`
+	Checksum   Checksum        `cbor:"5,keyasint,omitempty"`
+	Extents    []extentRun     `cbor:"6,keyasint,omitempty"`
+	Upload     string          `cbor:"7,keyasint,omitempty"`
+	Parts      []partRun       `cbor:"8,keyasint,omitempty"`
+	Trace      []stripe.Extent `cbor:"9,keyasint,omitempty"`
+	OtherUntil int64           `cbor:"21,keyasint,omitempty"` // a release that does not know it loses nothing else by dropping it
 	identity
 }
 
@@ -92,6 +93,9 @@ func encodeObject(o *Object) string {
 		Size: o.Size, MD5: o.MD5, CRC: o.CRC, Modified: o.Modified.UnixMilli(),
 		Headers: o.Headers, Checksum: o.Checksum, Upload: o.Upload, Trace: o.Trace,
 	}
+	if !o.otherUntil.IsZero() {
+		r.OtherUntil = o.otherUntil.UnixMilli()
+	}
 	if o.rank != 0 {
 		r.identity = identity{o.VersionID, o.rank, o.DeleteMarker}
 	}
@@ -126,6 +130,9 @@ func decodeObject(key string, kv *keyValue) (*Object, error) {
 		Key: key, Size: r.Size, MD5: r.MD5, CRC: r.CRC, Modified: fromMillis(r.Modified), Headers: r.Headers,
 		Checksum: r.Checksum, Upload: r.Upload, Trace: r.Trace, Revision: kv.ModRevision,
 		VersionID: r.Version, DeleteMarker: r.Marker, rank: r.Rank,
+	}
+	if r.OtherUntil != 0 {
+		o.otherUntil = fromMillis(r.OtherUntil)
 	}
 	for _, run := range r.Extents {
 		e := run.First

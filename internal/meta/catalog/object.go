@@ -22,6 +22,8 @@ const clocksDiffer = 10 * time.Second
 // check says whether a key whose version is old (nil if absent) may be replaced or deleted.
 func (cond Condition) check(b bucketRecord, old *Object) error {
 	switch {
+	case cond.Basis != Basis{} && b.Versioning != Enabled:
+		return ErrNotEnabled
 	case cond.Still != nil && (old == nil || !old.sameAs(cond.Still)):
 		return ErrReplaced
 	case old == nil && cond.IfMatch != "":
@@ -245,6 +247,7 @@ func (s *replacement) to(ctx context.Context, next *Object, b bucketRecord, seen
 	date, t.when = cmp.Or(s.date, date), when
 	if next != nil {
 		next.Modified, next.VersionID, next.rank = fromMillis(date.UnixMilli()), "", 0
+		next.succeed(old, seen)
 		t.then = g.putListed(key, encodeObject(next))
 	} else {
 		t.then = append(g.deleteListed(key), s.c.markCell(cellOf(s.bucket, s.key)))
@@ -329,7 +332,7 @@ func (c *Catalog) Lookup(ctx context.Context, bucket, key string) (*Object, erro
 	return c.LookupVersion(ctx, bucket, key, "")
 }
 
-// Peek guesses what Lookup will say, without crossing a link, or returns nil. Compare Versions.
+// Peek guesses what Lookup will say, without crossing a link, or returns nil. See SameRecord.
 func (c *Catalog) Peek(ctx context.Context, bucket, key string) *Object {
 	ctx, cancel := context.WithTimeout(ctx, peekFor)
 	defer cancel()

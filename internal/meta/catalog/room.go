@@ -7,8 +7,8 @@ import (
 )
 
 // A ledger whose disk is full stops, and a delete is a write too. So what would add to the catalog
-// is refused well before that: objects, uploads, parts, buckets and CORS rules. What would change nothing is
-// answered with no write. All else goes on, and so does a write that was admitted.
+// is refused well before that: objects, uploads, parts, buckets and CORS rules. What would change nothing
+// only writes a row anew. All else goes on, and so does a write that was admitted.
 
 // maxOpenUploads bounds one key's uploads, which all lie in one group. Requests that race may pass it by a few.
 const maxOpenUploads = 1000

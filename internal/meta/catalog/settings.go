@@ -34,11 +34,8 @@ func (c *Catalog) Configure(ctx context.Context, name string, edit func(*Setting
 		if full != nil && next.CORS != "" && next.CORS != b.Settings.CORS {
 			return full
 		}
-		writes := full == nil || next != b.Settings
-		if writes {
-			next.Changed = max(c.now().UnixMilli(), b.Settings.Changed+1)
-			b, err = c.advance(ctx, name, b, func(b *bucketRecord) { b.Settings = next })
-		}
+		next.Changed = max(c.now().UnixMilli(), b.Settings.Changed+1)
+		b, err = c.advance(ctx, name, b, func(b *bucketRecord) { b.Settings = next })
 		if errors.Is(err, errReread) {
 			continue
 		} else if err != nil {

@@ -57,14 +57,17 @@ type Object struct {
 	// The catalog fills in the rest.
 	Upload   string     // the multipart upload that made it, if any
 	Parts    []PartSize // that upload's chosen parts, in order
-	Revision int64      // on reads: equal for two reads of a key only if they saw the same version
+	Revision int64      // on reads: that of its record. One change may write two versions, so see SameRecord
 
 	// VersionID never changes. It is NullVersion or empty for an object that was written while versioning was not enabled.
 	// Commits, lookups and ListVersions leave it empty only in a bucket that is Unversioned.
 	VersionID    string
 	DeleteMarker bool // it has only a key, an id and a date
 	Latest       bool // from ListVersions and Export: it is its key's newest version
-	rank         int64
+	// Listed is from ListVersions: Modified, but moved on within its second if it would not be after that of the version before it.
+	Listed     time.Time
+	rank       int64
+	otherUntil time.Time // see ChangedSince
 }
 
 // PartSize is one part of a completed object.
@@ -81,6 +84,11 @@ func (o *Object) ETag() string {
 	return hex.EncodeToString(o.MD5[:]) + "-" + strconv.Itoa(len(o.Parts))
 }
 
+// SameRecord says that two reads of one key saw the same version, with its bytes in the same stripes.
+func (o *Object) SameRecord(other *Object) bool {
+	return o.Revision == other.Revision && o.id() == other.id()
+}
+
 // Condition guards a change to a key. The zero value always holds.
 type Condition struct {
 	IfAbsent bool   // If-None-Match: *
@@ -89,7 +97,11 @@ type Condition struct {
 	AddOnly  bool   // the writer may replace nothing; ErrAddOnly if the key exists
 	// Still is a version that the writer has read, and that the key must still have; else ErrReplaced. It may have been recoded.
 	Still *Object
+	Basis Basis
 }
+
+// Matches says that the change needs something to be there, so that a restore must not take a free key for its own.
+func (cond Condition) Matches() bool { return cond.IfMatch != "" || cond.Basis != Basis{} }
 
 // Upload is a multipart upload in progress.
 type Upload struct {
@@ -119,7 +131,7 @@ type Query struct {
 	Prefix, Delimiter string
 	After             string // only keys and common prefixes greater than this
 	AfterUpload       string // ListUploads only: also the uploads of the key After with a greater id
-	AfterVersion      string // ListVersions only: also the older versions of the key After. A NextVersion, or a version id
+	AfterVersion      string // ListVersions only: also the older versions of the key After. A NextVersion, or the id of a version that exists
 	Limit             int    // entries and common prefixes together; at most 1,000
 }
 

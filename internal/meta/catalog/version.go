@@ -104,11 +104,13 @@ func (h head) rank() int64 {
 	return rank
 }
 
+// uncounted stops a read at its limit. The ledger would otherwise go on through a thousand versions, to count them.
+func (g *group) uncounted() *group { return g.through(g.ledger.Folding(0, "")) }
+
 func (g *group) readHead(ctx context.Context, since int64, bucket, key string) (head, error) {
 	versions := versionsOf(bucket, key)
 	versions.limit = 2
-	uncounted := g.through(g.ledger.Folding(0, "")) // or the ledger would go on through a thousand versions
-	seen, err := uncounted.readSince(ctx, since, one(objectKey(bucket, key)), versions)
+	seen, err := g.uncounted().readSince(ctx, since, one(objectKey(bucket, key)), versions)
 	if err != nil {
 		return head{}, err
 	}

@@ -25,38 +25,56 @@ func (c *Catalog) DeleteVersion(ctx context.Context, bucket, key, id string, con
 	if err := checkVersionID(id); err != nil {
 		return Deletion{}, err
 	}
-	s := replacement{c: c, bucket: bucket, key: key, cond: cond}
-	ch := s.change(func(ctx context.Context, b bucketRecord, seen snapshot) (txn, error) {
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
+	for {
+		s := replacement{c: c, bucket: bucket, key: key, cond: cond}
+		ch := s.change(func(ctx context.Context, b bucketRecord, seen snapshot) (txn, error) {
+			return s.delete(ctx, id, b, seen)
+		})
+		err := c.apply(ctx, ch)
+		none, foundNothing := errors.AsType[*nothingToDelete](err)
 		switch {
-		case id != "" && b.Versioning != Unversioned:
-			return s.removeVersion(ctx, id, b, seen.revision)
-		case id != "" && id != NullVersion:
-			return txn{}, cmp.Or(cond.check(b, nil), ErrNoSuchVersion)
+		case foundNothing:
+			r, err := ch.group.write(ctx, txn{when: none.while, then: []clientv3.Op{c.markCell(cellOf(bucket, key))}})
+			if err != nil || r.Succeeded {
+				return none.answer, err
+			}
+		case err != nil || s.version == nil:
+			return Deletion{}, err
+		default:
+			return Deletion{s.version.id(), s.version.DeleteMarker}, nil
 		}
-		t, err := s.to(ctx, nil, b, seen)
-		switch full := c.Room(bucket, key); {
-		case err != nil || full == nil:
-		case b.Versioning != Unversioned:
-			err = full // a marker frees nothing
-		case seen.first(seenRecord) == nil:
-			err = errNothingToDelete // its receipt would take room, and free none. As any refusal, a quorum confirms it
-		}
-		return t, err
-	})
-	switch err := c.apply(ctx, ch); {
-	case errors.Is(err, errNothingToDelete): // the cell is in case its record was lost
-		return Deletion{VersionID: id}, ch.group.writeAll(ctx, []clientv3.Op{c.markCell(cellOf(bucket, key))})
-	case errors.Is(err, ErrNoSuchVersion):
-		return Deletion{}, nil
-	case err != nil:
-		return Deletion{}, err
-	case s.version == nil:
-		return Deletion{}, nil
 	}
-	return Deletion{s.version.id(), s.version.DeleteMarker}, nil
 }
 
-var errNothingToDelete = errors.New("the key is absent")
+// nothingToDelete refuses a delete whose receipt would take room, and free none. The delete then only marks its key's cell.
+// That stops a write which is on its way, and keeps a restore from bringing back a record that was lost.
+type nothingToDelete struct {
+	while  []clientv3.Cmp // it stays so
+	answer Deletion
+}
+
+func (*nothingToDelete) Error() string { return "there is nothing to delete" }
+
+// delete is the transaction of DeleteVersion.
+func (s *replacement) delete(ctx context.Context, id string, b bucketRecord, seen snapshot) (txn, error) {
+	switch {
+	case id != "" && b.Versioning != Unversioned:
+		return s.removeVersion(ctx, id, b, seen.revision)
+	case id != "" && id != NullVersion:
+		return txn{}, cmp.Or[error](s.cond.check(b, nil), &nothingToDelete{})
+	}
+	t, err := s.to(ctx, nil, b, seen)
+	switch full := s.c.Room(s.bucket, s.key); {
+	case err != nil || full == nil:
+	case b.Versioning != Unversioned:
+		err = full // a marker frees nothing
+	case seen.first(seenRecord) == nil:
+		err = &nothingToDelete{unused(s.bucket, s.key), Deletion{VersionID: id}}
+	}
+	return t, err
+}
 
 // addVersion is the transaction that makes next the key's newest version, or a delete marker if that is nil.
 //
@@ -71,6 +89,10 @@ func (s *replacement) addVersion(ctx context.Context, next *Object, b bucketReco
 	if err == nil {
 		err = s.cond.check(b, old)
 	}
+	if err != nil {
+		return t, err
+	}
+	asJudged, err := s.checkBasis(ctx, h)
 	if err != nil {
 		return t, err
 	}
@@ -96,19 +118,24 @@ func (s *replacement) addVersion(ctx context.Context, next *Object, b bucketReco
 		old.VersionID, old.rank = NullVersion, firstRank
 		t.then = append(t.then, puts(old.versionRows(s.bucket))...)
 	}
-	date, inOrder := s.dateVersion(h, seen, overtakes)
+	before, _ := decodeObject(s.key, cmp.Or(h.newest, h.current))
+	date, inOrder := s.dateVersion(before, h, seen, overtakes)
 	next.VersionID, next.rank, next.Modified = id, rank, fromMillis(cmp.Or(s.date, date).UnixMilli())
+	next.succeed(before, seen)
 	s.version, s.races = next, s.races+1
-	t.when = append(t.when, inOrder...)
+	t.when = slices.Concat(t.when, inOrder, asJudged)
+	if !overtakes && (h.current == nil || !fresh) { // a delete by id may leave no other trace
+		t.when = append(t.when, unchanged(cellOf(s.bucket, s.key), seen.first(seenCell)))
+	}
 	t.then = slices.Concat(s.makeCurrent([]byte(encodeObject(next))), t.then, puts(next.versionRows(s.bucket)), markSecond(next.Modified))
 	return t, nil
 }
 
 // dateVersion also gives the conditions under which that date is in order.
-func (s *replacement) dateVersion(h head, seen snapshot, overtakes bool) (time.Time, []clientv3.Cmp) {
+func (s *replacement) dateVersion(before *Object, h head, seen snapshot, overtakes bool) (time.Time, []clientv3.Cmp) {
 	now := s.c.now()
 	date := now
-	if before, _ := decodeObject(s.key, cmp.Or(h.newest, h.current)); before != nil {
+	if before != nil {
 		date = follow(now, date, before.Modified.Add(time.Millisecond))
 	}
 	if overtakes {
@@ -151,13 +178,18 @@ func (s *replacement) bid(h head) int64 {
 func (s *replacement) displace(ctx context.Context, id string, b bucketRecord, h head) (t txn, _ error) {
 	o, err := s.find(ctx, id, h)
 	if o == nil {
-		return txn{when: []clientv3.Cmp{unwrittenSince(one(indexKey(s.bucket, s.key, id)), h.revision)}}, err
+		return txn{when: []clientv3.Cmp{s.stillAbsent(id, h)}}, err
 	}
 	t = txn{when: []clientv3.Cmp{o.unchanged(s.bucket)}, then: s.release(o)}
 	if o.rank != 0 {
 		t.then = append(t.then, clientv3.OpDelete(o.recordKey(s.bucket)))
 	}
 	return t, Condition{AddOnly: s.cond.AddOnly}.check(b, o)
+}
+
+// stillAbsent holds while no version has been given an id that none had.
+func (s *replacement) stillAbsent(id string, h head) clientv3.Cmp {
+	return unwrittenSince(one(indexKey(s.bucket, s.key, id)), h.revision)
 }
 
 // find reads a version's own record, and never the copy. It gives errReread if that is later than the head.
@@ -191,12 +223,18 @@ func (s *replacement) removeVersion(ctx context.Context, id string, b bucketReco
 		return t, err
 	}
 	o, err := s.find(ctx, id, h)
-	if err := cmp.Or(err, s.cond.check(b, o)); err != nil || o == nil {
-		return t, cmp.Or(err, errNothingToDelete)
+	if err := cmp.Or(err, s.cond.check(b, o)); err != nil {
+		return t, err
+	} else if o == nil {
+		return t, &nothingToDelete{[]clientv3.Cmp{s.stillAbsent(id, h)}, Deletion{VersionID: id}}
+	}
+	asJudged, err := s.checkBasis(ctx, h)
+	if err != nil {
+		return t, err
 	}
 	s.version = o
 	key, all := o.recordKey(s.bucket), versionsOf(s.bucket, s.key)
-	t.when = []clientv3.Cmp{o.unchanged(s.bucket)}
+	t.when = append(asJudged, o.unchanged(s.bucket))
 	t.then = append(s.release(o), clientv3.OpDelete(key), clientv3.OpDelete(indexKey(s.bucket, s.key, id)), s.c.markCell(cellOf(s.bucket, s.key)))
 	if h.second != nil { // which keeps the conditions cheap, however many versions there are
 		all.to = after(string(h.second.Key))
@@ -208,11 +246,22 @@ func (s *replacement) removeVersion(ctx context.Context, id string, b bucketReco
 		if h.second != nil {
 			t.when = append(t.when, unchanged(string(h.second.Key), h.second))
 		}
-		t.then = append(t.then, s.makeCurrent(h.second.GetValue())...)
+		t.then = append(t.then, s.uncover(h.second, o)...)
 	default: // some newer version must remain. Any will do, so that many can be deleted at once
 		t.when = append(t.when, clientv3.Compare(clientv3.ModRevision(all.from), ">", 0).WithRange(min(key, all.to)))
 	}
 	return t, nil
+}
+
+// uncover makes the version under a removed one the newest. Its record is nil if there is none.
+func (s *replacement) uncover(record *keyValue, removed *Object) []clientv3.Op {
+	o, _ := decodeObject(s.key, record)
+	if o == nil {
+		return s.makeCurrent(record.GetValue())
+	}
+	o.otherUntil = latestOf(fromMillis(s.c.now().UnixMilli()), removed.Modified, removed.otherUntil)
+	value := encodeObject(o)
+	return append(s.makeCurrent([]byte(value)), clientv3.OpPut(string(record.Key), value))
 }
 
 // makeCurrent keeps the copy under o in step with the record of the newest version, which is nil if none is left.

@@ -1,8 +1,10 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"unicode/utf8"
 )
@@ -29,7 +31,44 @@ func (c *Catalog) ListVersions(ctx context.Context, bucket string, q Query) (*Pa
 		o.VersionID, o.Latest = o.id(), o.Key != before || o.rank == newest && o.Key == q.After
 		before = o.Key
 	}
-	return page, nil
+	var beyond []*Object
+	if n := len(page.Entries); page.Truncated && n > 0 {
+		beyond, err = c.olderOfSameSecond(ctx, bucket, page.Entries[n-1])
+	}
+	dateInOrder(slices.Concat(page.Entries, beyond))
+	return page, err
+}
+
+// dateInOrder sets Listed. Clients such as rclone order a key's versions by their dates, and writes that raced are in order only by their seconds.
+func dateInOrder(versions []*Object) {
+	var older *Object
+	for _, o := range slices.Backward(versions) {
+		o.Listed = o.Modified
+		if older != nil && older.Key == o.Key && older.Listed.Unix() == o.Listed.Unix() && !older.Listed.Before(o.Listed) {
+			o.Listed = fromMillis(min(older.Listed.UnixMilli()+1, o.Listed.Unix()*1000+999))
+		}
+		older = o
+	}
+}
+
+// olderOfSameSecond gives the versions on which o's Listed depends, so that it is the same wherever a page ends.
+func (c *Catalog) olderOfSameSecond(ctx context.Context, bucket string, o *Object) (older []*Object, _ error) {
+	keys := versionsOf(bucket, o.Key)
+	g := c.groupOf(bucket, o.Key).uncounted()
+	for last := o; last.rank > firstRank && len(older) < maxPage; {
+		keys.from, keys.limit = after(last.recordKey(bucket)), 1+len(older)
+		seen, err := g.readSince(ctx, o.Revision, keys)
+		if err != nil || seen.first(0) == nil {
+			return older, err
+		}
+		for _, kv := range seen.all(0) {
+			if last, _ = decodeObject(o.Key, kv); last == nil || last.Modified.Unix() != o.Modified.Unix() {
+				return older, nil
+			}
+			older = append(older, last)
+		}
+	}
+	return older, nil
 }
 
 // resume gives the key at which a listing of versions goes on. If that is among those of q.After, it also gives the
@@ -45,9 +84,7 @@ func (c *Catalog) resume(ctx context.Context, bucket string, q Query) (start str
 		start = after(versionKey(bucket, q.After, max(o.rank, firstRank)))
 	} else if deleted := new(MarkerError); errors.As(err, &deleted) {
 		start = after(deleted.Marker.recordKey(bucket))
-	} else if errors.Is(err, ErrNoSuchVersion) {
-		start = all.from // nothing says where it was, and to repeat some is better than to leave any out
-	} else {
+	} else if !errors.Is(err, ErrNoSuchVersion) {
 		return "", 0, err
 	}
 	latest, err := g.read(ctx, linearizable, one(stampKey))
@@ -55,7 +92,13 @@ func (c *Catalog) resume(ctx context.Context, bucket string, q Query) (start str
 		return "", 0, err
 	}
 	h, err := g.readHead(ctx, latest.revision, bucket, q.After)
-	return start, h.rank(), err
+	switch {
+	case err != nil || start != "":
+		return start, h.rank(), err
+	case cmp.Or(h.newest, h.current) == nil:
+		return all.to, 0, nil
+	}
+	return "", 0, ErrLostPlace // any guess would repeat some versions or leave some out
 }
 
 // readVersions is a scanner's read of keys under v. In the same call it reads the objects that are only under o, and

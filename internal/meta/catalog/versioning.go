@@ -33,9 +33,8 @@ func (c *Catalog) SetVersioning(ctx context.Context, name string, v Versioning) 
 			return ErrVersionedWriteOnce
 		case b.Unconfirmed && b.Versioning == Unversioned:
 			return fmt.Errorf("%w, and this one is write-once until an operator confirms its settings after a restore", ErrVersionedWriteOnce)
-		case b.Versioning != v:
-			b, err = c.advance(ctx, name, b, func(b *bucketRecord) { b.Versioning = v })
 		}
+		b, err = c.advance(ctx, name, b, func(b *bucketRecord) { b.Versioning = v })
 		if errors.Is(err, errReread) {
 			continue
 		} else if err != nil {

@@ -2,6 +2,8 @@ package clustermap
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -30,12 +32,61 @@ func SetDraining(ctx context.Context, etcd *clientv3.Client, nodes []topology.No
 	return setAll(ctx, etcd, drainKey, nodes, draining)
 }
 
+// controlKey is written by each command of an operator, also by one that finds nothing to change, and each requires that none has been
+// since it looked. So a command that was given up, or sent twice, cannot land on top of a later one. Nobody watches it.
+const controlKey = "control"
+
+func markControl() clientv3.Op { return put(controlKey, true) }
+
+func older(key string, revision int64) clientv3.Cmp {
+	return clientv3.Compare(clientv3.ModRevision(key), "<", revision+1)
+}
+
+// control makes a command that is judged by nothing. write must include markControl, and give ErrChanged if its guard fails.
+func control(ctx context.Context, etcd clientv3.KV, write func(guard clientv3.Cmp) error) (err error) {
+	for range maxConflicts {
+		limited, cancel := context.WithTimeout(ctx, callLimit)
+		last, readErr := etcd.Get(limited, controlKey)
+		cancel()
+		if readErr != nil {
+			return fmt.Errorf("reading the cluster map: %w", readErr)
+		}
+		if err = write(older(controlKey, last.Header.Revision)); !errors.Is(err, ErrChanged) {
+			break
+		}
+	}
+	return err
+}
+
+// Confirm is for a command that finds a snapshot as it should be. It gives ErrChanged if that must be judged again.
+func Confirm(ctx context.Context, etcd *clientv3.Client, since *Snapshot) error {
+	_, err := commit(ctx, etcd, noneSince(etcd, since.Revision), markControl())
+	return err
+}
+
+// Controls are Records as an operator's command writes them.
+type Controls struct{ Records }
+
+// Set saves a few values at once.
+func (c Controls) Set(ctx context.Context, values map[string]any) error {
+	var ops []clientv3.Op
+	for key, value := range values {
+		ops = append(ops, put(c.prefix+key, value))
+	}
+	return control(ctx, c.kv, func(guard clientv3.Cmp) error {
+		if done, err := c.write(ctx, []clientv3.Cmp{guard}, append(ops, markControl())...); done || err != nil {
+			return err
+		}
+		return ErrChanged
+	})
+}
+
 // A topology, a drain and a window of maintenance are each judged against all three. So each is set only if none has been
 // since the snapshot that it was judged by, and two operators cannot each be told that their change is safe, when both
-// together are not. The end of a drain takes nothing away, and does not count.
+// together are not.
 func noneSince(etcd *clientv3.Client, revision int64) []clientv3.Cmp {
-	older := func(key string) clientv3.Cmp { return clientv3.Compare(clientv3.ModRevision(key), "<", revision+1) }
-	return append(unfenced(etcd), older(editionKey), older(windowsKey), older(drainPrefix).WithPrefix())
+	return append(unfenced(etcd),
+		older(editionKey, revision), older(windowsKey, revision), older(drainPrefix, revision).WithPrefix(), older(controlKey, revision))
 }
 
 // TakesMoreThan says that a drain or a window has been set since an earlier snapshot.
@@ -57,7 +108,7 @@ func (s *Snapshot) TakesMoreThan(earlier *Snapshot) bool {
 func StartDrains(ctx context.Context, etcd *clientv3.Client, since *Snapshot, nodes []topology.NodeID) error {
 	revision := since.Revision
 	for batch := range slices.Chunk(nodes, 2*maxBatch) {
-		var ops []clientv3.Op
+		ops := []clientv3.Op{markControl()}
 		for _, id := range batch {
 			ops = append(ops, put(drainKey(id), true))
 		}
@@ -72,7 +123,7 @@ func StartDrains(ctx context.Context, etcd *clientv3.Client, since *Snapshot, no
 
 // SetMaintenance replaces the windows of a snapshot. It gives ErrChanged if they must be judged again.
 func SetMaintenance(ctx context.Context, etcd *clientv3.Client, since *Snapshot, windows maintenance.Windows) error {
-	_, err := commit(ctx, etcd, noneSince(etcd, since.Revision), put(windowsKey, windows))
+	_, err := commit(ctx, etcd, noneSince(etcd, since.Revision), put(windowsKey, windows), markControl())
 	return err
 }
 
@@ -87,7 +138,11 @@ func setAll[K any, V comparable](ctx context.Context, etcd *clientv3.Client, key
 		}
 	}
 	for batch := range slices.Chunk(ops, 2*maxBatch) {
-		if _, err := commit(ctx, etcd, unfenced(etcd), batch...); err != nil {
+		err := control(ctx, etcd, func(guard clientv3.Cmp) error {
+			_, err := commit(ctx, etcd, append(unfenced(etcd), guard), append(batch, markControl())...)
+			return err
+		})
+		if err != nil {
 			return err
 		}
 	}

@@ -30,6 +30,6 @@ func (c *Client) PauseJob(ctx context.Context, name string, paused bool) error {
 		return fmt.Errorf("there is no job named %q; the jobs are %s", name, strings.Join(names, ", "))
 	}
 	return c.withMap(ctx, func(_ topology.SiteID, etcd *clientv3.Client) error {
-		return jobs.SetPaused(ctx, clustermap.SharedRecords(etcd), name, paused)
+		return jobs.SetPaused(ctx, clustermap.Controls{Records: clustermap.SharedRecords(etcd)}, name, paused)
 	})
 }

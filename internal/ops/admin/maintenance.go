@@ -82,7 +82,7 @@ func (c *Client) EndMaintenance(ctx context.Context, name string) (had bool, _ e
 	}
 	err := c.decide(ctx, func(etcd *clientv3.Client, m *clustermap.Snapshot) error {
 		if m.Maintenance[name] == 0 {
-			return nil
+			return clustermap.Confirm(ctx, etcd, m)
 		}
 		had = true
 		delete(m.Maintenance, name) // nobody else has this snapshot

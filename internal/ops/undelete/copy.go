@@ -37,12 +37,10 @@ func newCopier(gateways Gateways, bucket string) copier {
 	return copier{gateways, bucket, semaphore.NewWeighted(copiesAtOnce)}
 }
 
-// copy makes a new version with o's bytes, headers and ETag. It gives errChanged unless the key still holds over, which may be nil.
+// copy makes a new version with o's bytes, headers and ETag. Its catalog.Basis is that o is kept, and that over is the newest.
 func (c copier) copy(ctx context.Context, o, over *catalog.Object) error {
-	condition := withHeader("If-None-Match", "*")
-	if over != nil {
-		condition = withHeader("If-Match", over.ETag())
-	}
+	condition := s3.WithAPIOptions(
+		smithyhttp.SetHeaderValue(catalog.NewestHeader, over.Stamp()), smithyhttp.SetHeaderValue(catalog.KeptHeader, o.Stamp()))
 	return c.gateways(ctx, func(client *s3.Client) (err error) {
 		if len(o.Parts) > 0 {
 			err = c.inParts(ctx, client, o, condition)
@@ -52,7 +50,9 @@ func (c copier) copy(ctx context.Context, o, over *catalog.Object) error {
 		if refusal, ok := errors.AsType[smithy.APIError](err); ok {
 			switch refusal.ErrorCode() {
 			case "PreconditionFailed", "NoSuchKey":
-				return failover.Final(errChanged)
+				return failover.Final(catalog.ErrPrecondition)
+			case "InvalidBucketState":
+				return failover.Final(catalog.ErrNotEnabled)
 			case "NoSuchVersion", "QuotaExceeded", "InsufficientStorage", "AccessDenied":
 				return failover.Final(errors.New(refusal.ErrorMessage()))
 			}

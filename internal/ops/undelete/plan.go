@@ -1,6 +1,7 @@
 package undelete
 
 import (
+	"cmp"
 	"reflect"
 	"time"
 
@@ -25,16 +26,18 @@ const (
 // history is what matters of one key's versions, which are added newest first.
 type history struct {
 	key     string
-	current *catalog.Object // nil if the key is deleted
-	newest  *catalog.Object // of those that are no markers
-	wanted  *catalog.Object // nil if the key had no object then
-	deleted time.Time       // when, if it was deleted then
-	markers []string        // over newest
-	stuck   bool            // some of those must stay
-	known   bool            // no older version matters
+	latest  *catalog.Object   // version or marker
+	current *catalog.Object   // nil if the key is deleted
+	newest  *catalog.Object   // of those that are no markers
+	wanted  *catalog.Object   // nil if the key had no object then
+	deleted time.Time         // when, if it was deleted then
+	markers []*catalog.Object // over newest
+	stuck   bool              // some of those must stay
+	known   bool              // no older version matters
 }
 
 func (h *history) add(o *catalog.Object, asOf time.Time) {
+	h.latest = cmp.Or(h.latest, o)
 	switch {
 	case h.known:
 		return
@@ -47,7 +50,7 @@ func (h *history) add(o *catalog.Object, asOf time.Time) {
 	case o.VersionID == catalog.NullVersion, len(h.markers) == mostMarkers: // a null id could name an object by the time it is deleted
 		h.stuck = true
 	default:
-		h.markers = append(h.markers, o.VersionID)
+		h.markers = append(h.markers, o)
 	}
 	h.known = !o.Modified.After(asOf)
 	if h.known && !o.DeleteMarker {

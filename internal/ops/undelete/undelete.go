@@ -142,7 +142,7 @@ func (j *Job) plan(h *history) {
 	}
 }
 
-// checkBucket comes again before each change that adds a version, since a job may take days.
+// checkBucket only ends a hopeless run early. Each change is judged again as it commits.
 func (j *Job) checkBucket(ctx context.Context, c *catalog.Catalog) error {
 	switch status, err := c.Versioning(ctx, j.Bucket); {
 	case err != nil:
@@ -183,7 +183,7 @@ func endsRun(err error) bool {
 	return errors.Is(err, catalog.ErrUnavailable) || errors.Is(err, catalog.ErrUnknown) || errors.Is(err, ErrSuspended)
 }
 
-// change may be repeated. It puts nothing over what a client has written since the listing.
+// change may be repeated. It commits only while the key and the bucket are as they were listed.
 func (j *Job) change(ctx context.Context, c *catalog.Catalog, copier copier, h *history) error {
 	switch {
 	case ctx.Err() != nil:
@@ -191,22 +191,13 @@ func (j *Job) change(ctx context.Context, c *catalog.Catalog, copier copier, h *
 	case h.needsCopy():
 		return j.copy(ctx, c, copier, h)
 	case h.wanted == nil:
-		return j.delete(ctx, c, h)
+		return j.explain(ctx, c, h, c.Delete(ctx, j.Bucket, h.key, catalog.Condition{Basis: catalog.Basis{Newest: h.latest.Stamp()}}))
 	}
-	for _, id := range h.markers {
-		if _, err := c.DeleteVersion(ctx, j.Bucket, h.key, id, catalog.Condition{}); err != nil {
-			return err
+	for _, marker := range h.markers {
+		basis := catalog.Basis{Newest: marker.Stamp(), Kept: h.newest.Stamp()}
+		if _, err := c.DeleteVersion(ctx, j.Bucket, h.key, marker.VersionID, catalog.Condition{Basis: basis}); err != nil {
+			return j.explain(ctx, c, h, err)
 		}
-	}
-	return j.expect(ctx, c, h)
-}
-
-func (j *Job) delete(ctx context.Context, c *catalog.Catalog, h *history) error {
-	if err := j.checkBucket(ctx, c); err != nil {
-		return err
-	}
-	if err := c.Delete(ctx, j.Bucket, h.key, catalog.Condition{Still: h.current}); !errors.Is(err, catalog.ErrReplaced) {
-		return err
 	}
 	return j.expect(ctx, c, h)
 }
@@ -215,18 +206,26 @@ func (j *Job) copy(ctx context.Context, c *catalog.Catalog, copier copier, h *hi
 	if j.failedCopies.Load() >= mostFailedCopies {
 		return errNotTried
 	}
-	if err := j.checkBucket(ctx, c); err != nil {
-		return err
-	}
-	switch err := copier.copy(ctx, h.wanted, h.current); {
-	case errors.Is(err, errChanged): // perhaps by a copy of ours whose answer was lost
-		return j.expect(ctx, c, h)
+	switch err := copier.copy(ctx, h.wanted, h.latest); {
+	case errors.Is(err, catalog.ErrPrecondition), errors.Is(err, catalog.ErrNotEnabled):
+		return j.explain(ctx, c, h, err)
 	case err != nil:
 		j.failedCopies.Add(1)
 		return err
 	}
 	j.failedCopies.Store(0)
 	return nil
+}
+
+// explain gives what the outcome of a change means for its key.
+func (j *Job) explain(ctx context.Context, c *catalog.Catalog, h *history, outcome error) error {
+	switch {
+	case errors.Is(outcome, catalog.ErrNotEnabled):
+		return ErrSuspended
+	case errors.Is(outcome, catalog.ErrPrecondition): // perhaps for a change of ours whose answer was lost
+		return j.expect(ctx, c, h)
+	}
+	return outcome
 }
 
 // expect gives errChanged unless the key now is as wanted.
