@@ -218,6 +218,22 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | entry | state | what went wrong |
 |---|---|---|
 | [a-read-change-is-undone](bug-a-read-change-is-undone.md) | fixed | A change that a client had read, but that was never acknowledged, was undone if every ledger was lost just then. |
+| [late-suspend](bug-late-suspend.md) | fixed | A change of a bucket's settings that its client had given up could land after a later one that found nothing to change. |
+| [private-lands-twice](bug-private-lands-twice.md) | fixed | One `regrow bucket private` could take effect twice, and so undo a later `regrow bucket public`. |
+| [late-put-after-erase](bug-late-put-after-erase.md) | fixed | In a bucket with versioning, a PUT whose client had gone could land after a later write and its erasure. |
+| [late-command-undoes-a-later-one](bug-late-command-undoes-a-later-one.md) | fixed | A pause, a limit, a budget, a drain, a window or a topology that had timed out could take effect after a later command that took it back. |
+| [undelete-erases-null-version](bug-undelete-erases-null-version.md) | fixed | If versioning was suspended while `regrow undelete` ran, its copies erased their keys' null versions for good. |
+| [undelete-undoes-client-changes](bug-undelete-undoes-client-changes.md) | fixed | `regrow undelete` put old versions over acknowledged writes and deletes, and exited with 0. |
+| [undelete-overrides-client](bug-undelete-overrides-client.md) | fixed | `regrow undelete` copied an old version over a client's second delete of a key, or over its new headers. |
+| [get-mixes-two-versions](bug-get-mixes-two-versions.md) | fixed | A GET or a copy could give the null version's id and ETag with the bytes of a version that had just been erased. |
+| [version-at-leaves-out-rewritten](bug-version-at-leaves-out-rewritten.md) | fixed | `rclone copy --s3-version-at` left out files that had been deleted and written again within a second, and exited with 0. |
+| [version-page-starts-again](bug-version-page-starts-again.md) | fixed | After a `version-id-marker` that had been erased, a listing repeated the key's newer versions. |
+| [batch-empty-id-erases-null](bug-batch-empty-id-erases-null.md) | fixed | In DeleteObjects an empty `VersionId` became a plain delete. |
+| [stopped-cleanup-undeletes](bug-stopped-cleanup-undeletes.md) | fixed | If `rclone backend cleanup-hidden`, which the manual advised, was interrupted, deleted objects became current again for good. |
+| [erased-version-gives-false-304](bug-erased-version-gives-false-304.md) | fixed | When a key's `Last-Modified` went back, `If-Modified-Since` got 304 for changed bytes. |
+| [attributes-checksum-suffix](bug-attributes-checksum-suffix.md) | fixed | GetObjectAttributes gave a composite checksum with `-PARTS` after it, so a client's comparison failed on a sound object. |
+| [write-outlasts-its-key](bug-write-outlasts-its-key.md) | fixed | A PUT, copy or batch that had begun before `regrow key revoke` could commit at any time after it. |
+| [late-failure-logged-as-success](bug-late-failure-logged-as-success.md) | fixed | A copy or completion whose early answer named the wrong version told its client 503, and the access log 200. |
 | [self-copy-undoes-writes](bug-self-copy-undoes-writes.md) | fixed | A copy of an object onto itself, which is how tools change metadata, could undo an overwrite or a delete that was acknowledged while it ran. |
 | [restore-stale-topology](bug-restore-stale-topology.md) | fixed | A restore run from a `pki` folder that predated some nodes never asked them, deleted the records of their objects, and exited 0. |
 | [restore-no-guard-for-merges](bug-restore-no-guard-for-merges.md) | fixed | With two sites' nodes on empty folders, a merge deleted the record of every object and exited 0. |
