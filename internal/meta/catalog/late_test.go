@@ -14,8 +14,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 )
 
-var errGivenUp = errors.New("the client has given up")
-
 // giveUp begins a change, and ends it while its first write is on its way. It gives what lets that write arrive.
 func (w *world) giveUp(change func(context.Context, *Catalog) error) (land func()) {
 	w.t.Helper()
