@@ -109,6 +109,9 @@ func (g *Gateway) listFiles(ctx context.Context) (files stripe.Files, _ error) {
 	}
 	asking.Wait()
 	files.All, err = census.Files(c, layoutOf(m), said, g.relay.Health().Sites())
+	if errors.As(err, &files.Erased) {
+		return files, nil
+	}
 	return files, err
 }
 

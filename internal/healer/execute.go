@@ -2,6 +2,7 @@ package healer
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"slices"
 	"time"
@@ -32,7 +33,7 @@ func (h *leader) execute(command core.Command) {
 			return core.Done{Call: q.Call, Err: err}
 		})
 	case core.Swap:
-		h.update(q.Call, q.Volume, func(v *volume.Volume) (*volume.Volume, error) { return v.Swap(h.site, q.Listed, q.Findings) })
+		h.call(q.Call, func(ctx context.Context) core.Event { return core.Done{Call: q.Call, Err: h.swap(ctx, q)} })
 	case core.Record:
 		h.call(q.Call, func(ctx context.Context) core.Event {
 			return core.Done{Call: q.Call, Err: h.term.SetStandings(ctx, q.Standings)}
@@ -77,12 +78,22 @@ func (h *leader) call(id core.Call, f func(context.Context) core.Event) {
 }
 
 func (h *leader) update(id core.Call, v volume.ID, change func(*volume.Volume) (*volume.Volume, error)) {
+	h.call(id, func(ctx context.Context) core.Event { return core.Done{Call: id, Err: h.change(ctx, v, change)} })
+}
+
+func (h *leader) change(ctx context.Context, v volume.ID, change func(*volume.Volume) (*volume.Volume, error)) error {
 	// A poll that shows no such slot would prove nothing: the node may be running without its disk.
 	noCopy := func(f volume.Former) bool { return h.Cluster().Node(f.Node) == nil }
-	h.call(id, func(ctx context.Context) core.Event {
-		err := h.term.Update(ctx, v, func(v *volume.Volume) (*volume.Volume, error) { return change(v.Forget(h.site, noCopy)) })
-		return core.Done{Call: id, Err: err}
-	})
+	return h.term.Update(ctx, v, func(v *volume.Volume) (*volume.Volume, error) { return change(v.Forget(h.site, noCopy)) })
+}
+
+func (h *leader) swap(ctx context.Context, q core.Swap) error {
+	if q.Blind {
+		if err := h.Catalog.ExtendLog(ctx); err != nil {
+			return fmt.Errorf("its disks are new, and may have held the end of the catalog's log, so it waits for the ledgers: %w", err)
+		}
+	}
+	return h.change(ctx, q.Volume, func(v *volume.Volume) (*volume.Volume, error) { return v.Swap(h.site, q.Listed, q.Findings) })
 }
 
 // settle only asks about the spared stripes, which is a Sift with no sound holder.

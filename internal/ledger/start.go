@@ -5,8 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"sync"
-	"sync/atomic"
+	"slices"
 	"syscall"
 	"time"
 
@@ -48,10 +47,11 @@ func Start(ctx context.Context, config Config) (*Ledger, error) {
 	if !condemned && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
-	survey, err := config.Archive.Survey(ctx)
+	survey, err := config.Archive.Remains(ctx)
 	if err == nil {
 		err = prepare(ctx, config, survey, condemned)
-	} else if !condemned && othersServe(ctx, config) {
+	}
+	if usable := !condemned && !damaged(err) && !errors.Is(err, consensus.ErrDiverged); err != nil && usable && othersStandIn(ctx, config, survey) {
 		config.Log.Warn("joining the other ledgers without the archive", "reason", err)
 		survey, err = new(archive.Survey), nil
 	}
@@ -74,41 +74,21 @@ func Start(ctx context.Context, config Config) (*Ledger, error) {
 }
 
 func prepare(ctx context.Context, c Config, survey *archive.Survey, condemned bool) error {
-	err := errUnusable
+	if survey.Doubt != nil && othersServe(ctx, c) {
+		survey.Doubt = nil // they have the rest
+	}
+	unusable := errUnusable
 	if !condemned {
-		err = catchUp(ctx, c, survey, false)
+		unusable = catchUp(ctx, c, survey, false)
 	}
-	if !errors.Is(err, errUnusable) || ctx.Err() != nil {
-		return err
+	if !errors.Is(unusable, errUnusable) || ctx.Err() != nil {
+		return unusable
 	}
-	c.Log.Warn("loading the catalog from the archive", "reason", err, "end", survey.End())
+	c.Log.Warn("loading the catalog from the archive", "reason", unusable, "end", survey.End())
 	if err := replace(ctx, c, survey); err != nil {
-		return err
+		return fmt.Errorf("%w (%w)", err, unusable)
 	}
-	return catchUp(ctx, c, survey, true)
-}
-
-// othersServe says that a majority of the voters run and have recovered. Between them they have all that the archive does.
-// Once that is no longer so, whoever starts next needs the archive, and brings it to the others.
-func othersServe(ctx context.Context, c Config) bool {
-	ctx, cancel := context.WithTimeout(ctx, trustAfter)
-	defer cancel()
-	var serving atomic.Int32
-	var asking sync.WaitGroup
-	for _, id := range c.Voters {
-		if id == c.Self {
-			continue
-		}
-		asking.Go(func() {
-			var supply consensus.Supply
-			answer, err := c.Peers.Fetch(ctx, id, format.EncodeFile(fetchRequest{consensus.Fetch{To: id}, c.keyID()}))
-			if err == nil && format.DecodeFile(answer, &supply) == nil && !supply.State.Recovering {
-				serving.Add(1)
-			}
-		})
-	}
-	asking.Wait()
-	return 2*int(serving.Load()) > len(c.Voters)
+	return nil
 }
 
 // Mendable says, of the error that Run has given, whether Start can put it right. Call it once the ledger is closed.
@@ -136,27 +116,58 @@ func condemn(c Config) error {
 	return errors.Join(f.Sync(), f.Close(), lsm.SyncDir(c.FS, c.Dir))
 }
 
-// replace puts the archive's checkpoint in the place of the log and the store. Those stay until it has been loaded.
+// replace builds a store and a log from the archive, beside the ledger's own. Those may be the last copy of something, so
+// they stay until that has succeeded.
 func replace(ctx context.Context, c Config, survey *archive.Survey) error {
-	if !survey.Begun() && !survey.NewCluster {
+	if survey.Doubt != nil {
+		return errEndUnknown(survey)
+	} else if !survey.Begun() && !survey.NewCluster {
 		return ErrNoLog
 	}
-	for _, step := range []func() error{
-		func() error { return c.FS.RemoveAll(c.path(checkpointFolder)) },
-		func() error { return survey.Load(ctx, c.FS, c.path(loadingFolder), c.Log) },
-		func() error { return condemn(c) },
-		func() error { return c.FS.RemoveAll(c.path(logFolder)) },
-		func() error { return c.FS.RemoveAll(c.path(StoreFolder)) },
-		func() error { return c.FS.Rename(c.path(loadingFolder), c.path(StoreFolder)) },
+	beside := c
+	beside.Dir = c.path(loadingFolder)
+	err := inTurn(
+		func() error { return errors.Join(c.FS.RemoveAll(c.path(checkpointFolder)), c.FS.RemoveAll(beside.Dir)) },
+		func() error { return survey.Load(ctx, c.FS, beside.path(StoreFolder), c.Log) },
+		func() error { return catchUp(ctx, beside, survey, true) },
+	)
+	if errors.Is(err, syscall.ENOSPC) && othersServe(ctx, c) { // then they are no last copy, and the next try needs their room
+		err = errors.Join(err, c.FS.RemoveAll(beside.Dir), discard(c))
+	}
+	if err != nil {
+		return errors.Join(err, c.FS.RemoveAll(beside.Dir))
+	}
+	return inTurn(
+		func() error { return discard(c) },
+		func() error { return c.FS.Rename(beside.path(logFolder), c.path(logFolder)) },
+		func() error { return c.FS.Rename(beside.path(StoreFolder), c.path(StoreFolder)) },
+		func() error { return lsm.SyncDir(c.FS, beside.Dir) }, // or a power cut could leave them in both places
+		func() error { return c.FS.RemoveAll(beside.Dir) },
 		func() error { return lsm.SyncDir(c.FS, c.Dir) },
 		func() error { return c.FS.Remove(c.path(condemnedFile)) },
 		func() error { return lsm.SyncDir(c.FS, c.Dir) },
-	} {
+	)
+}
+
+func discard(c Config) error {
+	return inTurn(
+		func() error { return condemn(c) },
+		func() error { return c.FS.RemoveAll(c.path(logFolder)) },
+		func() error { return c.FS.RemoveAll(c.path(StoreFolder)) },
+	)
+}
+
+func inTurn(steps ...func() error) error {
+	for _, step := range steps {
 		if err := step(); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func errEndUnknown(survey *archive.Survey) error {
+	return fmt.Errorf("%w. Start most of the ledgers, or those nodes, on their own disks; if both are gone for good, run `regrow restore --accept-loss`", survey.Doubt)
 }
 
 // catchUp adds to the folder's log what it lacks of the archive's. The error is errUnusable if only replace can help.
@@ -178,14 +189,21 @@ func catchUp(ctx context.Context, c Config, survey *archive.Survey, replaced boo
 		return err
 	}
 	switch empty := l.log.End().Index == 0; {
+	case stopsShort(l.log, survey):
+		return errEndUnknown(survey)
 	case empty && !survey.Begun() && !survey.NewCluster:
 		return ErrNoLog
 	case empty && survey.Checkpointed() > 0 && !replaced:
 		return fmt.Errorf("%w: it is empty", errUnusable)
 	}
 	log := appender{l.log, saved}
-	if saved.Stable.Index < survey.Anchor.Index {
-		err := survey.Replay(ctx, saved.Stable.Position, log.add)
+	if i := slices.IndexFunc(saved.Unstable, func(e consensus.Entry) bool { return e.Position == survey.Anchor }); i >= 0 {
+		if err := log.add(saved.Unstable[:i+1]); err != nil { // which needs no segment, and so minds no gap
+			return err
+		}
+	}
+	if log.Stable.Index < survey.Anchor.Index {
+		err := survey.Replay(ctx, log.Stable.Position, log.add)
 		if errors.Is(err, archive.ErrGap) && log.Stable.Index < survey.Checkpointed() && !replaced {
 			return fmt.Errorf("%w: %w", errUnusable, err)
 		} else if err != nil {
@@ -197,6 +215,13 @@ func catchUp(ctx context.Context, c Config, survey *archive.Survey, replaced boo
 		return err
 	}
 	return log.add(lacking)
+}
+
+// stopsShort says that the archive's end is in doubt, and that a log cannot make up for that. If most of the ledgers have
+// kept their disks, one of them has each entry that was acknowledged.
+func stopsShort(log *wal.Log, survey *archive.Survey) bool {
+	end := log.End().Index
+	return survey.Doubt != nil && (end == 0 || survey.Reach > max(end, survey.End().Index))
 }
 
 // lacks gives the entries of the tail that are not stable in a log which is so up to an index. The error is
@@ -264,8 +289,8 @@ func (l *Ledger) rejoin(ctx context.Context) error {
 		} else if status.Stranded {
 			return errBehind
 		}
-		survey, err := l.config.Archive.Survey(ctx) // again, since entries from before the start may have been stored since
-		if err != nil {
+		survey, err := l.config.Archive.Remains(ctx) // again, since entries from before the start may have been stored since
+		if err != nil || stopsShort(l.log, survey) {
 			continue
 		}
 		if lacking, err := lacks(l.log, l.consensus.Load().Stable.Index, survey); err != nil {

@@ -131,6 +131,9 @@ func LogKind(c *topology.Cluster) Kind {
 	return Copies
 }
 
+// TakesLog says that a volume of some shape may hold the end of the ledgers' log.
+func TakesLog(c *topology.Cluster, s code.Shape) bool { return s.Whole() || LogKind(c) == Coded }
+
 // For gives the same health, with its answers about one kind of volume. That of NewHealth is Coded.
 func (h *Health) For(k Kind) *Health {
 	other := *h

@@ -1,5 +1,11 @@
 package stripe
 
+import (
+	"fmt"
+
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+)
+
 // FirstLedgerByte begins the names of the stripes that hold the ledgers' log and checkpoints. No date comes near it, so they
 // are the last in every slot's list. The rest of such a name is no date and no group: see package archive.
 const FirstLedgerByte = 0xf0
@@ -15,7 +21,8 @@ type File struct {
 	Length uint32 // of a fragment
 	Bytes  uint32 // of its content, or a little more
 
-	// Sure files are listed by two sites, and by enough nodes to be read. Any other may be of a write that failed, or one node's invention.
+	// Sure files are listed by enough nodes to be read, which are in two sites or outnumber the witnesses that lack them.
+	// Any other may be of a write that failed, or one node's invention.
 	Sure bool
 	// Whole files are on all their nodes that answer, or all but one, and those are most.
 	Whole bool
@@ -28,6 +35,19 @@ type Files struct {
 	All []File
 	// NewCluster says that no node holds anything, and that the cluster map has never had a volume.
 	NewCluster bool
+	// Erased is set if a volume that takes the log has lost so many disks that files may be gone without a trace.
+	Erased *Erasure `cbor:",omitempty"`
+}
+
+// Erasure is the loss of some volumes' disks, whose nodes run on others.
+type Erasure struct {
+	Volumes []volume.ID
+	// ID tells this loss from any other, also of the same volumes.
+	ID uint64
+}
+
+func (e *Erasure) Error() string {
+	return fmt.Sprintf("the nodes of volumes %v are on new disks, and their old ones may hold the end of the log", e.Volumes)
 }
 
 // FirstReserved is the first sequence number of a stripe that holds no object's bytes. No write has so many stripes.

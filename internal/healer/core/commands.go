@@ -115,6 +115,9 @@ type Swap struct {
 	Volume   volume.ID
 	Listed   volume.Epoch
 	Findings volume.Findings
+	// Blind says that the volume may have lost the end of the ledgers' log. Its holders pass for complete after the swap,
+	// so nothing would show that any more. The ledgers must first store a later end.
+	Blind bool
 }
 
 // Record writes some nodes' standings to the map, if this healer still leads. Done answers it.

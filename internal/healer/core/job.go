@@ -192,7 +192,7 @@ func (c *Core) advance(j *job) {
 			j.pass = nil // its cursor is past the stripes that are left, so it cannot resume
 		case idle:
 			c.enter(j, Swapping)
-			c.send(Swap{c.begin(j, new(call)), j.id, p.volume.Epoch, p.findings})
+			c.send(Swap{c.begin(j, new(call)), j.id, p.volume.Epoch, p.findings, p.blind})
 		}
 	}
 }

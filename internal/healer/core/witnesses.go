@@ -6,6 +6,8 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
 
@@ -28,22 +30,53 @@ func (c *Core) verified(v *volume.Volume, p code.Position, boot health.Boot) boo
 	return boot != 0 && boot == c.world.Standings[v.Nodes[p]].Boot
 }
 
-// doubt says why the witnesses' lists may lack a stripe that can still be read, or nothing if they have them all.
-// Any number of witnesses may be on empty disks, and a holder that counts as dead may only be away. So it takes a
-// witness that is verified, or most holders on the disks that they were verified on, or too few others to decode.
-func (c *Core) doubt(v *volume.Volume, witnesses code.Set, boots map[code.Position]health.Boot) string {
-	sameDisk := 0
+// onOwnDisks gives the witnesses that answer from the disks on which they were last verified, and those of which the
+// map knows no disk, as after a restore.
+func (c *Core) onOwnDisks(v *volume.Volume, witnesses code.Set, boots map[code.Position]health.Boot) (same, unknown code.Set) {
 	for p := range witnesses.All() {
-		boot, last := boots[p], c.world.Standings[v.Nodes[p]].Boot
-		switch {
+		switch boot, last := boots[p], c.world.Standings[v.Nodes[p]].Boot; {
 		case boot == 0:
-		case c.verified(v, p, boot):
-			return ""
-		case boot.Disk() == last.Disk() || last == 0: // a restored map knows no disks
-			sameDisk++
+		case boot.Disk() == last.Disk() || c.verified(v, p, boot):
+			same = same.With(p)
+		case last == 0:
+			unknown = unknown.With(p)
 		}
 	}
-	if 2*sameDisk > len(v.Nodes) { // any one of them may be an old copy
+	return same, unknown
+}
+
+// blind says that the volume takes the ledgers' log, and that too few witnesses are known to have kept their disks to show all of it.
+func (c *Core) blind(v *volume.Volume, witnesses code.Set, boots map[code.Position]health.Boot) bool {
+	same, unknown := c.onOwnDisks(v, witnesses, boots)
+	return placement.TakesLog(c.world.Cluster, v.Shape) && !enough(v, same.Union(unknown))
+}
+
+// lastWitnesses says that some would be enough without any one of them, and that no others are to be expected: the
+// holders that were not heard are dead, but for one site that is out. The worst losses within the tolerance leave no more.
+func (c *Core) lastWitnesses(v *volume.Volume, some, heard code.Set) bool {
+	for p := range some.All() {
+		if !enough(v, some.Minus(code.SetOf(p))) {
+			return false
+		}
+	}
+	awaited := v.Where(func(id topology.NodeID) bool { return c.world.Cluster.Node(id) != nil && !c.world.Standings[id].Dead }).Minus(heard)
+	isOut := func(site topology.SiteID) bool {
+		return heard.Intersect(v.Positions(site)).Empty() && awaited.Minus(v.Positions(site)).Empty()
+	}
+	return !some.Empty() && (awaited.Empty() || slices.ContainsFunc(v.Sites, isOut))
+}
+
+// doubt says why the witnesses' lists may lack a stripe that can still be read, or nothing if they have them all.
+// Any number of witnesses may be on empty disks, and a holder that counts as dead may only be away. So it takes a
+// witness that is verified, or several on the disks that they were verified on, or too few others to decode.
+func (c *Core) doubt(v *volume.Volume, witnesses code.Set, boots map[code.Position]health.Boot) string {
+	for p := range witnesses.All() {
+		if c.verified(v, p, boots[p]) {
+			return ""
+		}
+	}
+	// Any one of them may be an old copy.
+	if same, unknown := c.onOwnDisks(v, witnesses, boots); 2*same.Union(unknown).Len() > len(v.Nodes) || c.lastWitnesses(v, same, witnesses) {
 		return ""
 	}
 	var unheard code.Set

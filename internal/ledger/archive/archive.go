@@ -31,7 +31,7 @@
 //   - Any ledger may store any stable entries that follow the stored ones, so segments may overlap.
 //   - A file is deleted only when Whole ones make it needless. Every operation may be broken off and run again, and may run
 //     beside any other. At worst a reader that loses such a race fails, and surveys again.
-//   - A Survey reaches the last entry of every Sure file of the history that it follows, or fails. Reading changes nothing.
+//   - A Survey reaches the last entry of every Sure file of the history that it follows, or has a Doubt. Reading changes nothing.
 package archive
 
 import (
@@ -170,6 +170,7 @@ func (f file) String() string { return f.name.String() }
 type listing struct {
 	segments, checkpoints, pieces []file
 	newCluster                    bool
+	erased                        *stripe.Erasure
 }
 
 func (a *Archive) list(ctx context.Context) (l listing, _ error) {
@@ -197,7 +198,7 @@ func (a *Archive) list(ctx context.Context) (l listing, _ error) {
 	}
 	slices.SortFunc(l.segments, byIndex)
 	slices.SortFunc(l.checkpoints, byIndex)
-	l.newCluster = found.NewCluster
+	l.newCluster, l.erased = found.NewCluster, found.Erased
 	return l, nil
 }
 

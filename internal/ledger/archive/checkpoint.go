@@ -16,6 +16,8 @@ const pieceBytes = 16 << 20
 type checkpoint struct {
 	Files []storeFile        `cbor:"1,keyasint"`
 	At    consensus.Position `cbor:"2,keyasint"`
+	// Despite is the ID of the Erasure, if any, that was known when it was begun. What that took is in here, or was given up.
+	Despite uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 type storeFile struct {
@@ -43,7 +45,7 @@ func (c checkpoint) pieces() (all []piece) {
 func (a *Archive) Checkpoint(
 	ctx context.Context, store *kv.Store, fs vfs.FS, scratch string, safe func(context.Context, consensus.Position) error,
 ) (err error) {
-	stored, err := a.reusable(ctx)
+	files, err := a.list(ctx)
 	if err := errors.Join(err, fs.RemoveAll(scratch)); err != nil {
 		return err
 	}
@@ -56,7 +58,10 @@ func (a *Archive) Checkpoint(
 	if err != nil {
 		return err
 	}
-	c := checkpoint{make([]storeFile, len(names)), at}
+	c, stored := checkpoint{Files: make([]storeFile, len(names)), At: at}, a.reusable(ctx, files)
+	if files.erased != nil {
+		c.Despite = files.erased.ID
+	}
 	err = each(ctx, names, func(ctx context.Context, i int, name string) error {
 		in, err := fs.Open(fs.PathJoin(scratch, name), vfs.SequentialReadsOption)
 		if err != nil {
@@ -77,12 +82,11 @@ func (a *Archive) Checkpoint(
 }
 
 // reusable gives the pieces of the last checkpoint that are as good as new ones. Any other may be about to be pruned.
-func (a *Archive) reusable(ctx context.Context) (map[consensus.Hash]piece, error) {
-	files, err := a.list(ctx)
+func (a *Archive) reusable(ctx context.Context, files listing) map[consensus.Hash]piece {
 	all := those(files.checkpoints, isWhole)
 	var last checkpoint
 	if len(all) == 0 || a.get(ctx, all[len(all)-1], &last) != nil {
-		return nil, err // one that cannot be read is all the more reason for another
+		return nil // one that cannot be read is all the more reason for another
 	}
 	good, pieces := byName(those(files.pieces, func(f file) bool { return f.Whole && !f.Misplaced })), make(map[consensus.Hash]piece)
 	for _, p := range last.pieces() {
@@ -90,7 +94,7 @@ func (a *Archive) reusable(ctx context.Context) (map[consensus.Hash]piece, error
 			pieces[p.MAC] = p
 		}
 	}
-	return pieces, nil
+	return pieces
 }
 
 func (a *Archive) putPieces(ctx context.Context, in io.Reader, index uint64, stored map[consensus.Hash]piece) (pieces []piece, _ error) {

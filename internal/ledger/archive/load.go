@@ -43,7 +43,7 @@ func (s *Survey) mayLeadOn(c file) bool {
 // back that far. After an error the folder holds no store that may be used.
 func (s *Survey) Load(ctx context.Context, fs vfs.FS, dir string, log *slog.Logger) error {
 	l := loader{s.archive, fs, dir, log, byName(s.files.pieces)}
-	failures, unsure := errors.New("the archive has no checkpoint that can be read, and its log does not reach back to the start"), 0
+	failures, unsure := fmt.Errorf("%w: it does not reach back to the start, and there is no checkpoint that can be read", ErrGap), 0
 	for _, f := range slices.Backward(s.files.checkpoints) {
 		if !s.mayLeadOn(f) || !f.Sure && unsure == mostUnsure {
 			continue

@@ -26,6 +26,10 @@ type Survey struct {
 	Digest uint64
 	// NewCluster says that an empty archive has lost nothing.
 	NewCluster bool
+	// Doubt says why entries after the End may have been acknowledged. It is an ErrGap, or a *stripe.Erasure.
+	Doubt error
+	// Reach is the last index of which a Sure file speaks, even one that cannot be read.
+	Reach uint64
 
 	archive *Archive
 	files   listing
@@ -39,20 +43,34 @@ func (s *Survey) End() consensus.Position {
 	return s.Tail[len(s.Tail)-1].Position
 }
 
-// Survey finds the end of the log. It usually reads one small segment.
+// Survey finds the end of the log, and fails if there is a Doubt. It usually reads one small segment.
 func (a *Archive) Survey(ctx context.Context) (*Survey, error) {
+	s, err := a.Remains(ctx)
+	if err != nil {
+		return nil, err
+	} else if s.Doubt != nil {
+		return nil, s.Doubt
+	}
+	return s, nil
+}
+
+// Remains is Survey for a caller who may have the end of the log from elsewhere, or may give it up.
+func (a *Archive) Remains(ctx context.Context) (*Survey, error) {
 	files, err := a.list(ctx)
 	if err != nil {
 		return nil, err
 	}
 	s := &Survey{NewCluster: files.newCluster, archive: a, files: files}
 	all, anchored, unsure := slices.SortedFunc(slices.Values(slices.Concat(files.segments, files.checkpoints)), byIndex), false, 0
-	unread := make(map[file]error)
+	unread, erased := make(map[file]error), files.erased
 	for _, f := range slices.Backward(all) {
 		if anchored && f.last() <= s.End().Index || !f.Sure && unsure == mostUnsure {
 			continue
 		}
-		found, err := a.getPlace(ctx, f)
+		found, despite, err := a.getPlace(ctx, f)
+		if erased != nil && despite == erased.ID {
+			erased = nil
+		}
 		if err != nil && f.Sure {
 			unread[f] = err
 		} else if err != nil {
@@ -63,22 +81,31 @@ func (a *Archive) Survey(ctx context.Context) (*Survey, error) {
 			s.Tail, s.Digest = rest.Entries, rest.Digest
 		}
 	}
+	s.Reach = s.End().Index
 	for f, err := range unread {
-		if f.last() > s.End().Index {
-			return nil, fmt.Errorf("%w after %v: %w", ErrGap, s.End(), err)
+		if f.last() <= s.End().Index {
+			continue
 		}
+		s.Doubt, s.Reach = fmt.Errorf("%w after %v: %w", ErrGap, s.End(), err), max(s.Reach, f.last())
+		if f.name != a.signed(f.name) { // so the secret is wrong, and nothing is lost
+			return nil, s.Doubt
+		}
+	}
+	if erased != nil {
+		s.Doubt = erased
 	}
 	return s, ctx.Err()
 }
 
 // getPlace reads a checkpoint as a segment with no entries.
-func (a *Archive) getPlace(ctx context.Context, f file) (segment, error) {
+func (a *Archive) getPlace(ctx context.Context, f file) (_ segment, despite uint64, _ error) {
 	if f.kind() != checkpointKind {
-		return a.getSegment(ctx, f)
+		s, err := a.getSegment(ctx, f)
+		return s, 0, err
 	}
 	var c checkpoint
 	err := a.get(ctx, f, &c)
-	return segment{After: c.At}, err
+	return segment{After: c.At}, c.Despite, err
 }
 
 // Replay gives the entries from a position to the anchor, in order. The error is consensus.ErrDiverged if the position is of another history.

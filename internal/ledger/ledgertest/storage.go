@@ -21,6 +21,7 @@ type Storage struct {
 	used   bool
 	before func(ctx context.Context, put bool) error
 	other  *Storage
+	erased *stripe.Erasure
 	Sent   int // bytes
 }
 
@@ -49,6 +50,13 @@ func (s *Storage) SetFiles(files map[stripe.Blob]Stored) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.files, s.used = maps.Clone(files), true
+}
+
+// SetErased has every later list say so.
+func (s *Storage) SetErased(e *stripe.Erasure) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.erased = e
 }
 
 // Add stores more, as if they had arrived late.
@@ -117,7 +125,7 @@ func (s *Storage) List(ctx context.Context) (found stripe.Files, err error) {
 			ref := stripe.Ref{ID: name.Stripe(stripe.FirstReserved)}
 			found.All = append(found.All, stripe.File{Ref: ref, Bytes: uint32(len(f.Content)), Sure: !f.Torn, Whole: !f.Torn})
 		}
-		found.NewCluster = !s.used
+		found.NewCluster, found.Erased = !s.used, s.erased
 		return nil
 	})
 	return found, err

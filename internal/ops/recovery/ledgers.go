@@ -33,7 +33,11 @@ func (c Cluster) awaitCatalog(ctx context.Context, o Options, report *Report) er
 	} else if err != nil {
 		return fmt.Errorf("the ledgers cannot start: %w", err)
 	}
-	if report.LogEntries = survey.End().Index; !survey.Begun() {
+	if report.LogEntries = survey.End().Index; survey.Doubt != nil {
+		if err := c.AwaitLedgers(ctx, survey.Bytes(), o.Progress); err != nil { // which may have kept their disks
+			return fmt.Errorf("the ledgers cannot start: %w", survey.Doubt)
+		}
+	} else if !survey.Begun() {
 		return errors.New("the nodes hold no log of the catalog where the cluster map says. If the catalog was in etcd until now, run `regrow migrate`. " +
 			"If not, the map may be forged: add --group map")
 	} else if o.DryRun {
@@ -57,15 +61,15 @@ func (c Cluster) MirrorSettings(ctx context.Context) error {
 
 var errNoKey = errors.New("the archive cannot be opened")
 
-// Survey finds the end of the ledgers' log.
+// Survey finds what is left of the ledgers' log.
 func (c Cluster) Survey(ctx context.Context) (*archive.Survey, error) {
 	a, err := c.Archive()
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errNoKey, err)
 	}
 	for began := time.Now(); ; {
-		survey, err := a.Survey(ctx)
-		if err == nil || time.Since(began) > surveyPatience || pace.Sleep(ctx, 4*askEvery) != nil {
+		survey, err := a.Remains(ctx)
+		if err == nil && !errors.Is(survey.Doubt, archive.ErrGap) || time.Since(began) > surveyPatience || pace.Sleep(ctx, 4*askEvery) != nil {
 			return survey, err
 		}
 	}

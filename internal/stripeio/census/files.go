@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
-	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -64,12 +62,15 @@ func (ask AskFiles) all(ctx context.Context, n *topology.Process) (list protocol
 func SiteFiles(ctx context.Context, site *topology.Site, m Layout, ask AskFiles) (said protocol.FilesOfSite) {
 	var mu sync.Mutex
 	held := make(map[fileKey]code.Set)
+	said.NewDisks = make(map[topology.NodeID]uint32)
 	each(ctx, []*topology.Site{site}, func(_ context.Context, n *topology.Process) { // each page has a limit of its own
 		answer, err := ask.all(ctx, n)
 		mu.Lock()
 		defer mu.Unlock()
-		if disk, known := m.Disks[n.ID]; err != nil || answer.More || known && disk != answer.Disk {
+		if disk, known := m.Disks[n.ID]; err != nil || answer.More {
 			said.Silent = append(said.Silent, n.ID)
+		} else if known && disk != answer.Disk {
+			said.Silent, said.NewDisks[n.ID] = append(said.Silent, n.ID), answer.Disk
 		}
 		for _, s := range answer.Slots {
 			var by code.Set
@@ -101,15 +102,11 @@ func holds(v *volume.Volume, p code.Position, n *topology.Process) bool {
 }
 
 // Files puts together what the sites have said. One that has not is left out. The error says why a segment that was stored may be missing.
-// width is how many sites a new file would lie on.
+// If it is a *stripe.Erasure, no silent node can have that, and the files come with it. width is how many sites a new file would lie on.
 func Files(c *topology.Cluster, m Layout, said map[topology.SiteID]protocol.FilesOfSite, width int) ([]stripe.File, error) {
-	silent := make(map[volume.ID]code.Set, len(m.Volumes))
-	for id, v := range m.Volumes {
-		silent[id] = unheard(c, v, said)
-		takesSegments := v.Shape.Whole() || placement.LogKind(c) == placement.Coded
-		if takesSegments && !attests(v, v.Everywhere().Minus(silent[id])) {
-			return nil, fmt.Errorf("%d of the %d nodes of volume %d do not answer, and it may hold the end of the log", silent[id].Len(), len(v.Nodes), id)
-		}
+	silent, erased, err := answers(said).vouch(c, m)
+	if err != nil {
+		return nil, err
 	}
 	held, unmapped := make(map[fileKey]code.Set), make(map[fileKey]int)
 	for site, answer := range said {
@@ -130,32 +127,15 @@ func Files(c *topology.Cluster, m Layout, said map[topology.SiteID]protocol.File
 		}
 		f := stripe.File{
 			Ref: stripe.Ref{ID: k.entry.ID, Volume: v.ID}, Length: k.entry.Length, Bytes: k.entry.Length / uint32(v.Code().Parts()) * uint32(v.Code().DataParts()),
-			Sure: attests(v, by), Misplaced: len(v.Sites) < width,
+			Misplaced: len(v.Sites) < width,
 		}
-		f.Whole = f.Sure && 2*by.Len() > len(v.Nodes) && v.Everywhere().Minus(by).Minus(silent[v.ID]).Len() <= 1
+		lacking := v.Everywhere().Minus(by).Minus(silent[v.ID])
+		f.Sure = readable(v, by) && (inSeveralSites(v, by) || by.Minus(silent[v.ID]).Len() > lacking.Len())
+		f.Whole = f.Sure && 2*by.Len() > len(v.Nodes) && lacking.Len() <= 1
 		files = append(files, f)
 	}
-	return files, nil
-}
-
-// attests says that some positions are enough to read a stripe, and are not all in one site.
-func attests(v *volume.Volume, some code.Set) bool {
-	sites := slices.DeleteFunc(slices.Clone(v.Sites), func(s topology.SiteID) bool { return some.Intersect(v.Positions(s)).Empty() })
-	return len(sites) >= lineage.Quorum && v.Code().Decodable(v.Everywhere().Minus(some))
-}
-
-// unheard gives the positions whose holders have not answered. After a restore, any silent node of a site may be the holder for which one stands in.
-func unheard(c *topology.Cluster, v *volume.Volume, said map[topology.SiteID]protocol.FilesOfSite) (silent code.Set) {
-	for _, site := range v.Sites {
-		answer, answered := said[site]
-		hidden := len(answer.Silent)
-		for p := range v.Positions(site).All() {
-			if !answered || c.Node(v.Nodes[p]) == nil || slices.Contains(answer.Silent, v.Nodes[p]) {
-				silent = silent.With(p)
-			} else if v.Guessed.Has(p) && hidden > 0 {
-				silent, hidden = silent.With(p), hidden-1
-			}
-		}
+	if erased != nil {
+		return files, erased
 	}
-	return silent
+	return files, nil
 }

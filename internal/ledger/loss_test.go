@@ -1,0 +1,131 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/ledger/archive"
+	"github.com/regrow-archive/regrow/internal/ledger/consensus"
+	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
+)
+
+// segments gives the names of the archive's short ones, in order.
+func (v *vault) segments() []stripe.Blob {
+	names := slices.SortedFunc(maps.Keys(v.storage.Files()), func(a, b stripe.Blob) int { return bytes.Compare(a[:], b[:]) })
+	return slices.DeleteFunc(names, func(n stripe.Blob) bool { return n[0] != stripe.FirstLedgerByte })
+}
+
+// spoil leaves files listed that cannot be read.
+func (v *vault) spoil(names ...stripe.Blob) {
+	for _, n := range names {
+		v.storage.Add(map[stripe.Blob]ledgertest.Stored{n: {Content: []byte("junk")}})
+	}
+}
+
+func (v *vault) lose(names ...stripe.Blob) {
+	files := v.storage.Files()
+	maps.DeleteFunc(files, func(n stripe.Blob, _ ledgertest.Stored) bool { return slices.Contains(names, n) })
+	v.storage.SetFiles(files)
+}
+
+// whileStarting lets a ledger ask the others before it runs, as the role does.
+type whileStarting struct{ *machine }
+
+func (m whileStarting) Fetch(ctx context.Context, from consensus.ID, request []byte) ([]byte, error) {
+	if other := m.machines[from.Site()].running.Load(); other != nil && m.running.Load() == nil {
+		return other.Supply(request)
+	}
+	return m.machine.Fetch(ctx, from, request)
+}
+
+// stopAfterWrites gives the segments of six writes, one for each.
+func (v *vault) stopAfterWrites() []stripe.Blob {
+	time.Sleep(10 * time.Second)
+	before := len(v.segments())
+	for range 6 {
+		v.mustWrite(v.machines[0], "v")
+	}
+	time.Sleep(time.Second)
+	v.halt(v.machines...)
+	for _, m := range v.machines {
+		m.config.Peers = whileStarting{m}
+	}
+	return v.segments()[before:]
+}
+
+// verifyArchive has the ledgers tidy, and then has empty ones load the catalog.
+func (v *vault) verifyArchive() {
+	v.t.Helper()
+	time.Sleep(tidyEvery + 10*time.Second)
+	v.destroy(v.machines...)
+	v.storage.SetErased(nil)
+	v.start(v.machines...)
+	v.verify(v.machines...)
+}
+
+func TestLedgersThatHaveTheCatalogStartWhateverTheArchiveHasLost(t *testing.T) {
+	for name, c := range map[string]struct {
+		harm func(*vault, []stripe.Blob)
+		kept int
+	}{
+		"a gap":             {func(v *vault, s []stripe.Blob) { v.lose(s[2]) }, 1},
+		"an unreadable end": {func(v *vault, s []stripe.Blob) { v.spoil(s[5]) }, 1},
+		"an erased end":     {func(v *vault, s []stripe.Blob) { v.lose(s[3:]...); v.storage.SetErased(&stripe.Erasure{ID: 1}) }, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulateVault(t, func(t *testing.T, v *vault) {
+				c.harm(v, v.stopAfterWrites())
+				v.destroy(v.machines[c.kept:]...)
+				v.start(v.machines...)
+				v.verify(v.machines...)
+				v.verifyArchive()
+			})
+		})
+	}
+}
+
+func TestEmptyLedgersServeNoOlderCatalog(t *testing.T) {
+	for name, harm := range map[string]func(*vault, []stripe.Blob){
+		"a gap":             func(v *vault, s []stripe.Blob) { v.lose(s[2]) },
+		"an unreadable end": func(v *vault, s []stripe.Blob) { v.spoil(s[5]) },
+		"an erased end":     func(v *vault, s []stripe.Blob) { v.lose(s[3:]...); v.storage.SetErased(&stripe.Erasure{ID: 1}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulateVault(t, func(t *testing.T, v *vault) {
+				harm(v, v.stopAfterWrites())
+				v.destroy(v.machines...)
+				v.start(v.machines...)
+				time.Sleep(time.Minute)
+				for _, m := range v.machines {
+					if m.running.Load() != nil {
+						t.Errorf("ledger %v has started", m.config.Self)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestALedgerKeepsItsFolderUntilAnotherHasLoaded(t *testing.T) {
+	simulateVault(t, func(t *testing.T, v *vault) {
+		v.lose(v.stopAfterWrites()[2])
+		config := v.machines[0].config
+		end := func() uint64 {
+			l, err := Open(config)
+			must(t, err)
+			defer l.Close()
+			return l.log.End().Index
+		}
+		before := end()
+		must(t, condemn(config))
+		if _, err := Start(t.Context(), config); !errors.Is(err, archive.ErrGap) || end() != before {
+			t.Errorf("its log ended with entry %d, and ends with %d after a start that gave: %v", before, end(), err)
+		}
+	})
+}

@@ -1,0 +1,59 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/ledger/archive"
+	"github.com/regrow-archive/regrow/internal/ledger/consensus"
+)
+
+// othersServe says that a majority of the voters run and have recovered. Between them they have all that the archive does.
+// Once that is no longer so, whoever starts next needs the archive, and brings it to the others.
+func othersServe(ctx context.Context, c Config) bool { return mostServe(c, askOthers(ctx, c)) }
+
+// othersStandIn says that a ledger can get from the others all that the archive fails to give it. One is enough if the end
+// of the log is known, and it has that: no ledger recovers before it has caught up with all the others, or with the archive.
+// The survey is nil if there is none.
+func othersStandIn(ctx context.Context, c Config, survey *archive.Survey) bool {
+	if survey == nil || survey.End().Index == 0 || errors.As(survey.Doubt, new(*stripe.Erasure)) {
+		return othersServe(ctx, c)
+	}
+	answers := askOthers(ctx, c, survey.End())
+	hasAll := func(s consensus.Supply) bool {
+		return s.After == survey.End() && !s.Conflict && s.State.End.Index >= survey.Reach
+	}
+	return mostServe(c, answers) || slices.ContainsFunc(answers, hasAll)
+}
+
+func mostServe(c Config, answers []consensus.Supply) bool {
+	serving := slices.DeleteFunc(slices.Clone(answers), func(s consensus.Supply) bool { return s.State.Recovering })
+	return 2*len(serving) > len(c.Voters)
+}
+
+// askOthers gives the answers of the voters that run.
+func askOthers(ctx context.Context, c Config, after ...consensus.Position) (answers []consensus.Supply) {
+	ctx, cancel := context.WithTimeout(ctx, trustAfter)
+	defer cancel()
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for _, id := range c.Voters {
+		if id == c.Self {
+			continue
+		}
+		asking.Go(func() {
+			var supply consensus.Supply
+			request := fetchRequest{Fetch: consensus.Fetch{To: id, After: after}, Key: c.keyID(), Starting: true}
+			if answer, err := c.Peers.Fetch(ctx, id, format.EncodeFile(request)); err == nil && format.DecodeFile(answer, &supply) == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				answers = append(answers, supply)
+			}
+		})
+	}
+	asking.Wait()
+	return answers
+}

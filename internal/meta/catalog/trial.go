@@ -1,0 +1,21 @@
+package catalog
+
+import (
+	"context"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+)
+
+// ExtendLog returns once the ledgers have stored an entry on the nodes that was made after the call. Whatever the nodes had
+// lost of the log before is then a gap, which shows, and not its end, which does not. It changes nothing, and a healer may call it.
+func (c *Catalog) ExtendLog(ctx context.Context) error {
+	key := blobKey(markSpace, stripe.Blob{})
+	never := clientv3.Compare(clientv3.Version(key), "<", 0)
+	_, err := c.groups[0].write(ctx, txn{
+		when: []clientv3.Cmp{unchanged(key, nil), never},
+		then: []clientv3.Op{clientv3.OpPut(key, encode([]uint16{}))},
+	})
+	return err
+}
