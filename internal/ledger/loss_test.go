@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/ledger/archive"
-	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 )
 
@@ -32,16 +30,6 @@ func (v *vault) lose(names ...stripe.Blob) {
 	files := v.storage.Files()
 	maps.DeleteFunc(files, func(n stripe.Blob, _ ledgertest.Stored) bool { return slices.Contains(names, n) })
 	v.storage.SetFiles(files)
-}
-
-// whileStarting lets a ledger ask the others before it runs, as the role does.
-type whileStarting struct{ *machine }
-
-func (m whileStarting) Fetch(ctx context.Context, from consensus.ID, request []byte) ([]byte, error) {
-	if other := m.machines[from.Site()].running.Load(); other != nil && m.running.Load() == nil {
-		return other.Supply(request)
-	}
-	return m.machine.Fetch(ctx, from, request)
 }
 
 // stopAfterWrites gives the segments of six writes, one for each.
