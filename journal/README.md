@@ -557,3 +557,6 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [stale-ledger-takes-the-votes-back](bug-stale-ledger-takes-the-votes-back.md) | fixed | A ledger on an old topology gave the votes back to removed ledgers. |
 | [stale-ledger-closes-the-catalog](bug-stale-ledger-closes-the-catalog.md) | fixed | With a stale ledger, a third replacement closed the catalog. |
 | [unstarted-ledgers-get-votes](bug-unstarted-ledgers-get-votes.md) | fixed | Ledgers that had never run became voters. |
+| [nine-nodes-close-catalog](bug-nine-nodes-close-catalog.md) | fixed | After a power cut that nine nodes did not survive, no ledger started. |
+| [empty-ledgers-serve-older-catalog](bug-empty-ledgers-serve-older-catalog.md) | fixed | Empty ledgers opened by themselves without the end of the log. |
+| [reload-erases-the-last-log](bug-reload-erases-the-last-log.md) | fixed | A ledger erased its own log before the archive's had been replayed. |
