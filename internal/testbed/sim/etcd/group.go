@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	election = time.Second
+	// Election is how long a group is without a leader.
+	Election = time.Second
 	envelope = 100 // bytes: about a Raft message with no entry, in its TLS record
 )
 
@@ -108,7 +109,7 @@ func (g *Group) lead() *member {
 	if g.leader == nil || !g.hasMajority(g.leader) {
 		g.leader = nil
 		if i := slices.IndexFunc(g.members, g.hasMajority); i >= 0 {
-			g.leader, g.elected = g.members[i], time.Now().Add(election)
+			g.leader, g.elected = g.members[i], time.Now().Add(Election)
 			for id, l := range g.leases { // a new leader gives every lease its full time again
 				if l.timer != nil {
 					g.renew(id)
