@@ -43,6 +43,7 @@ const (
 	overrunMemory = 50 * time.Millisecond
 	statusMemory  = 2 * time.Second
 	lasts         = 5 * time.Second // overload after the last sign of it, and the room for a pile after its last use
+	mostOwed      = 3 * lasts       // for stalls that were excused. It allows three in a row
 
 	mostOverdue = 20 // allowances that one request can count for
 
@@ -74,7 +75,8 @@ type Gate struct {
 	overrun      fading // those shares less one, of only the very last: it is positive if they were late
 
 	overloadedAt, piledAt, stalledAt time.Time
-	pile                             int // requests
+	earnedAt                         time.Time // see Stalled
+	pile                             int       // requests
 
 	disks   map[topology.NodeID]*line // see watch.go
 	writes  map[kind]*line
@@ -255,8 +257,10 @@ func (g *Gate) forgetIfIdle(name string) {
 func (g *Gate) Stalled() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.underWay > 0 && !g.overloaded() && time.Since(g.stalledAt) > 2*lasts { // or else a peer that comes and goes would hide it
-		g.stalledAt = time.Now()
+	// A second that is excused takes two to earn back, or else a peer that comes and goes would hide overload for ever.
+	if owed := max(time.Until(g.earnedAt), 0); g.underWay > 0 && !g.overloaded() && owed <= mostOwed {
+		added := min(time.Since(g.stalledAt), lasts)
+		g.stalledAt, g.earnedAt = time.Now(), time.Now().Add(owed+2*added)
 	}
 }
 
