@@ -235,6 +235,7 @@ func (r *Reclaimer) settle(ctx context.Context, ids []stripe.ID, spareRenewedAft
 // free deletes dead stripes, but for the reprieved. The permits are from before the metadata said that they may go.
 func (r *Reclaimer) free(ctx context.Context, v *volume.Volume, dead []stripe.ID, before permits) freeing {
 	r.Site.Freeing(v.ID, dead)
+	defer r.Site.Freeing(v.ID, dead) // for a job that lists meanwhile
 	var done atomic.Int32
 	var refused atomic.Bool
 	var wg sync.WaitGroup

@@ -112,9 +112,7 @@ func TestNodesThatRestartOneAfterAnotherAreNotDeadAndCostTheLinksNothing(t *test
 		s := c.Healed()
 		traffic.StopClean()
 		fixture.AtMost(t, "deaths", float64(c.Logged("a node is dead")), 0)
-		// A segment of the ledgers' log may cross. No object has a copy or a piece as small as this.
-		fixture.AtMost(t, "bytes of repair between sites", float64(s.Repair.CrossSiteBytes), 1<<10-1)
-		fixture.AtMost(t, "of those, for offloaded reads", float64(s.Repair.OffloadedBytes), 0)
+		fixture.AtMost(t, "bytes of repair between sites", float64(s.Repair.CrossSiteBytes), 0)
 		c.Verify(c.Clients)
 	})
 }
