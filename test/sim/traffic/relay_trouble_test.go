@@ -20,6 +20,23 @@ func TestTroubleInASitesRebuildCostsFewBytes(t *testing.T) {
 			c.Lab("start", c.Nodes("b")[0])
 		},
 		"a helper has rot": func(c *labtest.Cluster) { fixture.Rot(c, c.Processes("node", "b")[0], 200) },
+		"link cut": func(c *labtest.Cluster) {
+			c.Sim.Network.SetCut(0, 1, true)
+			c.Sim.Network.SetCut(1, 0, true)
+			time.Sleep(20 * time.Second)
+			c.Sim.Network.SetCut(0, 1, false)
+			c.Sim.Network.SetCut(1, 0, false)
+		},
+		"helper paused": func(c *labtest.Cluster) {
+			c.Lab("pause", c.Nodes("b")[0])
+			time.Sleep(20 * time.Second)
+			c.Lab("resume", c.Nodes("b")[0])
+		},
+		"gateway killed": func(c *labtest.Cluster) {
+			c.Lab("kill", "b-gateway1")
+			time.Sleep(10 * time.Second)
+			c.Lab("start", "b-gateway1")
+		},
 		"gateway paused": func(c *labtest.Cluster) {
 			c.Lab("pause", "b-gateway1")
 			time.Sleep(4 * time.Second)
