@@ -123,7 +123,9 @@ func TestWhatEachReleaseStoredIsRead(t *testing.T) {
 	}
 	t.Parallel()
 	// A recording has its addresses, so each of these ends before the next lab starts on it.
-	for name, test := range map[string]func(*testing.T, string){"from its groups": readRelease, "with its metadata lost": recoverRelease} {
+	for name, test := range map[string]func(*testing.T, string){
+		"from its groups": readRelease, "with its metadata lost": recoverRelease, "with no repair": readWithoutRepair,
+	} {
 		t.Run(name, func(t *testing.T) {
 			for _, version := range release.Published {
 				t.Run(version, func(t *testing.T) { test(t, releases+version+".tar.xz") })
@@ -134,13 +136,17 @@ func TestWhatEachReleaseStoredIsRead(t *testing.T) {
 
 // unpack gives the lab of a recording, which is down, with the topology that it ran.
 func unpack(t *testing.T, recording string) (*labtest.Cluster, *topology.Cluster) {
+	return unpackEdited(t, recording, func(text string) string { return text })
+}
+
+func unpackEdited(t *testing.T, recording string, edit func(clusterFile string) string) (*labtest.Cluster, *topology.Cluster) {
 	c := labtest.Prepare(t)
 	run(t, "tar", "--extract", "--no-same-owner", "--file", recording, "--directory", c.Dir)
 	cluster, err := edition.Read(pki.Folder(filepath.Join(c.Dir, "public")))
 	c.Must(err)
 	_, err = pki.Init(c.PKI(), cluster, false) // new certificates, which have not expired
 	c.Must(err)
-	text := cluster.Edition.File()
+	text := edit(cluster.Edition.File())
 	signed, err := edition.Sign(c.PKI(), cluster.Edition.Next(text))
 	c.Must(errors.Join(err, edition.Save(c.PKI(), signed), os.WriteFile(filepath.Join(c.Dir, "cluster.yaml"), []byte(text), 0o600)))
 	marks, _ := filepath.Glob(filepath.Join(c.Dir, "data", "*", "authority-*"))
@@ -264,6 +270,22 @@ func readRelease(t *testing.T, file string) {
 	c.VerifyAtTolerance(c.Sites[0]) // the parities too are as they were
 }
 
+// readWithoutRepair has no object written or freed, since repair may rightly complete one that it meets half-way. So whatever it
+// rebuilds, beside the ledgers' new log, is a fragment that a node could not serve.
+func readWithoutRepair(t *testing.T, file string) {
+	c, _ := unpackEdited(t, file, func(text string) string {
+		return regexp.MustCompile(`(reclaim_after|abandon_after|grace_period|audit_every|pack_after): \w+`).ReplaceAllString(text, "$1: 400000h")
+	})
+	contentsOf(c)
+	c.Up()
+	c.Healed()
+	c.Verify(c.Clients)
+	c.Run("check", "--read")
+	if r := c.Healed().Repair; r.RebuiltBytes > r.RebuiltLogBytes {
+		t.Errorf("repair counts %+v", r.Totals)
+	}
+}
+
 func finishUpgrade(t *testing.T, c *labtest.Cluster) {
 	var raised struct {
 		From release.Format `json:"from_format"`
@@ -356,7 +378,7 @@ func TestAnUpgradeFailsNoRequestAndRepairsNothing(t *testing.T) {
 	}
 	traffic.StopClean()
 	s := c.Healed()
-	t.Logf("rebalancing moved %d bytes", s.Repair.MovedBytes)
+	t.Logf("repair counts %+v", s.Repair.Totals)
 	// A segment of the ledgers' log that meets a node as it stops is stored again elsewhere, and repair completes the first try.
 	// Sites may compare their lists for that.
 	const lists = 20e3
