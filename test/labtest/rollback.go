@@ -41,6 +41,18 @@ func (c *Cluster) CopyGroup(group string) (rollBack func()) {
 	}
 }
 
+// CopyLedgers is CopyGroup for some ledgers alone. They are left stopped by goBack.
+func (c *Cluster) CopyLedgers(ledgers []Process) (goBack func()) {
+	c.t.Helper()
+	c.Lab("kill", Names(ledgers)...)
+	defer c.Lab("start", Names(ledgers)...)
+	putBack := c.copyFolders(ledgers)
+	return func() {
+		c.Lab("kill", Names(ledgers)...)
+		putBack()
+	}
+}
+
 // copyFolders is for processes that are stopped.
 func (c *Cluster) copyFolders(of []Process) (putBack func()) {
 	if len(of) == 0 {

@@ -3,6 +3,7 @@ package metadata_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"net/http"
 	"path/filepath"
 	"slices"
@@ -12,36 +13,78 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/meta/metatest"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
-// The keys are put back by writing them, so the revision never falls.
-func TestAnExternalEtcdGoesBack(t *testing.T) {
+// onExternalEtcd starts a lab. copyGroup gives what puts a group's keys back by writing them, so the revision never falls.
+func onExternalEtcd(t *testing.T) (_ *labtest.Cluster, copyGroup func(name string) (rollBack func())) {
 	etcd := metatest.Start(t)
 	c := labtest.Start(t, append(strings.Fields(fixture.SmallAndEager), "--etcd", "http://"+etcd.Endpoints()[0])...)
-	catalog := func() (all []*mvccpb.KeyValue) {
+	keysOf := func(group string) []*mvccpb.KeyValue {
 		r, err := etcd.Get(t.Context(), "\x00", clientv3.WithFromKey())
 		c.Must(err)
-		return slices.DeleteFunc(r.Kvs, func(kv *mvccpb.KeyValue) bool { return !bytes.Contains(kv.Key, []byte("/catalog1/")) })
+		return slices.DeleteFunc(r.Kvs, func(kv *mvccpb.KeyValue) bool { return !bytes.Contains(kv.Key, []byte("/"+group+"/")) })
 	}
+	return c, func(group string) func() {
+		copied := slices.DeleteFunc(keysOf(group), func(kv *mvccpb.KeyValue) bool { return kv.Lease != 0 }) // or they would never expire
+		return func() {
+			for _, kv := range keysOf(group) {
+				_, err := etcd.Delete(t.Context(), string(kv.Key))
+				c.Must(err)
+			}
+			for _, kv := range copied {
+				_, err := etcd.Put(t.Context(), string(kv.Key), string(kv.Value))
+				c.Must(err)
+			}
+		}
+	}
+}
+
+func TestAnExternalEtcdGoesBack(t *testing.T) {
+	c, copyGroup := onExternalEtcd(t)
+	for _, ledgersToo := range []bool{false, true} {
+		fixture.PutSmall(t, c, fmt.Sprint("before-", ledgersToo), 5)
+		stopped, putBackLedgers := fixture.GatewaysAndHealers(c), func() {}
+		if ledgers := c.Processes("ledger", ""); ledgersToo {
+			stopped, putBackLedgers = append(stopped, labtest.Names(ledgers)...), c.CopyLedgers(ledgers)
+		}
+		rollBack := copyGroup("catalog1")
+		fixture.PutSmall(t, c, fmt.Sprint("lost-", ledgersToo), 50)
+
+		c.Lab("kill", stopped...)
+		rollBack()
+		putBackLedgers()
+		c.Lab("start", stopped...)
+		fixture.RestoreMetadata(c, "--no-backup")
+		c.Healed()
+		c.Verify(c.Clients)
+	}
+}
+
+func TestTheMapGoesBackInAnExternalEtcd(t *testing.T) {
+	c, copyGroup := onExternalEtcd(t)
 	fixture.PutSmall(t, c, "before", 5)
-	copied := catalog()
+	copied, rollBack := c.Map(), copyGroup("map")
+	dead := c.Nodes(c.Sites[0])[:3] // too many for any volume with this site to take writes
+	c.Lab("destroy", dead...)
+	c.AwaitState("dead", dead...)
 	fixture.PutSmall(t, c, "lost", 50)
+	c.Lab("start", dead...)
+	c.Await("all are up", func(s *report.Status) bool { return s.Healthy && labtest.Node(s, dead[2]).State == "up" })
+	if c.Map().NextVolume == copied.NextVolume {
+		t.Fatal("no volume was opened")
+	}
 
 	c.Lab("kill", fixture.GatewaysAndHealers(c)...)
-	for _, kv := range catalog() {
-		_, err := etcd.Delete(t.Context(), string(kv.Key))
-		c.Must(err)
-	}
-	for _, kv := range copied {
-		_, err := etcd.Put(t.Context(), string(kv.Key), string(kv.Value))
-		c.Must(err)
-	}
+	rollBack()
 	c.Lab("start", fixture.GatewaysAndHealers(c)...)
+	c.AwaitFence("map")
 	fixture.RestoreMetadata(c, "--no-backup")
+	fixture.PutSmall(t, c, "after", 20)
 	c.Healed()
 	c.Verify(c.Clients)
 }

@@ -386,7 +386,8 @@ func TestAGroupThatReturnsToItsFirstHistoryKeepsTheWritesOfBoth(t *testing.T) {
 		fixture.PutSmall(t, c, "first", 10)
 		c.Must(errors.Join(client.Put(ctx, both), client.Put(ctx, deleted)))
 		time.Sleep(20 * time.Second)
-		putBack := c.Sim.Etcd("catalog1").Copy()
+		ledgers := c.Processes("ledger", "")
+		putBackLedgers, putBack := c.CopyLedgers(ledgers), c.Sim.Etcd("catalog1").Copy()
 
 		fixture.GoBackUnnoticed(c, rollBack)
 		fixture.PutSmall(t, c, "second", 3)
@@ -397,7 +398,8 @@ func TestAGroupThatReturnsToItsFirstHistoryKeepsTheWritesOfBoth(t *testing.T) {
 		members := slices.DeleteFunc(labtest.Names(c.Processes("meta", "")), func(name string) bool { return !strings.HasPrefix(name, "catalog1") })
 		c.Lab("kill", members...)
 		putBack()
-		c.Lab("start", append(members, labtest.Names(c.Processes("healer", ""))...)...)
+		putBackLedgers()
+		c.Lab("start", append(members, labtest.Names(slices.Concat(ledgers, c.Processes("healer", "")))...)...)
 		fixture.RestoreMetadata(c, "--no-backup")
 		if err := fixture.SettledRead(t, c, client, deleted); load.StatusOf(err) != http.StatusNotFound {
 			t.Errorf("the deleted object gives %v", err)

@@ -4,10 +4,10 @@ import (
 	"encoding/xml"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/url"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -416,31 +416,32 @@ func TestADeletedVersionReturnsInNeitherOfTwoRestores(t *testing.T) {
 // A PUT may take days. This one is acknowledged in the time that its group then loses.
 func TestARestoreKeepsASlowPutThatWasAcknowledgedInTheLostTime(t *testing.T) {
 	t.Parallel()
-	for _, takes := range []time.Duration{270 * time.Minute, 330 * time.Minute} {
-		t.Run(takes.String(), func(t *testing.T) {
-			labtest.Simulate(t, fixture.SmallAndSlowToFree+" --abandon-after 24h", func(t *testing.T, c *labtest.Cluster) {
-				client, o := c.Clients[0], load.Object{Key: "slow", Size: 140e6, Thin: true}
-				members := slices.DeleteFunc(labtest.Names(c.Processes("meta", "")), func(name string) bool { return !strings.HasPrefix(name, "catalog1") })
-				c.Must(c.Sim.Skew(-takes, fixture.GatewaysAndHealers(c)...)) // the clocks' step stands for the hours
-				time.Sleep(20 * time.Second)
-				finish := fixture.PutHeldAtItsEnd(t, client, o, nil)
-				time.Sleep(2 * time.Second)
-				c.Must(c.Sim.Skew(0, fixture.GatewaysAndHealers(c)...))
-				time.Sleep(12 * time.Second)
-				revision := c.Sim.Etcd("catalog1").Revision()
-				c.Must(finish())
-				time.Sleep(10 * time.Second)
-
-				c.Lab("kill", members...)
-				c.Sim.Etcd("catalog1").RollBack(revision)
-				c.Lab("start", members...)
-				fixture.RestoreMetadata(c, "--no-backup")
-				if err := fixture.SettledRead(t, c, client, o); err != nil {
-					t.Errorf("the acknowledged object gives %v", err)
-				}
-			})
-		})
+	for name, copyCatalog := range rollbacks {
+		for _, takes := range []time.Duration{270 * time.Minute, 330 * time.Minute} {
+			t.Run(fmt.Sprint(name, " after ", takes), func(t *testing.T) { loseASlowPut(t, takes, copyCatalog) })
+		}
 	}
+}
+
+func loseASlowPut(t *testing.T, takes time.Duration, copyCatalog loss) {
+	labtest.Simulate(t, fixture.SmallAndSlowToFree+" --abandon-after 24h", func(t *testing.T, c *labtest.Cluster) {
+		client, o := c.Clients[0], load.Object{Key: "slow", Size: 140e6, Thin: true}
+		c.Must(c.Sim.Skew(-takes, fixture.GatewaysAndHealers(c)...)) // the clocks' step stands for the hours
+		time.Sleep(20 * time.Second)
+		finish := fixture.PutHeldAtItsEnd(t, client, o, nil)
+		time.Sleep(2 * time.Second)
+		c.Must(c.Sim.Skew(0, fixture.GatewaysAndHealers(c)...))
+		time.Sleep(12 * time.Second)
+		rollBack := copyCatalog(c)
+		c.Must(finish())
+		time.Sleep(10 * time.Second)
+
+		rollBack()
+		fixture.RestoreMetadata(c, "--no-backup")
+		if err := fixture.SettledRead(t, c, client, o); err != nil {
+			t.Errorf("the acknowledged object gives %v", err)
+		}
+	})
 }
 
 // A part is acknowledged, and then replaced through a gateway whose clock is a little behind the first one's.
@@ -510,23 +511,21 @@ func TestABackupMayStraddleTwoBucketsOfOneName(t *testing.T) {
 // The upload is open in the backup, or in the copy to which its group goes back. By the loss its object has been freed.
 func TestARestoreDoesNotReopenAnUploadThatWasCompleted(t *testing.T) {
 	t.Parallel()
-	for _, loss := range []string{"erased", "gone back"} {
-		t.Run(loss, func(t *testing.T) {
+	losses := maps.Clone(rollbacks)
+	losses["erased"] = func(c *labtest.Cluster) func() { return func() { fixture.EraseMembers(c, "catalog") } }
+	for name, copyCatalog := range losses {
+		t.Run(name, func(t *testing.T) {
 			labtest.Simulate(t, fixture.SmallAndSlowToFree+" --gateways-per-site 1 --reclaim-after 1s", func(t *testing.T, c *labtest.Cluster) {
 				ctx, client, backup := t.Context(), c.Clients[0], filepath.Join(t.TempDir(), "backup")
 				u, err := client.StartUpload(ctx, load.Object{Key: "scene", Size: 300e3})
 				c.Must(err)
 				c.Must(u.SendParts(ctx, 300e3))
 				c.Run("backup", backup)
-				revision := c.Sim.Etcd("catalog1").Revision()
+				lose := copyCatalog(c)
 				c.Must(errors.Join(u.Complete(ctx), client.Delete(ctx, "scene")))
 				time.Sleep(20 * time.Second)
 				c.Await("it is freed", func(s *report.Status) bool { return s.StoredBytes == 0 })
-				if loss == "erased" {
-					fixture.EraseMembers(c, "catalog")
-				} else {
-					rollBackCatalog(c, revision)
-				}
+				lose()
 				fixture.RestoreMetadata(c, backup)
 				if err := fixture.SettledRead(t, c, client, load.Object{Key: "scene"}); load.StatusOf(err) != http.StatusNotFound {
 					t.Errorf("the deleted object gives %v", err)
@@ -541,14 +540,21 @@ func TestARestoreDoesNotReopenAnUploadThatWasCompleted(t *testing.T) {
 
 // The group goes back to before a bucket was deleted and made again. The backup has the later one.
 func TestARestoreTakesTheLaterBucketOfANameFromTheBackup(t *testing.T) {
+	t.Parallel()
+	for name, copyCatalog := range rollbacks {
+		t.Run(name, func(t *testing.T) { loseARemadeBucket(t, copyCatalog) })
+	}
+}
+
+func loseARemadeBucket(t *testing.T, copyCatalog loss) {
 	labtest.Simulate(t, fixture.SmallAndSlowToFree+" --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
 		ctx, client, backup := t.Context(), c.Clients[0], filepath.Join(t.TempDir(), "backup")
 		before, after := load.Object{Key: "before", Size: 3000}, load.Object{Key: "after", Size: 3000}
-		revision := c.Sim.Etcd("catalog1").Revision()
+		rollBack := copyCatalog(c)
 		c.Must(errors.Join(fixture.SendAndClose(ctx, client, load.Request{Method: http.MethodDelete}), client.CreateBucket(ctx), client.Put(ctx, before)))
 		c.Run("backup", backup)
 		time.Sleep(10 * time.Second)
-		rollBackCatalog(c, revision)
+		rollBack()
 		fixture.RestoreMetadata(c, backup)
 		c.Eventually("a write after the restore", func() error { return client.Put(ctx, after) })
 		fixture.EraseMembers(c, "catalog")

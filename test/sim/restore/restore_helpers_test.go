@@ -1,10 +1,9 @@
 package restore_test
 
 import (
+	"context"
 	"errors"
-	"fmt"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
@@ -13,14 +12,28 @@ import (
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
-// rollBackCatalog has each of the catalog's groups go back to a revision.
-func rollBackCatalog(c *labtest.Cluster, revisions ...int64) {
-	members := slices.DeleteFunc(labtest.Names(c.Processes("meta", "")), func(name string) bool { return !strings.HasPrefix(name, "catalog") })
-	c.Lab("kill", members...)
-	for i, revision := range revisions {
-		c.Sim.Etcd(fmt.Sprint("catalog", i+1)).RollBack(revision)
+// loss is called at the time that the catalog may go back to. It gives what then befalls the catalog.
+type loss func(*labtest.Cluster) (lose func())
+
+var rollbacks = map[string]loss{"the log's group goes back": copyLogGroup, "the ledgers go back too": copyGroupAndLedgers}
+
+// copyLogGroup leaves the ledgers ahead of the group that orders their log.
+func copyLogGroup(c *labtest.Cluster) (rollBack func()) {
+	revision, members := c.Sim.Etcd("catalog1").Revision(), catalogMembers(c)
+	return func() {
+		c.Lab("kill", members...)
+		c.Sim.Etcd("catalog1").RollBack(revision)
+		c.Lab("start", members...)
 	}
-	c.Lab("start", members...)
+}
+
+func copyGroupAndLedgers(c *labtest.Cluster) (rollBack func()) {
+	rollBack = c.CopyGroup("catalog1")
+	c.Eventually("they serve again", func() error {
+		_, err := c.Clients[0].List(context.Background(), "")
+		return err
+	})
+	return rollBack
 }
 
 // holdersOfCopies names, site by site, the nodes that have a small object's copies, or a multipart object's trace.

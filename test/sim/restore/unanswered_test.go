@@ -243,13 +243,26 @@ func takeFromLastSite(t *testing.T, c *labtest.Cluster, began time.Time) {
 	})
 }
 
+// With this a search decides a write as soon as the metadata is back, where it would leave that for hours.
+const soonAbandoned = twoCatalogGroups + " --abandon-after 10s"
+
+// seekTornWrite restores, and has the search for lost objects read the one write that no record names.
+func seekTornWrite(t *testing.T, c *labtest.Cluster) {
+	fixture.RestoreMetadata(c, "--no-backup")
+	c.Eventually("", func() error { return c.At("b")[0].Put(t.Context(), load.Object{Key: "probe"}) })
+	r := fixture.RestoreMetadata(c, "--lost-objects")
+	if r.ReadBytes == 0 || r.Recent > 0 {
+		t.Fatalf("the search did not decide the torn write: %+v", r)
+	}
+}
+
 // A PUT is cut short when three of its four sites have it, so it cannot have been committed. One site then loses its disks,
 // between two runs of the restore or after the only one.
 func TestATornWriteDoesNotDisplaceAnAcknowledgedOne(t *testing.T) {
 	t.Parallel()
 	for name, brokenOff := range map[string]bool{"the restore is run again": true, "it is run once": false} {
 		t.Run(name, func(t *testing.T) {
-			labtest.Simulate(t, twoCatalogGroups+" --nodes-per-site 4 --racks-per-site 4", func(t *testing.T, c *labtest.Cluster) {
+			labtest.Simulate(t, soonAbandoned+" --nodes-per-site 4 --racks-per-site 4", func(t *testing.T, c *labtest.Cluster) {
 				key := keyOfGroup(t, c, 0)
 				acknowledged, torn := load.Object{Key: key, Seed: 1, Size: 300e3}, load.Object{Key: key, Seed: 2, Size: 300e3}
 				c.Must(c.At("b")[0].Put(t.Context(), acknowledged))
@@ -260,7 +273,7 @@ func TestATornWriteDoesNotDisplaceAnAcknowledgedOne(t *testing.T) {
 				if brokenOff {
 					breakOffRestore(t, c)
 				} else {
-					fixture.RestoreMetadata(c, "--no-backup")
+					seekTornWrite(t, c)
 				}
 				c.Lab("destroy", c.Nodes("c")...)
 				if brokenOff {
@@ -275,7 +288,7 @@ func TestATornWriteDoesNotDisplaceAnAcknowledgedOne(t *testing.T) {
 // The site that the PUT did not reach is off during the restore, so nothing shows that it was cut short. When that site is
 // back, and before any repair, another loses its disks.
 func TestATornWriteDisplacesNothingWhileTheNodesThatLackItAreSilent(t *testing.T) {
-	labtest.Simulate(t, twoCatalogGroups+" --nodes-per-site 4 --racks-per-site 4", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, soonAbandoned+" --nodes-per-site 4 --racks-per-site 4", func(t *testing.T, c *labtest.Cluster) {
 		key := keyOfGroup(t, c, 0)
 		acknowledged, torn := load.Object{Key: key, Seed: 1, Size: 300e3}, load.Object{Key: key, Seed: 2, Size: 300e3}
 		c.Must(c.At("b")[0].Put(t.Context(), acknowledged))
@@ -284,7 +297,7 @@ func TestATornWriteDisplacesNothingWhileTheNodesThatLackItAreSilent(t *testing.T
 		rollBack()
 
 		c.Lab("kill", append(c.Nodes("d"), labtest.Names(c.Processes("healer", "d"))...)...)
-		fixture.RestoreMetadata(c, "--no-backup")
+		seekTornWrite(t, c)
 		c.Lab("destroy", c.Nodes("c")...)
 		c.Lab("start", c.Nodes("d")...)
 		hasOneOf(t, c, acknowledged, torn)
@@ -319,7 +332,7 @@ func TestAWriteWithNoVerdictThatABackupCaughtKeepsItsKey(t *testing.T) {
 
 // A part is acknowledged, and is then sent again and cut short. The client completes the upload with the first.
 func TestATornPartDisplacesNoAcknowledgedPart(t *testing.T) {
-	labtest.Simulate(t, twoCatalogGroups, func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, soonAbandoned, func(t *testing.T, c *labtest.Cluster) {
 		ctx, client := t.Context(), c.At("b")[0]
 		o, torn := load.Object{Key: "scene", Seed: 1, Size: 300e3}, load.Object{Key: "scene", Seed: 2, Size: 300e3}
 		u := beginRawUpload(t, c, client, o, nil)
@@ -346,7 +359,7 @@ func TestATornPartDisplacesNoAcknowledgedPart(t *testing.T) {
 		takeFromLastSite(t, c, began)
 		rollBack()
 
-		fixture.RestoreMetadata(c, "--no-backup")
+		seekTornWrite(t, c)
 		time.Sleep(15 * time.Second)
 		c.Must(u.complete(ctx))
 		c.Must(client.Get(ctx, o))
