@@ -162,6 +162,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [promise-checks](promise-checks.md) | Someone who did not write the code checks what clients saw against the promises. Every run is listed. |
 | [steady-load](steady-load.md) | What levels off in half an hour of overwrites and deletes, and the worst day on 1,200 nodes. |
 | [changed-tests](changed-tests.md) | Every change to what a test demands, with a second person's verdict on it. |
+| [tests-put-back](tests-put-back.md) | Tests that had been loosened have their limits and their faults again. Three limits on speed stay loose. |
 | [dropped-tests](dropped-tests.md) | What became of the tests of verdicts and of the old restore. |
 | [model](model.md) | A model checker tries every order of writes, repair and erasing on a small volume. |
 | [races](races.md) | A proxy holds single calls, to force races without hooks in the product. |
@@ -527,6 +528,10 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | entry | state | what went wrong |
 |---|---|---|
 | [open-stops-virtual-clock](bug-open-stops-virtual-clock.md) | fixed | A test of the store deadlocked in about one run of ten, and sat until the suite's limit. Real nodes were not affected. |
+| [listed-stripe-is-erased](bug-listed-stripe-is-erased.md) | fixed | Repair asked other sites for a stripe that its own healer had erased while it was listed. |
+| [failed-segments-cross-the-links](bug-failed-segments-cross-the-links.md) | open | Repair completes failed attempts at the ledgers' files, also over the links. |
+| [second-stall-is-overload](bug-second-stall-is-overload.md) | fixed | A stall within 10 s of another was taken for overload. |
+| [seed-gives-two-layouts](bug-seed-gives-two-layouts.md) | fixed | A simulation's seed did not fix where its volumes lay. |
 | [new-table-forgotten](bug-new-table-forgotten.md) | fixed | A race made a node read back a table that it had just written. That cost a few seeks, and failed a test now and then. |
 | [ended-call-is-retried](bug-ended-call-is-retried.md) | fixed | Rarely, the race detector failed every test that was running in `test/races`. Real clusters were not harmed. |
 | [lost-objects-test-races-the-fence](bug-lost-objects-test-races-the-fence.md) | fixed | A test of the quarantine passed only if it was quicker than a fence that it had not meant to cause. Real clusters were not affected. |

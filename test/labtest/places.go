@@ -55,9 +55,16 @@ func (p *places) take(t *testing.T, count int) {
 	t.Parallel()
 	p.next.Lock()
 	defer p.next.Unlock()
+	holdOneOf(t, fmt.Sprint(os.Getppid(), "/", p.kind), count)
+}
+
+// Alone waits until no other test on this machine has taken the name, and holds it until this one ends.
+func Alone(t *testing.T, name string) { holdOneOf(t, name, 1) }
+
+func holdOneOf(t *testing.T, name string, count int) {
 	for ; ; time.Sleep(100 * time.Millisecond) {
 		for i := range count {
-			place, err := net.Listen("unix", fmt.Sprintf("@regrow-test/%d/%s/%d", os.Getppid(), p.kind, i))
+			place, err := net.Listen("unix", fmt.Sprintf("@regrow-test/%s/%d", name, i))
 			if err == nil {
 				t.Cleanup(func() { place.Close() })
 				return

@@ -140,6 +140,7 @@ func unpack(t *testing.T, recording string) (*labtest.Cluster, *topology.Cluster
 }
 
 func unpackEdited(t *testing.T, recording string, edit func(clusterFile string) string) (*labtest.Cluster, *topology.Cluster) {
+	labtest.Alone(t, recording) // whose addresses are fixed
 	c := labtest.Prepare(t)
 	run(t, "tar", "--extract", "--no-same-owner", "--file", recording, "--directory", c.Dir)
 	cluster, err := edition.Read(pki.Folder(filepath.Join(c.Dir, "public")))

@@ -364,47 +364,33 @@ func (s *story) readAll(r *rand.Rand) {
 	}
 }
 
-// keyState is a key's version, with what a restore may put in its place since no client was told otherwise.
 type keyState struct {
 	version int
-	firm    int       // by the last change that was acknowledged
-	firmAt  time.Time // when that began
-	since   string    // the versions of the changes since, which were not acknowledged, each as a rune
+	firmAt  time.Time // when the last change that was acknowledged began
 }
 
-// A change with no answer may take effect for this long after its client has given up. A restore may also
-// make it current later, but not over a change that was acknowledged after that.
+// A change with no answer may take effect for this long after its client has given up, or until the end of the next restore.
+// But it may not do so over a change that was acknowledged later than this.
 const unansweredFor = 15 * time.Second
 
 func (k keyState) step(d deed) []any {
 	holds := d.expects < 0 || d.expects == k.version
 	switch {
-	case d.what == "RESTORE": // the first two rows of the limits in docs/recovery.md
-		next := []any{k, keyState{k.firm, k.firm, k.firmAt, k.since}}
-		for _, version := range k.since {
-			next = append(next, keyState{int(version), k.firm, k.firmAt, k.since})
-		}
-		return next
 	case d.read && d.version != k.version, d.outcome == unmet && holds, !d.read && d.outcome == told && !holds:
 		return nil
 	case !d.read && d.outcome == told:
-		return []any{keyState{d.version, d.version, d.began, ""}}
-	case d.outcome == untold && (holds || d.expects == k.firm) && k.firmAt.Before(d.end.Add(unansweredFor)):
-		since, next := []rune(k.since+string(rune(d.version))), k
-		slices.Sort(since)
-		if next.since = string(slices.Compact(since)); holds {
-			next.version = d.version
-		}
-		return []any{k, next}
+		return []any{keyState{d.version, d.began}}
+	case d.outcome == untold && holds && k.firmAt.Before(d.end.Add(unansweredFor)):
+		return []any{k, keyState{d.version, k.firmAt}}
 	}
 	return []any{k}
 }
 
-// explains says whether some order of the deeds gives what the clients were told. lenient allows what a restore may do.
+// explains says whether some order of the deeds gives what the clients were told.
 //
 // Each change with no answer doubles the search, and most wrote a version that no client has read or asked for. Any of those
 // may have had no effect, so an order without them will do. Otherwise they count as one version, since nobody tells them apart.
-func (s *story) explains(deeds []deed, lenient bool) bool {
+func (s *story) explains(deeds []deed) bool {
 	seen := map[int]bool{0: true}
 	for _, d := range deeds {
 		if d.read {
@@ -424,16 +410,13 @@ func (s *story) explains(deeds []deed, lenient bool) bool {
 		}
 		merged = append(merged, d)
 	}
-	return s.search(needed, lenient) || s.search(merged, lenient)
+	return s.search(needed) || s.search(merged)
 }
 
-func (s *story) search(deeds []deed, lenient bool) bool {
+func (s *story) search(deeds []deed) bool {
 	model := porcupine.NondeterministicModel{
 		Init: func() []any { return []any{keyState{}} },
 		Step: func(state, input, _ any) []any { return state.(keyState).step(input.(deed)) },
-	}
-	if lenient {
-		deeds = slices.Concat(deeds, s.restores)
 	}
 	var history []porcupine.Operation
 	for _, d := range deeds {
@@ -458,10 +441,8 @@ func (s *story) judge() {
 		for _, d := range s.deeds[k] {
 			counts[d.outcome]++
 		}
-		if !s.explains(s.deeds[k], true) {
+		if !s.explains(s.deeds[k]) {
 			s.t.Errorf("%s/%s is not as its clients were told:\n%s", k[0], k[1], s.tell(k))
-		} else if !s.explains(s.deeds[k], false) {
-			s.t.Logf("%s/%s is within the limits of a restore, which decided a change that was not acknowledged:\n%s", k[0], k[1], s.tell(k))
 		}
 	}
 	s.c.Note("judged %v", counts)

@@ -167,20 +167,22 @@ func TestTheJudgeOfHistoriesCatchesWhatARestoreMayNotDo(t *testing.T) {
 	}
 	s := &story{restores: []deed{at(100, deed{what: "RESTORE"})}}
 	for name, c := range map[string]struct {
-		deeds           []deed
-		strict, lenient bool
+		deeds []deed
+		sound bool
 	}{
-		"the last write stays":         {[]deed{put(1, 1, told), put(3, 2, told), get(200, 2)}, true, true},
-		"an earlier one returns":       {[]deed{put(1, 1, told), put(3, 2, told), get(200, 1)}, false, false},
-		"a write is lost":              {[]deed{put(1, 1, told), get(200, 0)}, false, false},
-		"a deleted one returns":        {[]deed{put(1, 1, told), put(3, 0, told), get(200, 1)}, false, false},
-		"a refused one is current":     {[]deed{put(1, 1, refused), get(200, 1)}, false, false},
-		"an old attempt wins":          {[]deed{put(1, 1, untold), put(50, 2, told), get(200, 1)}, false, false},
-		"an unanswered delete is lost": {[]deed{put(1, 1, told), put(3, 0, untold), get(5, 0), get(200, 1)}, false, true},
-		"it is undone with no restore": {[]deed{put(1, 1, told), put(3, 0, untold), get(5, 0), get(50, 1)}, false, false},
+		"the last write stays":               {[]deed{put(1, 1, told), put(3, 2, told), get(200, 2)}, true},
+		"an earlier one returns":             {[]deed{put(1, 1, told), put(3, 2, told), get(200, 1)}, false},
+		"a write is lost":                    {[]deed{put(1, 1, told), get(200, 0)}, false},
+		"a deleted one returns":              {[]deed{put(1, 1, told), put(3, 0, told), get(200, 1)}, false},
+		"a refused one is current":           {[]deed{put(1, 1, refused), get(200, 1)}, false},
+		"an old attempt wins":                {[]deed{put(1, 1, untold), put(50, 2, told), get(200, 1)}, false},
+		"an unanswered delete is lost":       {[]deed{put(1, 1, told), put(3, 0, untold), get(5, 0), get(200, 1)}, false},
+		"an unanswered write lands late":     {[]deed{put(1, 1, told), put(3, 2, untold), get(50, 1), get(200, 2)}, true},
+		"it lands after the restore":         {[]deed{put(1, 1, told), put(3, 2, untold), get(150, 1), get(200, 2)}, false},
+		"a delete is undone with no restore": {[]deed{put(1, 1, told), put(3, 0, untold), get(5, 0), get(50, 1)}, false},
 	} {
-		if strict, lenient := s.explains(c.deeds, false), s.explains(c.deeds, true); strict != c.strict || lenient != c.lenient {
-			t.Errorf("if %s, the judge says %v, and when lenient %v", name, strict, lenient)
+		if sound := s.explains(c.deeds); sound != c.sound {
+			t.Errorf("if %s, the judge says %v", name, sound)
 		}
 	}
 }
@@ -322,6 +324,8 @@ func (p *plot) round() {
 		p.stop("kill", oneOf(p.r, p.names("node")...), oneOf(p.r, p.names("node")...))
 	case 1:
 		p.stop("kill", oneOf(p.r, p.c.Sites[1:]...))
+	case 2:
+		p.stop("kill", fixture.GatewaysAndHealers(p.c)...)
 	}
 	p.restore(recovery.Options{})
 	p.pause(5 * time.Second)

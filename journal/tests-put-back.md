@@ -1,0 +1,36 @@
+# Tests that were put back
+
+**The problem.** A review of the history found ten tests that had been loosened, some after a second reader had [called the change weaker](changed-tests.md). Others [no longer met their fault](dropped-tests.md#a-second-reading) once the ledgers had come.
+
+**The decision.** Each gets its demand back. Where that fails, the product is fixed, or a marked test shows the bug beside the looser one.
+
+| test | what it demands again | outcome |
+|---|---|---|
+| `TestRandomHistories` | No restore undoes a change that a read has shown. The lenient judge is deleted. One restore in six has every gateway down. | It needed [a fix](bug-a-read-change-is-undone.md). |
+| `TestARestoreWithEveryGatewayDownLosesNothing` | The same fault, in every run of the suite. | New. It passes. |
+| `TestTroubleInASitesRebuildCostsFewBytes` | Promise 5's bound with a link cut, a helper paused and a gateway killed. | The three had hidden nothing. Six runs on four seeds sent at most 2.055, against 2.115. |
+| `TestNodesThatRestartOneAfterAnother…` | No byte between sites. | It needed [a fix](bug-listed-stripe-is-erased.md). |
+| `TestWhatEachReleaseStoredIsRead` | No object's fragment is rebuilt. | See below. |
+| The slow PUT, the remade bucket and the completed upload | They outlast a rollback of the ledgers too, beside that of the log's group alone. | They pass. |
+| `TestASiteThatWasCutOffBeforeTheCopy…`, `TestAGroupThatReturnsToItsFirstHistory…`, `TestAnExternalEtcdGoesBack` | The ledgers go back with their group. | They pass. |
+| `TestTheMapGoesBackInAnExternalEtcd` | That is noticed and restored. | New. It passes. |
+| The three tests of torn writes and parts | `--lost-objects` reads the torn write, or the test fails. `abandon_after` is 10 s, since the search would leave it alone for six hours. | They pass. |
+
+## The fragment after an upgrade
+
+One run of CI had rebuilt a fragment of 128 bytes, the size of the recording's deleted object. That was never reproduced. Two causes fit: the object was [erased while it was listed](bug-listed-stripe-is-erased.md), which is fixed,
+or was erased only on the nodes that had started by then. In the second case repair is right, since an unverified node that lacks a stripe may have lost it.
+
+So the old demand has a lab of its own, in which nothing is written or freed. Each recording starts with those timers set to years, and only the ledgers' new log may be rebuilt.
+A recording has fixed addresses, so its test now waits for any other on the machine.
+
+## Still looser than they were
+
+| test | what it allows | why it stays |
+|---|---|---|
+| `TestAnUpgradeFailsNoRequestAndRepairsNothing`, `TestCertificatesAreRenewed…` | Repair of the log, also between sites. | An [open bug](bug-failed-segments-cross-the-links.md), with a marked test. |
+| `TestRollingRestartFailsNoCall` | Failed calls, after an election that nobody asked for. | A starved machine causes those. Its twin allows none, with elections of 10 s. |
+| `TestSpaceComesBack` | The log's bytes. | Each call for the status stores a segment of 10 kB. The log levels off, so no promise is broken. |
+| `TestOverloadIsRefusedQuickly…` | One order of simultaneous requests, which gives 0.98 s against 1. | Other orders take up to 1.10 s. That is a speed, and is not promised. |
+| `TestAnImagesFirstBytesDoNotWaitForItsStripe` | 4.5 round trips, and not 2.5. | A lookup may wait behind another's round. The goal of 2.5 is missed, and nothing guards it. |
+| The fixtures of S3, the check and recoding, and `TestBatchDelete` | The catalog has 5 minutes, and not 5 s. | A large batch can time out on a busy gateway, which the promises allow. |
