@@ -219,6 +219,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | entry | state | what went wrong |
 |---|---|---|
 | [a-read-change-is-undone](bug-a-read-change-is-undone.md) | fixed | A change that a client had read, but that was never acknowledged, was undone if every ledger was lost just then. |
+| [repair-trusts-unarchived-delete](bug-repair-trusts-unarchived-delete.md) | fixed | Repair skipped a stripe on the word of a delete that the loss of the ledgers could still undo. |
 | [late-suspend](bug-late-suspend.md) | fixed | A change of a bucket's settings that its client had given up could land after a later one that found nothing to change. |
 | [private-lands-twice](bug-private-lands-twice.md) | fixed | One `regrow bucket private` could take effect twice, and so undo a later `regrow bucket public`. |
 | [late-put-after-erase](bug-late-put-after-erase.md) | fixed | In a bucket with versioning, a PUT whose client had gone could land after a later write and its erasure. |

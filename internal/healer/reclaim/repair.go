@@ -22,7 +22,6 @@ import (
 // Torn writes are common, and the nodes bear the catalog out on them. So they are skipped without waiting for the
 // metadata's history to be confirmed, which one site or one group that is down could keep every repair from.
 func (r *Reclaimer) Sift(ctx context.Context, v *volume.Volume, lacking []listing.Stripe, sound code.Set) (dead, uncommitted []stripe.ID, _ error) {
-	ctx = access.Unarchived(ctx) // nothing is erased here, and repair must go on while no segment can be stored
 	var doomed, others, verdicts, files []stripe.ID
 	c, shared := v.Code(), make(map[stripe.ID]bool)
 	for _, s := range lacking {
@@ -40,7 +39,7 @@ func (r *Reclaimer) Sift(ctx context.Context, v *volume.Volume, lacking []listin
 			others = append(others, s.ID)
 		}
 	}
-	fates, err := r.Catalog.Fates(ctx, others, time.Time{})
+	fates, err := r.Catalog.Fates(access.Unarchived(ctx), others, time.Time{})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -63,7 +62,7 @@ func (r *Reclaimer) Sift(ctx context.Context, v *volume.Volume, lacking []listin
 // may skip them for ever. It gives them in id order.
 func (r *Reclaimer) Settle(ctx context.Context, v *volume.Volume, ids []stripe.ID) ([]stripe.ID, error) {
 	others := withoutFiles(ids)
-	dead, err := r.giveUp(access.Unarchived(ctx), v, others, nil, r.Begin())
+	dead, err := r.giveUp(ctx, v, others, nil, r.Begin())
 	return withVerdicts(append(dead, r.abandonedFiles(ctx, v, ids)...), others), err
 }
 
@@ -73,15 +72,20 @@ func (r *Reclaimer) Settle(ctx context.Context, v *volume.Volume, ids []stripe.I
 func (r *Reclaimer) giveUp(
 	ctx context.Context, v *volume.Volume, ids []stripe.ID, shared map[stripe.ID]bool, confirm func(context.Context) error,
 ) ([]stripe.ID, error) {
+	unarchived := access.Unarchived(ctx) // nothing is erased here, and repair must go on while no segment can be stored
+	dropped, others, err := r.Catalog.Dropped(unarchived, ids)
+	if err != nil {
+		return nil, err
+	}
 	var attested, doubtful []stripe.ID
-	for _, id := range ids {
+	for _, id := range others {
 		if shared[id] {
 			attested = append(attested, id)
 		} else {
 			doubtful = append(doubtful, id)
 		}
 	}
-	dead, open, err := r.Catalog.Appraise(ctx, doubtful)
+	dead, open, err := r.Catalog.Appraise(unarchived, doubtful)
 	if err != nil {
 		return nil, err
 	}
@@ -93,8 +97,10 @@ func (r *Reclaimer) giveUp(
 			attested = append(attested, id)
 		}
 	}
-	buried, err := r.Catalog.Settle(ctx, attested, time.Time{})
-	if dead = append(dead, buried...); err == nil && len(dead) > 0 {
+	// The loss of the ledgers would undo a delete that is not in the archive. So if that cannot be awaited, the stripe counts as alive.
+	deleted, _ := r.Catalog.Settle(ctx, dropped, time.Time{})
+	buried, err := r.Catalog.Settle(unarchived, attested, time.Time{})
+	if dead = slices.Concat(dead, deleted, buried); err == nil && len(dead) > 0 {
 		err = confirm(ctx)
 	}
 	if err != nil {
