@@ -79,6 +79,7 @@ func (h *leader) lead(ctx context.Context) {
 	h.repeat(ctx, pollEvery, "estimate the time left", h.estimator())
 	h.repeat(ctx, 2*time.Second, "see which sites have a leader", h.noteLeaders)
 	h.repeat(ctx, time.Second, "measure the other sites' volumes", h.measurer())
+	h.repeat(ctx, tickEvery, "keep the roll on the nodes", h.rollKeeper())
 	h.repeat(ctx, time.Minute, "reach the other sites", h.warm)
 	h.tasks.Go(func() { h.reclaim.Run(ctx) })
 	for ctx.Err() == nil {

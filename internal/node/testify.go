@@ -25,6 +25,11 @@ func (n *node) testify(ctx context.Context, q *protocol.WitnessRequest) (*lineag
 			return nil, err
 		}
 	}
+	if q.Roll != nil {
+		if err := n.keepRoll(ctx, q.Roll); err != nil {
+			return nil, err
+		}
+	}
 	if q.New.Seq != 0 {
 		if err := n.witness.Replace(ctx, q.Cluster, q.Group, q.Old, q.New); err != nil {
 			return nil, err
@@ -41,6 +46,13 @@ func (n *node) testify(ctx context.Context, q *protocol.WitnessRequest) (*lineag
 		}
 	}
 	return t, nil
+}
+
+func (n *node) keepRoll(ctx context.Context, roll *lineage.Roll) error {
+	if err := plausible(volume.Epoch(roll.Era)); err != nil {
+		return err
+	}
+	return n.witness.KeepRoll(ctx, roll)
 }
 
 // latest tells an operator of a later topology, also while there is no map and no healer.

@@ -1,6 +1,7 @@
 // Package witness is a node's memory of the metadata's history: the last token that it was given for each
 // etcd group, the newest volume that a gateway has written to, and the epoch at which a restore sealed all
-// volumes. Package lineage says what they are for. It also keeps the buckets that were ever write-once, for package reclaim.
+// volumes. Package lineage says what they are for. It also keeps the buckets that were ever write-once, for package reclaim,
+// and the last lineage.Roll.
 //
 // They are kept in the files witness.a and witness.b, in the node's folder, which are overwritten in turn. That
 // takes one access and no new room, and a torn write leaves the other. A file holds one section:
@@ -32,6 +33,7 @@ const (
 	maxGroups = 4096
 	maxName   = 128
 	maxFile   = 1 << 20
+	maxRoll   = maxFile / 4
 )
 
 var format = versioned.Format{Version: 4, Earlier: versioned.Migrations{3: versioned.Positional}}
@@ -49,6 +51,7 @@ type record struct {
 	WriteOnce  stripe.Buckets                  `cbor:"5,keyasint,omitzero"`
 	// Key 6 is retired.
 	Cluster topology.ClusterID `cbor:"7,keyasint,omitzero"`
+	Roll    *lineage.Roll      `cbor:"8,keyasint,omitzero"`
 }
 
 // Witness is safe for concurrent use. It tells only what is durable.
@@ -147,6 +150,21 @@ func (w *Witness) AddWriteOnce(ctx context.Context, buckets stripe.Buckets) erro
 		before := len(r.WriteOnce)
 		r.WriteOnce = r.WriteOnce.With(buckets...)
 		return len(r.WriteOnce) > before
+	})
+}
+
+// Roll is the last that was kept, or nil. The result is shared.
+func (w *Witness) Roll() *lineage.Roll { return w.saved.Load().Roll }
+
+// KeepRoll replaces it, even by an earlier one, so that no forged roll can stay.
+func (w *Witness) KeepRoll(ctx context.Context, roll *lineage.Roll) error {
+	if len(format.Encode(roll)) > maxRoll {
+		return errors.New("the roll is too long")
+	}
+	return w.change(ctx, func(r *record) bool {
+		differs := r.Roll == nil || !r.Roll.Agrees(roll)
+		r.Roll = roll
+		return differs
 	})
 }
 

@@ -108,7 +108,12 @@ func sitesOf(c *topology.Cluster, nodes census.Census, coder *code.Code, holding
 	}
 	slices.SortStableFunc(spare, func(a, b *topology.Site) int {
 		silent := func(s *topology.Site) int { return min(nodes.SilentIn(s.ID), coder.Width()) }
-		couldHide := func(s *topology.Site) int { return min(nodes.UnheardIn(s.ID), coder.Width()) }
+		couldHide := func(s *topology.Site) int {
+			if len(holdings) > 0 && nodes.Lacks(s.ID, holdings[0].Slot.Volume) {
+				return coder.Width()
+			}
+			return min(nodes.UnheardIn(s.ID), coder.Width())
+		}
 		return cmp.Or(couldHide(b)-couldHide(a), silent(b)-silent(a), nodes.SilentIn(b.ID)*len(a.Nodes)-nodes.SilentIn(a.ID)*len(b.Nodes))
 	})
 	sites := make([]topology.SiteID, coder.Shape().Sites)

@@ -67,7 +67,7 @@ func (r remap) run(ctx context.Context) error {
 		}
 		census.SealAll(ctx, r.File.Sites, r.Via, epoch) // so that a gateway with the old map completes no write
 	}
-	found, err := r.findVolumes(ctx, was.Volumes)
+	found, err := r.findVolumes(ctx, was.Volumes, lastToken(said))
 	switch {
 	case err != nil:
 		return err
@@ -107,9 +107,20 @@ func goOnFrom(c *topology.Cluster, was clustermap.Saved, said lineage.Testimonie
 	return was, volume.Epoch(lineage.EraFrom(firstEpoch(was, known, time.Now())))
 }
 
+// lastToken dates the map's latest token that a node has, or is zero.
+func lastToken(said lineage.Testimonies) (last time.Time) {
+	for _, t := range said {
+		if token := t.Tokens[topology.MapGroup]; token.Millis > 0 && token.Time().After(last) {
+			last = token.Time()
+		}
+	}
+	return last
+}
+
 // findVolumes takes a census, and lays out every volume that is known or holds anything.
-func (r remap) findVolumes(ctx context.Context, was map[volume.ID]*volume.Volume) (map[volume.ID]*volume.Volume, error) {
+func (r remap) findVolumes(ctx context.Context, was map[volume.ID]*volume.Volume, lastToken time.Time) (map[volume.ID]*volume.Volume, error) {
 	nodes := &roster{census: census.Take(ctx, r.File.Sites, r.Via)}
+	nodes.census.LastToken = lastToken
 	if err := nodes.now().Fits(r.File); err != nil {
 		return nil, err
 	}
@@ -140,7 +151,7 @@ func (r remap) findVolumes(ctx context.Context, was map[volume.ID]*volume.Volume
 		r.report.Doubts = append(r.report.Doubts, doubt.Error())
 	}
 	for id, v := range found {
-		if hiddenInSites(r.File, nodes.now(), v, holdings[id]) || was[id] == nil && r.onEarlierDisks(ctx, nodes.now(), v, holdings[id]) {
+		if hiddenInSites(nodes.now(), v, holdings[id]) || was[id] == nil && r.onEarlierDisks(ctx, nodes.now(), v, holdings[id]) {
 			r.report.Doubts = append(r.report.Doubts, "some volumes cannot be read without sites whose nodes are silent, or on empty or new disks")
 			break
 		}
@@ -150,18 +161,18 @@ func (r remap) findVolumes(ctx context.Context, was map[volume.ID]*volume.Volume
 }
 
 // hiddenInSites says that a volume holds something, and needs sites of which no disk was heard.
-func hiddenInSites(c *topology.Cluster, nodes census.Census, v *volume.Volume, holdings []census.Holding) bool {
+func hiddenInSites(nodes census.Census, v *volume.Volume, holdings []census.Holding) bool {
 	var unheard code.Set
 	for _, site := range v.Sites {
-		if int(site) < len(c.Sites) && nodes.UnheardIn(site) >= len(c.Sites[site].Nodes) {
+		if nodes.NoWitnessIn(site) {
 			unheard = unheard.Union(v.Positions(site))
 		}
 	}
 	return len(holdings) > 0 && !v.Code().Decodable(unheard)
 }
 
-// onEarlierDisks says that a volume needs sites which show nothing of it, and whose disks are newer than its first stripe.
-// Which of those had which share is then a guess. Older disks that lack it show that it has only writes which failed.
+// onEarlierDisks says that a volume needs sites which show nothing of it, and whose shares may be on other disks. Which of
+// those had which share is then a guess. Witnesses that lack it show that it has only failed writes, and dead stripes that repair skipped.
 func (r remap) onEarlierDisks(ctx context.Context, nodes census.Census, v *volume.Volume, holdings []census.Holding) bool {
 	unseen := v.Everywhere()
 	for _, h := range holdings {
@@ -171,13 +182,13 @@ func (r remap) onEarlierDisks(ctx context.Context, nodes census.Census, v *volum
 	if leftovers || v.Code().Decodable(unseen) {
 		return false
 	}
-	written, known := r.firstWritten(ctx, holdings)
+	written := r.firstWritten(ctx, holdings)
 	for _, site := range v.Sites {
-		if nodes.NewerIn(site, written)+nodes.SilentIn(site) < v.Width() {
+		if nodes.MissedIn(site, written) < v.Width() && !nodes.Lacks(site, v.ID) {
 			unseen = unseen.Minus(v.Positions(site))
 		}
 	}
-	return known && !v.Code().Decodable(unseen)
+	return !v.Code().Decodable(unseen)
 }
 
 // findVolume gives nil for one that only one site shows, unless enough disks are missing elsewhere to have held the rest.
@@ -193,7 +204,7 @@ func (r remap) findVolume(ctx context.Context, nodes *roster, holdings []census.
 		return v, err
 	}
 	couldNotHide := func(s topology.SiteID) bool {
-		return s != holdings[0].Node.Site && nodes.now().UnheardIn(s) < v.Width()
+		return s != holdings[0].Node.Site && nodes.now().UnheardIn(s) < v.Width() && !nodes.now().Lacks(s, v.ID)
 	}
 	if err != nil || slices.ContainsFunc(v.Sites, couldNotHide) {
 		return nil, nil

@@ -35,15 +35,13 @@ type roster struct {
 func (r *roster) lose(n *topology.Process) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !slices.Contains(r.census.Silent, n) {
-		r.census.Silent = append(r.census.Silent, n)
-	}
+	r.census = r.census.Without(n)
 }
 
 func (r *roster) now() census.Census {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.census // whose lists only grow
+	return r.census
 }
 
 // inParallel runs f on each of the items, and reports progress.
@@ -117,16 +115,19 @@ func (c Cluster) firstManifest(ctx context.Context, h census.Holding) (*stripe.M
 	return stripe.ParseManifest(*manifest)
 }
 
-// firstWritten dates the oldest stripe of the first slot that answers. The ledgers' files have no date.
-func (c Cluster) firstWritten(ctx context.Context, holdings []census.Holding) (_ time.Time, known bool) {
+// firstWritten dates the oldest stripe of the first slot that answers. It gives zero for the ledgers' files, which have no date.
+func (c Cluster) firstWritten(ctx context.Context, holdings []census.Holding) time.Time {
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
 	for _, h := range holdings {
 		if l, err := c.listSlot(ctx, h.Node.ID, &protocol.ListRequest{Slot: h.Slot, Limit: 1}); err == nil && len(l.Entries) > 0 {
-			return l.Entries[0].ID.Blob().Time(), !l.Entries[0].ID.Ledger()
+			if l.Entries[0].ID.Ledger() {
+				break
+			}
+			return l.Entries[0].ID.Blob().Time()
 		}
 	}
-	return time.Time{}, false
+	return time.Time{}
 }
 
 func (c Cluster) listSlot(ctx context.Context, id topology.NodeID, q *protocol.ListRequest) (*protocol.Listing, error) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/health"
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
@@ -117,9 +118,10 @@ type DiskTime struct {
 type Holdings struct {
 	Stamp uint32 // the digest of its disk's topology.Stamp
 	Slots []SlotUsage
-	Used  bool   // it has witnessed a founded group, so the cluster is not new
-	Disk  uint32 // as in its Boot
-	Since int64  `cbor:",omitzero"` // when that disk was first used, in Unix milliseconds; zero if before 0.2.0
+	Used  bool          // it has witnessed a founded group, so the cluster is not new
+	Disk  uint32        // as in its Boot
+	Since int64         `cbor:",omitzero"` // when that disk was first used, in Unix milliseconds; zero if before 0.2.0
+	Roll  *lineage.Roll `cbor:",omitzero"` // the last that it was given. Only an operator is shown it
 }
 
 // SlotUsage is what a node has in one slot.

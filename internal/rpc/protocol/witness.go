@@ -14,6 +14,7 @@ type WitnessRequest struct {
 	Old, New  lineage.Token      `cbor:",omitzero"`
 	Cluster   topology.ClusterID `cbor:",omitzero"` // that New is of
 	WriteOnce stripe.Buckets     `cbor:",omitzero"` // to remember for good
+	Roll      *lineage.Roll      `cbor:",omitzero"` // to keep in the place of the last
 }
 
 // SealAllRequest seals every volume, also those that the node has not heard of. A restore of the map
