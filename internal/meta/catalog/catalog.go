@@ -29,6 +29,7 @@
 //	N second time        some key was changed under a date in this second. Each change removes the earlier seconds
 //	N deleted hash       a cell: the date of the last delete of any key with this hash of two bytes
 //	N refused hash       a cell for the aborts, and for the writes that were stored and then refused
+//	N marks              the date since which the cells have every mark, if some were lost
 //	h lease              a Hold
 //	g                    the stamp: which group of how many this is
 //

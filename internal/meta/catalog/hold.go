@@ -18,7 +18,10 @@ var (
 	errHoldEnded = fmt.Errorf("%w: another search has taken over, or the ledgers did not hear from this one for %d s, so the erasing has begun again", ErrUnavailable, holdSeconds)
 )
 
-// Hold keeps a group's stripes from being erased, so that dead ones can be given an owner again. Clients do not notice it.
+var anyHold = span{from: holdSpace, to: beyond(holdSpace), limit: 1}
+
+// Hold keeps a group's stripes from being erased, and its references and parts from being pruned, so that dead ones can be
+// given an owner again. Clients do not notice it.
 // What a healer has decided before it began is stopped by the nodes: see protocol.Permit.
 type Hold struct {
 	c     *Catalog
@@ -87,7 +90,7 @@ func (c *Catalog) SettleToErase(ctx context.Context, ids []stripe.ID, spareRenew
 		if !asked[g.id] {
 			return nil
 		}
-		seen, err := g.read(ctx, linearizable, span{from: holdSpace, to: beyond(holdSpace), limit: 1})
+		seen, err := g.read(ctx, linearizable, anyHold)
 		if err == nil && seen.first(0) != nil {
 			return errHeld
 		}
@@ -102,7 +105,7 @@ func (c *Catalog) SettleToErase(ctx context.Context, ids []stripe.ID, spareRenew
 
 // EverReleased gives those of a group's stripes that its log names, in any entry that was made before the call.
 func (c *Catalog) EverReleased(ctx context.Context, id stripe.Group, ids []stripe.ID) (map[stripe.ID]bool, error) {
-	if _, err := c.groups[id].read(ctx, linearizable, one(stampKey)); err != nil {
+	if _, err := c.Revision(ctx, id); err != nil {
 		return nil, err
 	}
 	return c.ReleasedAmong(ctx, ids, time.UnixMilli(0), time.UnixMilli(1<<48-1))

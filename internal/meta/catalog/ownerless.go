@@ -19,8 +19,14 @@ var errOwned = errors.New("another record has one of its writes")
 // refersTo says that a reference's key is of this extent's write. That of an object which was set aside has a suffix.
 func refersTo(key string, e stripe.Extent) bool { return strings.HasPrefix(key, refKey(e)) }
 
-// RecordedAttempts gives the extents that live records list for the write of which first begins an attempt.
-func (c *Catalog) RecordedAttempts(ctx context.Context, first stripe.Extent) (attempts [][]stripe.Extent, _ error) {
+// Attempt is what a live record lists for some write.
+type Attempt struct {
+	Bucket, Key string
+	Extents     []stripe.Extent
+}
+
+// RecordedAttempts gives those that references keep alive, of the write of which first begins an attempt.
+func (c *Catalog) RecordedAttempts(ctx context.Context, first stripe.Extent) (attempts []Attempt, _ error) {
 	g := c.groups[first.Stripe.Blob().Group()]
 	seen, err := g.read(ctx, linearizable, under(refKey(first)))
 	if err != nil {
@@ -29,7 +35,7 @@ func (c *Catalog) RecordedAttempts(ctx context.Context, first stripe.Extent) (at
 	claims, err := g.claimsOf(ctx, seen.revision, seen.all(0))
 	for _, claim := range claims {
 		if len(claim.write) > 0 {
-			attempts = append(attempts, claim.write)
+			attempts = append(attempts, Attempt{claim.owner.Bucket, claim.owner.Key, claim.write})
 		}
 	}
 	return attempts, err

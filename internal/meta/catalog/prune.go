@@ -38,6 +38,9 @@ func (c *Catalog) Prune(ctx context.Context) error {
 		if err := c.expireUploads(ctx, g, now); err != nil {
 			return err
 		}
+		if err := c.dateMarks(ctx, g); err != nil {
+			return err
+		}
 		trimLog := func(ctx context.Context, now time.Time) (bool, error) {
 			return g.trimLog(ctx, now.Add(-c.reclaimAfter))
 		}
@@ -98,8 +101,8 @@ func (g *group) activeSince(ctx context.Context, u *Upload, t time.Time) (active
 
 // trimLog deletes a page of old log entries, after the part keys that they stand for.
 func (g *group) trimLog(ctx context.Context, now time.Time) (more bool, err error) {
-	seen, err := g.read(ctx, local, span{from: logSpace, to: timeKey(logSpace, now.Add(-keepLog)), limit: prunePage})
-	if err != nil || seen.first(0) == nil {
+	seen, err := g.read(ctx, local, span{from: logSpace, to: timeKey(logSpace, now.Add(-keepLog)), limit: prunePage}, anyHold)
+	if err != nil || seen.first(0) == nil || seen.first(1) != nil {
 		return false, err
 	}
 	var last string
@@ -158,8 +161,8 @@ func (g *group) unusedParts(ctx context.Context, since int64, upload string) (bo
 // blob forgotten, never to the time on this clock, so a clock that is years ahead fails just the writes under way.
 func (g *group) raiseFloor(ctx context.Context, now time.Time) (more bool, err error) {
 	old := span{from: markSpace, to: timeKey(markSpace, now.Add(-keepMarks)), limit: prunePage}
-	seen, err := g.read(ctx, local, old, under(floorSpace))
-	if err != nil {
+	seen, err := g.read(ctx, local, old, under(floorSpace), anyHold)
+	if err != nil || seen.first(2) != nil { // a search may have written references whose owner is yet to come
 		return false, err
 	}
 	page := sortMarks(seen.all(0), seen.more(0), seen.all(1), now)
@@ -168,7 +171,7 @@ func (g *group) raiseFloor(ctx context.Context, now time.Time) (more bool, err e
 	}
 	last, raised := page.forgotten[len(page.forgotten)-1], seen.revision
 	if raise := page.floor(seen.all(1)); len(raise) > 0 { // burials must look again after each
-		r, err := g.write(ctx, txn{when: []clientv3.Cmp{unwrittenSince(under(floorSpace), seen.revision)}, then: raise})
+		r, err := g.write(ctx, txn{when: []clientv3.Cmp{unwrittenSince(under(floorSpace), seen.revision), unwrittenSince(under(holdSpace), 0)}, then: raise})
 		if err != nil || !r.Succeeded {
 			return err == nil, err
 		}
@@ -203,7 +206,7 @@ func (g *group) forget(ctx context.Context, since int64, blobs []stripe.Blob, no
 			for claims := range slices.Chunk(spent, maxOps-maxGuards) {
 				var t txn
 				for _, c := range claims { // a restore may have written it again, for an owner that it brought back
-					t.when, t.then = append(t.when, unwrittenSince(one(c.key), c.written)), append(t.then, clientv3.OpDelete(c.key))
+					t.when, t.then = append(t.when, unwrittenSince(one(c.key), min(c.written, since))), append(t.then, clientv3.OpDelete(c.key))
 				}
 				r, err := g.write(ctx, t)
 				if err != nil {

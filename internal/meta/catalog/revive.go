@@ -23,6 +23,10 @@ type Found struct {
 	Entry
 	Life  int64     // its bucket's Created, or zero if the labels do not say
 	Began time.Time // when its first byte was stored
+	// Stored is when its last write began, which may be a copy. No delete can have come before that.
+	Stored time.Time
+	// BeforeLedgers says that 0.1.0 or 0.1.1 made that write.
+	BeforeLedgers bool
 	// WasWriteOnce says that the nodes know its bucket's name as write-once.
 	WasWriteOnce bool
 	Superseded   bool // another that was found has a better claim to be its key's current object
@@ -43,15 +47,12 @@ func (c *Catalog) vacancy(ctx context.Context, f *Found) (when []clientv3.Cmp, _
 	} else if b.stored != nil && b.outlives(f.Life, f.Began) || !validBucketName(f.Bucket) {
 		return nil, nil
 	}
-	g, cells := c.groupOf(f.Bucket, f.Key()), []span{one(cellOf(f.Bucket, f.Key())), one(refusalCellOf(f.Bucket, f.Key()))}
-	seen, err := g.read(ctx, linearizable, cells...)
-	if err != nil || markedSince(seen.first(0), f.Began) || markedSince(seen.first(1), f.Began) {
+	g := c.groupOf(f.Bucket, f.Key())
+	when, revision, err := g.unmarked(ctx, f)
+	if when == nil {
 		return nil, err
 	}
-	for i, cell := range cells {
-		when = append(when, unchanged(cell.from, seen.first(i)))
-	}
-	h, err := g.readHead(ctx, seen.revision, f.Bucket, f.Key())
+	h, err := g.readHead(ctx, revision, f.Bucket, f.Key())
 	if err != nil {
 		return nil, err
 	}
@@ -68,24 +69,6 @@ func (c *Catalog) vacancy(ctx context.Context, f *Found) (when []clientv3.Cmp, _
 // unused holds while a key has no object, version or delete marker.
 func unused(bucket, key string) []clientv3.Cmp {
 	return []clientv3.Cmp{unchanged(objectKey(bucket, key), nil), unwrittenSince(versionsOf(bucket, key), 0)}
-}
-
-// markCell dates a cell.
-func (c *Catalog) markCell(cell string) clientv3.Op {
-	date := timeKey("", c.now())
-	isLater := clientv3.Compare(clientv3.Value(cell), ">", date) // which fails if there is none
-	return clientv3.OpTxn([]clientv3.Cmp{isLater},
-		[]clientv3.Op{clientv3.OpPut(cell, "", clientv3.WithIgnoreValue())}, []clientv3.Op{clientv3.OpPut(cell, date)})
-}
-
-// markedSince is also true of a cell that 0.1.1 wrote, which has no date.
-func markedSince(cell *keyValue, t time.Time) bool {
-	return cell != nil && (len(cell.Value) == 0 || string(cell.Value) >= timeKey("", t.Add(-clocksDiffer)))
-}
-
-// Refuse records that a write, which may have been stored in full, will never be committed.
-func (c *Catalog) Refuse(ctx context.Context, l stripe.Label) error {
-	return c.groupOf(l.Bucket, l.Key).writeAll(ctx, []clientv3.Op{c.markCell(refusalCellOf(l.Bucket, l.Key))})
 }
 
 // outlives says that something was written to a bucket of this name which has been deleted since. life is that bucket's
@@ -133,7 +116,8 @@ func (h *Hold) SetAside(ctx context.Context, e Entry) error {
 	for len(string(old)) > maxOldName {
 		old = old[:len(old)-1]
 	}
-	for n, taken := 0, 0; taken < tries; n++ {
+	// Each search has names of its own, so that none returns after the operator has deleted it.
+	for n, taken := h.began, 0; taken < tries; n++ {
 		o.Key = fmt.Sprintf("%s.%s.%v-%d-%d", string(old), o.Modified.Format("20060102T150405Z"), first.Stripe, first.Offset, n)
 		if h.c.Group(AsideBucket, o.Key) != first.Stripe.Blob().Group() { // which must own its stripes
 			continue
@@ -143,7 +127,6 @@ func (h *Hold) SetAside(ctx context.Context, e Entry) error {
 			return err
 		}
 		taken++
-		n += int(h.c.draw() % 1e6) // past the names of any number of earlier searches
 	}
 	return fmt.Errorf("%w: the bucket %s does not take %q", ErrUnavailable, AsideBucket, o.Key)
 }
@@ -202,7 +185,7 @@ func (h *Hold) add(ctx context.Context, e Entry, b bucketRecord, when []clientv3
 }
 
 // putAgain is for an object in parts, which may take several calls to write. Its first references and parts had no owner
-// for a while, so Prune may have removed them.
+// for a while, so a gateway of 0.2.0, whose Prune heeds no Hold, may have removed them.
 func (h *Hold) putAgain(ctx context.Context, g *group, rows []*keyValue) error {
 	own := rows[slices.IndexFunc(rows, func(row *keyValue) bool { return row.Key[0] == versionSpace[0] || IsObject(row.Key) })]
 	key, value := string(own.Key), string(own.Value)
@@ -312,4 +295,10 @@ func (c *Catalog) CommittedAt(ctx context.Context, first stripe.Extent) (int64, 
 		return 0, err
 	}
 	return seen.first(0).CreateRevision, nil
+}
+
+// Revision is one that has every change to a group that was acknowledged before the call.
+func (c *Catalog) Revision(ctx context.Context, id stripe.Group) (int64, error) {
+	seen, err := c.groups[id].read(ctx, linearizable, one(stampKey))
+	return seen.revision, err
 }

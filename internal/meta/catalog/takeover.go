@@ -145,9 +145,12 @@ func (g OldGroup) get(ctx context.Context, key string, options ...clientv3.OpOpt
 	return nil, fmt.Errorf("%w: %v", ErrUnavailable, err)
 }
 
+// backupRevision is before that of any change, in etcd and in the ledgers.
+const backupRevision = 1
+
 // firstRow is one that a backup stands for, which knows no revisions.
 func firstRow(key, value string) *mvccpb.KeyValue {
-	return &mvccpb.KeyValue{Key: []byte(key), Value: []byte(value), CreateRevision: 1, ModRevision: 1, Version: 1}
+	return &mvccpb.KeyValue{Key: []byte(key), Value: []byte(value), CreateRevision: backupRevision, ModRevision: backupRevision, Version: 1}
 }
 
 const firstVersion = 1 // of a bucket that a backup stands for
@@ -193,8 +196,11 @@ func ReleaseRows(g stripe.Group, refs []stripe.Ref, at time.Time) (rows []*mvccp
 }
 
 // HeadRows gives a group's other rows. A backup has no tombstones, so a floor refuses the writes that began before it.
-func HeadRows(g, of int, buckets []Bucket, keys []*AccessKey, began time.Time) []*mvccpb.KeyValue {
-	rows := []*mvccpb.KeyValue{firstRow(stampKey, encode(stampRecord{g, of})), firstRow(timeKey(floorSpace, began), "")}
+// Nor has it marks, so they count only from when it is loaded.
+func HeadRows(g, of int, buckets []Bucket, keys []*AccessKey, began, loaded time.Time) []*mvccpb.KeyValue {
+	rows := []*mvccpb.KeyValue{
+		firstRow(stampKey, encode(stampRecord{g, of})), firstRow(timeKey(floorSpace, began), ""), firstRow(marksSinceKey, timeKey("", loaded)),
+	}
 	for _, b := range buckets {
 		record := bucketRecord{
 			Version: firstVersion, Born: firstVersion, State: open, Created: b.Created.UnixMilli(),

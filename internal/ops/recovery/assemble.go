@@ -63,6 +63,7 @@ func assemble(writes []*write) (versions []version, malformed int) {
 			continue
 		}
 		v := version{Found: catalog.Found{Entry: e, Life: w.label.Life, Began: w.time()}, last: w, writes: writesOf(e, byExtent)}
+		v.Stored, v.BeforeLedgers = w.extents[0].Stripe.Blob().Time(), w.label.Framing == stripe.Checksummed
 		for _, part := range found {
 			if w.label.Upload != "" && part.label.Upload == w.label.Upload && part.time().Before(v.Began) {
 				v.Began = part.time()

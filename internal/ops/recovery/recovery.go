@@ -51,6 +51,9 @@ func (c Cluster) clock(ctx context.Context) *clock.Clock {
 	return sites
 }
 
+// Now is the cluster's time, as well as it can be told.
+func (c Cluster) Now(ctx context.Context) time.Time { return c.clock(ctx).Now() }
+
 // Progress is told how far a step has come, by one caller at a time. A total of zero is unknown.
 type Progress func(step string, done, total int)
 

@@ -11,6 +11,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/backup"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/meta/access"
 	"github.com/regrow-archive/regrow/internal/stripeio/census"
 )
 
@@ -72,6 +73,11 @@ func Restore(ctx context.Context, c Cluster, o Options) (_ *Report, err error) {
 	if err := c.awaitCatalog(ctx, o, report); err != nil {
 		return report, err
 	}
+	if len(report.Doubts) > 0 && !o.DryRun { // deletes may be among what was given up
+		if err := c.Catalog.WithClock(c.clock(ctx)).DistrustMarks(access.Unarchived(ctx)); err != nil {
+			return report, err
+		}
+	}
 	for _, id := range search {
 		name := c.File.Groups[1+id].Name
 		report.Searched = append(report.Searched, name)
@@ -80,7 +86,8 @@ func Restore(ctx context.Context, c Cluster, o Options) (_ *Report, err error) {
 		}
 	}
 	if len(search) > 0 && len(report.Doubts) > 0 && !o.AcceptLoss && !o.DryRun {
-		return report, fmt.Errorf("%d objects have their keys back and %d were set aside, but more may be lost, because %s. Start the nodes that are down",
+		return report, fmt.Errorf("%d objects have their keys back and %d were set aside, but more may be lost, because %s. "+
+			"A key may have had a later write among those. Start the nodes that are down, or, if that data is gone for good, add --accept-loss",
 			report.FromFragments, report.SetAside, report.Doubts[0])
 	}
 	return report, nil

@@ -25,14 +25,17 @@ const keysAtOnce = 256
 //
 //   - What the log of releases names was deleted or given up, and is left alone. In a write-once bucket that may be forged.
 //   - A record that still lists such stripes gets its references back.
-//   - A failed attempt at a write is left alone, if the one that was committed has the same bytes.
+//   - What a client has committed since the search began is left alone.
+//   - A failed attempt at a write, or a write-once object's former copy, is left alone if a live record has the same bytes.
 //   - Any other whole object gets its key if that is catalog.Vacant, and is otherwise set aside. So nothing is displaced.
+//     While some stripes cannot be read, it waits for its key: they may be of the write that replaced it.
 type salvage struct {
 	Cluster
 	Options
 	group stripe.Group
 
 	hold      *catalog.Hold // nil in a dry run
+	began     int64         // the catalog's revision
 	volumes   map[volume.ID]*volume.Volume
 	clusterID topology.ClusterID
 	writeOnce stripe.Buckets // that ever were, by the nodes' word
@@ -41,16 +44,21 @@ type salvage struct {
 
 	mu     sync.Mutex
 	report *Report
+	packs  map[stripe.ID]func() []*write // see readListed
 }
 
 func (s *salvage) run(ctx context.Context) (err error) {
 	clock := s.clock(ctx)
+	s.packs = make(map[stripe.ID]func() []*write)
 	s.Catalog, s.abandoned, s.reader = s.Catalog.WithClock(clock), clock.Now().Add(-s.File.Timing.AbandonAfter), newReader(s.Cluster)
 	if !s.DryRun {
 		if s.hold, err = s.Catalog.Hold(ctx, s.group); err != nil {
 			return err
 		}
 		defer s.hold.End()
+	}
+	if s.began, err = s.Catalog.Revision(ctx, s.group); err != nil {
+		return err
 	}
 	nodes := census.Take(ctx, s.File.Sites, s.Via) // after which they obey no healer that has not seen the hold
 	if err := nodes.Fits(s.File); err != nil {
@@ -84,6 +92,12 @@ func (s *salvage) doubt(text string) {
 	if !slices.Contains(s.report.Doubts, text) {
 		s.report.Doubts = append(s.report.Doubts, text)
 	}
+}
+
+func (s *salvage) inDoubt() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.report.Doubts) > 0 && !s.AcceptLoss
 }
 
 func (s *salvage) count(n *int) {
@@ -181,10 +195,8 @@ func (s *salvage) settle(ctx context.Context, writes []*write) error {
 		if i := slices.IndexFunc(versions, func(v version) bool { return v.completes(e) }); i >= 0 {
 			e.Parts = versions[i].Parts
 		}
-		if slices.ContainsFunc(writes, func(w *write) bool { return w.listedBy(e) }) {
-			if err := s.mend(ctx, e); err != nil {
-				return err
-			}
+		if err := s.mend(ctx, e, writes); err != nil {
+			return err
 		}
 		versions = slices.DeleteFunc(versions, func(v version) bool { return v.recordedAs(e) })
 	}
@@ -192,7 +204,7 @@ func (s *salvage) settle(ctx context.Context, writes []*write) error {
 		return err
 	}
 	for i, v := range versions {
-		if err := s.place(ctx, v, i == 0); err != nil {
+		if err := s.place(ctx, v, owners, i == 0); err != nil {
 			return err
 		}
 	}
@@ -226,7 +238,12 @@ func (s *salvage) sourcesOf(extents []stripe.Extent) (blob []source) {
 	return blob
 }
 
-func (s *salvage) mend(ctx context.Context, e catalog.Entry) (err error) {
+// mend gives a record its references back, if it lacks that of one of some writes.
+func (s *salvage) mend(ctx context.Context, e catalog.Entry, writes []*write) error {
+	lacks, err := s.lacksReference(ctx, e, writes)
+	if !lacks {
+		return err
+	}
 	mended := s.DryRun
 	if !s.DryRun {
 		mended, err = s.hold.Mend(ctx, e)
@@ -255,34 +272,17 @@ func (s *salvage) rank(ctx context.Context, versions []version) (err error) {
 	return nil
 }
 
-// recordedElsewhere says that live records have all of a version's writes, or other attempts at them.
-func (s *salvage) recordedElsewhere(ctx context.Context, v version) (bool, error) {
-	for _, w := range v.writes {
-		attempts, err := s.Catalog.RecordedAttempts(ctx, w.extents[0])
-		if !slices.ContainsFunc(attempts, func(extents []stripe.Extent) bool { return s.sameBytes(ctx, w, extents) }) {
-			return false, err
-		}
-	}
-	return true, nil
-}
-
-// sameBytes reads what a record lists, since a forged one may name an attempt that was never made.
-func (s *salvage) sameBytes(ctx context.Context, w *write, listed []stripe.Extent) bool {
-	if slices.Equal(listed, w.extents) {
-		return true
-	}
-	others, _ := s.reader.read(ctx, s.sourcesOf(listed)) // in doubt, w is kept too
-	return slices.ContainsFunc(others, func(other *write) bool { return other.md5 == w.md5 && slices.Equal(other.extents, listed) })
-}
-
 // place gives a version its key, if it is the best and nothing speaks against that, or else sets it aside.
-func (s *salvage) place(ctx context.Context, v version, best bool) (err error) {
+func (s *salvage) place(ctx context.Context, v version, owners []catalog.Entry, best bool) (err error) {
 	w := v.last
+	if v.committed > s.began { // so it seemed ownerless only before its commit, or after a client had replaced it
+		return nil
+	}
 	if v.committed == 0 && !w.released && !w.some(isSettled) && w.extents[0].Stripe.Blob().Time().After(s.abandoned) {
 		s.count(&s.report.Recent)
 		return nil
 	}
-	if needless, err := s.recordedElsewhere(ctx, v); needless || err != nil {
+	if needless, err := s.recordedElsewhere(ctx, v, owners); needless || err != nil {
 		return err
 	}
 	v.WasWriteOnce, v.Superseded = s.wasWriteOnce(v.Bucket), !best
@@ -290,6 +290,10 @@ func (s *salvage) place(ctx context.Context, v version, best bool) (err error) {
 	switch {
 	case w.some(source.lackedByASite) || s.clusterID.Foreign(lineage.WriterOf(w.label)):
 	case w.label.IfMatch && v.committed == 0: // an absent key cannot have met that
+	case s.inDoubt():
+		if vacant, err := s.Catalog.Vacant(ctx, v.Found); vacant || err != nil {
+			return err
+		}
 	case s.DryRun:
 		current, err = s.Catalog.Vacant(ctx, v.Found)
 	default:

@@ -1,0 +1,78 @@
+package recovery
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+)
+
+// lacksReference says that a record lists one of some writes, and that no reference keeps that alive for it. A write is
+// also found if it only shares its stripe with an ownerless one, or has been committed since it was listed.
+func (s *salvage) lacksReference(ctx context.Context, e catalog.Entry, writes []*write) (bool, error) {
+	for _, w := range writes {
+		if !w.listedBy(e) {
+			continue
+		}
+		attempts, err := s.Catalog.RecordedAttempts(ctx, w.extents[0])
+		own := func(a catalog.Attempt) bool {
+			return a.Bucket == e.Bucket && a.Key == e.Key() && slices.Contains(a.Extents, w.extents[0])
+		}
+		if err != nil || !slices.ContainsFunc(attempts, own) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// recordedElsewhere says that live records have all of a version's writes, other attempts at them, or copies of them.
+//
+// In an ordinary bucket the release that a copy leaves is believed, and the original is soon erased. In a write-once one it
+// stays for the grace period, which outlasts the release.
+func (s *salvage) recordedElsewhere(ctx context.Context, v version, owners []catalog.Entry) (bool, error) {
+	var copies []catalog.Write
+	for _, e := range owners {
+		if s.wasWriteOnce(v.Bucket) && e.Object != nil && e.Object.ETag() == v.Object.ETag() && e.Object.Size == v.Object.Size {
+			copies = append(copies, e.Writes()...)
+		}
+	}
+	for _, w := range v.writes {
+		attempts, err := s.Catalog.RecordedAttempts(ctx, w.extents[0])
+		if err != nil {
+			return false, err
+		}
+		isAttempt := func(a catalog.Attempt) bool { return s.sameBytes(ctx, w, a.Extents) }
+		isCopy := func(c catalog.Write) bool { return c.Part == w.label.Part && s.sameBytes(ctx, w, c.Extents) }
+		if !slices.ContainsFunc(attempts, isAttempt) && !slices.ContainsFunc(copies, isCopy) {
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
+// sameBytes reads what a record lists, since a forged one may name an attempt that was never made. Under another bucket's
+// label, those bytes could be erased with no reprieve.
+func (s *salvage) sameBytes(ctx context.Context, w *write, listed []stripe.Extent) bool {
+	return slices.Equal(listed, w.extents) || slices.ContainsFunc(s.readListed(ctx, listed), func(other *write) bool {
+		return other.md5 == w.md5 && other.name() == w.name() && slices.Equal(other.extents, listed)
+	})
+}
+
+// readListed gives the writes in some extents' stripes, or none if they cannot be read. A pack is read once for all its objects.
+func (s *salvage) readListed(ctx context.Context, listed []stripe.Extent) []*write {
+	read := func() []*write {
+		writes, _ := s.reader.read(ctx, s.sourcesOf(listed)) // in doubt, what was found is kept too
+		return writes
+	}
+	if len(listed) == 1 && listed[0].Sharers > 1 {
+		s.mu.Lock()
+		if s.packs[listed[0].Stripe] == nil {
+			s.packs[listed[0].Stripe] = sync.OnceValue(read)
+		}
+		read = s.packs[listed[0].Stripe]
+		s.mu.Unlock()
+	}
+	return read()
+}
