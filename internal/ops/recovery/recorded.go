@@ -20,11 +20,28 @@ func (s *salvage) lacksReference(ctx context.Context, e catalog.Entry, writes []
 		own := func(a catalog.Attempt) bool {
 			return a.Bucket == e.Bucket && a.Key == e.Key() && slices.Contains(a.Extents, w.extents[0])
 		}
-		if err != nil || !slices.ContainsFunc(attempts, own) {
-			return err == nil, err
+		if err != nil {
+			return false, err
+		} else if slices.ContainsFunc(attempts, own) {
+			continue
+		}
+		if lacks, err := s.stillListed(ctx, e, w); lacks || err != nil {
+			return lacks, err
 		}
 	}
 	return false, nil
+}
+
+// stillListed says that no client has replaced a record since it was read. That too leaves a reference which keeps nothing alive.
+func (s *salvage) stillListed(ctx context.Context, e catalog.Entry, w *write) (bool, error) {
+	var uploads []string
+	if e.Upload != nil {
+		uploads = []string{e.Upload.ID}
+	}
+	owners, err := s.Catalog.Owners(ctx, w.name(), uploads)
+	return slices.ContainsFunc(owners, func(now catalog.Entry) bool {
+		return w.listedBy(now) || now.LacksParts() && e.Object != nil && now.Object.Revision == e.Object.Revision
+	}), err
 }
 
 // recordedElsewhere says that live records have all of a version's writes, other attempts at them, or copies of them.

@@ -101,7 +101,7 @@ func TestADeadStripeThatRepairSkippedStopsNoRestore(t *testing.T) {
 	labtest.Simulate(t, "--nodes-per-site 14 --racks-per-site 7 --gateways-per-site 1 --reclaim-after 2s --grace-period 1h", func(t *testing.T, c *labtest.Cluster) {
 		ctx, client := t.Context(), c.Clients[0]
 		c.Run("bucket", "write-once", labtest.Bucket, "--yes")
-		fixture.PutSmall(t, c, "kept", 1)
+		fixture.PutEach(t, c, "kept", 1)
 		o := load.Object{Key: "scene", Size: 9e6}
 		upload, err := client.StartUpload(ctx, o)
 		c.Must(err)

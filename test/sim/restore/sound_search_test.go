@@ -27,7 +27,7 @@ func wantNothingFound(t *testing.T, c *labtest.Cluster) (readBytes int64) {
 func TestASearchLeavesThePackedCopiesOfWriteOnceObjectsAlone(t *testing.T) {
 	labtest.Simulate(t, fixture.SmallSites+" --pack-after 3s --reclaim-after 2s --grace-period 1h --abandon-after 15s", func(t *testing.T, c *labtest.Cluster) {
 		c.Run("bucket", "write-once", labtest.Bucket, "--yes")
-		fixture.PutSmall(t, c, "tile", 80)
+		fixture.PutEach(t, c, "tile", 80)
 		c.Await("they are packed", func(s *report.Status) bool { return len(s.Check.WriteOnce) > 0 })
 		for range 2 {
 			if wantNothingFound(t, c) == 0 {
