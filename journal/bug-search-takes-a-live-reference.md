@@ -30,4 +30,4 @@ Whether to set an attempt aside is now only a matter of tidiness. The search rea
 
 `TestSeekingLostObjectsLeavesAWriteThatWasTriedTwiceAlone` lost 8 of 10 objects before, and none after. `TestAFoundAttemptAtAWriteTakesNothing...` has the commit before, during and after.
 
-**Left:** if pruning strikes between two calls, and the search is then killed between the record and the second writing, that object lacks rows. The status names its stripes, and another search brings them back.
+**Left, and [fixed later](bug-killed-search-leaves-object-without-parts.md):** if pruning strikes between two calls, and the search is then killed between the record and the second writing, that object lacks rows. The status names its stripes, and another search brings them back.

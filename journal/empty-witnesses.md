@@ -68,5 +68,5 @@ that its successor lacks, and a salvage copies them. The site's other holders ar
 - A restore without a backup knows no disks, so until the first comparison every holder counts as being on its own.
 - A verified witness that has lost a stripe from its index without knowing it, or that lists in the instant between dropping a rotten one and noting that, while all the others are emptied or away.
 
-A census still passes over a volume of copies if each holder is silent, or has lost its disk **and taken other data since**, and too few are silent to raise a doubt. Only a doubt at every silent node would close that,
+Until the nodes kept a [roll](bug-restore-drops-end-of-log.md), a census passed over a volume of copies if each holder is silent, or has lost its disk **and taken other data since**, and too few are silent to raise a doubt. Only a doubt at every silent node would close that,
 and then every restore of 1,200 nodes would need `--accept-loss`. Nothing is erased, since nodes keep the slots of volumes that the map lacks. The restore lists the silent nodes: run it again when they are back.
