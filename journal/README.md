@@ -346,6 +346,14 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [healer-fences-ledgers](bug-healer-fences-ledgers.md) | fixed | A healer's certificate could close the ledgers' catalog for good. |
 | [dying-gateways-raise-the-bill](bug-dying-gateways-raise-the-bill.md) | **open** | Gateways that keep dying make a site's rebuild send more between sites than promise 5 allows. |
 | [restarting-targets-raise-the-bill](bug-restarting-targets-raise-the-bill.md) | fixed | Nodes that restarted in a site that was rebuilt had some stripes cross twice. |
+| [restore-drops-end-of-log](bug-restore-drops-end-of-log.md) | fixed | With twelve disks not mounted, a restore left out the log's end, and undid acknowledged changes. |
+| [restore-stops-for-dead-data](bug-restore-stops-for-dead-data.md) | fixed | A restore demanded `--accept-loss` within the tolerances, for a dead stripe or for nodes that held nothing. |
+| [search-undoes-old-deletes](bug-search-undoes-old-deletes.md) | fixed | After a migration, the search for lost objects undid deletes that 0.1.0 had acknowledged. |
+| [search-undoes-deletes-after-backup](bug-search-undoes-deletes-after-backup.md) | fixed | After `migrate FILE`, the search undid deletes from before the backup. |
+| [search-undoes-packed-deletes](bug-search-undoes-packed-deletes.md) | fixed | After `migrate FILE`, the search brought back deleted objects that had shared a stripe. |
+| [search-sets-aside-packed](bug-search-sets-aside-packed.md) | fixed | In a sound cluster, the search set aside every packed write-once object. |
+| [search-gives-key-to-replaced-bytes](bug-search-gives-key-to-replaced-bytes.md) | fixed | The search gave a key to replaced bytes while the later write was out of reach. |
+| [killed-search-leaves-object-without-parts](bug-killed-search-leaves-object-without-parts.md) | fixed | Pruning and a kill could leave a large object that was found without its references. |
 | [search-takes-a-live-reference](bug-search-takes-a-live-reference.md) | fixed | `restore --lost-objects` could have a live object erased. |
 | [lost-records-stay-lost](bug-lost-records-stay-lost.md) | fixed | On ledgers, an object whose record was lost or forged is named, but nothing brings it back. |
 

@@ -11,7 +11,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/backup"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/meta/access"
 	"github.com/regrow-archive/regrow/internal/stripeio/census"
 )
 
@@ -74,8 +73,8 @@ func Restore(ctx context.Context, c Cluster, o Options) (_ *Report, err error) {
 		return report, err
 	}
 	if len(report.Doubts) > 0 && !o.DryRun { // deletes may be among what was given up
-		if err := c.Catalog.WithClock(c.clock(ctx)).DistrustMarks(access.Unarchived(ctx)); err != nil {
-			return report, err
+		if err := c.Catalog.WithClock(c.clock(ctx)).DistrustMarks(ctx); err != nil {
+			report.Warnings = append(report.Warnings, fmt.Sprintf("the loss is not on record, so --lost-objects may bring back objects whose deletes were given up: %v", err))
 		}
 	}
 	for _, id := range search {
