@@ -79,7 +79,8 @@ func TestPruningTakesNothingFromAnObjectThatASearchIsRecording(t *testing.T) {
 		w.must(w.later(keepMarks + time.Hour).Prune(ctx))
 		pruned = true
 	})
-	rows := Entry{Bucket: bucket, Object: e.Object, Parts: e.Parts}.Rows()
+	rows, err := w.freeRows(ctx, Entry{Bucket: AsideBucket, Object: e.Object, Parts: e.Parts})
+	w.must(err)
 	if added, err := h.put(ctx, h.c.home(), rows, anyRevision, nil); !added || !pruned {
 		t.Fatalf("added: %t, pruned: %t, %v", added, pruned, err)
 	}
