@@ -6,3 +6,9 @@ Each item names a suspicion by its id, and the run that tried it or the code tha
 - **K7** (a killed search leaves a large object without rows): shown by a unit test, and [fixed](bug-killed-search-leaves-object-without-parts.md).
 - **H9** (replaced bytes get the key before doubts are checked): shown in a simulation, and [fixed](bug-search-gives-key-to-replaced-bytes.md).
 - **K34** (a restore demands `--accept-loss` within the tolerances): shown in simulations, and [fixed](bug-restore-stops-for-dead-data.md).
+- **K5** (a restore guesses two sites' shares): the doubt now goes by the [roll's](bug-restore-drops-end-of-log.md) disks and gaps, and by no clock, also for disks of 0.1. `TestEmptyDisksThatHealersTookInAreNoWitnesses` runs it.
+  What follows `--accept-loss`, if disks that were declared gone return after new writes, stays a documented limit.
+- **K8** (lost objects go unnamed, or are erased): the first part is shown, and [open](bug-lost-object-in-a-pack-is-unnamed.md). That a few named objects are erased after the grace period is what docs/reclaim.md promises.
+  That repair skips a stripe with a tombstone is true by `Reclaimer.Sift`, and was not tried. It takes a lost record and a tombstone, and then more losses than the stripe's margin within the grace period.
+- **K13** (a disk of an earlier cluster with the same `pki` is taken in): true, and `TestDisksFromAnEarlierClusterFenceNothing` requires that such a cluster becomes healthy. No data of the running cluster is harmed. The earlier one's is erased after the grace period.
+- **K37** (a migration cannot be called off): true by `migrate.Run`, which fences the old groups after it has applied the topology. It loses nothing, since it leaves their rows and can be run again. It has still not run on an etcd other than the built-in one.
