@@ -162,6 +162,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [promise-checks](promise-checks.md) | Someone who did not write the code checks what clients saw against the promises. Every run is listed. |
 | [steady-load](steady-load.md) | What levels off in half an hour of overwrites and deletes, and the worst day on 1,200 nodes. |
 | [changed-tests](changed-tests.md) | Every change to what a test demands, with a second person's verdict on it. |
+| [tests-put-back](tests-put-back.md) | Tests that had been loosened have their limits and their faults again. Three limits on speed stay loose. |
 | [dropped-tests](dropped-tests.md) | What became of the tests of verdicts and of the old restore. |
 | [model](model.md) | A model checker tries every order of writes, repair and erasing on a small volume. |
 | [races](races.md) | A proxy holds single calls, to force races without hooks in the product. |
@@ -218,6 +219,22 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | entry | state | what went wrong |
 |---|---|---|
 | [a-read-change-is-undone](bug-a-read-change-is-undone.md) | fixed | A change that a client had read, but that was never acknowledged, was undone if every ledger was lost just then. |
+| [late-suspend](bug-late-suspend.md) | fixed | A change of a bucket's settings that its client had given up could land after a later one that found nothing to change. |
+| [private-lands-twice](bug-private-lands-twice.md) | fixed | One `regrow bucket private` could take effect twice, and so undo a later `regrow bucket public`. |
+| [late-put-after-erase](bug-late-put-after-erase.md) | fixed | In a bucket with versioning, a PUT whose client had gone could land after a later write and its erasure. |
+| [late-command-undoes-a-later-one](bug-late-command-undoes-a-later-one.md) | fixed | A pause, a limit, a budget, a drain, a window or a topology that had timed out could take effect after a later command that took it back. |
+| [undelete-erases-null-version](bug-undelete-erases-null-version.md) | fixed | If versioning was suspended while `regrow undelete` ran, its copies erased their keys' null versions for good. |
+| [undelete-undoes-client-changes](bug-undelete-undoes-client-changes.md) | fixed | `regrow undelete` put old versions over acknowledged writes and deletes, and exited with 0. |
+| [undelete-overrides-client](bug-undelete-overrides-client.md) | fixed | `regrow undelete` copied an old version over a client's second delete of a key, or over its new headers. |
+| [get-mixes-two-versions](bug-get-mixes-two-versions.md) | fixed | A GET or a copy could give the null version's id and ETag with the bytes of a version that had just been erased. |
+| [version-at-leaves-out-rewritten](bug-version-at-leaves-out-rewritten.md) | fixed | `rclone copy --s3-version-at` left out files that had been deleted and written again within a second, and exited with 0. |
+| [version-page-starts-again](bug-version-page-starts-again.md) | fixed | After a `version-id-marker` that had been erased, a listing repeated the key's newer versions. |
+| [batch-empty-id-erases-null](bug-batch-empty-id-erases-null.md) | fixed | In DeleteObjects an empty `VersionId` became a plain delete. |
+| [stopped-cleanup-undeletes](bug-stopped-cleanup-undeletes.md) | fixed | If `rclone backend cleanup-hidden`, which the manual advised, was interrupted, deleted objects became current again for good. |
+| [erased-version-gives-false-304](bug-erased-version-gives-false-304.md) | fixed | When a key's `Last-Modified` went back, `If-Modified-Since` got 304 for changed bytes. |
+| [attributes-checksum-suffix](bug-attributes-checksum-suffix.md) | fixed | GetObjectAttributes gave a composite checksum with `-PARTS` after it, so a client's comparison failed on a sound object. |
+| [write-outlasts-its-key](bug-write-outlasts-its-key.md) | fixed | A PUT, copy or batch that had begun before `regrow key revoke` could commit at any time after it. |
+| [late-failure-logged-as-success](bug-late-failure-logged-as-success.md) | fixed | A copy or completion whose early answer named the wrong version told its client 503, and the access log 200. |
 | [self-copy-undoes-writes](bug-self-copy-undoes-writes.md) | fixed | A copy of an object onto itself, which is how tools change metadata, could undo an overwrite or a delete that was acknowledged while it ran. |
 | [restore-stale-topology](bug-restore-stale-topology.md) | fixed | A restore run from a `pki` folder that predated some nodes never asked them, deleted the records of their objects, and exited 0. |
 | [restore-no-guard-for-merges](bug-restore-no-guard-for-merges.md) | fixed | With two sites' nodes on empty folders, a merge deleted the record of every object and exited 0. |
@@ -537,6 +554,10 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | entry | state | what went wrong |
 |---|---|---|
 | [open-stops-virtual-clock](bug-open-stops-virtual-clock.md) | fixed | A test of the store deadlocked in about one run of ten, and sat until the suite's limit. Real nodes were not affected. |
+| [listed-stripe-is-erased](bug-listed-stripe-is-erased.md) | fixed | Repair asked other sites for a stripe that its own healer had erased while it was listed. |
+| [failed-segments-cross-the-links](bug-failed-segments-cross-the-links.md) | open | Repair completes failed attempts at the ledgers' files, also over the links. |
+| [second-stall-is-overload](bug-second-stall-is-overload.md) | fixed | A stall within 10 s of another was taken for overload. |
+| [seed-gives-two-layouts](bug-seed-gives-two-layouts.md) | fixed | A simulation's seed did not fix where its volumes lay. |
 | [new-table-forgotten](bug-new-table-forgotten.md) | fixed | A race made a node read back a table that it had just written. That cost a few seeks, and failed a test now and then. |
 | [ended-call-is-retried](bug-ended-call-is-retried.md) | fixed | Rarely, the race detector failed every test that was running in `test/races`. Real clusters were not harmed. |
 | [lost-objects-test-races-the-fence](bug-lost-objects-test-races-the-fence.md) | fixed | A test of the quarantine passed only if it was quicker than a fence that it had not meant to cause. Real clusters were not affected. |
@@ -551,3 +572,6 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [stale-ledger-takes-the-votes-back](bug-stale-ledger-takes-the-votes-back.md) | fixed | A ledger on an old topology gave the votes back to removed ledgers. |
 | [stale-ledger-closes-the-catalog](bug-stale-ledger-closes-the-catalog.md) | fixed | With a stale ledger, a third replacement closed the catalog. |
 | [unstarted-ledgers-get-votes](bug-unstarted-ledgers-get-votes.md) | fixed | Ledgers that had never run became voters. |
+| [nine-nodes-close-catalog](bug-nine-nodes-close-catalog.md) | fixed | After a power cut that nine nodes did not survive, no ledger started. |
+| [empty-ledgers-serve-older-catalog](bug-empty-ledgers-serve-older-catalog.md) | fixed | Empty ledgers opened by themselves without the end of the log. |
+| [reload-erases-the-last-log](bug-reload-erases-the-last-log.md) | fixed | A ledger erased its own log before the archive's had been replayed. |
