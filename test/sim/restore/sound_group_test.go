@@ -473,9 +473,9 @@ func TestAMergeSetsNothingAsideThatIsBeingErased(t *testing.T) {
 	})
 }
 
-// A write-once object is recoded, and a merge sets its old copy aside. The group then goes back to before the PUT, so that
+// A write-once object is recoded, and a search leaves its old copy alone. The group then goes back to before the PUT, so that
 // only the backup has the record of the new copy.
-func TestABackupsRecodedObjectStaysThoughItsOldCopyWasSetAside(t *testing.T) {
+func TestABackupsRecodedObjectStaysThoughItsOldCopyIsFound(t *testing.T) {
 	labtest.Simulate(t, fixture.SmallAndSlowToFree+" --gateways-per-site 1 --dead-after 5s", func(t *testing.T, c *labtest.Cluster) {
 		ctx, client, o, backup := t.Context(), c.Clients[0], load.Object{Key: "scene", Size: 3000}, filepath.Join(t.TempDir(), "backup")
 		c.Run("bucket", "write-once", labtest.Bucket, "--yes")
@@ -490,7 +490,7 @@ func TestABackupsRecodedObjectStaysThoughItsOldCopyWasSetAside(t *testing.T) {
 			}
 			return nil
 		})
-		if r := fixture.RestoreMetadata(c, "--no-backup", "--group", "catalog1"); r.SetAside == 0 {
+		if r := fixture.RestoreMetadata(c, "--no-backup", "--group", "catalog1"); r.SetAside > 0 || r.ReadBytes == 0 {
 			t.Fatalf("the merge gives %+v", r)
 		}
 		time.Sleep(30 * time.Second) // in which that gets its verdict
