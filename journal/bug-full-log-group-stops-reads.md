@@ -4,5 +4,5 @@
 
 - **Cause:** a ledger whose entries are not logged said only that it has no leader, and its clients then sent it no lookup. But a read asks the other ledgers, and not etcd.
 - **Fix:** while that group is full, a ledger that hears a majority tells its clients that it can still confirm reads. That only chooses where a read goes: each is confirmed as always.
-- **Not done:** the same while the group has no leader. The ledgers' logs may then end apart for longer, and a read would wait where it is now refused at once.
+- **Later:** [the same while the group has no leader](bug-leaderless-log-group-stops-reads.md).
 - **Test:** `TestReadsGoOnWhileTheLogsGroupIsFull`.

@@ -143,7 +143,7 @@ func replace(ctx context.Context, c Config, survey *archive.Survey) error {
 	}
 	for _, step := range []func() error{
 		func() error { return c.FS.RemoveAll(c.path(checkpointFolder)) },
-		func() error { return survey.Load(ctx, c.FS, c.path(loadingFolder), c.Log) },
+		func() error { return load(ctx, c, survey) },
 		func() error { return condemn(c) },
 		func() error { return c.FS.RemoveAll(c.path(logFolder)) },
 		func() error { return c.FS.RemoveAll(c.path(StoreFolder)) },
@@ -159,11 +159,20 @@ func replace(ctx context.Context, c Config, survey *archive.Survey) error {
 	return nil
 }
 
+// load gives the old store up if the disk has no room for both. The next try then has its room.
+func load(ctx context.Context, c Config, survey *archive.Survey) error {
+	err := survey.Load(ctx, c.FS, c.path(loadingFolder), c.Log)
+	if lsm.Full(err) && c.FS.RemoveAll(c.path(loadingFolder)) == nil && condemn(c) == nil {
+		err = errors.Join(err, c.FS.RemoveAll(c.path(logFolder)), c.FS.RemoveAll(c.path(StoreFolder)))
+	}
+	return err
+}
+
 // catchUp adds to the folder's log what it lacks of the archive's. The error is errUnusable if only replace can help.
 func catchUp(ctx context.Context, c Config, survey *archive.Survey, replaced bool) (err error) {
 	l, err := Open(c)
 	var refusal syscall.Errno
-	if errors.As(err, &refusal) && refusal != syscall.ENOENT { // as when the disk is full, or another process has it
+	if errors.As(err, &refusal) && refusal != syscall.ENOENT && !damaged(err) { // as when the disk is full, or another process has it
 		return err
 	} else if err != nil {
 		return fmt.Errorf("%w: %w", errUnusable, err)

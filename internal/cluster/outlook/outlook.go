@@ -44,19 +44,26 @@ type Outlook struct {
 // New sorts the facts.
 func New(f Facts) *Outlook {
 	o := &Outlook{Facts: f, Nodes: map[topology.NodeID]report.Node{}, readdressed: map[string]bool{}, behind: map[string]bool{}, away: map[string]bool{}}
+	named := map[string]report.Runs{}
 	for _, site := range f.Status.Sites {
 		for _, n := range site.Nodes {
 			o.Nodes[topology.NodeIDOf(n.Name)] = n
 		}
 		for _, group := range site.Running {
-			pending := strings.Split(group.Restart, ", ")
-			waits := slices.Contains(pending, "addr") || slices.Contains(pending, "proxy")
 			for _, name := range group.Names {
-				o.readdressed[name], o.behind[name] = waits, group.Topology != 0 && topology.Version(group.Topology) < f.Cluster.Edition.Version
+				named[name] = group.Runs
 			}
 		}
 	}
 	for _, p := range f.Cluster.Processes() {
+		runs, unusual := named[p.Name]
+		if !unusual {
+			runs = f.Status.Site(f.Cluster.Sites[p.Site].Name).Usual()
+		}
+		pending := strings.Split(runs.Restart, ", ")
+		o.behind[p.Name] = runs.Topology != 0 && topology.Version(runs.Topology) < f.Cluster.Edition.Version
+		// One that has yet to hear of a change cannot say whether that moves it.
+		o.readdressed[p.Name] = o.behind[p.Name] || slices.Contains(pending, "addr") || slices.Contains(pending, "proxy")
 		o.away[p.Name] = slices.ContainsFunc(f.Away, func(part topology.Part) bool { return part.Takes(p) })
 	}
 	for _, site := range f.Cluster.Sites {

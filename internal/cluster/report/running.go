@@ -32,6 +32,14 @@ func (s Site) Hears(name string) bool {
 	return len(s.Running) > 0 && !slices.ContainsFunc(s.Running, silent)
 }
 
+// Usual gives what the site's leading healer runs, and with it every process that no group names.
+func (s Site) Usual() Runs {
+	if i := slices.IndexFunc(s.Running, func(r Running) bool { return len(r.Names) == 0 }); i >= 0 {
+		return s.Running[i].Runs
+	}
+	return Runs{}
+}
+
 // The kinds of problem that a change of the topology can leave.
 const (
 	TopologyLag   Kind = "topology-lag"

@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
+	"github.com/regrow-archive/regrow/internal/ledger/lsm"
 )
 
 // Result is what became of a command.
@@ -48,7 +49,7 @@ func (s *Store) run(commands []Command, through consensus.Prefix) ([]Result, err
 	if b.fault != nil {
 		return nil, b.fault
 	}
-	if err := b.save(s.db.NewBatch()); err != nil {
+	if err := b.save(s.db); err != nil {
 		return nil, err
 	}
 	s.publish(b)
@@ -77,7 +78,8 @@ func (b *batch) apply(c Command) (result Result) {
 	return result
 }
 
-func (b *batch) save(to *pebble.Batch) (err error) {
+func (b *batch) save(db *lsm.DB) (err error) {
+	to := db.NewBatch()
 	defer to.Close()
 	var onDisk, stored []byte
 	for key, r := range b.written.within(everything) {
@@ -100,7 +102,7 @@ func (b *batch) save(to *pebble.Batch) (err error) {
 	if err := errors.Join(err, totals.save(b.base.disk, to), to.Set([]byte(stateKey), format.Encode(b.state), nil)); err != nil {
 		return err
 	}
-	return to.Commit(pebble.NoSync)
+	return db.Commit(to, pebble.NoSync)
 }
 
 // publish shows readers a batch that has been saved.

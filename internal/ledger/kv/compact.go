@@ -2,14 +2,11 @@ package kv
 
 import "context"
 
-// Compact gives back the room of all deleted and replaced rows. It rewrites the whole store, a part at a time.
-func (s *Store) Compact(ctx context.Context) error {
-	if err := s.db.Use(); err != nil {
-		return err
-	}
-	defer s.db.Done()
+// Compact gives back the room of all deleted and replaced rows. It rewrites the store in slices of about so many bytes,
+// and needs only a slice's room at a time.
+func (s *Store) Compact(ctx context.Context, sliceBytes uint64) error {
 	if err := s.db.Flush(ctx); err != nil {
 		return err
 	}
-	return s.db.Compact(ctx, []byte{0}, []byte{0xff}, true)
+	return s.db.CompactAll(ctx, sliceBytes)
 }

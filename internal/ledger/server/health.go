@@ -36,8 +36,9 @@ var (
 // vitals outlast any one run of the ledger.
 type vitals struct {
 	room
-	asked atomic.Pointer[time.Time] // when it began to wait for its own entry; nil while it does not
-	state atomic.Pointer[func() metrics.Ledger]
+	spared atomic.Bool               // this process has made the spare file
+	asked  atomic.Pointer[time.Time] // when it began to wait for its own entry; nil while it does not
+	state  atomic.Pointer[func() metrics.Ledger]
 }
 
 func newVitals(c Config) *vitals {
@@ -126,7 +127,8 @@ func (p probed) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResp
 	state := &pb.StatusResponse{Leader: 1, IsLearner: unready != nil || !p.votes()}
 	if err := p.health(); err != nil {
 		state.Leader, state.Errors = 0, []string{err.Error()}
-		if err == errLogFull { // a read asks only the other ledgers
+		// A read asks only the other ledgers, but would wait for any entry that they have and cannot make stable.
+		if now := p.ledger.Status(); err == errLogFull || err == errNoLog && now.Connected && now.End == now.Stable {
 			access.SayReadOnly(ctx)
 		}
 	} else if err := p.ledger.Untidy(); err != nil {

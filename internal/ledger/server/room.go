@@ -6,11 +6,14 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/ledger/lsm"
 )
 
-// A delete is a write, and a ledger whose SSD is full stops. So gateways add nothing to the catalog once it has passed
+// A delete is a write, and a ledger whose SSD is full can only wait. So gateways add nothing to the catalog once it has passed
 // topology.SoftLimit, which they learn from their probes. That goes by the fullest ledger that a majority needs: junk on one
 // SSD does not stop the archive, and one large SSD does not let the others fill up.
 
@@ -19,6 +22,7 @@ const (
 	// Pebble frees the room of deleted rows only as later writes push it to, and a full catalog gets few.
 	compactAfter = 10 * time.Second
 	compactRest  = 9 // times as long as the last one took
+	mostSlice    = 256 << 20
 )
 
 // room is how full the ledgers' disks are.
@@ -59,7 +63,11 @@ func (r *room) ofMajority(ledgers []*topology.Process) byte {
 	return all[len(all)/2]
 }
 
-// measureRoom takes the capacity in the cluster file, or what the disk has left if that is less.
+// quotaOf gives the capacity in the cluster file, or what the disk allows beside its working room if that is less.
+func quotaOf(used, capacity int64, disk vfs.DiskUsage) int64 {
+	return min(capacity, used+int64(disk.AvailBytes-min(disk.AvailBytes, lsm.WorkingRoom(disk))))
+}
+
 func (s *server) measureRoom() {
 	store, err := s.ledger.Local()
 	if err != nil {
@@ -71,7 +79,8 @@ func (s *server) measureRoom() {
 	}
 	used, quota := int64(bytes+s.ledger.Status().LogBytes), s.Cluster().Ledgers.Capacity
 	if disk, err := s.FS.GetDiskUsage(s.Dir); err == nil {
-		quota = min(quota, used+int64(disk.AvailBytes))
+		quota = quotaOf(used, quota, disk)
+		s.holdSpare(disk)
 	}
 	s.room.mu.Lock()
 	defer s.room.mu.Unlock()
@@ -84,12 +93,13 @@ func (s *server) makeRoom(ctx context.Context) {
 	for rest := compactAfter; pace.Sleep(ctx, rest) == nil; {
 		rest = compactAfter
 		store, err := s.ledger.Local()
-		if used, quota := s.room.own(); err != nil || used < topology.SoftLimit(quota) || store.Revision() == compacted {
+		used, quota := s.room.own()
+		if err != nil || used < topology.SoftLimit(quota) || store.Revision() == compacted {
 			continue
 		}
 		began := time.Now()
 		compacted = store.Revision()
-		if err := store.Compact(ctx); err != nil && ctx.Err() == nil {
+		if err := store.Compact(ctx, uint64(min(quota/64, mostSlice))); err != nil && ctx.Err() == nil {
 			s.Log.Warn("cannot compact the store", "error", err)
 		}
 		rest = max(rest, compactRest*time.Since(began))

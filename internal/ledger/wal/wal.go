@@ -92,7 +92,7 @@ func (l *Log) write(sync bool, change func(*reader, *pebble.Batch) error) error 
 	if err := batch.Set(stateKey, format.Encode(r.state), nil); err != nil {
 		return err
 	}
-	if err := batch.Commit(&pebble.WriteOptions{Sync: sync}); err != nil {
+	if err := l.db.Commit(batch, &pebble.WriteOptions{Sync: sync}); err != nil {
 		return err
 	}
 	l.state.Store(&r.state)

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"iter"
 	"math"
 	"sync"
@@ -11,6 +12,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/regrow-archive/regrow/internal/base/detach"
 )
 
 // The first byte of an index key says what it holds. Values are runs of unsigned varints.
@@ -35,7 +39,7 @@ var errMalformed = errors.New("a row is malformed")
 // index maps keys to places. Changes need the turn.
 type index struct {
 	db       *pebble.DB
-	fs       *indexFS
+	fs       *detach.FS
 	resident *residentFS
 	tally    tally
 
@@ -63,10 +67,15 @@ type progress struct {
 	firstGarbage, nextGarbage uint64
 }
 
+// unlockedFS needs no file to lock, since the store's own lock covers the index.
+type unlockedFS struct{ vfs.FS }
+
+func (unlockedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+
 // openIndex calls alert when the index has detached or failed in the background, and changed when it has new tables.
 func openIndex(f folder, memory int64, alert, changed func()) (*index, error) {
 	resident := &residentFS{FS: f.fs, room: memory, tables: map[string][]byte{}, coming: map[string]bool{}}
-	x := &index{fs: newIndexFS(resident, alert), resident: resident, tally: newTally()}
+	x := &index{fs: detach.New(unlockedFS{resident}, alert), resident: resident, tally: newTally()}
 	files := pebble.NewFileCache(1, 256)
 	defer files.Unref()
 	o := &pebble.Options{
@@ -83,7 +92,7 @@ func openIndex(f folder, memory int64, alert, changed func()) (*index, error) {
 		Logger:                indexLogger{f},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
-				if !errors.Is(err, errDetached) {
+				if !errors.Is(err, detach.ErrDetached) {
 					_ = x.failed(err)
 					alert()
 				}
@@ -135,7 +144,7 @@ func (s *scheduler) begin() {
 
 // noIndex stands in until a store's first index is ready. It knows of no removal that the disk may lack.
 func noIndex() *index {
-	return &index{fs: newIndexFS(nil, nil), resident: new(residentFS), tally: newTally(), saved: math.MaxUint64, closed: true}
+	return &index{fs: detach.New(nil, nil), resident: new(residentFS), tally: newTally(), saved: math.MaxUint64, closed: true}
 }
 
 func (x *index) load() error {
@@ -175,7 +184,7 @@ func (x *index) close() {
 	defer x.life.Unlock()
 	if !x.closed {
 		x.closed = true
-		close(x.fs.closing)
+		x.fs.Closing()
 		_ = x.db.Close() // whatever it fails to save is replayed
 	}
 }

@@ -96,7 +96,7 @@ func (s *Store) resume(x *index) error {
 	s.mu.Unlock()
 	s.logger.Info("the disk takes writes again")
 	s.wakeJanitor()
-	if x.fs.detached() != nil {
+	if x.fs.Err() != nil {
 		return s.replace(x)
 	}
 	return nil
@@ -165,7 +165,7 @@ func (s *Store) markErased(x *index, next uint64, removals int) error {
 	if err := x.use(x.flush); err != nil {
 		return err
 	}
-	if x.fs.detached() == nil {
+	if x.fs.Err() == nil {
 		s.turn.Lock()
 		x.saved, x.unsaved = next, slices.Clone(x.unsaved[removals:])
 		s.turn.Unlock()

@@ -163,7 +163,7 @@ func (s *Store) writable() error {
 	err := s.failure
 	s.mu.Unlock()
 	if err == nil {
-		err = s.index.Load().fs.detached()
+		err = s.index.Load().fs.Err()
 	}
 	return writeError(err)
 }

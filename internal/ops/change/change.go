@@ -418,11 +418,11 @@ func (r *reviewer) checkGroups() {
 		case leave == 0 || !reports && r.Volumes == nil && !ledgers:
 		case !reports:
 			r.refuse("Nobody reports which members of group %s are running. Start a gateway, and apply this then.", g.Name)
+		case ledgers && len(behind) > 0:
+			r.refuse("%s may still give the votes to earlier ledgers. Apply this once `regrow status` shows the latest topology there.", report.Some(behind))
 		case 2*stay <= r.now.Seats(g):
 			r.refuse("Only %d of the %d members of group %s would stay and are known to run. Replace fewer at a time. "+
 				"Before the next, start the new ones. One whose disk is lost can start on an empty folder, under its own name.", stay, r.now.Seats(g), g.Name)
-		case ledgers && len(behind) > 0:
-			r.refuse("%s may still give the votes to earlier ledgers. Apply this once `regrow status` shows the latest topology there.", report.Some(behind))
 		}
 	}
 }

@@ -108,6 +108,7 @@ func TestRefusalsOfSites(t *testing.T) {
 		"while one has an old topology": {"a b c d", "a b c d", func(p *Proposal) {
 			replaceLedger("ledger-c", "ledger-d")(p)
 			p.Was.Edition.Version, p.Status.Sites[2].Running[0].Names = 2, []string{"ledger-c"}
+			p.Status.Sites[3].Running[0].Topology = 2
 		}, "ledger-c may still"},
 	} {
 		p := between(t, c.was, c.is)

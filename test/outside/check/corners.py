@@ -230,8 +230,8 @@ def resumed(t):
 
 
 @contextlib.contextmanager
-def small_disks(t, nodes):
-    """Gives each node a file system of its own."""
+def small_disks(t, nodes, size="40m"):
+    """Gives each process a file system of its own."""
     def move(change):
         t.lab.do("kill", *nodes)
         for path in map(t.lab.path, nodes):
@@ -244,11 +244,47 @@ def small_disks(t, nodes):
             shutil.rmtree(path + ".moved")
         t.lab.do("start", *nodes)
 
-    move(["mount", "-t", "tmpfs", "-o", "size=40m", "none"])
+    move(["mount", "-t", "tmpfs", "-o", f"size={size}", "none"])
     try:
         yield
     finally:
         move(["umount", "-l"])
+
+
+def crowd(lab, names):
+    for name in names:
+        with contextlib.suppress(OSError), open(lab.path(name) + "/other", "ab", 0) as file:
+            while file.write(bytes(MIB)):
+                pass
+
+
+@scenario(eager=False, clients=False)
+def cramped(t):
+    """Other files take the last byte of two and all ledgers' disks. None ends, and reads and deletes go on. It takes root, as `crowded` does."""
+    lab, c, ledgers = t.lab, t.clients, t.lab.names("ledger")
+    victims = [f"victim/{n}" for n in range(32)]
+    together(*(lambda name=name: t.insist(lambda g: c.put(g, MAIN, name, 1000)) for name in victims))
+
+    def probe(gateway):
+        name = victims.pop()
+        return all(wait(SERVICE, lambda: ok(request(gateway, MAIN, name))) for request in (c.get, c.delete))
+
+    c.large = False
+    with t.span("apart", site=None), small_disks(t, ledgers, "128m"):
+        t.heals()
+        c.start()
+        for full in (t.rng.sample(ledgers, 2), ledgers):
+            t.history.event("fault", words=["crowd", *full])
+            crowd(lab, full)
+            t.sleep(40)
+            if not all(together(*(lambda g=g: probe(g) for g in lab.gateways))) or lab.not_running():
+                t.breach("full", f"with the disks of {len(full)} ledgers full, reads or deletes fail, or these have ended: {lab.not_running()}")
+            for name in full:
+                os.remove(lab.path(name) + "/other")
+            t.history.event("mend", words=["crowd", *full])
+            t.heals()
+            t.serves(lab.sites, "after the disks had room again")
+        c.stop()
 
 
 @scenario("--reclaim-after", "15m", eager=False, clients=False)
@@ -257,12 +293,6 @@ def crowded(t):
     lab, c = t.lab, t.clients
     victims = [f"victim/{n}" for n in range(64)]
     together(*(lambda name=name: t.insist(lambda g: c.put(g, MAIN, name, 300_000)) for name in victims))
-
-    def crowd(nodes):
-        for node in nodes:
-            with contextlib.suppress(OSError), open(lab.path(node) + "/other", "ab", 0) as file:
-                while file.write(bytes(MIB)):
-                    pass
 
     def probe(gateway):
         name = victims.pop()
@@ -276,7 +306,7 @@ def crowded(t):
         for count in (1, 2, len(lab.sites)):
             nodes = [n for site in t.rng.sample(lab.sites, count) for n in lab.names("node", site)]
             t.history.event("fault", words=["crowd", *nodes])
-            with beside(t, lambda: (crowd(nodes), time.sleep(.5))):  # as a log would, it takes whatever comes free
+            with beside(t, lambda: (crowd(lab, nodes), time.sleep(.5))):  # as a log would, it takes whatever comes free
                 t.sleep(8)
                 failed = [r for answers in together(*(lambda g=g: probe(g) for g in lab.gateways)) for r in answers if not ok(r)]
             if failed:

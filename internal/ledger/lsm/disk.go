@@ -1,0 +1,96 @@
+package lsm
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/regrow-archive/regrow/internal/base/detach"
+)
+
+var errNoRoomToCompact = errors.New("the disk has too little room left for a compaction")
+
+// WorkingRoom is how much of a disk a ledger needs beside its rows: for write-ahead files, flushes and compactions.
+func WorkingRoom(disk vfs.DiskUsage) uint64 { return min(disk.TotalBytes/4, 512<<20) }
+
+// Hindered says that an error came of a lack that may pass: of room, or of files to open.
+func Hindered(err error) bool {
+	return Full(err) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+}
+
+// Full says that an error came of a full disk.
+func Full(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
+// fit makes the steps in which Pebble takes room small beside what a disk has free. It changes nothing from 16 GiB on.
+func fit(o *pebble.Options, free uint64) {
+	step := max(free/128, 256<<10)
+	o.MemTableSize, o.LBaseMaxBytes = min(o.MemTableSize, step), min(o.LBaseMaxBytes, int64(4*step))
+	for i := range o.TargetFileSizes {
+		o.TargetFileSizes[i] = min(o.TargetFileSizes[i], int64(step))
+	}
+}
+
+func tooFullToCompact(disk vfs.DiskUsage) bool { return disk.AvailBytes < WorkingRoom(disk)/4 }
+
+// thriftyFS keeps compactions from a disk's last room, which the log and the flushes need more.
+type thriftyFS struct{ *detach.FS }
+
+func (fs thriftyFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == detach.Compaction {
+		if disk, err := fs.GetDiskUsage(fs.PathDir(name)); err == nil && tooFullToCompact(disk) {
+			fs.Rest()
+			return nil, errNoRoomToCompact
+		}
+	}
+	return fs.FS.Create(name, category)
+}
+
+// watchedFS reports each failure to read. Pebble tells only the reader, and would go on failing the same reads.
+type watchedFS struct {
+	vfs.FS
+	failed func(error)
+}
+
+func (fs watchedFS) note(err error) error {
+	switch {
+	case err == nil || errors.Is(err, io.EOF) || errors.Is(err, os.ErrNotExist):
+	case errors.Is(err, syscall.EIO):
+		fs.failed(fmt.Errorf("%w: %w", pebble.ErrCorruption, err))
+	default:
+		fs.failed(err)
+	}
+	return err
+}
+
+func (fs watchedFS) List(dir string) ([]string, error) {
+	names, err := fs.FS.List(dir)
+	return names, fs.note(err)
+}
+
+func (fs watchedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.Open(name, options...)
+	if err != nil {
+		return nil, fs.note(err)
+	}
+	return &watchedFile{file, fs}, nil
+}
+
+type watchedFile struct {
+	vfs.File
+	fs watchedFS
+}
+
+func (f *watchedFile) Read(p []byte) (int, error) {
+	n, err := f.File.Read(p)
+	return n, f.fs.note(err)
+}
+
+func (f *watchedFile) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := f.File.ReadAt(p, offset)
+	return n, f.fs.note(err)
+}
