@@ -9,4 +9,4 @@
 - **Test:** rows of `TestRefusals` in internal/ops/change, and `TestOnlyASitesOwnProcessesWaitForItsProxy` in internal/cluster/topology.
 - **Tried to break it:** A second tester read the change, and ran nothing on real processes. `TestRefusals` fails without the check of the quota.
 - **Cost:** a wider code takes two steps if it needs more nodes. After a new proxy, the site must be restarted before another is changed or put into maintenance.
-- **Not covered:** a second `apply` in the moment before the processes have heard of the first.
+- **Fixed later:** [a second `apply` before the processes have heard of the first](bug-apply-before-the-last-is-heard.md).

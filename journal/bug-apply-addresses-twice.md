@@ -7,5 +7,5 @@
 - **Fix:** A process that says that it waits to restart at a new address counts as out of reach, for `apply` and `maintenance`. Its address can always be changed again, or put back.
 - **Test:** `TestApplyCountsANodeAsMovedUntilItHasRestarted` in test/apply_test.go, and a row of `TestRefusals` in internal/ops/change.
 - **Cost:** Moved nodes must be restarted before many more can be moved.
-- **Not covered:** A second `apply` in the moment before the nodes have heard of the first. In virtual time one that followed at once was refused, 6 times of 6, also with the nodes 500 ms late.
+- **Fixed later:** [a second `apply` before the nodes have heard of the first](bug-apply-before-the-last-is-heard.md). In virtual time one that followed at once was refused, 6 times of 6, also with the nodes 500 ms late.
 - **Tried to break it:** A second engineer, who wrote none of it, traced by reading what happens if an address is put back, or a site that is stopped is moved. They found nothing.

@@ -135,17 +135,18 @@ func TestASectorThatCannotBeReadIsDamage(t *testing.T) {
 func TestCompactingEverythingNeedsNoRoomForASecondCopy(t *testing.T) {
 	const size, values = 64 << 20, 1300 // which take two thirds of it
 	disk := ledgertest.NewSmallDisk(vfs.NewMem(), size)
+	key := func(n int) []byte { return fmt.Appendf(nil, "%05d", n*797%values) }
 	db, err := open(disk)
 	must(t, err)
 	for n := range values {
 		batch, value := db.NewBatch(), make([]byte, 32<<10)
 		rand.Read(value)
-		must(t, errors.Join(batch.Set(fmt.Appendf(nil, "%05d", n), value, nil), db.Commit(batch, pebble.NoSync)))
+		must(t, errors.Join(batch.Set(key(n), value, nil), db.Commit(batch, pebble.NoSync)))
 	}
 	must(t, errors.Join(db.Flush(t.Context()), db.CompactAll(t.Context(), size/64)))
 	full := disk.Used()
 	for n := 0; n < values; n += 10 {
-		must(t, db.Delete(fmt.Appendf(nil, "%05d", n), pebble.NoSync))
+		must(t, db.Delete(key(n), pebble.NoSync))
 	}
 	must(t, errors.Join(db.Flush(t.Context()), db.CompactAll(t.Context(), size/64), db.Close()))
 	if now := disk.Used(); now > full/20*19 {
