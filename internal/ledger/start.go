@@ -146,7 +146,7 @@ func replace(ctx context.Context, c Config, survey *archive.Survey) error {
 	}
 	for _, step := range []func() error{
 		func() error { return c.FS.RemoveAll(c.path(checkpointFolder)) },
-		func() error { return load(ctx, c, survey) },
+		func() error { return survey.Load(ctx, c.FS, c.path(loadingFolder), c.Log) },
 		func() error { return condemn(c) },
 		func() error { return c.FS.RemoveAll(c.path(logFolder)) },
 		func() error { return c.FS.RemoveAll(c.path(StoreFolder)) },
@@ -160,15 +160,6 @@ func replace(ctx context.Context, c Config, survey *archive.Survey) error {
 		}
 	}
 	return nil
-}
-
-// load gives the old store up if the disk has no room for both. The next try then has its room.
-func load(ctx context.Context, c Config, survey *archive.Survey) error {
-	err := survey.Load(ctx, c.FS, c.path(loadingFolder), c.Log)
-	if lsm.Full(err) && c.FS.RemoveAll(c.path(loadingFolder)) == nil && condemn(c) == nil {
-		err = errors.Join(err, c.FS.RemoveAll(c.path(logFolder)), c.FS.RemoveAll(c.path(StoreFolder)))
-	}
-	return err
 }
 
 // catchUp adds to the folder's log what it lacks of the archive's. The error is errUnusable if only replace can help.

@@ -1,37 +1,13 @@
 package ledger
 
 import (
-	"errors"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
-	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
-	"github.com/regrow-archive/regrow/internal/ledger/lsm"
 )
-
-func TestADamagedLedgerReloadsWithNoRoomForTwoStores(t *testing.T) {
-	simulateVault(t, func(t *testing.T, v *vault) {
-		m := v.machines[3]
-		v.checkpointed()
-		v.halt(m)
-		must(t, condemn(m.config))
-		disk := ledgertest.NewSmallDisk(m.config.FS, 0)
-		disk.Size.Store(disk.Used() + 200<<10)
-		m.config.FS = disk
-		if _, err := Start(t.Context(), m.config); !lsm.Full(err) {
-			t.Fatalf("the first start gives %v", err)
-		}
-		l, err := Start(t.Context(), m.config)
-		must(t, err)
-		must(t, errors.Join(l.store.Verify(t.Context()), l.Close()))
-		v.start(m)
-		v.verify(m)
-	})
-}
 
 func TestALedgerWithABadSectorReloadsItsStore(t *testing.T) {
 	simulateVault(t, func(t *testing.T, v *vault) {
