@@ -14,8 +14,11 @@
 //
 // The index is that of the entry before a segment's first, or of a checkpoint's last. A piece has that of the checkpoint which
 // stored it, and is random from there to the MAC. That only spares the reads of names which a node has made up.
-// A file is a format byte, a random nonce and then CBOR under XChaCha20-Poly1305, which also
+// A file is a format byte, a nonce and then CBOR under XChaCha20-Poly1305, which also
 // covers the format and the name. So the storage learns only indexes and sizes, and cannot pass one file off as another.
+//
+// The nonce follows from the name and the content, and a short segment's "random" bytes from its content. So however often that
+// is tried, it is one file with the same bytes. Two random bytes would soon give one name to two files.
 //
 // # Forks
 //
@@ -83,6 +86,10 @@ type Archive struct {
 	cipher  cipher.AEAD
 	macKey  []byte
 	keyID   uint32
+
+	tally    tally
+	audit    audit
+	leftover leftover
 }
 
 // New takes a random secret, without which nothing can be restored.
@@ -94,7 +101,7 @@ func New(storage Storage, secret []byte) (*Archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	// Its nonces are long enough to be random for any number of segments. GCM's would last two months.
+	// Its nonces are long enough to be hashes for any number of segments. GCM's would last two months.
 	aead, err := chacha20poly1305.NewX(keys[:keyBytes])
 	a := &Archive{storage: storage, cipher: aead, macKey: keys[keyBytes:]}
 	a.keyID = binary.BigEndian.Uint32(a.mac("key", nil))
@@ -174,10 +181,12 @@ type listing struct {
 }
 
 func (a *Archive) list(ctx context.Context) (l listing, _ error) {
+	added := a.tally.added.Load()
 	found, err := a.storage.List(ctx)
 	if err != nil {
 		return l, fmt.Errorf("list the archive: %w", err)
 	}
+	a.tally.recount(found.All, added)
 	for _, stored := range found.All {
 		f := file{name(stored.Ref.ID.Blob()), stored}
 		if !f.Sure && f.name != a.signed(f.name) {
@@ -217,11 +226,12 @@ func those(files []file, test func(file) bool) []file {
 }
 
 func isWhole(f file) bool { return f.Whole }
+func isSure(f file) bool  { return f.Sure }
 
 func (a *Archive) put(ctx context.Context, n name, value any) error {
 	plain := format.Encode(value)
-	nonce := make([]byte, a.cipher.NonceSize())
-	rand.Read(nonce)
+	nonce := a.mac("nonce", slices.Concat(n[:], a.mac("content", plain)))[:a.cipher.NonceSize()]
+	a.tally.added.Add(1)
 	sealed := a.cipher.Seal(slices.Concat(plain[:1], nonce), nonce, plain[1:], slices.Concat(plain[:1], n[:]))
 	if err := a.storage.Put(ctx, stripe.Blob(n), sealed, n.kind() == segmentKind); err != nil {
 		return fmt.Errorf("store %v: %w", n, err)
@@ -261,7 +271,11 @@ func (a *Archive) delete(ctx context.Context, files []file) error {
 	for i, f := range files {
 		refs[i] = f.Ref
 	}
-	return a.storage.Delete(ctx, refs)
+	if err := a.storage.Delete(ctx, refs); err != nil {
+		return err
+	}
+	a.audit.noteDeleted(refs)
+	return nil
 }
 
 // each runs a few jobs at a time, until one fails.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -41,7 +42,7 @@ func (c checkpoint) pieces() (all []piece) {
 // Checkpoint stores a copy of a store. It reads all of the store, but sends only the pieces that the last checkpoint lacks.
 // scratch is a folder for it alone, which it removes, on the store's file system.
 //
-// A checkpoint vouches for its position. So it is completed only after safe, which must wait until that cannot be lost.
+// One may run at a time. A checkpoint vouches for its position. So it is completed only after safe, which must wait until that cannot be lost.
 func (a *Archive) Checkpoint(
 	ctx context.Context, store *kv.Store, fs vfs.FS, scratch string, safe func(context.Context, consensus.Position) error,
 ) (err error) {
@@ -58,7 +59,10 @@ func (a *Archive) Checkpoint(
 	if err != nil {
 		return err
 	}
+	files = a.audit.discount(files)
 	c, stored := checkpoint{Files: make([]storeFile, len(names)), At: at}, a.reusable(ctx, files)
+	maps.Copy(stored, a.leftover.begin(files))
+	defer func() { err = errors.Join(err, a.delete(ctx, a.leftover.end(files, err == nil))) }()
 	if files.erased != nil {
 		c.Despite = files.erased.ID
 	}
@@ -85,16 +89,20 @@ func (a *Archive) Checkpoint(
 func (a *Archive) reusable(ctx context.Context, files listing) map[consensus.Hash]piece {
 	all := those(files.checkpoints, isWhole)
 	var last checkpoint
+	good, pieces := files.goodPieces(), make(map[consensus.Hash]piece)
 	if len(all) == 0 || a.get(ctx, all[len(all)-1], &last) != nil {
-		return nil // one that cannot be read is all the more reason for another
+		return pieces // one that cannot be read is all the more reason for another
 	}
-	good, pieces := byName(those(files.pieces, func(f file) bool { return f.Whole && !f.Misplaced })), make(map[consensus.Hash]piece)
 	for _, p := range last.pieces() {
 		if good[p.Name] != nil {
 			pieces[p.MAC] = p
 		}
 	}
 	return pieces
+}
+
+func (l listing) goodPieces() map[name][]file {
+	return byName(those(l.pieces, func(f file) bool { return f.Whole && !f.Misplaced }))
 }
 
 func (a *Archive) putPieces(ctx context.Context, in io.Reader, index uint64, stored map[consensus.Hash]piece) (pieces []piece, _ error) {
@@ -107,6 +115,9 @@ func (a *Archive) putPieces(ctx context.Context, in io.Reader, index uint64, sto
 		p, found := stored[sum]
 		if !found {
 			p = piece{a.newName(pieceKind, mark{index: index}, 0), sum}
+		}
+		a.leftover.use(p, !found)
+		if !found {
 			if err := a.put(ctx, p.Name, content); err != nil {
 				return nil, err
 			}

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
@@ -63,7 +64,12 @@ func (a *Archive) putSegment(ctx context.Context, k kind, s segment) error {
 		}
 		before = e.Position
 	}
-	return a.put(ctx, a.newName(k, markOf(s.After), len(s.Entries)), stored)
+	n := a.newName(k, markOf(s.After), len(s.Entries))
+	if k == segmentKind { // a merged one may take the place of its like, which is then deleted
+		copy(n[12:14], a.mac("segment", binary.BigEndian.AppendUint64(stored.End[:], stored.Digest)))
+		n = a.signed(n)
+	}
+	return a.put(ctx, n, stored)
 }
 
 func (a *Archive) getSegment(ctx context.Context, f file) (segment, error) {

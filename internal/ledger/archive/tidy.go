@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,20 +30,51 @@ type Log interface {
 	Stable(after uint64, bytes int) ([]consensus.Entry, error)
 }
 
-// Tidy keeps the archive bounded. It merges the segments up to an entry that is safe, deletes what the last two checkpoints
-// make needless, and says whether another is due. It merges from the ledger's own log, and so reads no segment.
+// Tidy keeps the archive whole and bounded, up to an entry that is safe. It stores again what is missing, merges the segments,
+// deletes what the last two checkpoints make needless, and says whether another is due. All that it stores is from the
+// ledger's own log. One Tidy may run at a time.
 func (a *Archive) Tidy(ctx context.Context, log Log, safe, storeBytes uint64) (checkpointDue bool, _ error) {
 	files, err := a.list(ctx)
-	whole := those(files.segments, isWhole)
-	if err != nil || len(whole) == 0 {
+	if err != nil || safe == 0 {
 		return false, err
 	}
-	// The name that vouches for the latest position must stay, or a late segment of a lost history could be the anchor.
-	safe = min(safe, whole[len(whole)-1].index())
-	mergeErr := a.merge(ctx, log, files.segments, safe)
-	sound, pruneErr := a.prune(ctx, files, safe)
-	due := !sound || files.needsCheckpoint(safe, min(max(storeBytes/2, leastLogBytes), mostLogBytes))
-	return due, errors.Join(mergeErr, pruneErr)
+	a.audit.findUndeleted(files)
+	a.readBack(ctx, files, safe)
+	files = a.audit.discount(files)
+	through, err := a.keepEnd(ctx, log, files, safe)
+	if err != nil {
+		return false, err
+	}
+	mergeErr := a.merge(ctx, log, files, through)
+	sound, pruneErr := a.prune(ctx, files, through)
+	reached, bytes := files.sinceCheckpoint()
+	var gapErr error
+	if reached < min(through, log.Trimmed()) {
+		gapErr = fmt.Errorf("%w after entry %d, until the next checkpoint is stored", ErrGap, reached)
+	}
+	due := !sound || reached < through || bytes >= min(max(storeBytes/2, leastLogBytes), mostLogBytes)
+	return due, errors.Join(gapErr, mergeErr, pruneErr)
+}
+
+// keepEnd stores the safe entry again if no whole file has it, so that a lost end of the log becomes a gap like any other.
+// It gives the latest position for which a name vouches. That name must stay, or a late segment of a lost history could be the anchor.
+func (a *Archive) keepEnd(ctx context.Context, log Log, files listing, safe uint64) (vouched uint64, _ error) {
+	var end uint64
+	for _, f := range those(slices.Concat(files.segments, files.checkpoints), isWhole) {
+		if end = max(end, f.last()); f.kind() != checkpointKind {
+			vouched = max(vouched, f.index())
+		}
+	}
+	if end >= safe {
+		return min(vouched, safe), nil
+	} else if safe <= log.Trimmed() {
+		return safe, nil // it takes a checkpoint
+	}
+	last, err := read(log, safe-1, safe)
+	if err != nil {
+		return 0, err
+	}
+	return safe - 1, a.putSegment(ctx, segmentKind, last)
 }
 
 // span is the entries after one index, up to another.
@@ -50,53 +82,100 @@ type span struct{ after, last uint64 }
 
 func (s span) covers(f file) bool { return s.after <= f.index() && f.last() <= s.last }
 
-// merge also deletes the segments that earlier merges have left, on nodes that were away or because they arrived late.
-func (a *Archive) merge(ctx context.Context, log Log, segments []file, through uint64) (err error) {
-	long := those(segments, func(f file) bool { return f.Whole && f.kind() == mergedKind })
-	var covered []span
-	cover := func(s span) {
-		if n := len(covered) - 1; n >= 0 && s.after <= covered[n].last {
-			covered[n].last = max(covered[n].last, s.last)
+// joined gives the longest spans that some make up, in order.
+func joined(some []span) (all []span) {
+	for _, s := range slices.SortedFunc(slices.Values(some), func(a, b span) int { return cmp.Compare(a.after, b.after) }) {
+		if n := len(all) - 1; n >= 0 && s.after <= all[n].last {
+			all[n].last = max(all[n].last, s.last)
 		} else {
-			covered = append(covered, s)
+			all = append(all, s)
 		}
 	}
-	from := max(log.Trimmed(), those(segments, isWhole)[0].index())
-	for _, f := range long {
-		cover(span{f.index(), f.last()})
-		from = max(from, f.last())
+	return all
+}
+
+// without gives what is left of a span beside some others.
+func (s span) without(others []span) (left []span) {
+	for _, other := range append(joined(others), span{s.last, s.last}) {
+		if last := min(other.after, s.last); s.after < last {
+			left = append(left, span{s.after, last})
+		}
+		s.after = max(s.after, other.last)
 	}
-	for next := from; from < through && err == nil; from = next {
-		if next, err = a.putMerged(ctx, log, from, through); err == nil {
-			cover(span{from, next})
+	return left
+}
+
+func isLong(f file) bool { return f.Whole && f.kind() == mergedKind }
+
+// merge stores in long segments all that is in none, and so fills any gap that the ledger's log can. It also deletes the segments
+// that earlier merges have left, on nodes that were away or because they arrived late.
+func (a *Archive) merge(ctx context.Context, log Log, files listing, through uint64) (err error) {
+	var covered []span
+	for _, f := range those(files.segments, isLong) {
+		covered = append(covered, span{f.index(), f.last()})
+	}
+	kept := files.keptCheckpoints()
+	for _, lacking := range (span{files.mergeFrom(log.Trimmed(), through), through}).without(covered) {
+		if len(kept) == keptCheckpoints && lacking.last <= kept[0].index() {
+			continue
+		}
+		for from, next := lacking.after, uint64(0); from < lacking.last && err == nil; from = next {
+			if next, err = a.putMerged(ctx, log, from, lacking.last); err == nil {
+				covered = append(covered, span{from, next})
+			}
 		}
 	}
-	needless := those(segments, func(f file) bool {
+	covered = joined(covered)
+	needless := those(files.segments, func(f file) bool {
 		covers := func(s span) bool { return s.covers(f) }
-		return !(f.Whole && f.kind() == mergedKind) && f.last() <= through && slices.ContainsFunc(covered, covers)
+		return !isLong(f) && f.last() <= through && slices.ContainsFunc(covered, covers)
 	})
 	return errors.Join(err, a.delete(ctx, needless))
 }
 
+// mergeFrom is where the whole segments begin, or where they should, if a ledger's log reaches back that far.
+func (l listing) mergeFrom(trimmed, through uint64) uint64 {
+	first, needed := through, uint64(0)
+	if i := slices.IndexFunc(l.segments, isWhole); i >= 0 {
+		first = l.segments[i].index()
+	}
+	for _, f := range those(l.checkpoints, isSure) {
+		needed = f.index()
+	}
+	if needed >= trimmed {
+		first = min(first, needed)
+	}
+	return max(first, trimmed)
+}
+
 func (a *Archive) putMerged(ctx context.Context, log Log, from, through uint64) (last uint64, _ error) {
-	after, err := log.Position(from)
+	s, err := read(log, from, through)
 	if err != nil {
 		return 0, err
 	}
-	entries, err := log.Stable(from, mergedBytes)
-	if err != nil {
-		return 0, err
+	return from + uint64(len(s.Entries)), a.putSegment(ctx, mergedKind, s)
+}
+
+// read gives as many of the entries between two indexes as suit one segment.
+func read(log Log, from, through uint64) (s segment, err error) {
+	if s.After, err = log.Position(from); err != nil {
+		return s, err
 	}
-	entries = entries[:min(uint64(len(entries)), MostEntries, through-from)]
-	return from + uint64(len(entries)), a.putSegment(ctx, mergedKind, segment{After: after, Entries: entries})
+	s.Entries, err = log.Stable(from, mergedBytes)
+	s.Entries = s.Entries[:min(uint64(len(s.Entries)), MostEntries, through-from)]
+	return s, err
+}
+
+func (l listing) keptCheckpoints() []file {
+	kept := slices.CompactFunc(those(l.checkpoints, isWhole), func(a, b file) bool { return a.index() == b.index() })
+	return kept[max(0, len(kept)-keptCheckpoints):]
 }
 
 // prune deletes all but the last two checkpoints, their pieces, and the segments since the older. sound is false if the
 // newer cannot be used.
 func (a *Archive) prune(ctx context.Context, files listing, safe uint64) (sound bool, _ error) {
-	kept := slices.CompactFunc(those(files.checkpoints, isWhole), func(a, b file) bool { return a.index() == b.index() })
-	kept = kept[max(0, len(kept)-keptCheckpoints):]
-	used, listed := make(map[name]bool), byName(those(files.pieces, func(f file) bool { return f.Sure }))
+	kept := files.keptCheckpoints()
+	used, listed := make(map[name]bool), byName(those(files.pieces, isSure))
 	for i, f := range slices.Backward(kept) {
 		var c checkpoint
 		err := a.get(ctx, f, &c)
@@ -124,9 +203,8 @@ func (a *Archive) prune(ctx context.Context, files listing, safe uint64) (sound 
 	))
 }
 
-// needsCheckpoint says that the log since the last one has so many bytes, or has a gap before an index.
-func (l listing) needsCheckpoint(through, mostBytes uint64) bool {
-	var reached, bytes uint64
+// sinceCheckpoint says how far the log goes on from the last one without a gap, and in how many bytes.
+func (l listing) sinceCheckpoint() (reached, bytes uint64) {
 	if whole := those(l.checkpoints, isWhole); len(whole) > 0 {
 		reached = whole[len(whole)-1].index()
 	}
@@ -135,5 +213,5 @@ func (l listing) needsCheckpoint(through, mostBytes uint64) bool {
 			reached, bytes = f.last(), bytes+uint64(f.Bytes)
 		}
 	}
-	return reached < through || bytes >= mostBytes
+	return reached, bytes
 }

@@ -1,0 +1,143 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/ledger/consensus"
+)
+
+const (
+	tidyEvery = time.Minute
+	// A ledger that has stored nothing new tidies all the same now and then, for the sake of nodes that have missed a delete.
+	tidyIdleEvery = time.Hour
+	// A ledger whose checkpoint has failed leaves the job to the next one for so long.
+	checkpointRest = 3 * tidyEvery
+
+	checkpointFolder = "checkpoint"
+)
+
+// tidying is how this ledger has fared in keeping the archive whole and short.
+type tidying struct {
+	err        atomic.Pointer[error]
+	checkpoint atomic.Pointer[failure] // the last one's, while another is due
+	wanted     atomic.Bool             // by a ledger that cannot start from the archive
+}
+
+type failure struct {
+	error
+	at time.Time
+}
+
+// Untidy says why the log in the archive grows or is incomplete, if it falls to this ledger to see to that and it has failed.
+func (l *Ledger) Untidy() error {
+	if err := l.tidying.err.Load(); err != nil {
+		return *err
+	} else if failed := l.tidying.checkpoint.Load(); failed != nil {
+		return failed.error
+	}
+	return nil
+}
+
+func (t *tidying) rests() bool {
+	failed := t.checkpoint.Load()
+	return failed != nil && time.Since(failed.at) < checkpointRest
+}
+
+func (l *Ledger) tidy(ctx context.Context, checkpointDue signal) error {
+	var tidied consensus.Position
+	var lastErr error
+	stuck := false // its last round has failed, and no checkpoint would help
+	for rounds, last := 0, time.Now(); pace.Sleep(ctx, tidyEvery) == nil; {
+		archived, _ := l.Archiving()
+		if l.tidying.wanted.Swap(false) || archived != tidied || time.Since(last) >= tidyIdleEvery {
+			rounds = 2 // the second prunes behind the checkpoint that the first may ask for
+		}
+		if !closed(l.ready) {
+			l.bequeath(ctx)
+		}
+		if !l.scribe.tidies() {
+			lastErr, stuck = nil, false
+			l.scribe.setUntidy(false)
+			l.tidying.err.Store(nil)
+			l.tidying.checkpoint.Store(nil)
+			_ = l.config.Archive.Recount(ctx) // or else it runs out of room, and says so
+			continue
+		} else if rounds == 0 || !closed(l.ready) || !l.Connected() {
+			continue
+		}
+		size, err := l.store.DiskBytes()
+		if err != nil {
+			return err
+		}
+		due, err := l.config.Archive.Tidy(ctx, l.log, archived.Index, size)
+		err = cmp.Or(err, l.config.Archive.Undeleted())
+		// After an outage several ledgers tidy once, and only one should go on to store a checkpoint.
+		if due && !stuck && !l.tidying.rests() {
+			checkpointDue.raise()
+		} else if !due {
+			l.tidying.checkpoint.Store(nil)
+		}
+		stuck = err != nil && !due
+		l.scribe.setUntidy(stuck || l.tidying.rests())
+		if err == nil {
+			l.tidying.err.Store(nil)
+			if tidied, last = archived, time.Now(); !due {
+				rounds--
+			}
+		} else if ctx.Err() == nil {
+			l.config.Log.Warn("cannot merge or prune the log in the archive", "error", err)
+			if lastErr != nil {
+				l.tidying.err.Store(&err)
+			}
+		}
+		lastErr = err
+	}
+	return nil
+}
+
+// bequeath is for a ledger that waits for others who cannot start, since the end of the log may have been erased. It cannot
+// know that it has all of that. But it stores what it has, so that an operator who accepts the loss gives up only the rest.
+func (l *Ledger) bequeath(ctx context.Context) {
+	survey, err := l.config.Archive.Remains(ctx)
+	if err != nil || !errors.As(survey.Doubt, new(*stripe.Erasure)) {
+		return
+	}
+	stable := l.consensus.Load().Stable.Index
+	if lacking, err := lacks(l.log, stable, survey); err != nil || len(lacking) > 0 || stable < survey.Anchor.Index {
+		return
+	}
+	if _, err := l.config.Archive.Tidy(ctx, l.log, stable, 0); err != nil && ctx.Err() == nil {
+		l.config.Log.Warn("cannot store this ledger's log in the archive", "error", err)
+	}
+}
+
+func (l *Ledger) storeCheckpoints(ctx context.Context, due signal) error {
+	safe := func(ctx context.Context, at consensus.Position) error { return l.awaitArchived(ctx, at.Index) }
+	for {
+		select {
+		case <-due:
+		case <-ctx.Done():
+			return nil
+		}
+		err := l.config.Archive.Checkpoint(ctx, l.store, l.config.FS, l.config.path(checkpointFolder), safe)
+		if damaged(err) {
+			return err
+		} else if err == nil {
+			l.tidying.checkpoint.Store(nil)
+		} else if ctx.Err() == nil {
+			l.tidying.checkpoint.Store(&failure{err, time.Now()})
+			l.scribe.setUntidy(true)
+			l.config.Log.Warn("cannot store a checkpoint of the catalog in the archive", "error", err)
+		}
+		select {
+		case <-due: // which was for want of this one
+		default:
+		}
+	}
+}
