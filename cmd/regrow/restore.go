@@ -28,7 +28,7 @@ type restoreCmd struct {
 type lossFlag struct {
 	// AcceptLoss lets a restore finish without some nodes. It is off because what is left out is then lost. Use it only if they are
 	// gone for good. See journal/out-of-trouble.md.
-	AcceptLoss bool `help:"Go on although some data may be on nodes that do not answer. If they return, it is freed."`
+	AcceptLoss bool `help:"Go on although some data may be on nodes that do not answer. If they return, it is freed. If the catalog's log is broken, give up the changes after the break."`
 }
 
 func (*restoreCmd) Help() string {

@@ -28,7 +28,9 @@ func (v *vault) spoil(names ...stripe.Blob) {
 
 func (v *vault) lose(names ...stripe.Blob) {
 	files := v.storage.Files()
-	maps.DeleteFunc(files, func(n stripe.Blob, _ ledgertest.Stored) bool { return slices.Contains(names, n) })
+	for _, n := range names {
+		delete(files, n)
+	}
 	v.storage.SetFiles(files)
 }
 

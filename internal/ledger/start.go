@@ -55,7 +55,9 @@ func Start(ctx context.Context, config Config) (*Ledger, error) {
 		config.Log.Warn("joining the other ledgers without the archive", "reason", err)
 		survey, err = new(archive.Survey), nil
 	}
-	if err != nil {
+	if survey != nil && archive.Lost(err) {
+		return nil, fmt.Errorf("%w; %s", err, archive.Remedy)
+	} else if err != nil {
 		return nil, err
 	}
 	l, err := Open(config)
@@ -123,7 +125,7 @@ func condemn(c Config) error {
 // they stay until that has succeeded.
 func replace(ctx context.Context, c Config, survey *archive.Survey) error {
 	if survey.Doubt != nil {
-		return errEndUnknown(survey)
+		return survey.Doubt
 	} else if !survey.Begun() && !survey.NewCluster {
 		return ErrNoLog
 	}
@@ -169,10 +171,6 @@ func inTurn(steps ...func() error) error {
 	return nil
 }
 
-func errEndUnknown(survey *archive.Survey) error {
-	return fmt.Errorf("%w. Start most of the ledgers, or those nodes, on their own disks; if both are gone for good, run `regrow restore --accept-loss`", survey.Doubt)
-}
-
 // catchUp adds to the folder's log what it lacks of the archive's. The error is errUnusable if only replace can help.
 func catchUp(ctx context.Context, c Config, survey *archive.Survey, replaced bool) (err error) {
 	l, err := Open(c)
@@ -193,7 +191,7 @@ func catchUp(ctx context.Context, c Config, survey *archive.Survey, replaced boo
 	}
 	switch empty := l.log.End().Index == 0; {
 	case stopsShort(l.log, survey):
-		return errEndUnknown(survey)
+		return survey.Doubt
 	case empty && !survey.Begun() && !survey.NewCluster:
 		return ErrNoLog
 	case empty && survey.Checkpointed() > 0 && !replaced:

@@ -14,10 +14,20 @@ import (
 // A ledger that restarts finds it out again.
 type audit struct {
 	mu       sync.Mutex
-	readable map[stripe.Ref]bool // of those that have been read back
+	verdicts map[stripe.Ref]verdict
 	deleted  map[stripe.Ref]bool // since the last Tidy began
 	left     []file              // of those before that
 }
+
+// verdict is what reading a file back has shown.
+type verdict uint8
+
+const (
+	unread verdict = iota
+	readable
+	suspect // one read has failed, perhaps only for the moment
+	unreadable
+)
 
 // readBack reads one file. The nodes' scrub finds rot in all of them, but only a reader finds the rest.
 func (a *Archive) readBack(ctx context.Context, files listing, safe uint64) {
@@ -34,8 +44,10 @@ func (a *Archive) readBack(ctx context.Context, files listing, safe uint64) {
 	}
 	a.audit.mu.Lock()
 	defer a.audit.mu.Unlock()
-	if ctx.Err() == nil {
-		a.audit.readable[f.Ref] = err == nil
+	if err == nil {
+		a.audit.verdicts[f.Ref] = readable
+	} else if ctx.Err() == nil {
+		a.audit.verdicts[f.Ref] = max(suspect, a.audit.verdicts[f.Ref]+1)
 	}
 }
 
@@ -43,19 +55,18 @@ func (a *Archive) readBack(ctx context.Context, files listing, safe uint64) {
 func (u *audit) next(files []file) (_ file, found bool) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	listed := make(map[stripe.Ref]bool)
+	listed := make(map[stripe.Ref]verdict, len(files))
 	for _, f := range files {
-		if readable, read := u.readable[f.Ref]; read {
-			listed[f.Ref] = readable
+		listed[f.Ref] = u.verdicts[f.Ref]
+	}
+	u.verdicts = listed
+	for _, due := range []verdict{suspect, unread} {
+		if some := those(files, func(f file) bool { return listed[f.Ref] == due }); len(some) > 0 {
+			return slices.MinFunc(some, byIndex), true
 		}
 	}
-	u.readable = listed
-	unread := those(files, func(f file) bool { _, read := listed[f.Ref]; return !read })
-	if len(unread) == 0 { // so it begins again
-		maps.DeleteFunc(u.readable, func(_ stripe.Ref, readable bool) bool { return readable })
-		return file{}, false
-	}
-	return slices.MinFunc(unread, byIndex), true
+	maps.DeleteFunc(listed, func(_ stripe.Ref, v verdict) bool { return v == readable }) // so it begins again
+	return file{}, false
 }
 
 // discount gives a listing in which the files that could not be read are worth no more than a write that has failed.
@@ -65,7 +76,7 @@ func (u *audit) discount(l listing) listing {
 	l.segments, l.pieces = slices.Clone(l.segments), slices.Clone(l.pieces)
 	for _, files := range [][]file{l.segments, l.pieces} {
 		for i, f := range files {
-			if readable, read := u.readable[f.Ref]; read && !readable {
+			if u.verdicts[f.Ref] == unreadable {
 				files[i].Sure, files[i].Whole = false, false
 			}
 		}

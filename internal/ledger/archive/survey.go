@@ -124,12 +124,9 @@ func (a *Archive) getPlace(ctx context.Context, f file) (_ segment, despite uint
 
 // Replay gives the entries from a position to the anchor, in order. The error is consensus.ErrDiverged if the position is of another history.
 func (s *Survey) Replay(ctx context.Context, from consensus.Position, take func([]consensus.Entry) error) error {
-	w := walk{Survey: s, at: from, ahead: s.files.segments, vouched: make(map[mark]bool)}
-	for _, f := range slices.Concat(s.files.segments, s.files.checkpoints) {
-		w.vouched[f.mark()] = true
-	}
+	w := s.walkFrom(from)
 	for w.at.Index < s.Anchor.Index {
-		entries, err := w.next(ctx)
+		entries, err := w.next(ctx, w.believed)
 		if err == nil {
 			err = take(entries)
 		}
@@ -153,8 +150,16 @@ type walk struct {
 	vouched map[mark]bool
 }
 
-// next reads the segment that leads furthest, as far as a name vouches for it.
-func (w *walk) next(ctx context.Context) ([]consensus.Entry, error) {
+func (s *Survey) walkFrom(p consensus.Position) *walk {
+	w := &walk{Survey: s, at: p, ahead: s.files.segments, vouched: make(map[mark]bool)}
+	for _, f := range slices.Concat(s.files.segments, s.files.checkpoints) {
+		w.vouched[f.mark()] = true
+	}
+	return w
+}
+
+// next reads the segment that leads furthest, as far as it is to be believed.
+func (w *walk) next(ctx context.Context, believe func([]consensus.Entry) []consensus.Entry) ([]consensus.Entry, error) {
 	for len(w.ahead) > 0 && w.ahead[0].index() <= w.at.Index {
 		w.current, w.ahead = append(w.current, w.ahead[0]), w.ahead[1:]
 	}
@@ -168,7 +173,7 @@ func (w *walk) next(ctx context.Context) ([]consensus.Entry, error) {
 			failures = errors.Join(failures, err)
 			continue
 		}
-		believed := w.believed(s.Entries[w.at.Index-s.After.Index:])
+		believed := believe(s.Entries[w.at.Index-s.After.Index:])
 		if len(believed) > 0 && !believed[0].Follows(w.at) {
 			return nil, fmt.Errorf("%w: %v does not go on from %v", consensus.ErrDiverged, f, w.at)
 		} else if len(believed) > 0 {
@@ -178,6 +183,7 @@ func (w *walk) next(ctx context.Context) ([]consensus.Entry, error) {
 	return nil, failures
 }
 
+// believed goes as far as a name vouches.
 func (w *walk) believed(entries []consensus.Entry) []consensus.Entry {
 	for i, e := range slices.Backward(entries) {
 		if e.Index <= w.Anchor.Index && w.vouched[markOf(e.Position)] {

@@ -20,6 +20,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/ledger"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
+	"github.com/regrow-archive/regrow/internal/ledger/nodes"
 	"github.com/regrow-archive/regrow/internal/meta"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/ops/metrics"
@@ -52,9 +53,7 @@ type server struct {
 }
 
 // IDOf names a ledger in the log.
-func IDOf(p *topology.Process) consensus.ID {
-	return consensus.NewID(uint8(p.Site), topology.LedgerNumber(p.Name))
-}
+func IDOf(p *topology.Process) consensus.ID { return nodes.IDOf(p) }
 
 // Run serves until ctx ends, or the ledger must not serve as it is.
 func Run(ctx context.Context, c Config) (err error) {

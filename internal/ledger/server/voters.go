@@ -8,15 +8,11 @@ import (
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
+	"github.com/regrow-archive/regrow/internal/ledger/nodes"
 )
 
 // Voters gives the ledgers of a topology.
-func Voters(c *topology.Cluster) (voters []consensus.ID) {
-	for _, p := range c.Ledgers.Members {
-		voters = append(voters, IDOf(p))
-	}
-	return voters
-}
+func Voters(c *topology.Cluster) []consensus.ID { return nodes.Voters(c) }
 
 // followVoters makes the log's voters those of the topology. A new ledger follows as a standby until it has caught up.
 func (s *server) followVoters(ctx context.Context) error {

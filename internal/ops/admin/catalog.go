@@ -8,6 +8,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/ledger/archive"
 	"github.com/regrow-archive/regrow/internal/ledger/nodes"
@@ -67,11 +68,21 @@ func (c *Client) WithMetadata(ctx context.Context, f func(recovery.Cluster) erro
 			return f(recovery.Cluster{
 				File: c.Cluster(), Site: site, Map: etcd, Catalog: objects, Via: c.via, Latest: c.askAround, RootSecret: c.rootSecret,
 				Archive: func() (*archive.Archive, error) { return c.archive(site) },
+				Ledgers: func(ctx context.Context) (report.Group, error) { return c.examineLedgers(ctx, site) },
 			})
 		})
 		return nil
 	})
 	return errors.Join(err, failure)
+}
+
+func (c *Client) examineLedgers(ctx context.Context, from topology.SiteID) (report.Group, error) {
+	conn, err := meta.Connect(c.Cluster(), c.Cluster().Groups[1], from, c.identity, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return report.Group{}, err
+	}
+	defer conn.Close()
+	return conn.Examine(ctx), nil
 }
 
 func (c *Client) archive(from topology.SiteID) (*archive.Archive, error) {

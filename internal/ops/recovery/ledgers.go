@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,18 +34,29 @@ func (c Cluster) awaitCatalog(ctx context.Context, o Options, report *Report) er
 	} else if err != nil {
 		return fmt.Errorf("the ledgers cannot start: %w", err)
 	}
-	if report.LogEntries = survey.End().Index; survey.Doubt != nil {
-		if err := c.AwaitLedgers(ctx, survey.Bytes(), o.Progress); err != nil { // which may have kept their disks
-			return fmt.Errorf("the ledgers cannot start: %w", survey.Doubt)
-		}
-	} else if !survey.Begun() {
+	loss := survey.Loss(ctx)
+	if report.LogEntries = survey.End().Index; loss == nil && !survey.Begun() {
 		return errors.New("the nodes hold no log of the catalog where the cluster map says. If the catalog was in etcd until now, run `regrow migrate`. " +
 			"If not, the map may be forged: add --group map")
 	} else if o.DryRun {
+		if loss != nil && c.LedgersStuck(ctx) == nil {
+			report.Doubts = append(report.Doubts, loss.Error())
+		}
 		return nil
 	}
-	if err := c.AwaitLedgers(ctx, survey.Bytes(), o.Progress); err != nil {
+	// Whatever the archive lacks, they may have on their own disks.
+	switch err := c.AwaitLedgers(ctx, survey.Bytes(), o.Progress); {
+	case err == nil:
+	case ctx.Err() != nil || loss == nil && c.LedgersStuck(ctx) != nil:
 		return err
+	case !o.AcceptLoss:
+		return fmt.Errorf("the ledgers cannot start: %w; %s", cmp.Or(loss, archive.ErrGap), archive.Remedy)
+	default:
+		if err := c.giveUpLostLog(ctx, o, report); err != nil {
+			return err
+		} else if err := c.AwaitLedgers(ctx, survey.Bytes(), o.Progress); err != nil {
+			return err
+		}
 	}
 	_ = c.MirrorSettings(access.Unarchived(ctx)) // which puts them back. Or else a gateway does
 	return nil

@@ -14,6 +14,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/backup"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/control/clock"
 	"github.com/regrow-archive/regrow/internal/ledger/archive"
@@ -36,6 +37,8 @@ type Cluster struct {
 	RootSecret backup.RootSecret
 	// Archive has the ledgers' log and checkpoints.
 	Archive func() (*archive.Archive, error)
+	// Ledgers asks them how they are.
+	Ledgers func(context.Context) (report.Group, error)
 }
 
 // clock goes by the gateways' clocks if enough of them run, and otherwise by this machine's.

@@ -102,6 +102,39 @@ func TestEmptyLedgersStayClosedIfTheEndOfTheLogWasErased(t *testing.T) {
 	})
 }
 
+func TestAcceptingTheLossGivesBackAllBeforeIt(t *testing.T) {
+	labtest.Simulate(t, roomy, func(t *testing.T, c *labtest.Cluster) {
+		ctx, client := t.Context(), c.Clients[0]
+		kept, after := load.Object{Key: "kept", Seed: 3, Size: 2e6}, load.Object{Key: "after", Seed: 4, Size: 10}
+		c.Must(client.Put(ctx, kept))
+		_, reader := newKey(t, c)
+		eraseTheEnd(t, c)
+		c.Lab("destroy", ledgers(c)...)
+		if _, err := c.Try("restore", "--accept-loss"); !strings.Contains(fmt.Sprint(err), "nothing was given up") {
+			t.Fatalf("while the ledgers are only down it gives %v", err)
+		}
+		c.Lab("start", ledgers(c)...)
+		if r := fixture.RestoreMetadata(c, "--accept-loss"); len(r.Doubts) == 0 {
+			t.Errorf("it does not say what is lost: %+v", r)
+		}
+		c.Eventually("a new object is stored", func() error { return client.Put(ctx, after) })
+		if err := reader.Get(ctx, kept); load.StatusOf(err) != 403 {
+			t.Errorf("a key that may have been revoked gets %v", err)
+		}
+		if err := client.Delete(ctx, kept.Key); load.StatusOf(err) != 403 {
+			t.Errorf("a delete in a bucket that may have been write-once gets %v", err)
+		}
+		for range 2 {
+			c.Await("all five serve", fixture.MembersUp(5))
+			c.Must(fixture.SettledRead(t, c, client, kept))
+			c.Must(fixture.SettledRead(t, c, client, after))
+			time.Sleep(time.Minute)
+			c.Lab("destroy", ledgers(c)...)
+			c.Lab("start", ledgers(c)...)
+		}
+	})
+}
+
 func TestLedgersThatKeptTheirDisksPutAnErasedEndOfTheLogBack(t *testing.T) {
 	labtest.Simulate(t, roomy, func(t *testing.T, c *labtest.Cluster) {
 		deleted, _ := eraseTheEnd(t, c)

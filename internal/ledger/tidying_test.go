@@ -1,0 +1,73 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/ledger/archive"
+	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
+)
+
+const pieceByte = stripe.FirstLedgerByte + 3
+
+type noPieces struct{ *ledgertest.Storage }
+
+func (s noPieces) Put(ctx context.Context, name stripe.Blob, content []byte, urgent bool) error {
+	if name[0] == pieceByte {
+		return ledgertest.ErrStopped
+	}
+	return s.Storage.Put(ctx, name, content, urgent)
+}
+
+func TestTheNextLedgerStoresTheCheckpointIfTheFirstCannot(t *testing.T) {
+	simulateVault(t, func(t *testing.T, v *vault) {
+		first, noise := v.machines[0], make([]byte, 300<<10)
+		v.halt(first)
+		first.config.Archive, _ = archive.New(noPieces{v.storage}, bytes.Repeat([]byte("s"), 32))
+		v.start(first)
+		v.await(first)
+		rand.NewChaCha8([32]byte{}).Read(noise)
+		v.mustWrite(first, string(noise))
+		time.Sleep(2*tidyEvery + 10*time.Second)
+		survey, err := v.machines[1].config.Archive.Survey(t.Context())
+		must(t, err)
+		if survey.Checkpointed() == 0 {
+			t.Errorf("there is none, and the first ledger says: %v", first.ledger().Untidy())
+		}
+	})
+}
+
+func TestChangesAreRefusedBeforeTheLogOutgrowsItsList(t *testing.T) {
+	simulateVault(t, func(t *testing.T, v *vault) {
+		m, crowd := v.machines[0], make(map[stripe.Blob]ledgertest.Stored)
+		for i := range uint32(300_000) { // pieces of a checkpoint that is yet to come, which nothing prunes
+			name := stripe.Blob{pieceByte, 1}
+			binary.BigEndian.PutUint32(name[8:], i)
+			crowd[name] = ledgertest.Stored{Content: []byte{0}}
+		}
+		v.storage.Add(crowd)
+		time.Sleep(tidyEvery + time.Second)
+		acknowledged := 0
+		for range 20 {
+			if _, err := v.write(m, "v"); err == nil {
+				acknowledged++
+			}
+		}
+		if _, why := m.ledger().Archiving(); acknowledged > 10 {
+			t.Errorf("%d of 20 writes are acknowledged, and the ledger says: %v", acknowledged, why)
+		}
+		v.lose(slices.Collect(maps.Keys(crowd))...)
+		time.Sleep(tidyEvery)
+		for range 20 {
+			_, err := v.write(m, "v")
+			must(t, err)
+		}
+	})
+}

@@ -1,0 +1,151 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/ledger/archive"
+	"github.com/regrow-archive/regrow/internal/ledger/consensus"
+	"github.com/regrow-archive/regrow/internal/ledger/kv"
+	"github.com/regrow-archive/regrow/internal/ledger/nodes"
+	"github.com/regrow-archive/regrow/internal/meta"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+)
+
+var errNothingLeft = errors.New("nothing of the catalog is left from before that. If you have a backup, run `regrow migrate FILE --accept-loss`")
+
+// LedgersStuck is nil if most of the ledgers run, and say that the archive lacks what they need. Then none can serve, and none
+// of those has a catalog to lose.
+func (c Cluster) LedgersStuck(ctx context.Context) error {
+	g, err := c.Ledgers(ctx)
+	if err != nil {
+		return err
+	}
+	stuck := slices.DeleteFunc(g.Troubles, func(why string) bool { return !strings.Contains(why, archive.Remedy) })
+	if 2*len(stuck) <= g.Members {
+		return fmt.Errorf("nothing was given up, because only %d of the %d ledgers say that they lack the catalog. Start them all, on empty folders if theirs are lost",
+			len(stuck), g.Members)
+	}
+	return nil
+}
+
+// giveUpLostLog builds the catalog as it was before the first entry that is lost, and stores that as a checkpoint which
+// supersedes all else. Storing its list is the one step that counts, so it may be broken off and run again.
+func (c Cluster) giveUpLostLog(ctx context.Context, o Options, report *Report) (err error) {
+	if err := c.LedgersStuck(ctx); err != nil {
+		return err
+	}
+	survey, err := c.Survey(ctx) // again, since a ledger that has kept its disk stores what it has meanwhile
+	if err != nil {
+		return err
+	}
+	dir, err := os.MkdirTemp("", "regrow-restore-")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
+	fs, quiet := vfs.Default, slog.New(slog.DiscardHandler)
+	o.Progress("reading what is left of the catalog", 0, 0)
+	if err := survey.Load(ctx, fs, fs.PathJoin(dir, "store"), quiet); archive.Lost(err) && !errors.As(err, new(*os.PathError)) {
+		return fmt.Errorf("%w; %w", err, errNothingLeft)
+	} else if err != nil {
+		return err
+	}
+	store, err := kv.Open(fs, fs.PathJoin(dir, "store"), quiet, kv.Options{})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, store.Close()) }()
+	gap, err := survey.Salvage(ctx, store.Applied().Position, func(entries []consensus.Entry) error { return applyAll(store, entries) })
+	loss, last := errors.Join(gap, survey.Doubt), store.Applied().Index
+	switch {
+	case err != nil:
+		return err
+	case loss == nil:
+		return errors.New("nothing was given up, because all of the log can be read from here. The ledgers' logs say what they wait for")
+	case store.Revision() == 1:
+		return fmt.Errorf("%w; %w", loss, errNothingLeft)
+	}
+	o.Progress("storing it as a checkpoint", 0, 0)
+	if err := c.supersede(ctx, survey, store, fs.PathJoin(dir, "checkpoint")); err != nil {
+		return err
+	}
+	report.LogEntries, report.Doubts = last, append(report.Doubts, loss.Error())
+	report.Warnings = append(report.Warnings,
+		fmt.Sprintf("the catalog is as it was after entry %d of its log. Objects that were replaced or deleted later are back, and may be unreadable. "+
+			"For those that were written later, run `regrow restore --lost-objects` within the grace period", last),
+		"no S3 key works, and buckets refuse overwrites and deletes, since any may have been restricted later. See `regrow key confirm` and `regrow bucket confirm`")
+	return nil
+}
+
+func applyAll(store *kv.Store, entries []consensus.Entry) error {
+	for len(entries) > 0 {
+		applied, err := store.Apply(entries)
+		if err != nil {
+			return err
+		}
+		entries = entries[len(applied):]
+	}
+	return nil
+}
+
+func (c Cluster) supersede(ctx context.Context, survey *archive.Survey, store *kv.Store, scratch string) error {
+	var puts []kv.Command
+	now := c.clock(ctx).Now()
+	for g := range stripe.Group(len(c.File.Groups) - 1) {
+		namespace := meta.LedgerNamespace(g)
+		rows, err := catalog.HoldBack(func(prefix string) ([]*mvccpb.KeyValue, error) { return rowsUnder(store, namespace, prefix) }, now)
+		if err != nil {
+			return err
+		}
+		for _, r := range rows {
+			put := &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: append([]byte(namespace), r.Key...), Value: r.Value}}
+			puts = append(puts, kv.Command{Txn: &pb.TxnRequest{Success: []*pb.RequestOp{{Request: put}}}})
+		}
+	}
+	at := survey.Successor()
+	if err := store.Leap(consensus.Prefix{Position: at, Members: consensus.Members{Index: at.Index, Voters: nodes.Voters(c.File)}}, puts...); err != nil {
+		return err
+	}
+	a, err := c.Archive()
+	if err != nil {
+		return err
+	}
+	return a.Checkpoint(ctx, store, vfs.Default, scratch, func(ctx context.Context, _ consensus.Position) error {
+		if now, err := c.Survey(ctx); err != nil {
+			return err
+		} else if now.End() != survey.End() {
+			return errors.New("nothing was given up, because more of the log has turned up. Run this again")
+		}
+		return c.LedgersStuck(ctx)
+	})
+}
+
+// rowsUnder gives them without the namespace.
+func rowsUnder(store *kv.Store, namespace, prefix string) (rows []*mvccpb.KeyValue, _ error) {
+	q := &pb.RangeRequest{Key: []byte(namespace + prefix), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(namespace + prefix)), Limit: 100}
+	for {
+		answer, err := store.Read(&pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: q}}}})
+		if err != nil {
+			return nil, err
+		}
+		page := answer.Responses[0].GetResponseRange()
+		for _, r := range page.Kvs {
+			rows, q.Key = append(rows, &mvccpb.KeyValue{Key: r.Key[len(namespace):], Value: r.Value}), append(slices.Clone(r.Key), 0)
+		}
+		if !page.More {
+			return rows, nil
+		}
+	}
+}
