@@ -38,6 +38,8 @@ A restore has been run only on small labs.
 
 ## Not done
 
+The first three have since been taken up: see [the bound](bug-log-outgrows-its-list.md), [gaps](bug-lost-piece-closes-catalog.md) and [failing checkpoints](bug-failing-checkpoints-pile-up.md).
+
 - **About a million files can be listed.** A node gives ten pages of 100,000, and the cluster's list must fit a message of 65 MiB. If segments are stored while no ledger can tidy, a busy cluster may get there in about ten hours (computed; with one page it was one).
   The census then fails for good, and with it tidying and restores. The status warns (`log-untidy`), but ledgers should refuse changes before that. No list of that size has been tried.
 - Nothing accepts a gap in the log, so a loss beyond the tolerances that takes a segment keeps new ledgers closed.

@@ -7,3 +7,6 @@ Each item names a suspicion by its id, and the run that tried it or the code tha
 - **H8:** the plain delete by id did mark the cell. Three other paths did not, which `TestEveryDeleteOfAVersionThatIsNotFoundLeavesAMark` shows. [Fixed](bug-late-put-after-erase.md).
 - **K24:** the false 304 is [fixed](bug-erased-version-gives-false-304.md).
 - **A slow PUT commits after `key revoke`; a copy that fails late is logged as a success:** both shown by tests, and fixed: [the first](bug-write-outlasts-its-key.md), [the second](bug-late-failure-logged-as-success.md).
+- **H1, H2 with K31, H6, H10:** each was shown by a test in one process, not on real processes, and is fixed: [H1](bug-reload-erases-the-last-log.md), [H2 and K31](bug-failing-checkpoints-pile-up.md), [H6](bug-segment-name-used-twice.md), [H10](bug-failed-frees-of-log-pass.md).
+- **H5:** `TestALedgerMendsWhateverTheArchiveLoses` loses each shared piece, which a running ledger mends. With no ledger left it [stays open](bug-lost-piece-closes-catalog.md#left).
+- **K10:** one holder on its own disk [now vouches for the log](bug-nine-nodes-close-catalog.md).

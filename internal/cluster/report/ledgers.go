@@ -39,7 +39,7 @@ func (g Group) ledgerProblems() (problems []Problem) {
 	}
 	if len(g.Untidy) > 0 {
 		add(LogUntidy, Warning, "Start the nodes, gateways and healers that are down, or mend their network, within the hour.",
-			"fail to keep their log in the archive short. %s.", strings.Join(g.Untidy, ". "))
+			"fail to keep their log in the archive short and whole. %s.", strings.Join(g.Untidy, ". "))
 	}
 	if !g.Crowded && g.Quota > 0 && 100*g.Used >= quotaWarning*g.Quota {
 		add(QuotaLow, Warning, grow, "are filling up: %s has used %d%% of its room. When most are at 90%%, new objects are refused.",

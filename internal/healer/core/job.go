@@ -202,7 +202,11 @@ func (c *Core) swapped(j *job, err error) {
 		c.stop(j, VolumeChanged, "")
 		return
 	} else if err != nil {
+		blind := j.pass.blind
 		c.stop(j, SwapFailed, err.Error())
+		if blind {
+			j.pass = nil // the next lists say which disks the other sites are on, and may make the ledgers needless
+		}
 		return
 	}
 	p := j.pass
