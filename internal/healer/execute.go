@@ -90,7 +90,7 @@ func (h *leader) change(ctx context.Context, v volume.ID, change func(*volume.Vo
 func (h *leader) swap(ctx context.Context, q core.Swap) error {
 	if q.Blind {
 		if err := h.Catalog.ExtendLog(ctx); err != nil {
-			return fmt.Errorf("its disks are new, and may have held the end of the catalog's log, so it waits for the ledgers: %w", err)
+			return fmt.Errorf("%w: %w", core.ErrBlind, err)
 		}
 	}
 	return h.change(ctx, q.Volume, func(v *volume.Volume) (*volume.Volume, error) { return v.Swap(h.site, q.Listed, q.Findings) })

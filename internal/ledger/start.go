@@ -71,6 +71,7 @@ func Start(ctx context.Context, config Config) (*Ledger, error) {
 		}
 	}
 	l.scribe = newScribe(config.Self, l.store.Applied().Position, stored)
+	l.tidying.anchor = survey.Anchor.Index
 	l.expected.at, l.expected.digest = survey.End(), survey.Digest
 	if err := l.recall(survey.Safe); err != nil {
 		return nil, errors.Join(err, l.Close())

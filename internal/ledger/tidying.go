@@ -24,6 +24,7 @@ const (
 
 // tidying is how this ledger has fared in keeping the archive whole and short.
 type tidying struct {
+	anchor     uint64 // of the archive at the start. A ledger that can store no segment learns of nothing later
 	err        atomic.Pointer[error]
 	checkpoint atomic.Pointer[failure] // the last one's, while another is due
 	wanted     atomic.Bool             // by a ledger that cannot start from the archive
@@ -50,12 +51,13 @@ func (t *tidying) rests() bool {
 }
 
 func (l *Ledger) tidy(ctx context.Context, checkpointDue signal) error {
-	var tidied consensus.Position
+	var tidied uint64
 	var lastErr error
 	stuck := false // its last round has failed, and no checkpoint would help
 	for rounds, last := 0, time.Now(); pace.Sleep(ctx, tidyEvery) == nil; {
 		archived, _ := l.Archiving()
-		if l.tidying.wanted.Swap(false) || archived != tidied || time.Since(last) >= tidyIdleEvery {
+		safe := max(archived.Index, l.tidying.anchor)
+		if l.tidying.wanted.Swap(false) || safe != tidied || time.Since(last) >= tidyIdleEvery || l.config.Archive.Room() <= 0 {
 			rounds = 2 // the second prunes behind the checkpoint that the first may ask for
 		}
 		if !closed(l.ready) {
@@ -75,7 +77,7 @@ func (l *Ledger) tidy(ctx context.Context, checkpointDue signal) error {
 		if err != nil {
 			return err
 		}
-		due, err := l.config.Archive.Tidy(ctx, l.log, archived.Index, size)
+		due, err := l.config.Archive.Tidy(ctx, l.log, safe, size)
 		err = cmp.Or(err, l.config.Archive.Undeleted())
 		// After an outage several ledgers tidy once, and only one should go on to store a checkpoint.
 		if due && !stuck && !l.tidying.rests() {
@@ -87,7 +89,7 @@ func (l *Ledger) tidy(ctx context.Context, checkpointDue signal) error {
 		l.scribe.setUntidy(stuck || l.tidying.rests())
 		if err == nil {
 			l.tidying.err.Store(nil)
-			if tidied, last = archived, time.Now(); !due {
+			if tidied, last = safe, time.Now(); !due {
 				rounds--
 			}
 		} else if ctx.Err() == nil {

@@ -47,27 +47,25 @@ func TestTheNextLedgerStoresTheCheckpointIfTheFirstCannot(t *testing.T) {
 func TestChangesAreRefusedBeforeTheLogOutgrowsItsList(t *testing.T) {
 	simulateVault(t, func(t *testing.T, v *vault) {
 		m, crowd := v.machines[0], make(map[stripe.Blob]ledgertest.Stored)
-		for i := range uint32(300_000) { // pieces of a checkpoint that is yet to come, which nothing prunes
+		v.stopAfterWrites()
+		for i := range uint32(320_000) { // pieces of a checkpoint that is yet to come, which nothing prunes
 			name := stripe.Blob{pieceByte, 1}
 			binary.BigEndian.PutUint32(name[8:], i)
 			crowd[name] = ledgertest.Stored{Content: []byte{0}}
 		}
 		v.storage.Add(crowd)
-		time.Sleep(tidyEvery + time.Second)
-		acknowledged := 0
-		for range 20 {
-			if _, err := v.write(m, "v"); err == nil {
-				acknowledged++
-			}
+		v.start(v.machines...)
+		v.await(v.machines...)
+		segments := len(v.segments())
+		if _, err := v.write(m, "v"); err == nil {
+			t.Error("a write is acknowledged")
 		}
-		if _, why := m.ledger().Archiving(); acknowledged > 10 {
-			t.Errorf("%d of 20 writes are acknowledged, and the ledger says: %v", acknowledged, why)
+		time.Sleep(tidyEvery + time.Second)
+		if left := len(v.segments()); left >= segments {
+			t.Errorf("it has tidied %d segments to %d", segments, left)
 		}
 		v.lose(slices.Collect(maps.Keys(crowd))...)
-		time.Sleep(tidyEvery)
-		for range 20 {
-			_, err := v.write(m, "v")
-			must(t, err)
-		}
+		v.mustWrite(m, "v")
+		v.verify(m)
 	})
 }

@@ -202,9 +202,8 @@ func (c *Core) swapped(j *job, err error) {
 		c.stop(j, VolumeChanged, "")
 		return
 	} else if err != nil {
-		blind := j.pass.blind
 		c.stop(j, SwapFailed, err.Error())
-		if blind {
+		if errors.Is(err, ErrBlind) {
 			j.pass = nil // the next lists say which disks the other sites are on, and may make the ledgers needless
 		}
 		return

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
@@ -10,6 +11,9 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
+
+// ErrBlind answers a Swap that is Blind, if the ledgers have stored nothing.
+var ErrBlind = errors.New("its disks may be new, and may have held the end of the catalog's log, so it waits for the ledgers")
 
 // enough says that losses within the tolerance cannot have taken a stripe or the seal from every one of the witnesses.
 func enough(v *volume.Volume, witnesses code.Set) bool {
