@@ -18,6 +18,7 @@ var budgets = map[string]int{
 	"docs/install.md":    1150,
 	"docs/operations.md": 1900,
 	"docs/recovery.md":   1200,
+	"docs/lost-log.md":   200,
 	"docs/runbook.md":    2250,
 	"docs/sites.md":      600,
 	"docs/cache.md":      400,
