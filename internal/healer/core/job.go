@@ -203,6 +203,9 @@ func (c *Core) swapped(j *job, err error) {
 		return
 	} else if err != nil {
 		c.stop(j, SwapFailed, err.Error())
+		if errors.Is(err, ErrBlind) {
+			j.pass = nil // the next lists say which disks the other sites are on, and may make the ledgers needless
+		}
 		return
 	}
 	p := j.pass
