@@ -22,7 +22,7 @@ func (s *Store) Leap(to consensus.Prefix, commands ...Command) error {
 	}
 	if b.fault != nil {
 		return b.fault
-	} else if err := b.save(s.db.NewBatch()); err != nil {
+	} else if err := b.save(s.db); err != nil {
 		return err
 	}
 	s.publish(b)
