@@ -569,9 +569,6 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [quantities-as-typed](bug-quantities-as-typed.md) | fixed | A decimal comma multiplied a size by ten, and other slips in flags and in the cluster file were misread without a word. |
 | [check-reads-page-cache](bug-check-reads-page-cache.md) | fixed | The scrub and `regrow check --read` passed rot on the disk while the page cache had the sound bytes. |
 | [console-states-the-unknown](bug-console-states-the-unknown.md) | fixed | The console showed zeros and an old verdict as facts, hid cut links, and billed repair at the mean price of all links. |
-| [nine-nodes-close-catalog](bug-nine-nodes-close-catalog.md) | fixed | After a power cut that nine nodes did not survive, no ledger started. |
-| [empty-ledgers-serve-older-catalog](bug-empty-ledgers-serve-older-catalog.md) | fixed | Empty ledgers opened by themselves without the end of the log. |
-| [reload-erases-the-last-log](bug-reload-erases-the-last-log.md) | fixed | A ledger erased its own log before the archive's had been replayed. |
 | [node-away-while-healers-change](bug-node-away-while-healers-change.md) | fixed | A process that was away while its healers were replaced never rejoined. |
 | [stale-ledger-takes-the-votes-back](bug-stale-ledger-takes-the-votes-back.md) | fixed | A ledger on an old topology gave the votes back to removed ledgers. |
 | [stale-ledger-closes-the-catalog](bug-stale-ledger-closes-the-catalog.md) | fixed | With a stale ledger, a third replacement closed the catalog. |
