@@ -40,7 +40,9 @@ type scribe struct {
 	changed  uint64                            // the last entry that an answer may depend on
 	stored   consensus.Position                // the next segment goes on from here
 	archived consensus.Position                // no fork can lose it: see package archive
-	advanced chan struct{}                     // is closed when that moves
+	deposit  uint64                            // the end of the last, which readers may see
+	sought   uint64                            // the latest entry that a reader has waited for
+	advanced chan struct{}                     // is closed when archived or deposit moves
 	stalled  time.Time                         // since when it has been short of changed, and has not moved
 	failure  error                             // of the last segment, unless archived has moved since
 	untidy   bool

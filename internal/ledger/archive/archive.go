@@ -73,6 +73,8 @@ type Storage interface {
 	// Put returns once the file is durable. If it fails, the file may be listed all the same.
 	// Clients wait for an urgent one, so it goes first, and may use the room that full disks keep.
 	Put(ctx context.Context, name stripe.Blob, content []byte, urgent bool) error
+	// Deposit is an urgent Put that leaves out a site which is out. The file is listed as any other while that lasts.
+	Deposit(ctx context.Context, name stripe.Blob, content []byte) error
 	Get(context.Context, stripe.File) ([]byte, error)
 	// List gives at least every file whose Put has returned, and that was not deleted. If it cannot be sure, it fails.
 	List(context.Context) (stripe.Files, error)
@@ -228,12 +230,15 @@ func those(files []file, test func(file) bool) []file {
 func isWhole(f file) bool { return f.Whole }
 func isSure(f file) bool  { return f.Sure }
 
-func (a *Archive) put(ctx context.Context, n name, value any) error {
+func (a *Archive) seal(n name, value any) []byte {
 	plain := format.Encode(value)
 	nonce := a.mac("nonce", slices.Concat(n[:], a.mac("content", plain)))[:a.cipher.NonceSize()]
+	return a.cipher.Seal(slices.Concat(plain[:1], nonce), nonce, plain[1:], slices.Concat(plain[:1], n[:]))
+}
+
+func (a *Archive) put(ctx context.Context, n name, value any) error {
 	a.tally.added.Add(1)
-	sealed := a.cipher.Seal(slices.Concat(plain[:1], nonce), nonce, plain[1:], slices.Concat(plain[:1], n[:]))
-	if err := a.storage.Put(ctx, stripe.Blob(n), sealed, n.kind() == segmentKind); err != nil {
+	if err := a.storage.Put(ctx, stripe.Blob(n), a.seal(n, value), n.kind() == segmentKind); err != nil {
 		return fmt.Errorf("store %v: %w", n, err)
 	}
 	return nil

@@ -50,13 +50,21 @@ func (a *Archive) Append(ctx context.Context, after consensus.Position, entries 
 }
 
 func (a *Archive) putSegment(ctx context.Context, k kind, s segment) error {
+	n, stored, err := a.prepareSegment(k, s)
+	if err != nil {
+		return err
+	}
+	return a.put(ctx, n, stored)
+}
+
+func (a *Archive) prepareSegment(k kind, s segment) (name, storedSegment, error) {
 	if len(s.Entries) == 0 || len(s.Entries) > MostEntries {
-		return fmt.Errorf("a segment takes 1 to %d entries, not %d", MostEntries, len(s.Entries))
+		return name{}, storedSegment{}, fmt.Errorf("a segment takes 1 to %d entries, not %d", MostEntries, len(s.Entries))
 	}
 	stored, before := storedSegment{s.After, make([]storedEntry, len(s.Entries)), s.Digest, s.end().Hash}, s.After
 	for i, e := range s.Entries {
 		if !e.Follows(before) {
-			return fmt.Errorf("%v is damaged, or does not follow %v", e.Position, before)
+			return name{}, storedSegment{}, fmt.Errorf("%v is damaged, or does not follow %v", e.Position, before)
 		}
 		stored.Entries[i] = storedEntry{Event: e.Event, Data: e.Data, Members: e.Members}
 		if e.Epoch != before.Epoch {
@@ -69,7 +77,7 @@ func (a *Archive) putSegment(ctx context.Context, k kind, s segment) error {
 		copy(n[12:14], a.mac("segment", binary.BigEndian.AppendUint64(stored.End[:], stored.Digest)))
 		n = a.signed(n)
 	}
-	return a.put(ctx, n, stored)
+	return n, stored, nil
 }
 
 func (a *Archive) getSegment(ctx context.Context, f file) (segment, error) {

@@ -107,6 +107,11 @@ func (s *Storage) Put(ctx context.Context, name stripe.Blob, content []byte, _ b
 	})
 }
 
+// Deposit is part of archive.Storage. This one has no sites to leave out.
+func (s *Storage) Deposit(ctx context.Context, name stripe.Blob, content []byte) error {
+	return s.Put(ctx, name, content, true)
+}
+
 // Get is part of archive.Storage.
 func (s *Storage) Get(ctx context.Context, f stripe.File) (content []byte, err error) {
 	err = s.call(ctx, false, func() error {

@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
 	"testing"
@@ -12,19 +13,68 @@ import (
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
-// One of three sites stops with a delete under way, so that change is applied and cannot be stored.
+// strandDelete has one of three sites stop with a delete under way, which is then applied and cannot be stored.
+// Some other nodes stop too.
+func strandDelete(t *testing.T, c *labtest.Cluster, alsoDead []string) (doomed load.Object, kept []load.Object) {
+	doomed, kept = fixture.PutEach(t, c, "doomed/", 1)[0], fixture.PutEach(t, c, "kept/", 20)
+	others := slices.Concat(c.Nodes("a"), c.Nodes("b"))
+	c.Lab("pause", slices.Concat(others, c.Nodes("c"))...) // so that no attempt at its segment lands
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if err := c.Clients[0].Delete(ctx, doomed.Key); err == nil {
+		t.Fatal("a delete was acknowledged while no node ran")
+	}
+	c.Lab("kill", append(others, "c")...)
+	c.Lab("start", slices.DeleteFunc(others, func(name string) bool { return slices.Contains(alsoDead, name) })...)
+	return doomed, kept
+}
+
+func ledgersOf(c *labtest.Cluster, sites ...string) (names []string) {
+	for _, site := range sites {
+		names = append(names, labtest.Names(c.Processes("ledger", site))...)
+	}
+	return names
+}
+
+func isGone(t *testing.T, client *load.Client, o load.Object) func() error {
+	return func() error {
+		if err := client.Get(t.Context(), o); load.StatusOf(err) != http.StatusNotFound {
+			return fmt.Errorf("a read of the deleted key gives %v", err)
+		}
+		return nil
+	}
+}
+
+func TestAChangeThatWasUnderWayWhenOneOfThreeSitesStoppedIsShownAndStays(t *testing.T) {
+	for name, flags := range map[string]string{"copies": "", "coded": " --copies-up-to 0"} {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, fixture.TinySites+" --sites 3"+flags, func(t *testing.T, c *labtest.Cluster) {
+				doomed, kept := strandDelete(t, c, nil)
+				began := time.Now()
+				for _, client := range c.At("a", "b") {
+					c.Eventually("the delete", isGone(t, client, doomed))
+					if keys, err := client.List(t.Context(), ""); err != nil || len(keys) != len(kept) {
+						t.Errorf("the bucket has %d keys (%v)", len(keys), err)
+					}
+				}
+				fixture.AtMost(t, "seconds until both sites show it", time.Since(began).Seconds(), 45)
+				if err := c.Clients[0].Delete(t.Context(), kept[0].Key); err == nil {
+					t.Error("a delete was acknowledged in two sites")
+				}
+
+				c.Lab("destroy", ledgersOf(c, "a", "b", "c")...)
+				c.Lab("start", append(ledgersOf(c, "a", "b"), "c")...)
+				c.Healed()
+				c.Must(isGone(t, c.Clients[0], doomed)())
+			})
+		})
+	}
+}
+
+// Every volume lacks a holder in a second site too, so not even a deposit can be made.
 func TestAChangeThatCannotBeStoredIsShownToNobodyAndHoldsUpNoOtherKey(t *testing.T) {
 	labtest.Simulate(t, fixture.TinySites+" --sites 3", func(t *testing.T, c *labtest.Cluster) {
-		doomed, kept := fixture.PutEach(t, c, "doomed/", 1)[0], fixture.PutEach(t, c, "kept/", 20)
-		others := slices.Concat(c.Nodes("a"), c.Nodes("b"))
-		c.Lab("pause", slices.Concat(others, c.Nodes("c"))...) // so that no attempt at its segment lands
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		if err := c.Clients[0].Delete(ctx, doomed.Key); err == nil {
-			t.Fatal("a delete was acknowledged while no node ran")
-		}
-		c.Lab("kill", append(others, "c")...)
-		c.Lab("start", others...)
+		doomed, kept := strandDelete(t, c, c.Nodes("a")[:3])
 		check := func() {
 			t.Helper()
 			for _, client := range c.At("a", "b") {
@@ -45,15 +95,13 @@ func TestAChangeThatCannotBeStoredIsShownToNobodyAndHoldsUpNoOtherKey(t *testing
 		}
 		check()
 
-		ledgers := labtest.Names(slices.Concat(c.Processes("ledger", "a"), c.Processes("ledger", "b")))
+		ledgers := ledgersOf(c, "a", "b")
 		c.Lab("kill", ledgers...)
 		c.Lab("start", ledgers...)
 		check()
 
-		c.Lab("start", "c")
+		c.Lab("start", append(c.Nodes("a")[:3], "c")...)
 		c.Healed()
-		if err := c.Clients[0].Get(t.Context(), doomed); load.StatusOf(err) != http.StatusNotFound {
-			t.Errorf("once the log is stored, a read of the key gives %v", err)
-		}
+		c.Must(isGone(t, c.Clients[0], doomed)())
 	})
 }

@@ -1,0 +1,24 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/ledger/consensus"
+)
+
+// Deposit is Append for when that fails for want of one site. The segment is then as safe as if it had been stored just before
+// the site went out, so every later Survey reaches its end. But it does not count as stored: nothing may be acknowledged
+// because of it, and the next Append goes on from the same position.
+func (a *Archive) Deposit(ctx context.Context, after consensus.Position, entries []consensus.Entry, digest uint64) error {
+	n, stored, err := a.prepareSegment(segmentKind, segment{after, entries, digest})
+	if err != nil {
+		return err
+	}
+	a.tally.added.Add(1)
+	if err := a.storage.Deposit(ctx, stripe.Blob(n), a.seal(n, stored)); err != nil {
+		return fmt.Errorf("deposit %v: %w", n, err)
+	}
+	return nil
+}
