@@ -374,6 +374,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [killed-search-leaves-object-without-parts](bug-killed-search-leaves-object-without-parts.md) | fixed | Pruning and a kill could leave a large object that was found without its references. |
 | [neighbours-delete-sets-object-aside](bug-neighbours-delete-sets-object-aside.md) | open | In a cluster that deletes steadily, most lost objects come back under other names. |
 | [lost-object-in-a-pack-is-unnamed](bug-lost-object-in-a-pack-is-unnamed.md) | open | The status names a lost object only once no other is left in its stripe. |
+| [backup-loses-packed-objects](bug-backup-loses-packed-objects.md) | fixed | After `migrate FILE`, objects that were packed since the backup could not be read. |
+| [migrate-takes-foreign-backup](bug-migrate-takes-foreign-backup.md) | fixed | `migrate FILE` loaded the backup of an earlier cluster of the same name. |
 | [search-takes-a-live-reference](bug-search-takes-a-live-reference.md) | fixed | `restore --lost-objects` could have a live object erased. |
 | [lost-records-stay-lost](bug-lost-records-stay-lost.md) | fixed | On ledgers, an object whose record was lost or forged is named, but nothing brings it back. |
 

@@ -91,6 +91,14 @@ func Run(ctx context.Context, client *admin.Client, o Options) (report *Report, 
 			return err
 		}
 		defer old.close()
+		var from source = old
+		if o.Backup != "" {
+			file := &saved{old: old, path: o.Backup, report: report, progress: o.Progress}
+			if err := file.checkOwn(ctx); err != nil {
+				return err
+			}
+			from = file
+		}
 		if c.File.OnLedgers() {
 			if _, err := client.Resume(ctx); err != nil { // an earlier run may have died before it made the archive's key
 				return err
@@ -101,10 +109,6 @@ func Run(ctx context.Context, client *admin.Client, o Options) (report *Report, 
 			} else if report.Done = survey.Begun() || survey.NewCluster; report.Done {
 				return old.markMoved(ctx)
 			}
-		}
-		var from source = old
-		if o.Backup != "" {
-			from = &saved{old: old, path: o.Backup, report: report}
 		}
 		if err := from.check(ctx); err != nil {
 			return err

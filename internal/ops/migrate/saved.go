@@ -15,6 +15,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/ops/recovery"
 	"github.com/regrow-archive/regrow/internal/stripeio/census"
 )
 
@@ -22,9 +23,12 @@ const rowsPerPage = 1 << 17
 
 // saved is a backup of a catalog in etcd. It gives the catalog as it was then.
 type saved struct {
-	old    *groups
-	path   string
-	report *Report
+	old      *groups
+	path     string
+	report   *Report
+	progress recovery.Progress
+
+	newestObject time.Time // as check has found it
 }
 
 func (s *saved) open(use func(*backup.File) error) error {
@@ -50,6 +54,16 @@ func (s *saved) open(use func(*backup.File) error) error {
 	return use(b)
 }
 
+// checkOwn comes first, so that a wrong file is never taken for one that has been loaded already.
+func (s *saved) checkOwn(ctx context.Context) error {
+	return s.open(func(b *backup.File) error {
+		if err := s.old.CheckOwn(ctx, b.Header); err != nil {
+			return fmt.Errorf("%s: %w", s.path, err)
+		}
+		return nil
+	})
+}
+
 func (s *saved) check(ctx context.Context) error {
 	err := s.old.each(ctx, func(ctx context.Context, g catalog.OldGroup) error {
 		if g.KV == nil {
@@ -66,7 +80,13 @@ func (s *saved) check(ctx context.Context) error {
 	}
 	return s.open(func(b *backup.File) error {
 		for g := range stripe.Group(b.Header.Groups) { // a damaged file is found before the topology changes
-			if err := b.Read(g, func(backup.Item) error { return ctx.Err() }); err != nil {
+			err := b.Read(g, func(i backup.Item) error {
+				if e := i.Entry; e != nil && e.Object != nil && e.Object.Modified.After(s.newestObject) {
+					s.newestObject = e.Object.Modified
+				}
+				return ctx.Err()
+			})
+			if err != nil {
 				return err
 			}
 		}
@@ -77,6 +97,12 @@ func (s *saved) check(ctx context.Context) error {
 func (s *saved) read(ctx context.Context, take func(stripe.Group, []*mvccpb.KeyValue) error) (int64, error) {
 	return -1, s.open(func(b *backup.File) error {
 		h, buckets := b.Header, make(map[string]catalog.Bucket)
+		copies, err := s.old.CopiesSince(ctx, h.Began, s.newestObject, s.progress)
+		if err != nil {
+			return err
+		} else if copies.Unreadable > 0 {
+			s.warn("%d writes since the backup cannot be read. Objects that were packed or recoded into those are unreadable", copies.Unreadable)
+		}
 		for _, bucket := range h.Buckets {
 			if !slices.Contains(h.Ended, bucket.Name) {
 				buckets[bucket.Name] = bucket
@@ -86,6 +112,7 @@ func (s *saved) read(ctx context.Context, take func(stripe.Group, []*mvccpb.KeyV
 			var page []*mvccpb.KeyValue
 			err := b.Read(g, func(i backup.Item) (err error) {
 				if page = append(page, catalog.ReleaseRows(g, i.Released, h.Began)...); i.Entry != nil {
+					copies.Follow(*i.Entry)
 					page = append(page, i.Entry.Rows()...)
 					if _, known := buckets[i.Entry.Bucket]; !known { // it was made while the backup ran
 						buckets[i.Entry.Bucket] = catalog.Bucket{Name: i.Entry.Bucket, Created: h.Began, Guessed: true, Unconfirmed: true}
@@ -116,12 +143,13 @@ func (s *saved) read(ctx context.Context, take func(stripe.Group, []*mvccpb.KeyV
 	})
 }
 
+func (s *saved) warn(format string, args ...any) {
+	s.report.Warnings = append(s.report.Warnings, fmt.Sprintf(format, args...))
+}
+
 // restrict holds back the keys and buckets, unless the nodes show that none was restricted after the backup.
 func (s *saved) restrict(ctx context.Context, h backup.Header, buckets []catalog.Bucket) {
-	warn := func(format string, args ...any) {
-		s.report.Warnings = append(s.report.Warnings, fmt.Sprintf(format, args...))
-	}
-	warn("the catalog is as it was at %s. Objects that were written later are unreferenced, and those that were replaced or deleted later may be unreadable",
+	s.warn("the catalog is as it was at %s. Objects that were written later are unreferenced, and those that were replaced or deleted later may be unreadable",
 		h.Began.UTC().Format(time.RFC3339))
 	said := census.Testimonies(ctx, s.old.File.Sites, s.old.Via)
 	current := func(kind lineage.Restriction) bool {
@@ -132,12 +160,12 @@ func (s *saved) restrict(ctx context.Context, h backup.Header, buckets []catalog
 		for _, k := range h.AccessKeys {
 			k.Unconfirmed = true
 		}
-		warn("no S3 key works for now, since any may have been revoked. See `regrow key list` and `regrow key confirm`")
+		s.warn("no S3 key works for now, since any may have been revoked. See `regrow key list` and `regrow key confirm`")
 	}
 	if !current(lineage.WriteOnce) {
 		for i := range buckets {
 			buckets[i].Unconfirmed = !buckets[i].WriteOnce
 		}
-		warn("the buckets refuse overwrites and deletes for now, since any may have been made write-once. See `regrow bucket confirm`")
+		s.warn("the buckets refuse overwrites and deletes for now, since any may have been made write-once. See `regrow bucket confirm`")
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/backup"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/stripeio/census"
 )
 
@@ -103,14 +104,32 @@ func (c Cluster) checkBackup(ctx context.Context, path string) error {
 		return err
 	}
 	b, err := backup.Open(file, info.Size())
+	if err == nil {
+		err = c.CheckOwn(ctx, b.Header)
+	}
 	if err != nil {
 		return err
-	} else if b.Header.Cluster != c.File.Name {
-		return fmt.Errorf("it is of the cluster %q", b.Header.Cluster)
-	} else if census.Testimonies(ctx, c.File.Sites, c.Via).Cluster(c.File.Sites).Foreign(b.Header.Map.Cluster) {
-		return errors.New("it is of an earlier cluster of this name")
 	}
 	return b.Verify()
+}
+
+// CheckOwn refuses a backup of another cluster, by its name, and by the id that the map or the nodes have.
+func (c Cluster) CheckOwn(ctx context.Context, h backup.Header) error {
+	if h.Cluster != c.File.Name {
+		return fmt.Errorf("it is of the cluster %q", h.Cluster)
+	}
+	id := census.Testimonies(ctx, c.File.Sites, c.Via).Cluster(c.File.Sites)
+	if id == 0 {
+		m, err := clustermap.Load(ctx, c.Map)
+		if err != nil {
+			return err
+		}
+		id = m.Saved().Cluster
+	}
+	if id.Foreign(h.Map.Cluster) {
+		return errors.New("it is of an earlier cluster of this name")
+	}
+	return nil
 }
 
 func (o Options) groupsToSearch(c *topology.Cluster) (search []stripe.Group, _ error) {

@@ -49,9 +49,6 @@ func (s *salvage) unowned(ctx context.Context, nodes census.Census) (map[stripe.
 	for _, h := range nodes.Holdings {
 		holdings[h.Slot.Volume] = append(holdings[h.Slot.Volume], h)
 	}
-	silent := func(id topology.NodeID) bool {
-		return s.File.Node(id) == nil || slices.ContainsFunc(nodes.Silent, func(n *topology.Process) bool { return n.ID == id })
-	}
 	blobs := make(map[stripe.Blob][]source)
 	take := func(found source) {
 		s.mu.Lock()
@@ -69,21 +66,32 @@ func (s *salvage) unowned(ctx context.Context, nodes census.Census) (map[stripe.
 	}
 	volumes := slices.Collect(maps.Values(s.volumes))
 	err := inParallel(ctx, "listing the volumes", s.Progress, volumesAtOnce, volumes, func(ctx context.Context, v *volume.Volume) error {
-		return s.listUnowned(ctx, v, v.Everywhere().Minus(v.Where(silent)), holdings[v.ID], take)
+		return s.listUnowned(ctx, v, s.answering(v, nodes), holdings[v.ID], take)
 	})
+	sortSources(blobs)
+	return blobs, err
+}
+
+func sortSources(blobs map[stripe.Blob][]source) {
 	for _, sources := range blobs {
 		slices.SortFunc(sources, func(a, b source) int { return a.ID.Compare(b.ID) })
 	}
-	return blobs, err
+}
+
+// answering gives a volume's positions whose nodes have answered a census.
+func (c Cluster) answering(v *volume.Volume, nodes census.Census) code.Set {
+	return v.Everywhere().Minus(v.Where(func(id topology.NodeID) bool {
+		return c.File.Node(id) == nil || slices.ContainsFunc(nodes.Silent, func(n *topology.Process) bool { return n.ID == id })
+	}))
 }
 
 // listUnowned goes through a volume by the lists of a few holders, and asks them all only where a stripe has no owner.
 func (s *salvage) listUnowned(ctx context.Context, v *volume.Volume, answering code.Set, holdings []census.Holding, take func(source)) error {
 	scouts := scoutsOf(v, holdings)
 	for after := (stripe.ID{}); after != listing.End; {
-		page := s.list(ctx, v, scouts, after)
+		page := s.listPage(ctx, v, scouts, after, &s.group)
 		if page.Reached != scouts || scouts.Empty() {
-			page = s.list(ctx, v, answering, after)
+			page = s.listPage(ctx, v, answering, after, &s.group)
 		}
 		if page.Reached.Empty() {
 			s.mu.Lock()
@@ -109,7 +117,7 @@ func (s *salvage) listUnowned(ctx context.Context, v *volume.Volume, answering c
 			fates[id] = catalog.Unreferenced
 		}
 		for len(fates) > 0 && after.Compare(page.Through) < 0 {
-			all := s.list(ctx, v, answering, after)
+			all := s.listPage(ctx, v, answering, after, &s.group)
 			for _, found := range all.Stripes {
 				if fate, dead := fates[found.ID]; dead {
 					take(source{found.Entry, v, found.Has, all.Reached, fate})
@@ -134,14 +142,14 @@ func scoutsOf(v *volume.Volume, holdings []census.Holding) (scouts code.Set) {
 	return scouts
 }
 
-// list gives a page of the group's stripes at some positions.
-func (s *salvage) list(ctx context.Context, v *volume.Volume, positions code.Set, after stripe.ID) listing.Page {
+// listPage gives the next stripes at some positions: those of one group, or all if that is nil.
+func (c Cluster) listPage(ctx context.Context, v *volume.Volume, positions code.Set, after stripe.ID, owner *stripe.Group) listing.Page {
 	q := listing.Query{Volume: v.ID, After: after, Needed: positions}
 	for p := range positions.All() {
 		q.Holders = append(q.Holders, protocol.Holder{Position: p, Node: v.Nodes[p]})
 	}
 	return listing.List(func(ctx context.Context, id topology.NodeID, q *protocol.ListRequest) (*protocol.Listing, error) {
-		q.Owner = &s.group
-		return s.listSlot(ctx, id, q)
+		q.Owner = owner
+		return c.listSlot(ctx, id, q)
 	}).Take(ctx, q)
 }
