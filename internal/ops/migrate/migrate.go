@@ -7,7 +7,8 @@
 //
 //   - The old groups are fenced before they are read, so they have all that was ever acknowledged, and answer nobody afterwards.
 //   - Ledgers do not start in a cluster that has been used until there is a checkpoint. Storing its list is the one step that counts.
-//   - So a migration may be broken off anywhere, and run again. Once the archive has a log it reads nothing.
+//   - So a migration may be broken off anywhere, and run again. Once the archive has a log it reads nothing, unless a backup
+//     is to replace one that the ledgers cannot load.
 //   - The old rows are left as they are, but for a mark that keeps them from being taken over twice.
 package migrate
 
@@ -99,6 +100,7 @@ func Run(ctx context.Context, client *admin.Client, o Options) (report *Report, 
 			}
 			from = file
 		}
+		var broken *archive.Survey // what is left of a log that the backup is to replace
 		if c.File.OnLedgers() {
 			if _, err := client.Resume(ctx); err != nil { // an earlier run may have died before it made the archive's key
 				return err
@@ -106,6 +108,12 @@ func Run(ctx context.Context, client *admin.Client, o Options) (report *Report, 
 			survey, err := c.Survey(ctx)
 			if err != nil {
 				return fmt.Errorf("%w; the nodes and a gateway must be running", err)
+			}
+			if o.Backup != "" && (survey.Begun() || survey.Doubt != nil) && survey.Loss(ctx) != nil {
+				if err := c.LedgersStuck(ctx); err != nil {
+					return fmt.Errorf("the nodes have only a part of the catalog's log, but %w", err)
+				}
+				broken = survey
 			} else if report.Done = survey.Begun() || survey.NewCluster; report.Done {
 				return old.markMoved(ctx)
 			}
@@ -120,7 +128,11 @@ func Run(ctx context.Context, client *admin.Client, o Options) (report *Report, 
 		if err != nil {
 			return err
 		}
-		if err := move(ctx, client.Cluster(), from, a, o, report); err != nil {
+		save := func(store *kv.Store, scratch string) error { return firstCheckpoint(ctx, a, store, scratch) }
+		if broken != nil {
+			save = func(store *kv.Store, scratch string) error { return c.Supersede(ctx, broken, store, scratch) }
+		}
+		if err := move(ctx, client.Cluster(), from, save, o, report); err != nil {
 			return err
 		}
 		return old.markMoved(ctx)
@@ -145,7 +157,7 @@ func addLedgers(ctx context.Context, client *admin.Client, change admin.Change) 
 	return err
 }
 
-func move(ctx context.Context, c *topology.Cluster, from source, to *archive.Archive, o Options, report *Report) (err error) {
+func move(ctx context.Context, c *topology.Cluster, from source, save func(_ *kv.Store, scratch string) error, o Options, report *Report) (err error) {
 	began, fs := time.Now(), vfs.Default
 	if err := errors.Join(fs.RemoveAll(o.Dir), fs.MkdirAll(o.Dir, 0o700)); err != nil {
 		return err
@@ -160,17 +172,21 @@ func move(ctx context.Context, c *topology.Cluster, from source, to *archive.Arc
 		return err
 	}
 	o.Progress("storing the first checkpoint", 0, 0)
-	safe := func(context.Context, consensus.Position) error { return nil } // there is no log before it
-	for first := time.Now(); ; {
-		err = to.Checkpoint(ctx, store, fs, fs.PathJoin(o.Dir, "checkpoint"), safe)
-		if err == nil || time.Since(first) > storePatience || pace.Sleep(ctx, storeAgain) != nil {
-			break
-		}
-	}
+	err = save(store, fs.PathJoin(o.Dir, "checkpoint"))
 	report.Seconds = time.Since(began).Seconds()
 	size, sizeErr := store.DiskBytes()
 	report.Bytes = size
 	return cmp.Or(err, sizeErr)
+}
+
+func firstCheckpoint(ctx context.Context, to *archive.Archive, store *kv.Store, scratch string) error {
+	safe := func(context.Context, consensus.Position) error { return nil } // there is no log before it
+	for first := time.Now(); ; {
+		err := to.Checkpoint(ctx, store, vfs.Default, scratch, safe)
+		if err == nil || time.Since(first) > storePatience || pace.Sleep(ctx, storeAgain) != nil {
+			return err
+		}
+	}
 }
 
 // build fills an empty store.

@@ -78,7 +78,7 @@ func (c Cluster) giveUpLostLog(ctx context.Context, o Options, report *Report) (
 		return fmt.Errorf("%w; %w", loss, errNothingLeft)
 	}
 	o.Progress("storing it as a checkpoint", 0, 0)
-	if err := c.supersede(ctx, survey, store, fs.PathJoin(dir, "checkpoint")); err != nil {
+	if err := c.Supersede(ctx, survey, store, fs.PathJoin(dir, "checkpoint")); err != nil {
 		return err
 	}
 	report.LogEntries, report.Doubts = last, append(report.Doubts, loss.Error())
@@ -100,7 +100,8 @@ func applyAll(store *kv.Store, entries []consensus.Entry) error {
 	return nil
 }
 
-func (c Cluster) supersede(ctx context.Context, survey *archive.Survey, store *kv.Store, scratch string) error {
+// Supersede stores an older catalog in the place of a log that no ledger can load, with its keys and buckets held back.
+func (c Cluster) Supersede(ctx context.Context, survey *archive.Survey, store *kv.Store, scratch string) error {
 	var puts []kv.Command
 	now := c.clock(ctx).Now()
 	for g := range stripe.Group(len(c.File.Groups) - 1) {

@@ -9,21 +9,11 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
-	"github.com/regrow-archive/regrow/internal/ops/migrate"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
-
-func loadBackup(t *testing.T, c *labtest.Cluster, file string) (*migrate.Report, error) {
-	operator, err := c.Admin()
-	c.Must(err)
-	defer operator.Close()
-	return migrate.Run(t.Context(), operator, migrate.Options{
-		Backup: file, AcceptLoss: true, Dir: filepath.Join(t.TempDir(), "migrating"), Progress: func(string, int, int) {},
-	})
-}
 
 func TestAMigrationRefusesABackupOfAnEarlierCluster(t *testing.T) {
 	labtest.Simulate(t, fixture.SmallAndSlowToFree+" --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
@@ -33,7 +23,7 @@ func TestAMigrationRefusesABackupOfAnEarlierCluster(t *testing.T) {
 		fixture.EraseMembers(c, "")
 		c.Lab("start", all...)
 		c.Eventually("a bucket", func() error { return c.Clients[0].CreateBucket(t.Context()) })
-		if r, err := loadBackup(t, c, backup); !strings.Contains(fmt.Sprint(err), "earlier cluster") {
+		if r, err := fixture.LoadBackup(t, c, backup); !strings.Contains(fmt.Sprint(err), "earlier cluster") {
 			t.Errorf("%+v, error %v", r, err)
 		}
 	})
