@@ -176,7 +176,7 @@ func inTurn(steps ...func() error) error {
 func catchUp(ctx context.Context, c Config, survey *archive.Survey, replaced bool) (err error) {
 	l, err := Open(c)
 	var refusal syscall.Errno
-	if errors.As(err, &refusal) && refusal != syscall.ENOENT { // as when the disk is full, or another process has it
+	if errors.As(err, &refusal) && refusal != syscall.ENOENT && !damaged(err) { // as when the disk is full, or another process has it
 		return err
 	} else if err != nil {
 		return fmt.Errorf("%w: %w", errUnusable, err)
