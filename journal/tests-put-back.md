@@ -11,6 +11,7 @@
 | `TestTroubleInASitesRebuildCostsFewBytes` | Promise 5's bound with a link cut, a helper paused and a gateway killed. | The three had hidden nothing. Six runs on four seeds sent at most 2.055, against 2.115. |
 | `TestNodesThatRestartOneAfterAnother…` | No byte between sites. | It needed [a fix](bug-listed-stripe-is-erased.md). |
 | `TestWhatEachReleaseStoredIsRead` | No object's fragment is rebuilt. | See below. |
+| `TestARestoreMissesNoVolumeOfCopies` | No spare nodes, and one copy is enough after eleven are lost. | It needed [a fix](bug-nine-nodes-close-catalog.md). The spare nodes had only kept three sites writable while two others each had a silent node. With ten lost, the last two now share a site. |
 | The slow PUT, the remade bucket and the completed upload | They outlast a rollback of the ledgers too, beside that of the log's group alone. | They pass. |
 | `TestASiteThatWasCutOffBeforeTheCopy…`, `TestAGroupThatReturnsToItsFirstHistory…`, `TestAnExternalEtcdGoesBack` | The ledgers go back with their group. | They pass. |
 | `TestTheMapGoesBackInAnExternalEtcd` | That is noticed and restored. | New. It passes. |

@@ -461,26 +461,39 @@ func TestASoundGroupKeepsTheRecordsOfLostObjects(t *testing.T) {
 	})
 }
 
-// Every holder of a small object is silent. The map knows their volume, so the restore knows what it has not seen.
+// Every holder of a small object is silent or on a new disk, and no site has a spare node. The map knows their volume, so the
+// restore knows what it has not seen. Then one copy is enough.
 func TestARestoreMissesNoVolumeOfCopies(t *testing.T) {
-	labtest.Simulate(t, "--nodes-per-site 14 --racks-per-site 7 --dead-after 1h", func(t *testing.T, c *labtest.Cluster) {
-		o := load.Object{Key: "small", Seed: 1, Size: 3000}
-		c.Must(c.Clients[0].Put(t.Context(), o))
-		holders := holdersOfCopies(t, c, o.Key)
-		c.Lab("kill", holders[0], holders[11])
-		c.Lab("destroy", holders[1:11]...)
-		c.Lab("start", holders[1:11]...)
-		time.Sleep(10 * time.Second)
-		c.Fill(10e6, load.Sizes{Large: 300e3}) // so that the new disks are not blank
-		fixture.EraseMembers(c, "catalog")
-		if out, err := c.Try("restore", "--no-backup"); err == nil {
-			t.Fatalf("the restore went on: %s", out)
-		}
-		c.Lab("start", holders[0], holders[11])
-		time.Sleep(5 * time.Second)
-		fixture.RestoreMetadata(c, "--no-backup")
-		c.Must(fixture.SettledRead(t, c, c.Clients[0], o))
-	})
+	t.Parallel()
+	for name, kept := range map[string][]int{"ten disks are lost": {0, 1}, "eleven disks are lost": {0}} {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, "--nodes-per-site 12 --racks-per-site 6 --fragments-per-site 10 --dead-after 1h", func(t *testing.T, c *labtest.Cluster) {
+				o := load.Object{Key: "small", Seed: 1, Size: 3000}
+				c.Must(c.Clients[0].Put(t.Context(), o))
+				var silent, lost []string
+				for i, holder := range holdersOfCopies(t, c, o.Key) {
+					if slices.Contains(kept, i) {
+						silent = append(silent, holder)
+					} else {
+						lost = append(lost, holder)
+					}
+				}
+				c.Lab("kill", silent...)
+				c.Lab("destroy", lost...)
+				c.Lab("start", lost...)
+				time.Sleep(10 * time.Second)
+				c.Fill(10e6, load.Sizes{Large: 300e3}) // so that the new disks are not blank
+				fixture.EraseMembers(c, "catalog")
+				if out, err := c.Try("restore", "--no-backup"); err == nil {
+					t.Fatalf("the restore went on: %s", out)
+				}
+				c.Lab("start", silent...)
+				time.Sleep(5 * time.Second)
+				fixture.RestoreMetadata(c, "--no-backup")
+				c.Must(fixture.SettledRead(t, c, c.Clients[0], o))
+			})
+		})
+	}
 }
 
 // Since the backup, seven of a small object's slots have moved, and their former holders have dropped them. The new
