@@ -17,6 +17,12 @@
 | `TestTheMapGoesBackInAnExternalEtcd` | That is noticed and restored. | New. It passes. |
 | The three tests of torn writes and parts | `--lost-objects` reads the torn write, or the test fails. `abandon_after` is 10 s, since the search would leave it alone for six hours. | They pass. |
 
+## What the strict judge still allows
+
+The strict judge had only ever logged. Enforced, it failed seed 12: three PUTs got no answer, reads then gave 404, and minutes later `--lost-objects` gave those writes their keys.
+The promises allow that, since a change with no answer may take effect later, and the search cannot tell one from a write that has lost its record. So the judge allows exactly that:
+during a search, for a key that is absent and has not changed since. The old excuse also let any restore replace an object, or take a change back.
+
 ## The fragment after an upgrade
 
 One run of CI had rebuilt a fragment of 128 bytes, the size of the recording's deleted object. That was never reproduced. Two causes fit: the object was [erased while it was listed](bug-listed-stripe-is-erased.md), which is fixed,

@@ -367,6 +367,7 @@ func (s *story) readAll(r *rand.Rand) {
 type keyState struct {
 	version int
 	firmAt  time.Time // when the last change that was acknowledged began
+	lastAt  time.Time // the same for the last that took effect
 }
 
 // A change with no answer may take effect for this long after its client has given up, or until the end of the next restore.
@@ -379,11 +380,26 @@ func (k keyState) step(d deed) []any {
 	case d.read && d.version != k.version, d.outcome == unmet && holds, !d.read && d.outcome == told && !holds:
 		return nil
 	case !d.read && d.outcome == told:
-		return []any{keyState{d.version, d.began}}
+		return []any{keyState{d.version, d.began, d.began}}
 	case d.outcome == untold && holds && k.firmAt.Before(d.end.Add(unansweredFor)):
-		return []any{k, keyState{d.version, k.firmAt}}
+		return []any{k, keyState{d.version, k.firmAt, d.began}}
 	}
 	return []any{k}
+}
+
+// searching marks a run of --lost-objects among the restores.
+const searching = "SEARCH"
+
+// sought is the step for a search, which cannot tell a write with no answer from one that has lost its record. It may give such a
+// write its key, but only one that is absent and has not changed since. So no read is contradicted, and no delete undone.
+func (k keyState) sought(search deed, deeds []deed) []any {
+	next := []any{k}
+	for _, d := range deeds {
+		if d.outcome == untold && d.expects <= 0 && k.version == 0 && d.began.Before(search.end) && k.lastAt.Before(d.end) {
+			next = append(next, keyState{d.version, k.firmAt, d.began})
+		}
+	}
+	return next
 }
 
 // explains says whether some order of the deeds gives what the clients were told.
@@ -416,10 +432,16 @@ func (s *story) explains(deeds []deed) bool {
 func (s *story) search(deeds []deed) bool {
 	model := porcupine.NondeterministicModel{
 		Init: func() []any { return []any{keyState{}} },
-		Step: func(state, input, _ any) []any { return state.(keyState).step(input.(deed)) },
+		Step: func(state, input, _ any) []any {
+			if d := input.(deed); d.what == searching {
+				return state.(keyState).sought(d, deeds)
+			}
+			return state.(keyState).step(input.(deed))
+		},
 	}
+	searches := slices.DeleteFunc(slices.Clone(s.restores), func(r deed) bool { return r.what != searching })
 	var history []porcupine.Operation
-	for _, d := range deeds {
+	for _, d := range slices.Concat(deeds, searches) {
 		end := d.end
 		if d.outcome == untold {
 			end = end.Add(unansweredFor)

@@ -61,10 +61,10 @@ func (p *plot) members(group string) []string {
 	return slices.DeleteFunc(p.names("meta"), func(name string) bool { return !strings.HasPrefix(name, group+"-") })
 }
 
-func (p *plot) restored(since time.Time) {
+func (p *plot) restored(what string, since time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.restores = append(p.restores, deed{what: "RESTORE", expects: -1, began: since, end: time.Now()})
+	p.restores = append(p.restores, deed{what: what, expects: -1, began: since, end: time.Now()})
 }
 
 func (p *plot) copyGroups() {
@@ -165,21 +165,25 @@ func TestTheJudgeOfHistoriesCatchesWhatARestoreMayNotDo(t *testing.T) {
 	get := func(second int64, version int) deed {
 		return at(second, deed{read: true, version: version, outcome: told})
 	}
-	s := &story{restores: []deed{at(100, deed{what: "RESTORE"})}}
+	s := &story{restores: []deed{at(100, deed{what: "RESTORE"}), at(300, deed{what: searching})}}
 	for name, c := range map[string]struct {
 		deeds []deed
 		sound bool
 	}{
-		"the last write stays":               {[]deed{put(1, 1, told), put(3, 2, told), get(200, 2)}, true},
-		"an earlier one returns":             {[]deed{put(1, 1, told), put(3, 2, told), get(200, 1)}, false},
-		"a write is lost":                    {[]deed{put(1, 1, told), get(200, 0)}, false},
-		"a deleted one returns":              {[]deed{put(1, 1, told), put(3, 0, told), get(200, 1)}, false},
-		"a refused one is current":           {[]deed{put(1, 1, refused), get(200, 1)}, false},
-		"an old attempt wins":                {[]deed{put(1, 1, untold), put(50, 2, told), get(200, 1)}, false},
-		"an unanswered delete is lost":       {[]deed{put(1, 1, told), put(3, 0, untold), get(5, 0), get(200, 1)}, false},
-		"an unanswered write lands late":     {[]deed{put(1, 1, told), put(3, 2, untold), get(50, 1), get(200, 2)}, true},
-		"it lands after the restore":         {[]deed{put(1, 1, told), put(3, 2, untold), get(150, 1), get(200, 2)}, false},
-		"a delete is undone with no restore": {[]deed{put(1, 1, told), put(3, 0, untold), get(5, 0), get(50, 1)}, false},
+		"the last write stays":                  {[]deed{put(1, 1, told), put(3, 2, told), get(200, 2)}, true},
+		"an earlier one returns":                {[]deed{put(1, 1, told), put(3, 2, told), get(200, 1)}, false},
+		"a write is lost":                       {[]deed{put(1, 1, told), get(200, 0)}, false},
+		"a deleted one returns":                 {[]deed{put(1, 1, told), put(3, 0, told), get(200, 1)}, false},
+		"a refused one is current":              {[]deed{put(1, 1, refused), get(200, 1)}, false},
+		"an old attempt wins":                   {[]deed{put(1, 1, untold), put(50, 2, told), get(200, 1)}, false},
+		"an unanswered delete is lost":          {[]deed{put(1, 1, told), put(3, 0, untold), get(5, 0), get(200, 1)}, false},
+		"an unanswered write lands late":        {[]deed{put(1, 1, told), put(3, 2, untold), get(50, 1), get(200, 2)}, true},
+		"it lands after the restore":            {[]deed{put(1, 1, told), put(3, 2, untold), get(150, 1), get(200, 2)}, false},
+		"a search finds an unanswered write":    {[]deed{put(1, 1, untold), get(200, 0), get(400, 1)}, true},
+		"it replaces an object":                 {[]deed{put(1, 1, told), put(3, 2, untold), get(200, 1), get(400, 2)}, false},
+		"it undoes an unanswered delete":        {[]deed{put(1, 1, untold), get(3, 1), put(5, 0, untold), get(7, 0), get(400, 1)}, false},
+		"it undoes the delete of an absent key": {[]deed{put(1, 1, untold), put(5, 0, told), get(200, 0), get(400, 1)}, false},
+		"a delete is undone with no restore":    {[]deed{put(1, 1, told), put(3, 0, untold), get(5, 0), get(50, 1)}, false},
 	} {
 		if sound := s.explains(c.deeds); sound != c.sound {
 			t.Errorf("if %s, the judge says %v", name, sound)
@@ -268,7 +272,7 @@ func (p *plot) trouble(length time.Duration) {
 			p.c.Lab("start", p.down...)
 			p.down = nil
 			p.pause(8 * time.Second)
-			p.restored(began)
+			p.restored("RESTORE", began)
 		case n == 20:
 			by := oneOf(p.r, 0, 3*time.Second, -3*time.Second, time.Hour, -time.Hour)
 			p.c.Note("the clocks of b are off by %v", by)
@@ -277,7 +281,7 @@ func (p *plot) trouble(length time.Duration) {
 			p.mend()
 			began := time.Now()
 			p.restore(recovery.Options{LostObjects: true})
-			p.restored(began)
+			p.restored(searching, began)
 		default:
 			p.mend()
 		}
@@ -334,7 +338,7 @@ func (p *plot) round() {
 	if slices.ContainsFunc(p.c.Status().Metadata, func(g report.Group) bool { return g.Fenced }) {
 		p.restore(recovery.Options{})
 	}
-	p.restored(began)
+	p.restored("RESTORE", began)
 	stop()
 	p.readAll(p.r)
 	p.checkUploads()
