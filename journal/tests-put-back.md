@@ -35,7 +35,7 @@ A recording has fixed addresses, so its test now waits for any other on the mach
 
 | test | what it allows | why it stays |
 |---|---|---|
-| `TestAnUpgradeFailsNoRequestAndRepairsNothing`, `TestCertificatesAreRenewed…` | Repair of the log, also between sites. | An [open bug](bug-failed-segments-cross-the-links.md), with a marked test. |
+| `TestAnUpgradeFailsNoRequestAndRepairsNothing`, `TestCertificatesAreRenewed…` | Repair of the log, also between sites. | An [open bug](bug-failed-segments-cross-the-links.md), with a marked test. The upgrade may now send only what the plans need and 20 kB, where it had 227 kB to spare. One run of each sent nothing, and that upgrade was from the real 0.2.0. |
 | `TestRollingRestartFailsNoCall` | Failed calls, after an election that nobody asked for. | A starved machine causes those. Its twin allows none, with elections of 10 s. |
 | `TestSpaceComesBack` | The log's bytes. | Each call for the status stores a segment of 10 kB. The log levels off, so no promise is broken. |
 | `TestOverloadIsRefusedQuickly…` | One order of simultaneous requests, which gives 0.98 s against 1. | Other orders take up to 1.10 s. That is a speed, and is not promised. |

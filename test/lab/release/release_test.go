@@ -381,9 +381,9 @@ func TestAnUpgradeFailsNoRequestAndRepairsNothing(t *testing.T) {
 	s := c.Healed()
 	t.Logf("repair counts %+v", s.Repair.Totals)
 	// A segment of the ledgers' log that meets a node as it stops is stored again elsewhere, and repair completes the first try.
-	// Sites may compare their lists for that.
+	// That crosses a link only if a whole site lacks it, as the plan then says. Sites may compare their lists for it.
 	const lists = 20e3
-	if r := s.Repair; r.RebuiltBytes > r.RebuiltLogBytes || r.CrossSiteBytes > r.RebuiltLogBytes+lists || s.ThreeSiteBytes > 0 {
+	if r := s.Repair; r.RebuiltBytes > r.RebuiltLogBytes || r.CrossSiteBytes > min(r.PlannedCrossSiteBytes, r.RebuiltLogBytes)+lists || s.ThreeSiteBytes > 0 {
 		t.Errorf("repair counts %+v, and %d bytes are on three sites", s.Repair.Totals, s.ThreeSiteBytes)
 	}
 	c.Verify(c.Clients)
