@@ -9,14 +9,15 @@
   - `Tidy` compares the list with what its ledger knows to be stored. It first stores the last entry again, which turns a lost end into a gap. It fills gaps from its own log, and asks for a checkpoint. The status warns while only that can help.
   - It reads one file back each round. One that fails in two rounds counts as absent. A ledger that cannot start has the others look at once.
   - A ledger joins without the archive if one peer has the log's known end. The consensus lets nobody recover who has not caught up.
+  - If the peers' logs are too short for that, a ledger that most voters have asked in vain stores its own store as a checkpoint (`bequeath`).
 - **Fix, with none left:** `regrow restore --accept-loss` replays up to the gap, and stores that as a checkpoint 2^32 entries ahead, so that no disk which turns up outranks it. Keys and buckets wait to be confirmed, and a floor refuses earlier writes. It runs only if most ledgers are up and say that they are stuck, since ledgers that are merely off may have everything.
-- **Tests:** `TestALedgerMendsWhateverTheArchiveLoses`, `TestAGapBehindAMergedSegmentIsFilledAtOnce`, `TestLedgersThatHaveTheCatalogStartWhateverTheArchiveHasLost`, `TestASalvageGivesAllBeforeAGapAndNothingAfter`, `TestACheckpointThatAcceptsALossOutranksWhatTurnsUpLater` and `TestAcceptingTheLossGivesBackAllBeforeIt`.
+- **Tests:** `TestALedgerMendsWhateverTheArchiveLoses`, `TestAGapBehindAMergedSegmentIsFilledAtOnce`, `TestLedgersThatHaveTheCatalogStartWhateverTheArchiveHasLost`, `TestASalvageGivesAllBeforeAGapAndNothingAfter`, `TestACheckpointThatAcceptsALossOutranksWhatTurnsUpLater`, `TestTheLastLedgerGivesItsStoreToTheOthers` and `TestAcceptingTheLossGivesBackAllBeforeIt`.
 - **Cost:** a read of up to 16 MiB a minute. A checkpoint's list has one more field, which 0.2.0 ignores.
 - **A wrong guess:** one failed read seemed enough to condemn a file. A tidying that was broken off then caused two needless checkpoints.
 
 ## Left
 
 - Both kept checkpoints share their unchanged pieces, so one lost piece spoils both. A running ledger mends that. With none left there is no state before the gap, and only a backup helps. Sharing nothing would double the checkpoints' room and traffic.
-- One or two ledgers that are left with a trimmed log cannot store a checkpoint, since only a majority can vouch for its position. If the archive's is lost too, the others cannot join them.
+- A checkpoint from `bequeath` vouches for a position on no majority's word. That could undo changes only if the stuck ledgers, within that minute, went on from old disks without hearing its writer.
 - If the log's end was erased, one or two sound ledgers cannot know that they have all of it. They store what they have within a minute, and the operator accepts the rest.
 - An upload that was open before the gap is open again, although its parts may have been freed.

@@ -91,7 +91,7 @@ func TestEmptyLedgersServeNoOlderCatalog(t *testing.T) {
 				harm(v, v.stopAfterWrites())
 				v.destroy(v.machines...)
 				v.start(v.machines...)
-				time.Sleep(time.Minute)
+				time.Sleep(5 * trustAfter)
 				for _, m := range v.machines {
 					if m.running.Load() != nil {
 						t.Errorf("ledger %v has started", m.config.Self)
@@ -118,4 +118,43 @@ func TestALedgerKeepsItsFolderUntilAnotherHasLoaded(t *testing.T) {
 			t.Errorf("its log ended with entry %d, and ends with %d after a start that gave: %v", before, end(), err)
 		}
 	})
+}
+
+// It has loaded a checkpoint, so its log is of no use to empty ledgers.
+func TestTheLastLedgerGivesItsStoreToTheOthers(t *testing.T) {
+	for name, c := range map[string]struct {
+		erased   *stripe.Erasure
+		restarts bool
+	}{"lost pieces": {nil, false}, "and a restart": {nil, true}, "and perhaps the end": {&stripe.Erasure{ID: 1}, true}} {
+		t.Run(name, func(t *testing.T) {
+			simulateVault(t, func(t *testing.T, v *vault) {
+				last := v.machines[0]
+				v.checkpointed()
+				v.destroy(last)
+				v.start(last)
+				v.await(last)
+				v.stopAfterWrites()
+				if !c.restarts {
+					v.start(v.machines...)
+					v.await(v.machines...)
+				}
+				v.lose(slices.DeleteFunc(slices.Collect(maps.Keys(v.storage.Files())), func(n stripe.Blob) bool { return n[0] != pieceByte })...)
+				v.storage.SetErased(c.erased)
+				v.destroy(v.machines[1:]...)
+				if c.restarts {
+					v.start(last)
+				}
+				v.start(v.machines[1:]...)
+				if c.erased != nil {
+					time.Sleep(tidyEvery + 10*time.Second)
+					if v.machines[1].running.Load() != nil {
+						t.Error("an empty ledger has started, though nobody has accepted the loss")
+					}
+					v.halt(last)
+					v.storage.SetErased(nil)
+				}
+				v.verify(v.machines[1:]...)
+			})
+		})
+	}
 }

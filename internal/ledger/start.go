@@ -51,7 +51,8 @@ func Start(ctx context.Context, config Config) (*Ledger, error) {
 	if err == nil {
 		err = prepare(ctx, config, survey, condemned)
 	}
-	if usable := !condemned && !damaged(err) && !errors.Is(err, consensus.ErrDiverged); err != nil && usable && othersStandIn(ctx, config, survey) {
+	// The others are asked in any case, since that has them mend the archive.
+	if usable := !condemned && !damaged(err) && !errors.Is(err, consensus.ErrDiverged); err != nil && othersStandIn(ctx, config, survey) && usable {
 		config.Log.Warn("joining the other ledgers without the archive", "reason", err)
 		survey, err = new(archive.Survey), nil
 	}

@@ -13,16 +13,18 @@ import (
 
 // othersServe says that a majority of the voters run and have recovered. Between them they have all that the archive does.
 // Once that is no longer so, whoever starts next needs the archive, and brings it to the others.
-func othersServe(ctx context.Context, c Config) bool { return mostServe(c, askOthers(ctx, c)) }
+func othersServe(ctx context.Context, c Config) bool {
+	return mostServe(c, askOthers(ctx, c, fetchRequest{}))
+}
 
 // othersStandIn says that a ledger can get from the others all that the archive fails to give it. One is enough if the end
 // of the log is known, and it has that: no ledger recovers before it has caught up with all the others, or with the archive.
 // The survey is nil if there is none.
 func othersStandIn(ctx context.Context, c Config, survey *archive.Survey) bool {
 	if survey == nil || survey.End().Index == 0 || errors.As(survey.Doubt, new(*stripe.Erasure)) {
-		return othersServe(ctx, c)
+		return mostServe(c, askOthers(ctx, c, fetchRequest{Stuck: &c.Self}))
 	}
-	answers := askOthers(ctx, c, survey.End())
+	answers := askOthers(ctx, c, fetchRequest{Fetch: consensus.Fetch{After: []consensus.Position{survey.End()}}, Stuck: &c.Self})
 	hasAll := func(s consensus.Supply) bool {
 		return s.After == survey.End() && !s.Conflict && s.State.End.Index >= survey.Reach
 	}
@@ -35,7 +37,7 @@ func mostServe(c Config, answers []consensus.Supply) bool {
 }
 
 // askOthers gives the answers of the voters that run.
-func askOthers(ctx context.Context, c Config, after ...consensus.Position) (answers []consensus.Supply) {
+func askOthers(ctx context.Context, c Config, question fetchRequest) (answers []consensus.Supply) {
 	ctx, cancel := context.WithTimeout(ctx, trustAfter)
 	defer cancel()
 	var mu sync.Mutex
@@ -46,7 +48,8 @@ func askOthers(ctx context.Context, c Config, after ...consensus.Position) (answ
 		}
 		asking.Go(func() {
 			var supply consensus.Supply
-			request := fetchRequest{Fetch: consensus.Fetch{To: id, After: after}, Key: c.keyID(), Starting: true}
+			request := question
+			request.Fetch.To, request.Key = id, c.keyID()
 			if answer, err := c.Peers.Fetch(ctx, id, format.EncodeFile(request)); err == nil && format.DecodeFile(answer, &supply) == nil {
 				mu.Lock()
 				defer mu.Unlock()

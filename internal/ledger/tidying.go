@@ -3,12 +3,10 @@ package ledger
 import (
 	"cmp"
 	"context"
-	"errors"
 	"sync/atomic"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
-	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 )
 
@@ -27,7 +25,7 @@ type tidying struct {
 	anchor     uint64 // of the archive at the start. A ledger that can store no segment learns of nothing later
 	err        atomic.Pointer[error]
 	checkpoint atomic.Pointer[failure] // the last one's, while another is due
-	wanted     atomic.Bool             // by a ledger that cannot start from the archive
+	askers     askers
 }
 
 type failure struct {
@@ -55,13 +53,19 @@ func (l *Ledger) tidy(ctx context.Context, checkpointDue signal) error {
 	var lastErr error
 	stuck := false // its last round has failed, and no checkpoint would help
 	for rounds, last := 0, time.Now(); pace.Sleep(ctx, tidyEvery) == nil; {
+		stuckPeers := l.tidying.askers.take()
 		archived, _ := l.Archiving()
 		safe := max(archived.Index, l.tidying.anchor)
-		if l.tidying.wanted.Swap(false) || safe != tidied || time.Since(last) >= tidyIdleEvery || l.config.Archive.Room() <= 0 {
+		if len(stuckPeers) > 0 || safe != tidied || time.Since(last) >= tidyIdleEvery || l.config.Archive.Room() <= 0 {
 			rounds = 2 // the second prunes behind the checkpoint that the first may ask for
 		}
-		if !closed(l.ready) {
-			l.bequeath(ctx)
+		serves := closed(l.ready) && l.Connected()
+		if !serves && 2*(1+len(stuckPeers)) > len(l.consensus.Load().Members.Voters) {
+			if err := l.bequeath(ctx); damaged(err) {
+				return err
+			} else if err != nil && ctx.Err() == nil {
+				l.config.Log.Warn("cannot store this ledger's catalog in the archive, for the others", "error", err)
+			}
 		}
 		if !l.scribe.tidies() {
 			lastErr, stuck = nil, false
@@ -70,7 +74,7 @@ func (l *Ledger) tidy(ctx context.Context, checkpointDue signal) error {
 			l.tidying.checkpoint.Store(nil)
 			_ = l.config.Archive.Recount(ctx) // or else it runs out of room, and says so
 			continue
-		} else if rounds == 0 || !closed(l.ready) || !l.Connected() {
+		} else if rounds == 0 || !serves {
 			continue
 		}
 		size, err := l.store.DiskBytes()
@@ -101,22 +105,6 @@ func (l *Ledger) tidy(ctx context.Context, checkpointDue signal) error {
 		lastErr = err
 	}
 	return nil
-}
-
-// bequeath is for a ledger that waits for others who cannot start, since the end of the log may have been erased. It cannot
-// know that it has all of that. But it stores what it has, so that an operator who accepts the loss gives up only the rest.
-func (l *Ledger) bequeath(ctx context.Context) {
-	survey, err := l.config.Archive.Remains(ctx)
-	if err != nil || !errors.As(survey.Doubt, new(*stripe.Erasure)) {
-		return
-	}
-	stable := l.consensus.Load().Stable.Index
-	if lacking, err := lacks(l.log, stable, survey); err != nil || len(lacking) > 0 || stable < survey.Anchor.Index {
-		return
-	}
-	if _, err := l.config.Archive.Tidy(ctx, l.log, stable, 0); err != nil && ctx.Err() == nil {
-		l.config.Log.Warn("cannot store this ledger's log in the archive", "error", err)
-	}
 }
 
 func (l *Ledger) storeCheckpoints(ctx context.Context, due signal) error {

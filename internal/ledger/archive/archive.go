@@ -49,6 +49,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/crypto/chacha20poly1305"
 	"golang.org/x/sync/errgroup"
@@ -87,9 +88,10 @@ type Archive struct {
 	macKey  []byte
 	keyID   uint32
 
-	tally    tally
-	audit    audit
-	leftover leftover
+	tally         tally
+	audit         audit
+	leftover      leftover
+	checkpointing atomic.Bool
 }
 
 // New takes a random secret, without which nothing can be restored.

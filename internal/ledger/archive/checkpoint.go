@@ -43,9 +43,25 @@ func (c checkpoint) pieces() (all []piece) {
 // scratch is a folder for it alone, which it removes, on the store's file system.
 //
 // One may run at a time. A checkpoint vouches for its position. So it is completed only after safe, which must wait until that cannot be lost.
+// It also ends the Doubt about an Erasure.
 func (a *Archive) Checkpoint(
 	ctx context.Context, store *kv.Store, fs vfs.FS, scratch string, safe func(context.Context, consensus.Position) error,
+) error {
+	return a.putCheckpoint(ctx, store, fs, scratch, safe, true)
+}
+
+// Bequeath is Checkpoint for a store that may lack the end of the log. So it ends no Doubt. Its position must be stored already.
+func (a *Archive) Bequeath(ctx context.Context, store *kv.Store, fs vfs.FS, scratch string) error {
+	return a.putCheckpoint(ctx, store, fs, scratch, func(context.Context, consensus.Position) error { return nil }, false)
+}
+
+func (a *Archive) putCheckpoint(
+	ctx context.Context, store *kv.Store, fs vfs.FS, scratch string, safe func(context.Context, consensus.Position) error, complete bool,
 ) (err error) {
+	if a.checkpointing.Swap(true) {
+		return errors.New("another checkpoint is under way")
+	}
+	defer a.checkpointing.Store(false)
 	files, err := a.list(ctx)
 	if err := errors.Join(err, fs.RemoveAll(scratch)); err != nil {
 		return err
@@ -63,7 +79,7 @@ func (a *Archive) Checkpoint(
 	c, stored := checkpoint{Files: make([]storeFile, len(names)), At: at}, a.reusable(ctx, files)
 	maps.Copy(stored, a.leftover.begin(files))
 	defer func() { err = errors.Join(err, a.delete(ctx, a.leftover.end(files, err == nil))) }()
-	if files.erased != nil {
+	if files.erased != nil && complete {
 		c.Despite = files.erased.ID
 	}
 	err = each(ctx, names, func(ctx context.Context, i int, name string) error {
