@@ -24,6 +24,11 @@ func (n *node) testify(ctx context.Context, q *protocol.WitnessRequest) (*lineag
 			return nil, err
 		}
 	}
+	if q.Roll != nil {
+		if err := n.keepRoll(ctx, q.Roll); err != nil {
+			return nil, err
+		}
+	}
 	if q.New.Seq != 0 {
 		if err := n.witness.Replace(ctx, q.Cluster, q.Group, q.Old, q.New); err != nil {
 			return nil, err
@@ -40,6 +45,13 @@ func (n *node) testify(ctx context.Context, q *protocol.WitnessRequest) (*lineag
 		}
 	}
 	return t, nil
+}
+
+func (n *node) keepRoll(ctx context.Context, roll *lineage.Roll) error {
+	if err := plausible(volume.Epoch(roll.Era)); err != nil {
+		return err
+	}
+	return n.witness.KeepRoll(ctx, roll)
 }
 
 func (n *node) sealAll(ctx context.Context, q *protocol.SealAllRequest) (*wire.Empty, error) {
