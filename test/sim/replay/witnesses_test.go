@@ -67,9 +67,10 @@ func TestTheWorstTenNodesDoNotSurviveAPowerCut(t *testing.T) {
 }
 
 // eraseTheEnd leaves the log's start on another volume than its end, and starts the holders of that on empty disks. The
-// ledgers are down. The first object was deleted in that end, and the second written.
+// ledgers are down. The first object was deleted in that end, and the second written. They are empty, since healers
+// would wait for the catalog before they rebuilt any data.
 func eraseTheEnd(t *testing.T, c *labtest.Cluster) (deleted, written load.Object) {
-	deleted, written = load.Object{Key: "deleted", Seed: 1, Size: 2e6}, load.Object{Key: "written", Seed: 2, Size: 2e6}
+	deleted, written = load.Object{Key: "deleted"}, load.Object{Key: "written"}
 	c.Must(c.Clients[0].Put(t.Context(), deleted))
 	first := holdersOfTheEnd(t, c)
 	c.Lab("kill", first[0])
