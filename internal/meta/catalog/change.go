@@ -77,14 +77,15 @@ func (c *Catalog) apply(ctx context.Context, ch change) error {
 		if err != nil {
 			break
 		}
-		t.otherwise, t.wanted = gets(linearizable, spans), wantedIn(ctx)
+		own := len(t.otherwise)
+		t.otherwise, t.wanted = append(t.otherwise, gets(linearizable, spans)...), wantedIn(ctx)
 		r, lost, sendErr := g.send(ctx, t)
 		inDoubt, err = inDoubt || lost, sendErr
 		if err == nil && r.Succeeded {
 			ch.releaseSurprise(ctx, r, seen)
 			return nil
 		} else if err == nil {
-			seen = snapshotOf(r, linearizable)
+			seen = snapshotOf(r, linearizable).from(own)
 		}
 	}
 	if inDoubt {
@@ -250,6 +251,9 @@ func (c *Catalog) prepare(ctx context.Context, ch *change, seen snapshot) (txn, 
 		if op.IsPut() && string(op.KeyBytes()) == ch.record {
 			ch.sent = append(ch.sent, string(op.ValueBytes()))
 		}
+	}
+	if t.otherwise != nil { // a late copy must leave nothing behind
+		t.otherwise = []clientv3.Op{clientv3.OpTxn(ch.firstTime(), t.otherwise, nil)}
 	}
 	floors := passFloors(seen.all(seenFloor), ch.blob)
 	t.when = append(append(t.when, floors.when...),

@@ -20,7 +20,7 @@ func TestAVersionIsReleasedThoughTheAnswerToItsOverwriteWasLost(t *testing.T) {
 	t.Parallel()
 	for name, lose := range map[string]bool{"answered at once": false, "answered on the retry": true} {
 		t.Run(name, func(t *testing.T) {
-			w := start(t, 1)
+			w := start(t, 1).ofMembers()
 			w.put("contested", "first")
 			var between *Object
 			var writes atomic.Int32
@@ -55,7 +55,7 @@ func TestWhatAChangeReplacedIsReleasedHoweverLateItIsKnown(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []string{"put", "delete", "part"} {
 		for _, outage := range []bool{false, true} {
-			w := start(t, 1)
+			w := start(t, 1).ofMembers()
 			u := w.upload(key)
 			limited, timeUp := context.WithCancel(ctx)
 			var first, between []stripe.Extent

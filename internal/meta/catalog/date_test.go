@@ -28,7 +28,7 @@ func TestAVersionIsNotDatedBeforeTheOneThatItReplaces(t *testing.T) {
 	for _, stalls := range [][]time.Duration{{time.Second}, {0, time.Second}, {0, 0}, {0, time.Second, time.Minute, 0}} {
 		for _, kind := range []string{"put", "completion", "put whose answer is lost"} {
 			t.Run(fmt.Sprint(kind, stalls), func(t *testing.T) {
-				w := start(t, 1)
+				w := start(t, 1).ofMembers()
 				u, stalls := w.upload(key), stalls
 				parts, others := []Part{w.part(u, 1, 1)}, w.put(key, "first").Extents
 				var move func(time.Duration)
@@ -104,7 +104,7 @@ func TestAKeyThatKeepsComingAndGoingStarvesNoWriterAndKeepsItsDates(t *testing.T
 		for _, ahead := range []time.Duration{0, clocksDiffer / 2} {
 			for _, stalls := range [][]time.Duration{{}, {0, time.Second}, {time.Second, time.Minute, time.Second}} {
 				w := newWorld(t, etcd, 1)
-				other, tries := w.gateway((*call).send), 0
+				other, tries := w.gateway(asMember), 0
 				var move func(time.Duration)
 				var deleted *Object
 				held := w.gateway(func(c *call) (*pb.TxnResponse, error) {
@@ -160,7 +160,7 @@ func TestDeletesOfOtherKeysStarveNoWriter(t *testing.T) {
 		collisions, tries int
 		slow              time.Duration
 	}{{0, 1, time.Minute}, {1, 2, time.Minute}, {2, 4, time.Minute}, {100, 3, 0}} {
-		w := start(t, 1)
+		w := start(t, 1).ofMembers()
 		var move func(time.Duration)
 		tries := 0
 		distant := w.gateway(func(sent *call) (*pb.TxnResponse, error) {
@@ -285,7 +285,7 @@ func TestAPartThatIsHeldUpReplacesALaterOneOnlyIfItIsStillWanted(t *testing.T) {
 // A third gateway, whose clock is ahead, writes other keys all the time.
 func TestAClockThatIsAheadStarvesNoWriter(t *testing.T) {
 	t.Parallel()
-	w := start(t, 1)
+	w := start(t, 1).ofMembers()
 	ahead, tries := w.gateway((*call).send), 0
 	distant := w.gateway(func(c *call) (*pb.TxnResponse, error) {
 		if c.writes() {

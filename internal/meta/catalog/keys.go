@@ -34,6 +34,7 @@ const (
 	secondSpace  = groupSpace + "second"
 	cellSpace    = groupSpace + "deleted"
 	refusalSpace = groupSpace + "refused"
+	roundSpace   = groupSpace + "turn"
 
 	renewalSuffix = "h"
 	receiptSuffix = "r"
@@ -97,6 +98,9 @@ func cellOf(bucket, key string) string {
 func refusalCellOf(bucket, key string) string {
 	return refusalSpace + cellOf(bucket, key)[len(cellSpace):]
 }
+
+// roundOf is shared by the keys that share a cell, since each of those makes the others' tries fail.
+func roundOf(bucket, key string) string { return roundSpace + cellOf(bucket, key)[len(cellSpace):] }
 
 func partKey(upload string, number int) string {
 	return string(binary.BigEndian.AppendUint16([]byte(partSpace+upload), uint16(number)))

@@ -180,9 +180,9 @@ func (c *Catalog) date(t *time.Time) {
 // Each try is dated anew, and applies only to the version that it saw, or if there was none, only while the key's cell
 // shows no delete since. So one that is held up on its way does not land on later changes, under an old date or after its client has gone.
 //
-// But then the writers of a hot key would starve each other. So without a condition, a try that follows a lost race
-// asks only that nothing has been changed under a later second. It logs the version that it expects to replace, and if
-// etcd reports another, logs that one afterwards. The same goes for a cell that keeps changing, perhaps for another key.
+// On a hot key, a try without a condition that follows a lost race may overtake the other members of its round, if nothing has been changed
+// under a later second. It logs the version that it expects to replace, and if the ledger reports another, logs that one
+// afterwards. The same goes for a cell that keeps changing, perhaps for another key.
 //
 // In a bucket with versioning, addVersion and removeVersion make the tries.
 type replacement struct {
@@ -190,11 +190,12 @@ type replacement struct {
 	bucket, key string
 	cond        Condition
 	date        time.Time // zero unless the caller has chosen it
+	tries       int
 	tried       *snapshot // what its last try saw
+	entrant
 
 	version *Object // that its last try adds or removes; nil without versioning
 	drawnID string  // the same for every try
-	races   int     // that addVersion has lost
 }
 
 // The spans that a replacement reads.
@@ -202,11 +203,15 @@ const (
 	seenRecord = iota
 	seenSeconds
 	seenCell
+	seenRound
 	seenMore // the first of its caller's
 )
 
 func replacementReads(bucket, key string) []span {
-	return []span{seenRecord: one(objectKey(bucket, key)), seenSeconds: under(secondSpace), seenCell: one(cellOf(bucket, key))}
+	return []span{
+		seenRecord: one(objectKey(bucket, key)), seenSeconds: under(secondSpace),
+		seenCell: one(cellOf(bucket, key)), seenRound: one(roundOf(bucket, key)),
+	}
 }
 
 func (s *replacement) change(decide func(context.Context, bucketRecord, snapshot) (txn, error)) change {
@@ -231,9 +236,22 @@ func (s *replacement) change(decide func(context.Context, bucketRecord, snapshot
 
 // to is the transaction that leaves next, which is nil for a delete.
 func (s *replacement) to(ctx context.Context, next *Object, b bucketRecord, seen snapshot) (t txn, err error) {
-	if b.Versioning != Unversioned {
-		return s.addVersion(ctx, next, b, seen)
+	if err := s.awaitTurn(ctx, seen); err != nil {
+		return t, err
 	}
+	if b.Versioning == Unversioned {
+		t, err = s.replace(next, b, seen)
+	} else {
+		t, err = s.addVersion(ctx, next, b, seen)
+	}
+	if err != nil {
+		return t, err
+	}
+	return s.inRound(t, b, seen), nil
+}
+
+// replace is to without versioning.
+func (s *replacement) replace(next *Object, b bucketRecord, seen snapshot) (t txn, _ error) {
 	s.version = nil
 	g, key := s.c.groupOf(s.bucket, s.key), objectKey(s.bucket, s.key)
 	old, err := decodeObject(s.key, seen.first(seenRecord))
@@ -269,12 +287,12 @@ func (s *replacement) try(b bucketRecord, old, next *Object, seen snapshot) (tim
 	}
 	latest, nothingLater := latestSecond(now, date, seen)
 	same := unchanged(objectKey(s.bucket, s.key), seen.first(seenRecord))
-	switch {
-	case changed(seenRecord) && s.cond == (Condition{}) && !b.WriteOnce && !b.Unconfirmed:
+	switch inRound := seen.first(seenRound) != nil; {
+	case inRound && changed(seenRecord) && s.blind(b):
 		return latest, []clientv3.Cmp{nothingLater}
 	case old != nil || next == nil:
 		return date, []clientv3.Cmp{same}
-	case changed(seenCell) && tried.how == linearizable: // a guess may be as old as the upload, and is no sign of a race
+	case inRound && changed(seenCell) && tried.how == linearizable: // a guess may be as old as the upload, and is no sign of a race
 		return latest, []clientv3.Cmp{same, nothingLater}
 	case seen.first(seenCell) != nil:
 		date = latest

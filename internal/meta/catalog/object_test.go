@@ -195,7 +195,7 @@ func TestALaggingMemberCausesNoWrongAnswer(t *testing.T) {
 // A distant gateway loses every race against a near one. It must not need to win any.
 func TestAWriterOfAHotKeyDoesNotStarve(t *testing.T) {
 	t.Parallel()
-	w := start(t, 1)
+	w := start(t, 1).ofMembers()
 	distant := w.gateway(func(c *call) (*pb.TxnResponse, error) {
 		w.put(key, "near")
 		return c.send()

@@ -15,7 +15,7 @@ import (
 // A gateway whose member lags replaces a large object without knowing of it, and dies before it can log that.
 func TestThePartsOfALargeObjectGoAlthoughItsReplacementWasNeverLogged(t *testing.T) {
 	t.Parallel()
-	w := start(t, 1)
+	w := start(t, 1).ofMembers()
 	stale, err := w.home().read(ctx, linearizable, one("any"))
 	w.must(err)
 	u := w.upload("large")

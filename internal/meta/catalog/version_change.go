@@ -36,7 +36,7 @@ func (c *Catalog) DeleteVersion(ctx context.Context, bucket, key, id string, con
 		none, foundNothing := errors.AsType[*nothingToDelete](err)
 		switch {
 		case foundNothing:
-			r, err := ch.group.write(ctx, txn{when: none.while, then: []clientv3.Op{c.markCell(cellOf(bucket, key))}})
+			r, err := ch.group.write(ctx, txn{when: none.while, then: []clientv3.Op{c.markCell(cellOf(bucket, key)), s.endRound()}})
 			if err != nil || r.Succeeded {
 				return none.answer, err
 			}
@@ -79,7 +79,7 @@ func (s *replacement) delete(ctx context.Context, id string, b bucketRecord, see
 // addVersion is the transaction that makes next the key's newest version, or a delete marker if that is nil.
 //
 // A first try applies only on top of the version that it saw. As in any replacement, one that follows a lost race may overtake
-// others of the same second. But it must outrank them, so ranks are in the ledger's order whatever the clocks say.
+// others of its round. But it must outrank them, so ranks are in the ledger's order whatever the clocks say.
 func (s *replacement) addVersion(ctx context.Context, next *Object, b bucketRecord, seen snapshot) (t txn, _ error) {
 	h, err := s.c.groupOf(s.bucket, s.key).readHead(ctx, seen.revision, s.bucket, s.key)
 	if err != nil {
@@ -100,7 +100,8 @@ func (s *replacement) addVersion(ctx context.Context, next *Object, b bucketReco
 		next = &Object{Key: s.key, DeleteMarker: true}
 	}
 	id, fresh := s.chooseID(next, b)
-	overtakes := s.races > 0 && h.newest != nil && s.cond == (Condition{}) && !b.Unconfirmed
+	inRound := s.tries > 0 && seen.first(seenRound) != nil
+	overtakes := inRound && h.newest != nil && s.blind(b)
 	rank := s.bid(h)
 	if newest := identityOf(h.newest.GetValue()); newest.Version == id {
 		// Null versions that follow each other keep one rank. If a try overtakes one, apply releases that.
@@ -122,9 +123,9 @@ func (s *replacement) addVersion(ctx context.Context, next *Object, b bucketReco
 	date, inOrder := s.dateVersion(before, h, seen, overtakes)
 	next.VersionID, next.rank, next.Modified = id, rank, fromMillis(cmp.Or(s.date, date).UnixMilli())
 	next.succeed(before, seen)
-	s.version, s.races = next, s.races+1
+	s.version = next
 	t.when = slices.Concat(t.when, inOrder, asJudged)
-	if !overtakes && (h.current == nil || !fresh) { // a delete by id may leave no other trace
+	if !inRound && (h.current == nil || !fresh) { // a delete by id may leave no other trace
 		t.when = append(t.when, unchanged(cellOf(s.bucket, s.key), seen.first(seenCell)))
 	}
 	t.then = slices.Concat(s.makeCurrent([]byte(encodeObject(next))), t.then, puts(next.versionRows(s.bucket)), markSecond(next.Modified))
@@ -170,7 +171,7 @@ func (c *Catalog) newVersionID() string {
 // Each lost race doubles a head start, or the writers that are nearest to the log's leader would starve the others.
 func (s *replacement) bid(h head) int64 {
 	const headStart, mostDoublings = 2000, 16 // in microseconds
-	lead := int64(headStart) << min(s.races, mostDoublings)
+	lead := int64(headStart) << min(s.tries, mostDoublings)
 	return max(h.rank(), firstRank, s.c.now().UnixMicro()) + lead + int64(s.c.draw()%headStart)
 }
 
@@ -236,6 +237,9 @@ func (s *replacement) removeVersion(ctx context.Context, id string, b bucketReco
 	key, all := o.recordKey(s.bucket), versionsOf(s.bucket, s.key)
 	t.when = append(asJudged, o.unchanged(s.bucket))
 	t.then = append(s.release(o), clientv3.OpDelete(key), clientv3.OpDelete(indexKey(s.bucket, s.key, id)), s.c.markCell(cellOf(s.bucket, s.key)))
+	if id == NullVersion || key == string(h.newest.GetKey()) { // no write could undo the delete of another
+		t.then = append(t.then, s.endRound())
+	}
 	if h.second != nil { // which keeps the conditions cheap, however many versions there are
 		all.to = after(string(h.second.Key))
 	}

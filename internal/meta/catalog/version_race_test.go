@@ -44,7 +44,7 @@ func TestAHotKeyWithVersionsStarvesNoWriter(t *testing.T) {
 	t.Parallel()
 	for _, versioning := range []Versioning{Unversioned, Enabled, Suspended} {
 		for _, behind := range []time.Duration{0, 500 * time.Millisecond, 3 * time.Second} {
-			w, now, tries := start(t, 1), time.Now().Truncate(time.Second), 0
+			w, now, tries := start(t, 1).ofMembers(), time.Now().Truncate(time.Second), 0
 			if versioning != Unversioned {
 				w.must(w.SetVersioning(ctx, bucket, versioning))
 			}

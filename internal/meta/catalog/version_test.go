@@ -306,7 +306,7 @@ func TestOnlyAnAdmissionsFirstCommitHasTheIDThatItForesaw(t *testing.T) {
 func TestANullVersionThatIsOvertakenIsReleasedAndNoOther(t *testing.T) {
 	t.Parallel()
 	for _, answered := range []bool{true, false} {
-		w := startVersioned(t, 1)
+		w := startVersioned(t, 1).ofMembers()
 		kept, last := w.put(key, "kept"), w.object(key, "last", 1)
 		w.must(w.SetVersioning(ctx, bucket, Suspended))
 		var replaced []stripe.Extent
