@@ -54,6 +54,9 @@ func (s *server) createBucket(r *request) error {
 }
 
 func (s *server) deleteBucket(r *request) error {
+	if !r.ownsBucket() { // or it could end others' uploads, and make the bucket again without versioning
+		return errNotOwner
+	}
 	if err := s.Catalog.DeleteBucket(r.commit, r.bucket); err != nil {
 		return err
 	}

@@ -160,3 +160,9 @@ func TestACopyThatFailsAfterItsAnswerHasBegunIsRecordedAsItsClientHearsIt(t *tes
 		t.Errorf("the log has %d for %s", status, body)
 	}
 }
+
+func TestAKeyThatMayNotWritePartOfABucketCannotDeleteIt(t *testing.T) {
+	f := startVersioned(t)
+	f.answers(f.key(map[string]catalog.Access{bucket: write, bucket + "/raw/": read}), 403, "DELETE ")
+	f.want(200, "HEAD", "", nil)
+}

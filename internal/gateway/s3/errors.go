@@ -65,6 +65,7 @@ var answers = []struct {
 	{catalog.ErrAbandoned, http.StatusServiceUnavailable, "ServiceUnavailable"},
 	{catalog.ErrUnavailable, http.StatusServiceUnavailable, "ServiceUnavailable"},
 	{catalog.ErrUnknown, http.StatusServiceUnavailable, "ServiceUnavailable"},
+	{catalog.ErrContended, http.StatusServiceUnavailable, "SlowDown"},
 	{admission.ErrOverloaded, http.StatusServiceUnavailable, "SlowDown"},
 	{catalog.ErrFull, http.StatusInsufficientStorage, "InsufficientStorage"},
 	{stripe.ErrNoSpace, http.StatusInsufficientStorage, "InsufficientStorage"},

@@ -20,7 +20,7 @@ const (
 var (
 	errVersionID = invalidArgument("That is not a version id. ListObjectVersions gives those that a key has.")
 	errNotOwner  = refusal(http.StatusForbidden, "AccessDenied",
-		"Only a key that may write all of the bucket can erase a version or change the bucket's versioning.")
+		"Only a key that may write all of the bucket can erase a version, change the bucket's versioning or delete the bucket.")
 )
 
 // objectName is one version of a key: the current one, if version is empty.

@@ -18,6 +18,7 @@ var (
 	ErrAddOnly         = errors.New("this access key may not overwrite an object")
 	ErrPartChanged     = errors.New("a part was replaced while the upload was being completed")
 	ErrAbandoned       = errors.New("the write took so long that it was given up; send it again")
+	ErrContended       = errors.New("other writers kept changing the key first; send it again")
 	ErrQuota           = errors.New("the bucket's quota would be exceeded")
 	ErrFull            = errors.New("the catalog is full")
 	ErrInvalid         = errors.New("invalid catalog request")

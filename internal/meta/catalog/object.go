@@ -180,7 +180,7 @@ func (c *Catalog) date(t *time.Time) {
 // Each try is dated anew, and applies only to the version that it saw, or if there was none, only while the key's cell
 // shows no delete since. So one that is held up on its way does not land on later changes, under an old date or after its client has gone.
 //
-// On a hot key, a try without a condition that follows a lost race may overtake the other members of its round, if nothing has been changed
+// On a hot key, a try that needs no one version and follows a lost race may overtake the other members of its round, if nothing has been changed
 // under a later second. It logs the version that it expects to replace, and if the ledger reports another, logs that one
 // afterwards. The same goes for a cell that keeps changing, perhaps for another key.
 //
@@ -247,7 +247,7 @@ func (s *replacement) to(ctx context.Context, next *Object, b bucketRecord, seen
 	if err != nil {
 		return t, err
 	}
-	return s.inRound(t, b, seen), nil
+	return s.inRound(t, b, seen)
 }
 
 // replace is to without versioning.
@@ -288,7 +288,7 @@ func (s *replacement) try(b bucketRecord, old, next *Object, seen snapshot) (tim
 	latest, nothingLater := latestSecond(now, date, seen)
 	same := unchanged(objectKey(s.bucket, s.key), seen.first(seenRecord))
 	switch inRound := seen.first(seenRound) != nil; {
-	case inRound && changed(seenRecord) && s.blind(b):
+	case inRound && changed(seenRecord) && s.mayOvertake(b):
 		return latest, []clientv3.Cmp{nothingLater}
 	case old != nil || next == nil:
 		return date, []clientv3.Cmp{same}

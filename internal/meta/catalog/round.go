@@ -3,7 +3,6 @@ package catalog
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -14,14 +13,16 @@ import (
 // If each try had to find its key as it saw it, the writers of a hot key would starve each other. So they go in rounds.
 //
 // A try that loses a race opens a round, which is one row. Its members are the changes that had begun by then. Any other change
-// removes the row as it commits. So while the row is as a try saw it, only members have changed the key. They all began before that
+// removes the row as it commits. So while the row that a try saw is there, only members have changed the key. They all began before that
 // try last asked whether it was wanted, and it may overtake them.
 //
-// The others wait a moment for the members, and are members of the next round. Only fairness depends on that wait, or on any clock.
+// The others wait while members are still trying, and are members of the next round. Only fairness depends on that wait, or on any clock.
 
 const (
-	roundLasts     = 500 * time.Millisecond // a few round trips between sites
-	roundLookEvery = 100 * time.Millisecond
+	roundLasts      = 500 * time.Millisecond // after a member's last lost race: a few round trips between sites
+	roundLookEvery  = 100 * time.Millisecond
+	mostRoundLooks  = 20 // which leave a change most of its patience
+	mostStrictTries = 16 // of a change that may not overtake
 )
 
 type roundRecord struct {
@@ -31,16 +32,18 @@ type roundRecord struct {
 
 // entrant is what a change knows of its place in its key's rounds.
 type entrant struct {
-	began  int64    // the revision of its first linearizable view, or zero. It had begun before the next was written
-	waited int64    // the revision of the last round that it has waited for
-	offers []string // the rounds that its tries would have opened
+	began  int64  // the revision of its first linearizable view, or zero. It had begun before the next was written
+	waited int64  // the first revision of the last round that it has opened or waited for
+	offer  string // the round that its last try would have opened
 }
 
-func (e *entrant) isMember(round *keyValue) bool { return e.began != 0 && e.began < round.ModRevision }
+func (e *entrant) isMember(round *keyValue) bool {
+	return e.began != 0 && e.began < round.CreateRevision
+}
 
 // patience is how long the change should leave its key to the members of a round, which may be nil.
 func (e *entrant) patience(round *keyValue, now time.Time) time.Duration {
-	if round == nil || e.isMember(round) || e.waited == round.ModRevision || slices.Contains(e.offers, string(round.Value)) {
+	if round == nil || e.isMember(round) || e.waited == round.CreateRevision {
 		return 0
 	}
 	r, _ := decode[roundRecord](round.Value) // one that cannot be read has ended
@@ -53,41 +56,63 @@ func (s *replacement) awaitTurn(ctx context.Context, seen snapshot) error {
 		s.began = seen.revision
 	}
 	round := seen.first(seenRound)
+	if round != nil && string(round.Value) == s.offer {
+		s.waited = round.CreateRevision
+	}
 	left := s.patience(round, s.c.now())
 	if left <= 0 {
 		return nil
 	} else if s.began == 0 { // it would wait, and still be no member of the next
 		return errReread
 	}
-	s.waited = round.ModRevision
-	for ; left > 0 && pace.Sleep(ctx, min(left, roundLookEvery)) == nil; left -= roundLookEvery {
+	for last, looks := round, 0; left > 0 && looks < mostRoundLooks; looks++ {
+		pace.Sleep(ctx, min(left, roundLookEvery))
 		now, err := s.c.groupOf(s.bucket, s.key).read(ctx, local, one(roundOf(s.bucket, s.key)))
-		if err != nil || now.revision >= seen.revision && now.first(0).GetModRevision() != s.waited {
-			break
+		if err != nil {
+			return err
+		}
+		if left -= roundLookEvery; now.revision >= seen.revision && now.first(0).GetModRevision() != last.ModRevision {
+			last = now.first(0)
+			left = s.patience(last, s.c.now())
 		}
 	}
+	s.waited = round.CreateRevision
 	return errReread
 }
 
-// inRound makes a try keep to the rules above. A change with a condition is mostly refused after a lost race, so only its later tries open a round.
-func (s *replacement) inRound(t txn, b bucketRecord, seen snapshot) txn {
+// inRound makes a try keep to the rules above. A change that may not overtake is mostly refused after a lost race, so only its
+// later tries open a round.
+func (s *replacement) inRound(t txn, b bucketRecord, seen snapshot) (txn, error) {
+	if !s.mayOvertake(b) && s.tries == mostStrictTries {
+		return txn{}, ErrContended
+	}
 	key, round := roundOf(s.bucket, s.key), seen.first(seenRound)
-	t.when = append(t.when, unchanged(key, round))
+	opened := func(how string, revision int64) []clientv3.Cmp {
+		return []clientv3.Cmp{clientv3.Compare(clientv3.CreateRevision(key), how, revision)}
+	}
+	t.when = append(t.when, opened("=", round.GetCreateRevision())...)
+	if s.cond.IfMatch == "*" { // which is all that it asks of a version that it overtakes
+		t.when = append(t.when, clientv3.Compare(clientv3.ModRevision(objectKey(s.bucket, s.key)), ">", 0))
+	}
 	if round != nil && !s.isMember(round) {
 		t.then = append(t.then, s.endRound())
 	}
-	if s.blind(b) || s.tries > 0 {
-		offer := encode(roundRecord{s.c.now().Add(roundLasts).UnixMilli(), rand.Uint64()})
-		s.offers = append(s.offers, offer)
-		t.otherwise = []clientv3.Op{clientv3.OpTxn([]clientv3.Cmp{unchanged(key, nil)}, []clientv3.Op{clientv3.OpPut(key, offer)}, nil)}
+	if s.mayOvertake(b) || s.tries > 0 {
+		s.offer = encode(roundRecord{s.c.now().Add(roundLasts).UnixMilli(), rand.Uint64()})
+		put := []clientv3.Op{clientv3.OpPut(key, s.offer)}
+		var prolong []clientv3.Op
+		if s.began != 0 {
+			prolong = []clientv3.Op{clientv3.OpTxn(opened(">", s.began), put, nil)}
+		}
+		t.otherwise = []clientv3.Op{clientv3.OpTxn(opened("=", 0), put, prolong)}
 	}
 	s.tries++
-	return t
+	return t, nil
 }
 
 func (s *replacement) endRound() clientv3.Op { return clientv3.OpDelete(roundOf(s.bucket, s.key)) }
 
-// blind says that the change does not depend on what its key holds.
-func (s *replacement) blind(b bucketRecord) bool {
-	return s.cond == (Condition{}) && !b.WriteOnce && !b.Unconfirmed
+// mayOvertake says that the change does not depend on which version its key holds.
+func (s *replacement) mayOvertake(b bucketRecord) bool {
+	return (s.cond == Condition{} || s.cond == Condition{IfMatch: "*"}) && !b.WriteOnce && !b.Unconfirmed
 }

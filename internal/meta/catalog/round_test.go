@@ -75,7 +75,7 @@ func TestATryThatFollowsALostRaceUndoesNoLaterChange(t *testing.T) {
 		for _, c := range []struct {
 			late, later string
 			lost        int
-		}{{"put", "put", 1}, {"put", "put", 2}, {"put", "delete", 1}, {"put", "replace", 1}, {"put", "erase", 1}, {"delete", "put", 1}} {
+		}{{"put", "put", 1}, {"put", "put", 2}, {"put", "delete", 1}, {"put", "replace", 1}, {"put", "erase", 1}, {"delete", "put", 1}, {"replace", "put", 1}} {
 			t.Run(fmt.Sprint(versioning, c), func(t *testing.T) {
 				t.Parallel()
 				w := newWorld(t, etcd, 1).with(versioning)
@@ -117,7 +117,7 @@ func TestChangesThatBeginLaterStarveNoWriter(t *testing.T) {
 		for _, c := range []struct {
 			far, near string
 			tries     int
-		}{{"put", "put", 2}, {"put", "replace", 2}, {"put", "delete", 2}, {"delete", "put", 2}, {"replace", "put", 3}} {
+		}{{"put", "put", 2}, {"put", "replace", 2}, {"put", "delete", 2}, {"delete", "put", 2}, {"replace", "put", 2}} {
 			t.Run(fmt.Sprint(versioning, c), func(t *testing.T) {
 				t.Parallel()
 				w := newWorld(t, etcd, 1).with(versioning)
@@ -160,6 +160,37 @@ func TestChangesThatBeginLaterStarveNoWriter(t *testing.T) {
 	}
 }
 
+func TestAChangeThatNeedsAnObjectOvertakesNoDelete(t *testing.T) {
+	t.Parallel()
+	for _, versioning := range versionings {
+		w := start(t, 1).with(versioning).ofMembers()
+		w.put(key, "first")
+		rivals := []string{"put", "delete"}
+		slow := w.gateway(func(sent *call) (*pb.TxnResponse, error) {
+			if sent.writes() && len(rivals) > 0 {
+				w.must(w.hotChanges()[rivals[0]](ctx, w.Catalog))
+				rivals = rivals[1:]
+			}
+			return sent.send()
+		})
+		shareClock(w.Catalog, slow)
+		w.want(w.hotChanges()["replace"](ctx, slow), ErrNoSuchKey)
+	}
+}
+
+func TestAChangeWhoseConditionHoldsAndThatAlwaysLosesIsToldWhy(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1).ofMembers()
+	same := Condition{IfMatch: w.put(key, "same").ETag()}
+	slow := w.gateway(func(sent *call) (*pb.TxnResponse, error) {
+		if sent.writes() {
+			w.put(key, "same")
+		}
+		return sent.send()
+	})
+	w.want(slow.Commit(ctx, bucket, w.object(key, "same", 1), same), ErrContended)
+}
+
 func TestALoneLoserLeavesNoRound(t *testing.T) {
 	t.Parallel()
 	w := start(t, 1)
@@ -171,11 +202,11 @@ func TestALoneLoserLeavesNoRound(t *testing.T) {
 
 func TestNoRoundIsWaitedForLong(t *testing.T) {
 	now := time.Now()
-	round := &keyValue{ModRevision: 7, Value: []byte(encode(roundRecord{Ends: now.Add(time.Hour).UnixMilli()}))}
+	round := &keyValue{CreateRevision: 7, ModRevision: 9, Value: []byte(encode(roundRecord{Ends: now.Add(time.Hour).UnixMilli()}))}
 	if got := new(entrant).patience(round, now); got != roundLasts {
 		t.Errorf("one that was opened by a wrong clock is waited for %v", got)
 	}
-	for _, e := range []entrant{{waited: 7}, {began: 6}, {offers: []string{string(round.Value)}}} {
+	for _, e := range []entrant{{waited: 7}, {began: 6}} {
 		if got := e.patience(round, now); got != 0 {
 			t.Errorf("%+v waits for %v", e, got)
 		}

@@ -101,7 +101,7 @@ func (s *replacement) addVersion(ctx context.Context, next *Object, b bucketReco
 	}
 	id, fresh := s.chooseID(next, b)
 	inRound := s.tries > 0 && seen.first(seenRound) != nil
-	overtakes := inRound && h.newest != nil && s.blind(b)
+	overtakes := inRound && h.newest != nil && s.mayOvertake(b)
 	rank := s.bid(h)
 	if newest := identityOf(h.newest.GetValue()); newest.Version == id {
 		// Null versions that follow each other keep one rank. If a try overtakes one, apply releases that.
