@@ -119,7 +119,7 @@ func (h *leader) lock() {
 	budget, narrow := linkBudgets(c, m, h.site)
 	h.step(core.MapChanged{
 		Cluster: c, Volumes: m.Volumes, Standings: m.Nodes, Draining: m.Draining, Maintenance: open.Nodes(c),
-		LinkBudget: budget, Narrow: narrow, Budgets: allBudgets(c, m), Limit: m.Limits[h.site], Paused: m.Paused[h.site],
+		LinkBudget: budget, Narrow: narrow, Budgets: allBudgets(c, m), Limit: m.LimitIn(h.site), Paused: m.PausedIn(h.site),
 	})
 }
 

@@ -293,7 +293,7 @@ func (h *leader) reportStandstill(r *protocol.SiteReport) {
 // reportOperator warns of a pause or a limit for as long as it stands, since it is easily forgotten, and says what has given way.
 func (h *leader) reportOperator(r *protocol.SiteReport) {
 	site := &r.Site
-	site.RepairPaused, site.RepairLimit = h.snapshot.Paused[h.site], h.snapshot.Limits[h.site]
+	site.RepairPaused, site.RepairLimit = h.snapshot.PausedIn(h.site), h.snapshot.LimitIn(h.site)
 	queue, overruled := h.core.Queue(), 0
 	for _, j := range queue {
 		overruled += j.Order.Overruled.Len()

@@ -4,9 +4,10 @@ import (
 	"context"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 )
 
-func pauseKey(job string) string { return "jobs/paused/" + job }
+func pauseKey(job string) string { return clustermap.PausedJobs + job }
 
 // SetPaused pauses or resumes a job in every gateway. A step that is under way is cancelled, and repeated later.
 func SetPaused(ctx context.Context, records Records, job string, paused bool) error {

@@ -137,9 +137,9 @@ func unchanged(key string, kv *keyValue) clientv3.Cmp {
 	return clientv3.Compare(clientv3.ModRevision(key), "=", kv.GetModRevision())
 }
 
-// touch writes a key anew, if it exists, so that it is no longer unchanged.
-func touch(key string) clientv3.Op {
-	return clientv3.OpTxn([]clientv3.Cmp{unchanged(key, nil)}, nil, []clientv3.Op{clientv3.OpPut(key, "", clientv3.WithIgnoreValue())})
+// touch writes a key anew, if it exists, so that it is no longer unchanged. If not, it does ifAbsent.
+func touch(key string, ifAbsent ...clientv3.Op) clientv3.Op {
+	return clientv3.OpTxn([]clientv3.Cmp{unchanged(key, nil)}, ifAbsent, []clientv3.Op{clientv3.OpPut(key, "", clientv3.WithIgnoreValue())})
 }
 
 // unwrittenSince holds if no key that is now in s was written after revision.

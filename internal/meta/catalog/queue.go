@@ -25,6 +25,17 @@ func (c *Catalog) enqueue(bucket string, e stripe.Extent) clientv3.Op {
 	return clientv3.OpPut(queueKey(bucket, e.Stripe.Blob()), encode(c.now().UnixMilli()))
 }
 
+// requeue is for an object that moves out. It keeps the date of an entry that is there, or a pack that keeps losing objects would never be due.
+func (c *Catalog) requeue(bucket string, e stripe.Extent) clientv3.Op {
+	return touch(queueKey(bucket, e.Stripe.Blob()), c.enqueue(bucket, e))
+}
+
+// requeues says whether an operation is the requeue of an extent's stripe.
+func requeues(op clientv3.Op, bucket string, e stripe.Extent) bool {
+	when, _, _ := op.Txn()
+	return len(when) > 0 && string(when[0].KeyBytes()) == queueKey(bucket, e.Stripe.Blob())
+}
+
 // Queued is a stripe of small objects.
 type Queued struct {
 	Bucket string
@@ -45,7 +56,7 @@ func QueuePlace(bucket string, t time.Time) []byte {
 	return []byte(timeKey(queueSpace+name(bucket, ""), t))
 }
 
-// Queue gives some of the stripes from a place on that have not changed since a time, and the place after them.
+// Queue gives some of the stripes from a place on that have waited since a time, and the place after them.
 // That is nil at the start and at the end. It crosses no link.
 func (c *Catalog) Queue(ctx context.Context, group stripe.Group, place []byte, since time.Time, n int) (page []*Queued, next []byte, _ error) {
 	seen, err := c.groups[group].read(ctx, local, span{from: max(queueSpace, string(place)), to: beyond(queueSpace), limit: n})
@@ -62,7 +73,7 @@ func (c *Catalog) Queue(ctx context.Context, group stripe.Group, place []byte, s
 		if q.Blob.Time().After(since) { // as are the rest of its bucket
 			return page, []byte(beyond(queueSpace + name(q.Bucket, ""))), nil
 		}
-		if changed, _ := decode[int64](kv.Value); changed <= since.UnixMilli() {
+		if joined, _ := decode[int64](kv.Value); joined <= since.UnixMilli() {
 			page = append(page, q)
 		}
 	}

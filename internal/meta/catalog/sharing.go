@@ -34,7 +34,7 @@ func (c *Catalog) vacate(e stripe.Extent) clientv3.Op {
 // occupy gives what the commit of some extents must do beside its other operations. No key may be written twice.
 func (c *Catalog) occupy(bucket string, extents []stripe.Extent, others []clientv3.Op) (ops []clientv3.Op) {
 	for _, e := range extents {
-		queues := func(op clientv3.Op) bool { return string(op.KeyBytes()) == queueKey(bucket, e.Stripe.Blob()) }
+		queues := func(op clientv3.Op) bool { return requeues(op, bucket, e) }
 		if e.Sharers > 0 && !slices.ContainsFunc(others, queues) {
 			ops = append(ops, c.enqueue(bucket, e))
 		}
@@ -50,7 +50,7 @@ func (c *Catalog) giveUp(g *group, bucket string, extents []stripe.Extent) (ops 
 	var r logRecord
 	for _, e := range extents {
 		if e.Sharers > 1 {
-			ops, r.Vacated = append(ops, c.vacate(e), c.enqueue(bucket, e)), append(r.Vacated, e)
+			ops, r.Vacated = append(ops, c.vacate(e), c.requeue(bucket, e)), append(r.Vacated, e)
 		} else {
 			r.Refs = append(r.Refs, e.Ref())
 		}

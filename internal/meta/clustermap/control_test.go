@@ -11,7 +11,6 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/maintenance"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/meta/metatest"
 )
 
 // holding keeps a transaction back, and gives no answer.
@@ -27,19 +26,8 @@ func (h *holding) Txn(_ context.Context, r *pb.TxnRequest, _ ...grpc.CallOption)
 
 // Each later command finds things as it wants them.
 func TestACommandThatWasGivenUpUndoesNoLaterOne(t *testing.T) {
-	ctx, etcd := t.Context(), metatest.Start(t)
-	must := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-	must(Restore(ctx, etcd, Saved{NextVolume: 1}))
-	now := func() *Snapshot {
-		m, err := Load(ctx, etcd)
-		must(err)
-		return m
-	}
+	g := startGroup(t, Saved{})
+	ctx, etcd, must, now := t.Context(), g.etcd, g.must, g.now
 	sites, nodes := []topology.SiteID{1}, []topology.NodeID{7}
 	for name, set := range map[string]func(c *clientv3.Client, on bool) error{
 		"pause":  func(c *clientv3.Client, on bool) error { return SetPaused(ctx, c, sites, on) },

@@ -2,13 +2,16 @@ package clustermap
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/base/versioned"
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
+	"github.com/regrow-archive/regrow/internal/cluster/maintenance"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
 
@@ -22,6 +25,40 @@ type mirrored struct {
 	Draining map[topology.NodeID]bool  `cbor:"3,keyasint,omitempty"`
 	Budgets  map[Link]int64            `cbor:"4,keyasint,omitempty"`
 	Limits   map[topology.SiteID]int64 `cbor:"5,keyasint,omitempty"`
+
+	Paused      map[topology.SiteID]bool `cbor:"6,keyasint,omitempty"`
+	Maintenance maintenance.Windows      `cbor:"7,keyasint,omitempty"`
+	PausedJobs  map[string]bool          `cbor:"8,keyasint,omitempty"`
+}
+
+func (m mirrored) sameSettings(other mirrored) bool {
+	return maps.Equal(m.Draining, other.Draining) && maps.Equal(m.Budgets, other.Budgets) && maps.Equal(m.Limits, other.Limits) &&
+		maps.Equal(m.Paused, other.Paused) && maps.Equal(m.Maintenance, other.Maintenance) && maps.Equal(m.PausedJobs, other.PausedJobs)
+}
+
+// PausedJobs begins the shared record that says whether an operator has paused a job. No snapshot has those.
+const PausedJobs = "jobs/paused/"
+
+func jobKey(job string) string { return sharedRecords + PausedJobs + job }
+
+// pausedJobs gives ErrChanged if the map's group is no longer the one of the snapshot.
+func pausedJobs(ctx context.Context, etcd *clientv3.Client, m *Snapshot) (map[string]bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	era := FenceOf(nil).EraKey()
+	got, err := etcd.Txn(ctx).If(append(unfenced(etcd), unchanged(era, m.revisions[era]))...).Then(clientv3.OpGet(jobKey(""), clientv3.WithPrefix())).Commit()
+	if err != nil {
+		return nil, fmt.Errorf("reading the cluster map: %w", err)
+	} else if !got.Succeeded || got.Header.Revision < m.Revision {
+		return nil, ErrChanged
+	}
+	jobs := make(map[string]bool)
+	for _, kv := range got.Responses[0].GetResponseRange().Kvs {
+		if err := set(jobs, strings.TrimPrefix(string(kv.Key), jobKey("")), kv.Value, false); err != nil {
+			return nil, err
+		}
+	}
+	return jobs, nil
 }
 
 // Mirror keeps one value. It is the catalog.
@@ -30,26 +67,32 @@ type Mirror interface {
 	EditMapSettings(_ context.Context, edit func([]byte) ([]byte, error)) error
 }
 
-// MirrorSettings copies a map's drains, budgets and limits if they have changed. If the map has been restored since the last
+// MirrorSettings copies what operators have set in a map, if it has changed. If the map has been restored since the last
 // copy, it puts that back instead.
 func MirrorSettings(ctx context.Context, etcd *clientv3.Client, m *Snapshot, to Mirror) error {
 	if !m.Founded() || m.Fenced != "" {
 		return nil
 	}
 	return to.EditMapSettings(ctx, func(stored []byte) ([]byte, error) {
-		was, is := mirrored{Era: m.Era}, mirrored{m.Era, m.Revision, m.Draining, m.budgets, m.Limits}
+		was := mirrored{Era: m.Era}
 		if stored != nil {
 			if err := mirrorFormat.Decode(stored, &was); err != nil {
 				return nil, err
 			}
 		}
-		same := maps.Equal(was.Draining, is.Draining) && maps.Equal(was.Budgets, is.Budgets) && maps.Equal(was.Limits, is.Limits)
+		if was.Era > m.Era || was.Era == m.Era && was.Revision > m.Revision {
+			return nil, nil
+		}
+		jobs, err := pausedJobs(ctx, etcd, m)
+		is := mirrored{m.Era, m.Revision, m.Draining, m.budgets, m.Limits, m.Paused, m.Maintenance, jobs}
 		switch {
+		case err != nil:
+			return nil, err
 		case was.Era < is.Era:
-			revision, err := putBack(ctx, etcd, was, m)
-			was.Era, was.Revision = is.Era, revision-1 // so that the map of that revision is copied next, and no earlier one
+			revision, err := putBack(ctx, etcd, was, is, m.revisions[FenceOf(nil).EraKey()])
+			was.Era, was.Revision = is.Era, revision // so that the map of that revision is copied next, and no earlier one
 			return mirrorFormat.Encode(was), err
-		case same || was.Era > is.Era || was.Revision >= is.Revision:
+		case was.sameSettings(is):
 			return nil, nil
 		}
 		return mirrorFormat.Encode(is), nil
@@ -57,10 +100,14 @@ func MirrorSettings(ctx context.Context, etcd *clientv3.Client, m *Snapshot, to 
 }
 
 // putBack leaves alone what has been set since the restore. It gives the map's revision afterwards.
-func putBack(ctx context.Context, etcd *clientv3.Client, was mirrored, m *Snapshot) (int64, error) {
+func putBack(ctx context.Context, etcd *clientv3.Client, was, is mirrored, restored int64) (int64, error) {
 	ops := slices.Concat(
-		differences(drainKey, was.Draining, m.Draining), differences(budgetKey, was.Budgets, m.budgets), differences(limitKey, was.Limits, m.Limits))
-	restored, revision := m.revisions[FenceOf(nil).EraKey()], m.Revision
+		differences(drainKey, was.Draining, is.Draining), differences(budgetKey, was.Budgets, is.Budgets), differences(limitKey, was.Limits, is.Limits),
+		differences(pauseKey, was.Paused, is.Paused), differences(jobKey, was.PausedJobs, is.PausedJobs))
+	if !maps.Equal(was.Maintenance, is.Maintenance) {
+		ops = append(ops, put(windowsKey, was.Maintenance))
+	}
+	revision := is.Revision
 	for i, op := range ops {
 		ops[i] = clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(string(op.KeyBytes())), "<", restored)}, []clientv3.Op{op}, nil)
 	}
@@ -76,7 +123,7 @@ func putBack(ctx context.Context, etcd *clientv3.Client, was mirrored, m *Snapsh
 
 func differences[K, V comparable](key func(K) string, want, has map[K]V) (ops []clientv3.Op) {
 	for k, v := range want {
-		if has[k] != v {
+		if now, ok := has[k]; !ok || now != v {
 			ops = append(ops, put(key(k), v))
 		}
 	}

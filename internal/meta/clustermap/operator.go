@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/maintenance"
@@ -127,19 +129,27 @@ func SetMaintenance(ctx context.Context, etcd *clientv3.Client, since *Snapshot,
 	return err
 }
 
-// setAll gives some records one value. The zero value deletes them.
+// setAll gives some records one value. The zero value deletes them, unless a record of LaterSites would then count in their place.
 func setAll[K any, V comparable](ctx context.Context, etcd *clientv3.Client, key func(K) string, all []K, value V) error {
-	var ops []clientv3.Op
+	var keys []string
 	for _, k := range all {
-		if value == *new(V) {
-			ops = append(ops, clientv3.OpDelete(key(k)))
-		} else {
-			ops = append(ops, put(key(k), value))
-		}
+		keys = append(keys, key(k))
 	}
-	for batch := range slices.Chunk(ops, 2*maxBatch) {
+	for batch := range slices.Chunk(keys, 2*maxBatch) {
 		err := control(ctx, etcd, func(guard clientv3.Cmp) error {
-			_, err := commit(ctx, etcd, append(unfenced(etcd), guard), append(batch, markControl())...)
+			inherited, err := inherits(ctx, etcd, keys)
+			if err != nil {
+				return err
+			}
+			ops := []clientv3.Op{markControl()}
+			for _, key := range batch {
+				if value == *new(V) && !inherited {
+					ops = append(ops, clientv3.OpDelete(key))
+				} else {
+					ops = append(ops, put(key, value))
+				}
+			}
+			_, err = commit(ctx, etcd, append(unfenced(etcd), guard), ops...)
 			return err
 		})
 		if err != nil {
@@ -147,4 +157,21 @@ func setAll[K any, V comparable](ctx context.Context, etcd *clientv3.Client, key
 		}
 	}
 	return nil
+}
+
+// inherits says whether LaterSites has a record that is of the same kind as some, and not among them.
+func inherits(ctx context.Context, etcd *clientv3.Client, keys []string) (bool, error) {
+	kind := keys[0][:len(drainPrefix)]
+	if kind == drainPrefix { // whose numbers are nodes'
+		return false, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	records, err := etcd.Get(ctx, kind, clientv3.WithPrefix())
+	if err != nil {
+		return false, fmt.Errorf("reading the cluster map: %w", err)
+	}
+	return slices.ContainsFunc(records.Kvs, func(kv *mvccpb.KeyValue) bool {
+		return strings.Contains(string(kv.Key), fmt.Sprint("/", LaterSites)) && !slices.Contains(keys, string(kv.Key))
+	}), nil
 }

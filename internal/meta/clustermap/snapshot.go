@@ -1,10 +1,12 @@
 package clustermap
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"strconv"
 	"strings"
@@ -53,8 +55,8 @@ type Snapshot struct {
 	NextVolume volume.ID
 	Nodes      map[topology.NodeID]health.Standing
 	Draining   map[topology.NodeID]bool
-	Paused     map[topology.SiteID]bool
-	Limits     map[topology.SiteID]int64 // the bytes a second that repair may rebuild or move
+	Paused     map[topology.SiteID]bool  // see PausedIn
+	Limits     map[topology.SiteID]int64 // see LimitIn
 	Totals     map[topology.SiteID]report.Totals
 	Era        lineage.Era // which is also the first epoch that may be used
 	Fenced     string      // why, if the map has gone back in time
@@ -93,10 +95,26 @@ func (s *Snapshot) Founded() bool { return s.revisions[nextKey] != 0 }
 
 // Budget is the bytes a second that repair may send over a link, or zero for no limit.
 func (s *Snapshot) Budget(c *topology.Cluster, l Link) int64 {
-	if budget, ok := s.budgets[l]; ok {
-		return budget
+	budget := firstSet(s.budgets, l, Link{l.From, LaterSites}, Link{LaterSites, l.To}, Link{LaterSites, LaterSites})
+	return cmp.Or(budget, int64(c.RepairShare*float64(c.Links[l.From][l.To].Rate)))
+}
+
+// PausedIn says whether an operator has paused a site's repair.
+func (s *Snapshot) PausedIn(site topology.SiteID) bool { return firstSet(s.Paused, site, LaterSites) }
+
+// LimitIn is the bytes a second that repair may rebuild or move in a site, or zero for no limit.
+func (s *Snapshot) LimitIn(site topology.SiteID) int64 { return firstSet(s.Limits, site, LaterSites) }
+
+// LaterSites stands for those that have no record of their own. A setting for everywhere is given to it too, and so holds for a site that joins.
+const LaterSites = topology.SiteID(math.MaxUint8)
+
+func firstSet[K comparable, V any](settings map[K]V, keys ...K) (none V) {
+	for _, k := range keys {
+		if v, ok := settings[k]; ok {
+			return v
+		}
 	}
-	return int64(c.RepairShare * float64(c.Links[l.From][l.To].Rate))
+	return none
 }
 
 // apply heeds a record only under its own key. Another spelling would escape the rules about who writes what, and would never be deleted.

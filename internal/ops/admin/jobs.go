@@ -29,7 +29,7 @@ func (c *Client) PauseJob(ctx context.Context, name string, paused bool) error {
 	} else if !slices.Contains(names, name) {
 		return fmt.Errorf("there is no job named %q; the jobs are %s", name, strings.Join(names, ", "))
 	}
-	return c.withMap(ctx, func(_ topology.SiteID, etcd *clientv3.Client) error {
+	return c.mirrored(ctx, c.withMap(ctx, func(_ topology.SiteID, etcd *clientv3.Client) error {
 		return jobs.SetPaused(ctx, clustermap.Controls{Records: clustermap.SharedRecords(etcd)}, name, paused)
-	})
+	}))
 }

@@ -47,6 +47,7 @@ func (c *Client) Maintain(ctx context.Context, name string, length time.Duration
 	if err != nil || !v.Safe || length == 0 {
 		return v, err
 	}
+	_ = c.mirrored(ctx, nil)
 	limited, cancel := context.WithTimeout(ctx, leaveLimit)
 	defer cancel()
 	if err := c.awaitLeaving(limited, v.Nodes); err != nil {
@@ -88,5 +89,5 @@ func (c *Client) EndMaintenance(ctx context.Context, name string) (had bool, _ e
 		delete(m.Maintenance, name) // nobody else has this snapshot
 		return clustermap.SetMaintenance(ctx, etcd, m, m.Maintenance)
 	})
-	return had, err
+	return had, c.mirrored(ctx, err)
 }
