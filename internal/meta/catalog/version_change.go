@@ -102,7 +102,8 @@ func (s *replacement) addVersion(ctx context.Context, next *Object, b bucketReco
 	id, fresh := s.chooseID(next, b)
 	inRound := s.tries > 0 && seen.first(seenRound) != nil
 	overtakes := inRound && h.newest != nil && s.mayOvertake(b)
-	rank := s.bid(h)
+	before, _ := decodeObject(s.key, cmp.Or(h.newest, h.current))
+	rank := s.bid(h, before)
 	if newest := identityOf(h.newest.GetValue()); newest.Version == id {
 		// Null versions that follow each other keep one rank. If a try overtakes one, apply releases that.
 		rank, t.then = newest.Rank, s.release(old)
@@ -119,7 +120,6 @@ func (s *replacement) addVersion(ctx context.Context, next *Object, b bucketReco
 		old.VersionID, old.rank = NullVersion, firstRank
 		t.then = append(t.then, puts(old.versionRows(s.bucket))...)
 	}
-	before, _ := decodeObject(s.key, cmp.Or(h.newest, h.current))
 	date, inOrder := s.dateVersion(before, h, seen, overtakes)
 	next.VersionID, next.rank, next.Modified = id, rank, fromMillis(cmp.Or(s.date, date).UnixMilli())
 	next.succeed(before, seen)
@@ -169,10 +169,14 @@ func (c *Catalog) newVersionID() string {
 
 // bid gives a rank above the newest. Going by the time lets tries that are under way together apply one after the other.
 // Each lost race doubles a head start, or the writers that are nearest to the log's leader would starve the others.
-func (s *replacement) bid(h head) int64 {
+func (s *replacement) bid(h head, newest *Object) int64 {
 	const headStart, mostDoublings = 2000, 16 // in microseconds
 	lead := int64(headStart) << min(s.tries, mostDoublings)
-	return max(h.rank(), firstRank, s.c.now().UnixMicro()) + lead + int64(s.c.draw()%headStart)
+	now, above := s.c.now(), h.rank()
+	if newest != nil && s.tries > 0 { // on a hot key ranks run ahead of the time, which must still count
+		above += min(max(now.Sub(newest.Modified), 0), clocksDiffer).Microseconds()
+	}
+	return max(above, firstRank, now.UnixMicro()) + lead + int64(s.c.draw()%headStart)
 }
 
 // displace removes the version with an id, if there is one, for another that takes the id.
