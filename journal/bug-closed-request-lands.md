@@ -9,7 +9,7 @@
   A copy that is already out is cancelled, as after any lost answer. A write that was stored whole gets a verdict that it was refused, so no restore brings it back. A client that has closed only for sending hears 503, not 499, if the outcome is unknown.
   No look can cover a stall after it. So the transaction also [requires the version](bug-last-modified-goes-back.md) that was seen before the look, and a second try looks again.
 - **What remains:** A close that has not arrived, and two narrow cases of a stall after the last look: see [S3](../docs/s3.md#giving-up-on-a-change). Off Linux there is only the watch. [A key that is absent again](bug-date-before-deleted-version.md) and [a late part](bug-late-part-replaces-a-later-one.md) were mended later.
-- **Why those stay:** They break no promise. A request with no answer may take effect at any later time, whole and once, and no client can know that its close has arrived.
+- **Why those stayed** (both were mended later: [a hot key](bug-late-try-on-a-hot-key.md), [a crowded group](bug-late-put-after-erase.md))**:** They break no promise. A request with no answer may take effect at any later time, whole and once, and no client can know that its close has arrived.
   - *A hot key.* Let another write of the key begin and end between each look and the transaction after it, as in `TestAWriterOfAHotKeyDoesNotStarve`. The catalog gets the same messages whether or not the client hung up just after the look.
     So a rule that always refuses the late change also starves one whose client waits. With the version required on every try, that test times out. A lock would let one stalled gateway stop the key for all.
     To acknowledge the loser as if it had been overwritten at once is [wrong after a conditional write](catalog-transactions.md), and would rest on a winner whose verdict may not be stored. The second bounds the harm instead.

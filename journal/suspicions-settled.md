@@ -9,3 +9,5 @@ Each item names a suspicion by its id, and the run that tried it or the code tha
 - **A slow PUT commits after `key revoke`; a copy that fails late is logged as a success:** both shown by tests, and fixed: [the first](bug-write-outlasts-its-key.md), [the second](bug-late-failure-logged-as-success.md).
 - **H3** (repair acts on an unarchived delete): a unit test showed it, and it is [fixed](bug-repair-trusts-unarchived-delete.md).
 - **K43** (a healer hides a rollback by putting tokens back): the model shows it, and [a healer now writes no token](bug-healer-stops-writes.md). The entry's other two parts were not tried.
+- **K15's race within a second:** shown by a test, and [fixed](bug-late-try-on-a-hot-key.md).
+- **A hot key with `If-Match: *` gets 503:** shown on real processes, and [fixed](bug-hot-key-conditions-starve.md).
