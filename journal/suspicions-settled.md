@@ -11,3 +11,5 @@ Each item names a suspicion by its id, and the run that tried it or the code tha
 - **K43** (a healer hides a rollback by putting tokens back): the model shows it, and [a healer now writes no token](bug-healer-stops-writes.md). The entry's other two parts were not tried.
 - **K15's race within a second:** shown by a test, and [fixed](bug-late-try-on-a-hot-key.md).
 - **A hot key with `If-Match: *` gets 503:** shown on real processes, and [fixed](bug-hot-key-conditions-starve.md).
+- **K29:** bounded by [a limit on open uploads](bug-open-uploads-stop-a-bucket.md).
+- **K47, in part:** a new topology did renew every ration, and no longer does (`TestANewTopologyRenewsNoRation`). A restart still does, and a quota still does not count objects.

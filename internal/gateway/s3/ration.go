@@ -45,7 +45,7 @@ func (r *Rations) take(c *topology.Cluster, key string, bytes int) bool {
 	return left.AllowN(time.Now(), bytes)
 }
 
-// fit begins all rations again, for a new topology.
+// fit resizes all rations for a new topology. What has been used stays so.
 func (r *Rations) fit(c *topology.Cluster) {
 	var capacity, gateways int64
 	for _, site := range c.Sites {
@@ -57,7 +57,13 @@ func (r *Rations) fit(c *topology.Cluster) {
 	copies := c.Shape(placement.FullWidth(c)).Copies()
 	r.of, r.lasts = c, 2*(c.Timing.AuditEvery+c.Timing.AbandonAfter)
 	r.bytes = rationShare * float64(capacity) / float64(gateways) / float64(copies.Sites*copies.Width())
-	r.byKey, _ = lru.New[string, *rate.Limiter](mostRations) // fails only for a size below 1
+	if r.byKey == nil {
+		r.byKey, _ = lru.New[string, *rate.Limiter](mostRations) // fails only for a size below 1
+	}
+	for _, left := range r.byKey.Values() {
+		left.SetLimit(rate.Limit(r.bytes / r.lasts.Seconds()))
+		left.SetBurst(int(r.bytes))
+	}
 }
 
 // ration counts a change of one key, and refuses it once the caller has used up its ration in a bucket with a quota.

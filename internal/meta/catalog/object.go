@@ -196,6 +196,7 @@ type replacement struct {
 
 	version *Object // that its last try adds or removes; nil without versioning
 	drawnID string  // the same for every try
+	triedOn int64   // the revision of the newest version that addVersion last saw
 }
 
 // The spans that a replacement reads.

@@ -191,6 +191,29 @@ func TestAChangeWhoseConditionHoldsAndThatAlwaysLosesIsToldWhy(t *testing.T) {
 	w.want(slow.Commit(ctx, bucket, w.object(key, "same", 1), same), ErrContended)
 }
 
+// Each try takes a second, in which another key is written.
+func TestASlowWriterThatHasLostOneRaceIsNotStarvedByOtherKeys(t *testing.T) {
+	t.Parallel()
+	for _, versioning := range versionings {
+		w, tries := start(t, 1).with(versioning), 0
+		var move func(time.Duration)
+		slow := w.gateway(func(sent *call) (*pb.TxnResponse, error) {
+			if sent.writes() && tries < 10 {
+				move(time.Second)
+				if tries++; tries == 1 {
+					w.put(key, "rival")
+				}
+				w.put("other", "")
+			}
+			return sent.send()
+		})
+		move = shareClock(w.Catalog, slow)
+		if w.must(w.hotChanges()["put"](ctx, slow)); tries > 3 {
+			t.Errorf("with versioning %q it took %d tries", versioning, tries)
+		}
+	}
+}
+
 func TestALoneLoserLeavesNoRound(t *testing.T) {
 	t.Parallel()
 	w := start(t, 1)

@@ -82,18 +82,18 @@ func (g *group) measure(ctx context.Context, how consistency, bucket string, int
 		return err
 	}
 	u = u.plus(versions)
-	parts, err := g.openParts(ctx, seen.revision, bucket)
+	uploads, parts, err := g.openParts(ctx, seen.revision, bucket)
 	if err == nil {
-		*into = usageRecord{u.Objects, u.Bytes, parts}
+		*into = usageRecord{u.Objects, u.Bytes, uploads, parts}
 	}
 	return err
 }
 
-// openParts adds up the bytes in a bucket's open uploads.
-func (g *group) openParts(ctx context.Context, since int64, bucket string) (bytes int64, _ error) {
+// openParts counts a bucket's open uploads, and adds up their bytes.
+func (g *group) openParts(ctx context.Context, since int64, bucket string) (uploads int, bytes int64, _ error) {
 	seen, err := g.readSince(ctx, since, one(copySpace+bucket))
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	b, _ := decodeBucket(seen.first(0))
 	var accounts []span
@@ -104,16 +104,16 @@ func (g *group) openParts(ctx context.Context, since int64, bucket string) (byte
 		return nil
 	})
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	for some := range slices.Chunk(accounts, maxOps-maxGuards) {
 		if seen, err = g.totals().readSince(ctx, since, some...); err != nil {
-			return 0, err
+			return 0, 0, err
 		}
 		for i := range some {
 			u, _ := usageIn(seen.first(i))
 			bytes += u.Bytes
 		}
 	}
-	return bytes, nil
+	return len(accounts), bytes, nil
 }

@@ -22,7 +22,8 @@ type Usage struct {
 type usageRecord struct {
 	Objects int64
 	Bytes   int64
-	Parts   int64 // the bytes of its open uploads
+	Uploads int   // that are open
+	Parts   int64 // their bytes
 }
 
 func (u Usage) plus(v Usage) Usage { return Usage{u.Objects + v.Objects, u.Bytes + v.Bytes} }
@@ -61,23 +62,40 @@ type survey struct {
 // Fits gives ErrQuota if so many more bytes would put a bucket over its quota. Without one it costs nothing.
 // With one, this site's ledger is asked once a second. As with Admit, they can say yes, but only quorums say no.
 func (c *Catalog) Fits(ctx context.Context, bucket string, quota, bytes int64) error {
-	return c.fits(ctx, bucket, quota, bytes, true)
+	return c.fits(ctx, bucket, quota, func(s *survey) error { return s.fits(quota, bytes, true) })
 }
 
 // FitsCompleted is Fits for an upload's completion. The parts of open uploads do not count, since its own are among them.
 func (c *Catalog) FitsCompleted(ctx context.Context, bucket string, quota, bytes int64) error {
-	return c.fits(ctx, bucket, quota, bytes, false)
+	return c.fits(ctx, bucket, quota, func(s *survey) error { return s.fits(quota, bytes, false) })
 }
 
-func (c *Catalog) fits(ctx context.Context, bucket string, quota, bytes int64, withParts bool) error {
+// mostSurveyedUploads keeps a survey, which goes through them all, well within the patience of the writes that wait for it.
+const mostSurveyedUploads = 50_000
+
+// FitsUpload is Fits for some more open uploads.
+func (c *Catalog) FitsUpload(ctx context.Context, bucket string, quota, more int64) error {
+	return c.fits(ctx, bucket, quota, func(s *survey) error {
+		var open int
+		for _, u := range s.groups {
+			open += u.Uploads
+		}
+		if int64(open)+more > mostSurveyedUploads {
+			return fmt.Errorf("%w: it has %d unfinished uploads; complete or abort some", ErrQuota, open)
+		}
+		return nil
+	})
+}
+
+func (c *Catalog) fits(ctx context.Context, bucket string, quota int64, judge func(*survey) error) error {
 	if quota == 0 {
 		return nil
 	}
-	if guess := c.survey(ctx, local, bucket); guess.fits(quota, bytes, withParts) == nil && guess.err == nil {
+	if guess := c.survey(ctx, local, bucket); judge(guess) == nil && guess.err == nil {
 		return nil
 	}
 	s := c.survey(ctx, linearizable, bucket)
-	return cmp.Or(s.fits(quota, bytes, withParts), s.err)
+	return cmp.Or(judge(s), s.err)
 }
 
 func (s *survey) fits(quota, bytes int64, withParts bool) error {

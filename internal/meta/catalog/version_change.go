@@ -101,7 +101,7 @@ func (s *replacement) addVersion(ctx context.Context, next *Object, b bucketReco
 	}
 	id, fresh := s.chooseID(next, b)
 	inRound := s.tries > 0 && seen.first(seenRound) != nil
-	overtakes := inRound && h.newest != nil && s.mayOvertake(b)
+	overtakes := inRound && h.newest != nil && h.newest.ModRevision != s.triedOn && s.mayOvertake(b)
 	before, _ := decodeObject(s.key, cmp.Or(h.newest, h.current))
 	rank := s.bid(h, before)
 	if newest := identityOf(h.newest.GetValue()); newest.Version == id {
@@ -123,7 +123,7 @@ func (s *replacement) addVersion(ctx context.Context, next *Object, b bucketReco
 	date, inOrder := s.dateVersion(before, h, seen, overtakes)
 	next.VersionID, next.rank, next.Modified = id, rank, fromMillis(cmp.Or(s.date, date).UnixMilli())
 	next.succeed(before, seen)
-	s.version = next
+	s.version, s.triedOn = next, h.newest.GetModRevision()
 	t.when = slices.Concat(t.when, inOrder, asJudged)
 	if !inRound && (h.current == nil || !fresh) { // a delete by id may leave no other trace
 		t.when = append(t.when, unchanged(cellOf(s.bucket, s.key), seen.first(seenCell)))
