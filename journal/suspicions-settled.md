@@ -26,3 +26,4 @@ Each item names a suspicion by its id, and the run that tried it or the code tha
 - **A hot key with `If-Match: *` gets 503:** shown on real processes, and [fixed](bug-hot-key-conditions-starve.md).
 - **K29:** bounded by [a limit on open uploads](bug-open-uploads-stop-a-bucket.md).
 - **K47, in part:** a new topology did renew every ration, and no longer does (`TestANewTopologyRenewsNoRation`). A restart still does, and a quota still does not count objects.
+- **K61, in part:** S3's guide to conditional deletes also gives 404 if the key is gone. A condition at an upload's start still gets 501: to ignore it would be unsafe for a client that does not repeat it at the completion, and to keep it needs a new field.
