@@ -36,7 +36,7 @@ func (c *Catalog) DeleteVersion(ctx context.Context, bucket, key, id string, con
 		none, foundNothing := errors.AsType[*nothingToDelete](err)
 		switch {
 		case foundNothing:
-			r, err := ch.group.write(ctx, txn{when: none.while, then: []clientv3.Op{c.markCell(cellOf(bucket, key))}})
+			r, err := ch.group.write(ctx, txn{when: none.while, then: []clientv3.Op{c.markCell(cellOf(bucket, key)), s.endRound()}})
 			if err != nil || r.Succeeded {
 				return none.answer, err
 			}
@@ -79,7 +79,7 @@ func (s *replacement) delete(ctx context.Context, id string, b bucketRecord, see
 // addVersion is the transaction that makes next the key's newest version, or a delete marker if that is nil.
 //
 // A first try applies only on top of the version that it saw. As in any replacement, one that follows a lost race may overtake
-// others of the same second. But it must outrank them, so ranks are in the ledger's order whatever the clocks say.
+// others of its round. But it must outrank them, so ranks are in the ledger's order whatever the clocks say.
 func (s *replacement) addVersion(ctx context.Context, next *Object, b bucketRecord, seen snapshot) (t txn, _ error) {
 	h, err := s.c.groupOf(s.bucket, s.key).readHead(ctx, seen.revision, s.bucket, s.key)
 	if err != nil {
@@ -100,8 +100,10 @@ func (s *replacement) addVersion(ctx context.Context, next *Object, b bucketReco
 		next = &Object{Key: s.key, DeleteMarker: true}
 	}
 	id, fresh := s.chooseID(next, b)
-	overtakes := s.races > 0 && h.newest != nil && s.cond == (Condition{}) && !b.Unconfirmed
-	rank := s.bid(h)
+	inRound := s.tries > 0 && seen.first(seenRound) != nil
+	overtakes := inRound && h.newest != nil && h.newest.ModRevision != s.triedOn && s.mayOvertake(b)
+	before, _ := decodeObject(s.key, cmp.Or(h.newest, h.current))
+	rank := s.bid(h, before)
 	if newest := identityOf(h.newest.GetValue()); newest.Version == id {
 		// Null versions that follow each other keep one rank. If a try overtakes one, apply releases that.
 		rank, t.then = newest.Rank, s.release(old)
@@ -118,13 +120,12 @@ func (s *replacement) addVersion(ctx context.Context, next *Object, b bucketReco
 		old.VersionID, old.rank = NullVersion, firstRank
 		t.then = append(t.then, puts(old.versionRows(s.bucket))...)
 	}
-	before, _ := decodeObject(s.key, cmp.Or(h.newest, h.current))
 	date, inOrder := s.dateVersion(before, h, seen, overtakes)
 	next.VersionID, next.rank, next.Modified = id, rank, fromMillis(cmp.Or(s.date, date).UnixMilli())
 	next.succeed(before, seen)
-	s.version, s.races = next, s.races+1
+	s.version, s.triedOn = next, h.newest.GetModRevision()
 	t.when = slices.Concat(t.when, inOrder, asJudged)
-	if !overtakes && (h.current == nil || !fresh) { // a delete by id may leave no other trace
+	if !inRound && (h.current == nil || !fresh) { // a delete by id may leave no other trace
 		t.when = append(t.when, unchanged(cellOf(s.bucket, s.key), seen.first(seenCell)))
 	}
 	t.then = slices.Concat(s.makeCurrent([]byte(encodeObject(next))), t.then, puts(next.versionRows(s.bucket)), markSecond(next.Modified))
@@ -168,10 +169,14 @@ func (c *Catalog) newVersionID() string {
 
 // bid gives a rank above the newest. Going by the time lets tries that are under way together apply one after the other.
 // Each lost race doubles a head start, or the writers that are nearest to the log's leader would starve the others.
-func (s *replacement) bid(h head) int64 {
+func (s *replacement) bid(h head, newest *Object) int64 {
 	const headStart, mostDoublings = 2000, 16 // in microseconds
-	lead := int64(headStart) << min(s.races, mostDoublings)
-	return max(h.rank(), firstRank, s.c.now().UnixMicro()) + lead + int64(s.c.draw()%headStart)
+	lead := int64(headStart) << min(s.tries, mostDoublings)
+	now, above := s.c.now(), h.rank()
+	if newest != nil && s.tries > 0 { // on a hot key ranks run ahead of the time, which must still count
+		above += min(max(now.Sub(newest.Modified), 0), clocksDiffer).Microseconds()
+	}
+	return max(above, firstRank, now.UnixMicro()) + lead + int64(s.c.draw()%headStart)
 }
 
 // displace removes the version with an id, if there is one, for another that takes the id.
@@ -236,6 +241,9 @@ func (s *replacement) removeVersion(ctx context.Context, id string, b bucketReco
 	key, all := o.recordKey(s.bucket), versionsOf(s.bucket, s.key)
 	t.when = append(asJudged, o.unchanged(s.bucket))
 	t.then = append(s.release(o), clientv3.OpDelete(key), clientv3.OpDelete(indexKey(s.bucket, s.key, id)), s.c.markCell(cellOf(s.bucket, s.key)))
+	if id == NullVersion || key == string(h.newest.GetKey()) { // no write could undo the delete of another
+		t.then = append(t.then, s.endRound())
+	}
 	if h.second != nil { // which keeps the conditions cheap, however many versions there are
 		all.to = after(string(h.second.Key))
 	}
