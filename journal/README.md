@@ -218,6 +218,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 
 | entry | state | what went wrong |
 |---|---|---|
+| [lost-revisions-are-reused](bug-lost-revisions-are-reused.md) | fixed | After the loss of every ledger, a conditional delete erased an acknowledged version that had a lost one's revision. |
 | [a-read-change-is-undone](bug-a-read-change-is-undone.md) | fixed | A change that a client had read, but that was never acknowledged, was undone if every ledger was lost just then. |
 | [repair-trusts-unarchived-delete](bug-repair-trusts-unarchived-delete.md) | fixed | Repair skipped a stripe on the word of a delete that the loss of the ledgers could still undo. |
 | [late-suspend](bug-late-suspend.md) | fixed | A change of a bucket's settings that its client had given up could land after a later one that found nothing to change. |

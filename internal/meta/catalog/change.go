@@ -9,6 +9,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/meta/access"
 )
 
 // change is one write on behalf of a client, to be applied at most once.
@@ -58,7 +59,12 @@ func (c *Catalog) apply(ctx context.Context, ch change) error {
 	g, spans := ch.group, ch.spans()
 	seen, err := ch.firstGuess(ctx)
 	var inDoubt bool // some transaction went unanswered
-	for err == nil {
+	for err == nil || errors.Is(err, errUndone) {
+		if err != nil {
+			footingIn(ctx).restart(access.Ground{})
+			seen, err = g.read(ctx, linearizable, spans...)
+			continue
+		}
 		switch receipt := seen.first(seenReceipt); {
 		case receipt == nil:
 		case !inDoubt:
@@ -75,7 +81,7 @@ func (c *Catalog) apply(ctx context.Context, ch change) error {
 			continue
 		}
 		if err != nil {
-			break
+			continue
 		}
 		own := len(t.otherwise)
 		t.otherwise, t.wanted = append(t.otherwise, gets(linearizable, spans)...), wantedIn(ctx)
@@ -172,6 +178,7 @@ func (g *group) followUp(ctx context.Context) {
 
 func (ch *change) firstGuess(ctx context.Context) (snapshot, error) {
 	if ch.guess != nil {
+		footingIn(ctx).restart(ch.guess.ground)
 		return *ch.guess, nil
 	}
 	return ch.group.read(ctx, local, ch.spans()...)

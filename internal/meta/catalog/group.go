@@ -86,12 +86,13 @@ func gets(how consistency, spans []span) []clientv3.Op {
 // snapshot holds the spans of one read, as they all were at one revision.
 type snapshot struct {
 	revision int64
+	ground   access.Ground
 	how      consistency
 	spans    []*etcdserverpb.ResponseOp
 }
 
 func snapshotOf(r *clientv3.TxnResponse, how consistency) snapshot {
-	return snapshot{r.Header.Revision, how, r.Responses}
+	return snapshot{r.Header.Revision, access.GroundIn(r.Header), how, r.Responses}
 }
 
 func (s snapshot) all(i int) []*keyValue { return s.spans[i].GetResponseRange().GetKvs() }
@@ -204,7 +205,7 @@ func (g *group) repeat(ctx context.Context, t txn) (_ *clientv3.TxnResponse, los
 			}
 			awaited++
 			copies.Go(func() {
-				r, err := cmp.Or(t.via, g.kv).Txn(ctx).If(t.when...).Then(t.then...).Else(t.otherwise...).Commit()
+				r, err := cmp.Or(t.via, g.kv).Txn(footingIn(ctx).call(ctx)).If(t.when...).Then(t.then...).Else(t.otherwise...).Commit()
 				answers <- answer{r, err}
 			})
 		}
@@ -214,7 +215,10 @@ func (g *group) repeat(ctx context.Context, t txn) (_ *clientv3.TxnResponse, los
 			awaited, err = awaited-1, a.err
 			switch {
 			case err == nil:
+				footingIn(ctx).advance(access.GroundIn(a.Header))
 				return a.TxnResponse, lost || awaited > 0, nil
+			case errors.Is(err, access.ErrUndone):
+				return nil, lost || awaited > 0, errUndone
 			case errors.Is(err, rpctypes.ErrRequestTooLarge), errors.Is(err, rpctypes.ErrTooManyOps), errors.Is(err, kv.ErrTooBroad):
 				return nil, lost || awaited > 0, fmt.Errorf("%w: %v", ErrInvalid, err)
 			case errors.Is(err, rpctypes.ErrTooManyRequests): // which is refused before it is logged. To ask often would prolong it

@@ -35,6 +35,7 @@ func (c *Catalog) WithReclaimAfter(wait time.Duration) *Catalog {
 func (c *Catalog) Prune(ctx context.Context) error {
 	now := c.now()
 	return c.eachGroup(func(g *group) error {
+		ctx := withFooting(ctx)
 		if err := c.expireUploads(ctx, g, now); err != nil {
 			return err
 		}

@@ -84,9 +84,10 @@ func (o *Object) ETag() string {
 	return hex.EncodeToString(o.MD5[:]) + "-" + strconv.Itoa(len(o.Parts))
 }
 
-// SameRecord says that two reads of one key saw the same version, with its bytes in the same stripes.
+// SameRecord says that two reads of one key saw the same version, with its bytes in the same stripes. A guess may be of a
+// history that was lost, so the revision alone does not say that.
 func (o *Object) SameRecord(other *Object) bool {
-	return o.Revision == other.Revision && o.id() == other.id()
+	return o.Revision == other.Revision && o.sameAs(other)
 }
 
 // Condition guards a change to a key. The zero value always holds.
