@@ -9,3 +9,4 @@
 - **Not chosen:** a leap of the revision at each start. It needs a new format, and "not written since R" would still hold of a row that had gone back. Having guesses wait was no cure for that either, and every write would have waited for two segments.
 - **Cost:** about 50 bytes in each call and 20 in each answer, and one lookup in the ledger's own log. There is no new format, but it protects only once the gateway and the ledger are both upgraded.
 - **Test:** `TestAConditionDoesNotTakeALaterVersionForOneThatWasLost` in `test/sim/ledger`.
+- **The script again:** it broke in its second trial just before the fix, and held in 18 trials after it.
