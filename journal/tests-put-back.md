@@ -11,10 +11,17 @@
 | `TestTroubleInASitesRebuildCostsFewBytes` | Promise 5's bound with a link cut, a helper paused and a gateway killed. | The three had hidden nothing. Six runs on four seeds sent at most 2.055, against 2.115. |
 | `TestNodesThatRestartOneAfterAnother…` | No byte between sites. | It needed [a fix](bug-listed-stripe-is-erased.md). |
 | `TestWhatEachReleaseStoredIsRead` | No object's fragment is rebuilt. | See below. |
+| `TestARestoreMissesNoVolumeOfCopies` | No spare nodes, and one copy is enough after eleven are lost. | It needed [a fix](bug-nine-nodes-close-catalog.md). The spare nodes had only kept three sites writable while two others each had a silent node. With ten lost, the last two now share a site. |
 | The slow PUT, the remade bucket and the completed upload | They outlast a rollback of the ledgers too, beside that of the log's group alone. | They pass. |
 | `TestASiteThatWasCutOffBeforeTheCopy…`, `TestAGroupThatReturnsToItsFirstHistory…`, `TestAnExternalEtcdGoesBack` | The ledgers go back with their group. | They pass. |
 | `TestTheMapGoesBackInAnExternalEtcd` | That is noticed and restored. | New. It passes. |
 | The three tests of torn writes and parts | `--lost-objects` reads the torn write, or the test fails. `abandon_after` is 10 s, since the search would leave it alone for six hours. | They pass. |
+
+## What the strict judge still allows
+
+The strict judge had only ever logged. Enforced, it failed seed 12: three PUTs got no answer, reads then gave 404, and minutes later `--lost-objects` gave those writes their keys.
+The promises allow that, since a change with no answer may take effect later, and the search cannot tell one from a write that has lost its record. So the judge allows exactly that:
+during a search, for a key that is absent and has not changed since. The old excuse also let any restore replace an object, or take a change back.
 
 ## The fragment after an upgrade
 
@@ -28,7 +35,7 @@ A recording has fixed addresses, so its test now waits for any other on the mach
 
 | test | what it allows | why it stays |
 |---|---|---|
-| `TestAnUpgradeFailsNoRequestAndRepairsNothing`, `TestCertificatesAreRenewed…` | Repair of the log, also between sites. | An [open bug](bug-failed-segments-cross-the-links.md), with a marked test. |
+| `TestAnUpgradeFailsNoRequestAndRepairsNothing`, `TestCertificatesAreRenewed…` | Repair of the log, also between sites. | An [open bug](bug-failed-segments-cross-the-links.md), with a marked test. The upgrade may now send only what the plans need and 20 kB, where it had 227 kB to spare. One run of each sent nothing, and that upgrade was from the real 0.2.0. |
 | `TestRollingRestartFailsNoCall` | Failed calls, after an election that nobody asked for. | A starved machine causes those. Its twin allows none, with elections of 10 s. |
 | `TestSpaceComesBack` | The log's bytes. | Each call for the status stores a segment of 10 kB. The log levels off, so no promise is broken. |
 | `TestOverloadIsRefusedQuickly…` | One order of simultaneous requests, which gives 0.98 s against 1. | Other orders take up to 1.10 s. That is a speed, and is not promised. |
