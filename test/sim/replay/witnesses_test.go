@@ -9,6 +9,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -64,6 +65,27 @@ func TestTheWorstTenNodesDoNotSurviveAPowerCut(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Half of the copies are left, and after the restart none of those is verified.
+func TestCopiesHealAfterABlackoutWithASiteAndTwoNodesLost(t *testing.T) {
+	labtest.Simulate(t, onLedgers+" --sites 3 --nodes-per-site 16 --racks-per-site 8", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(1e5, fixture.SmallObjects)
+		holders := holdersOfTheEnd(t, c)
+		two := without(holders, append(c.Nodes("a"), c.Nodes("c")...)...)[:2]
+		lost := append(c.Nodes("a"), two...)
+		c.Lab("destroy", lost...)
+		c.Lab("restart", without(c.Nodes(""), lost...)...)
+		_, cluster := fixture.Stolen(c, ledgers(c)[0])
+		c.Eventually("the two hold no copies", func() error {
+			for id, v := range c.Map().Volumes {
+				if v.Shape.Whole() && slices.ContainsFunc(v.Nodes, func(n topology.NodeID) bool { return slices.Contains(two, cluster.NodeName(n)) }) {
+					return fmt.Errorf("one is in volume %d", id)
+				}
+			}
+			return nil
+		})
+	})
 }
 
 // eraseTheEnd leaves the log's start on another volume than its end, and starts the holders of that on empty disks. The
