@@ -572,3 +572,6 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [nine-nodes-close-catalog](bug-nine-nodes-close-catalog.md) | fixed | After a power cut that nine nodes did not survive, no ledger started. |
 | [empty-ledgers-serve-older-catalog](bug-empty-ledgers-serve-older-catalog.md) | fixed | Empty ledgers opened by themselves without the end of the log. |
 | [reload-erases-the-last-log](bug-reload-erases-the-last-log.md) | fixed | A ledger erased its own log before the archive's had been replayed. |
+| [old-trust-splits-new-map](bug-old-trust-splits-new-map.md) | fixed | Members on old topologies founded one group with different members. |
+| [drain-ignores-maintenance](bug-drain-ignores-maintenance.md) | fixed | A drain did not count the nodes in maintenance, and could stop all writes. |
+| [drain-into-a-narrow-site](bug-drain-into-a-narrow-site.md) | fixed | A site was drained into one with too few nodes, and nothing moved. |

@@ -29,6 +29,7 @@ func (m *member) enter(ctx context.Context) error {
 	}
 	w, complainAt := watch{first: time.Now()}, time.Now().Add(2*patience)
 	for {
+		members := m.members()
 		view, fatal := m.look(ctx, log, &w)
 		if fatal != nil {
 			return fatal
@@ -48,7 +49,9 @@ func (m *member) enter(ctx context.Context) error {
 		}
 		switch d.Step {
 		case guard.Found:
-			if err := m.found(d.History); err != nil {
+			if !slices.Equal(members, m.members()) { // the peers have agreed to others
+				continue
+			} else if err := m.found(d.History, members); err != nil {
 				return err
 			}
 			if log, err = m.inspect(); err != nil {
@@ -136,11 +139,11 @@ func (w *watch) timeout() time.Duration {
 
 // look asks every peer for its report. An error means that the member must not start.
 func (m *member) look(ctx context.Context, log disk.Log, w *watch) (guard.View, error) {
-	began := time.Now()
+	began, names := time.Now(), namesOf(m.members())
 	peers, failures := callEach[guard.Report](ctx, m.caller, "report", w.timeout(), struct{}{})
 	memberState, _ := m.snapshot()
 	self := guard.Report{
-		Name: m.Self.Name, Blank: m.folder.Blank(), History: memberState.History, Term: log.Term, Last: log.Last,
+		Name: m.Self.Name, Blank: m.folder.Blank(), History: memberState.History, Term: log.Term, Last: log.Last, Founders: names,
 		Voter: memberState.Voter && !m.damaged, Sound: memberState.Voter && !m.damaged,
 		Origin: memberState.Origin(), Generation: memberState.Generation, Latest: memberState.Latest, Seats: memberState.Seats,
 	}
@@ -154,7 +157,7 @@ func (m *member) look(ctx context.Context, log disk.Log, w *watch) (guard.View, 
 	w.answered = len(peers)
 	return guard.View{
 		Self:  self.Among(all...),
-		Count: memberState.Count, First: m.group.Members[0].Name == m.Self.Name,
+		Count: memberState.Count, First: slices.Index(names, m.Self.Name) == 0,
 		Size: len(m.group.Members), Peers: peers, Waited: time.Since(w.since) > patience,
 	}, barred(failures)
 }
@@ -180,7 +183,7 @@ func (m *member) ask(ctx context.Context, d guard.Decision, log disk.Log, timeou
 }
 
 // found writes the log with which every founder of this history starts.
-func (m *member) found(history guard.History) error {
+func (m *member) found(history guard.History, members []*topology.Process) error {
 	for history == 0 {
 		history = guard.History(rand.Uint64())
 	}
@@ -190,9 +193,8 @@ func (m *member) found(history guard.History) error {
 		return types.ID(h.Sum64())
 	}
 	var founders []*membership.Member
-	var names []string
-	for _, p := range m.group.Members {
-		founders, names = append(founders, etcdMember(founderID(p), p)), append(names, p.Name)
+	for _, p := range members {
+		founders = append(founders, etcdMember(founderID(p), p))
 	}
 	m.mu.Lock()
 	m.stopped = nil // half a founder would look like a damaged one
@@ -201,7 +203,7 @@ func (m *member) found(history guard.History) error {
 		return err
 	}
 	m.Log.Info("founding an empty group", "group", m.group.Name)
-	_, err := m.record(func(l *disk.MemberState) { l.History, l.Voter, l.Founders = history, true, names })
+	_, err := m.record(func(l *disk.MemberState) { l.History, l.Voter, l.Founders = history, true, namesOf(members) })
 	return err
 }
 

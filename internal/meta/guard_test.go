@@ -128,7 +128,7 @@ func TestALateFounderRemembersThoseThatRanBeforeIt(t *testing.T) {
 	founder := func(i int) *member {
 		c := Config{Cluster: g.cluster, Self: g.members[i], Dir: g.folder(i), Log: slog.New(slog.DiscardHandler)}
 		m := &member{Config: c, group: g.cluster.Groups[0], folder: disk.Folder(c.Dir), caller: &caller{peers: func() []*topology.Process { return nil }}}
-		must(0, errors.Join(m.open(), m.found(7)))
+		must(0, errors.Join(m.open(), m.found(7, g.members)))
 		return m
 	}
 	vote := guard.Decision{Term: 1}
@@ -137,7 +137,7 @@ func TestALateFounderRemembersThoseThatRanBeforeIt(t *testing.T) {
 	late := founder(1)
 	must(0, late.resume(ctx, vote, []guard.Report{must(early.report(ctx, "m1", struct{}{}))}))
 
-	erased := guard.View{Self: guard.Report{Blank: true}, Size: 2}
+	erased := guard.View{Self: guard.Report{Blank: true, Founders: namesOf(g.members)}, Size: 2}
 	erased.Peers = append(erased.Peers, must(late.report(ctx, "m0", struct{}{})))
 	if guard.Decide(erased).Step == guard.Found {
 		t.Fatal("a member that has run and was erased would found the group again, under its old id")

@@ -148,8 +148,19 @@ func newMember(c Config) (*member, error) {
 
 // peers are the group's other members, as the cluster file has them now.
 func (m *member) peers() []*topology.Process {
-	members := m.Latest().Groups[slices.Index(m.Cluster.Groups, m.group)].Members
-	return slices.DeleteFunc(slices.Clone(members), func(p *topology.Process) bool { return p.Name == m.Self.Name })
+	return slices.DeleteFunc(slices.Clone(m.members()), func(p *topology.Process) bool { return p.Name == m.Self.Name })
+}
+
+// members are those of the latest topology. The one that the process began with may be as old as its machine.
+func (m *member) members() []*topology.Process {
+	return m.Latest().Groups[slices.Index(m.Cluster.Groups, m.group)].Members
+}
+
+func namesOf(members []*topology.Process) (names []string) {
+	for _, p := range members {
+		names = append(names, p.Name)
+	}
+	return names
 }
 
 // seats is the number of the group's voters.

@@ -211,6 +211,9 @@ func (m *member) report(ctx context.Context, asker string, _ struct{}) (r guard.
 		return r, errors.New("it is checking its folder")
 	}
 	r.Name, r.History, r.Voter = m.Self.Name, memberState.History, voter
+	if r.Founders = memberState.Founders; r.Blank {
+		r.Founders = namesOf(m.members())
+	}
 	r.Count, r.Heard = memberState.Count, memberState.Heard[asker]
 	r.Stranger, r.Doubtful, r.Sound = !slices.Contains(memberState.Founders, asker), m.doubtful.Load(), voter
 	r.Origin, r.Generation, r.Latest, r.Seats = memberState.Origin(), memberState.Generation, memberState.Latest, m.seats()

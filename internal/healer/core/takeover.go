@@ -75,7 +75,7 @@ func (c *Core) judgeSites() {
 		out, isOut := since[site.ID]
 		lost := isOut && c.now.Sub(out) >= time.Duration(c.tuning.SiteLostAfter)*c.deadAfter()
 		c.standing[site.ID] = schedule.SiteStanding{
-			Limit: placement.Limit(site, deadCapacity), Vacates: lost || site.State != topology.Active,
+			Limit: placement.Limit(site, deadCapacity), Nodes: living, Vacates: lost || site.State != topology.Active,
 			Out:   isOut || c.sites[site.ID].State() == health.Dead,
 			Takes: !isOut && c.unled[site.ID] == nil && slices.Contains(roomy, site.ID),
 		}

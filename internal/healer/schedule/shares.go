@@ -15,6 +15,7 @@ const fillFrom, fillTo = 0.75, 0.95
 // SiteStanding is what the choice of takeovers knows of a site.
 type SiteStanding struct {
 	Limit   int64 // the bytes that clients may fill
+	Nodes   int   // that are not dead. What is stored may be wider than what is written now
 	Takes   bool  // it is active, led, within reach, and has nodes enough
 	Out     bool  // it has been dead for a while
 	Vacates bool  // it is draining or lost, so its shares are to go elsewhere
@@ -137,7 +138,7 @@ func (s Shares) vacating(v Sized) (donor topology.SiteID, found bool) {
 func (s Shares) emptiest(v Sized) (best topology.SiteID, found bool) {
 	for id, standing := range s.Sites {
 		site := topology.SiteID(id)
-		if !standing.Takes || v.Index(site) >= 0 || s.fill(site, v.Share) > 1 {
+		if !standing.Takes || standing.Nodes < v.Width() || v.Index(site) >= 0 || s.fill(site, v.Share) > 1 {
 			continue
 		}
 		if !found || s.fill(site, v.Share) < s.fill(best, v.Share) {
@@ -153,7 +154,7 @@ func (s Shares) fullest(v Sized, taker topology.SiteID) (_ topology.SiteID, foun
 	_, leaves := s.vacating(v)
 	worthMoving := v.Share > 0 && !v.Shape.Whole() && len(v.Sites) >= topology.StripeSites
 	atRest := v.Sound && v.Open() && len(v.Gaps) == 0
-	if leaves || !worthMoving || !atRest || v.Index(taker) >= 0 {
+	if leaves || !worthMoving || !atRest || v.Index(taker) >= 0 || s.Sites[taker].Nodes < v.Width() {
 		return 0, false
 	}
 	donor := slices.MaxFunc(v.Sites, func(a, b topology.SiteID) int { return cmp.Compare(s.fill(a, -v.Share), s.fill(b, -v.Share)) })

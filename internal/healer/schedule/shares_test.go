@@ -13,7 +13,7 @@ import (
 // onFourSites has volumes of uneven sizes on the first four of some sites.
 func onFourSites(limits ...int64) (s Shares) {
 	for _, limit := range limits {
-		s.Sites = append(s.Sites, SiteStanding{Limit: limit * 1e6, Takes: true})
+		s.Sites = append(s.Sites, SiteStanding{Limit: limit * 1e6, Nodes: 16, Takes: true})
 	}
 	rng := rand.New(rand.NewPCG(1, 1))
 	for id := range volume.ID(400) {

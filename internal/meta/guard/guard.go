@@ -55,6 +55,9 @@ type Report struct {
 	Count   uint64   // its own
 	Heard   uint64   // the highest count that it has heard from the member that asks
 
+	// Founders are those of its History, or while it is Blank the members of its topology. A member of 0.2.0 names none.
+	Founders []string `cbor:",omitempty"`
+
 	Stranger bool // the member that asks was not among the founders of its History
 	Doubtful bool // as in a View
 
@@ -148,14 +151,16 @@ func (v View) unfit() string {
 
 // founding tells a first start from an erased disk: every peer answers, and none has ever heard from
 // this member. The first member names the history, and the others take it up. One that was seated later, or comes to a
-// re-formed group, is no founder although nobody has heard from it.
+// re-formed group, is no founder although nobody has heard from it. All must name the same founders, or their logs would differ from the first entry.
 func (v View) founding() (History, bool) {
 	if !v.Self.Blank || !v.complete() || v.Behind() {
 		return 0, false
 	}
 	var history History
 	for _, p := range v.Peers {
-		if p.Blank {
+		if len(p.Founders) > 0 && !slices.Equal(p.Founders, v.Self.Founders) {
+			return 0, false
+		} else if p.Blank {
 			continue
 		}
 		if p.History == 0 || p.Stranger || history != 0 && p.History != history {

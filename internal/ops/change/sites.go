@@ -87,25 +87,25 @@ func (r *reviewer) shareBytes(site *topology.Site) float64 {
 
 // planDrains finds each share of a draining site a place. That must be a site which the volume does not yet have.
 func (r *reviewer) planDrains(sent traffic) {
-	room := make(map[topology.SiteID]float64)
+	room, nodes := make(map[topology.SiteID]float64), make(map[topology.SiteID]int)
 	for _, site := range r.Is.ActiveSites() {
 		if r.now.Serves(site.ID) {
-			room[site.ID] = float64(r.Status.Site(site.Name).Room)
+			room[site.ID], nodes[site.ID] = float64(r.Status.Site(site.Name).Room), r.now.Takers(site)
 		}
 	}
 	targets, taken := slices.Sorted(maps.Keys(room)), make(map[volume.ID][]topology.SiteID)
 	for _, site := range r.staying() {
-		size, homeless := r.shareBytes(site), 0
+		size, homeless, width := r.shareBytes(site), 0, 0
 		for _, id := range slices.Sorted(maps.Keys(r.Volumes)) {
 			v := r.Volumes[id]
 			if site.State != topology.Draining || v.Index(site.ID) < 0 {
 				continue
 			}
 			open := slices.DeleteFunc(slices.Clone(targets), func(to topology.SiteID) bool {
-				return room[to] < size || v.Index(to) >= 0 || slices.Contains(taken[id], to)
+				return room[to] < size || nodes[to] < v.Width() || v.Index(to) >= 0 || slices.Contains(taken[id], to)
 			})
 			if len(open) == 0 {
-				homeless++
+				homeless, width = homeless+1, max(width, v.Width())
 				continue
 			}
 			to := slices.MaxFunc(open, func(a, b topology.SiteID) int { return int(room[a] - room[b]) })
@@ -113,8 +113,8 @@ func (r *reviewer) planDrains(sent traffic) {
 			r.moveShare(sent, v, site.ID, to, size)
 		}
 		if homeless > 0 {
-			r.refuse("No site that runs has room for the share of %s (%s) that site %s holds, and a site can have only one share of each. "+
-				"First add a site or nodes, and start them.", units.Plural(homeless, "volume"), units.Bytes(size*float64(homeless)), site.Name)
+			r.refuse("No site that runs has room for the share of %s (%s) that site %s holds, and a site can have only one share of each, "+
+				"on as many as %d nodes. First add a site or nodes, and start them.", units.Plural(homeless, "volume"), units.Bytes(size*float64(homeless)), site.Name, width)
 		}
 	}
 }
