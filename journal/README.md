@@ -365,6 +365,16 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [healer-fences-ledgers](bug-healer-fences-ledgers.md) | fixed | A healer's certificate could close the ledgers' catalog for good. |
 | [dying-gateways-raise-the-bill](bug-dying-gateways-raise-the-bill.md) | **open** | Gateways that keep dying make a site's rebuild send more between sites than promise 5 allows. |
 | [restarting-targets-raise-the-bill](bug-restarting-targets-raise-the-bill.md) | fixed | Nodes that restarted in a site that was rebuilt had some stripes cross twice. |
+| [restore-drops-end-of-log](bug-restore-drops-end-of-log.md) | fixed | With twelve disks not mounted, a restore left out the log's end, and undid acknowledged changes. |
+| [restore-stops-for-dead-data](bug-restore-stops-for-dead-data.md) | fixed | A restore demanded `--accept-loss` within the tolerances, for a dead stripe or for nodes that held nothing. |
+| [search-undoes-old-deletes](bug-search-undoes-old-deletes.md) | fixed | After a migration, the search for lost objects undid deletes that 0.1.0 had acknowledged. |
+| [search-undoes-deletes-after-backup](bug-search-undoes-deletes-after-backup.md) | fixed | After `migrate FILE`, the search undid deletes from before the backup. |
+| [search-undoes-packed-deletes](bug-search-undoes-packed-deletes.md) | fixed | After `migrate FILE`, the search brought back deleted objects that had shared a stripe. |
+| [search-sets-aside-packed](bug-search-sets-aside-packed.md) | fixed | In a sound cluster, the search set aside every packed write-once object. |
+| [search-gives-key-to-replaced-bytes](bug-search-gives-key-to-replaced-bytes.md) | fixed | The search gave a key to replaced bytes while the later write was out of reach. |
+| [killed-search-leaves-object-without-parts](bug-killed-search-leaves-object-without-parts.md) | fixed | Pruning and a kill could leave a large object that was found without its references. |
+| [neighbours-delete-sets-object-aside](bug-neighbours-delete-sets-object-aside.md) | open | In a cluster that deletes steadily, most lost objects come back under other names. |
+| [lost-object-in-a-pack-is-unnamed](bug-lost-object-in-a-pack-is-unnamed.md) | open | The status names a lost object only once no other is left in its stripe. |
 | [search-takes-a-live-reference](bug-search-takes-a-live-reference.md) | fixed | `restore --lost-objects` could have a live object erased. |
 | [lost-records-stay-lost](bug-lost-records-stay-lost.md) | fixed | On ledgers, an object whose record was lost or forged is named, but nothing brings it back. |
 
@@ -575,3 +585,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [old-trust-splits-new-map](bug-old-trust-splits-new-map.md) | fixed | Members on old topologies founded one group with different members. |
 | [drain-ignores-maintenance](bug-drain-ignores-maintenance.md) | fixed | A drain did not count the nodes in maintenance, and could stop all writes. |
 | [drain-into-a-narrow-site](bug-drain-into-a-narrow-site.md) | fixed | A site was drained into one with too few nodes, and nothing moved. |
+| [lost-piece-closes-catalog](bug-lost-piece-closes-catalog.md) | fixed | One lost piece of the log kept empty ledgers closed for good. |
+| [log-outgrows-its-list](bug-log-outgrows-its-list.md) | fixed | The log could outgrow its list, while writes were still acknowledged. |
+| [failing-checkpoints-pile-up](bug-failing-checkpoints-pile-up.md) | fixed | A ledger whose checkpoints kept failing kept the job, and piled pieces up. |
+| [segment-name-used-twice](bug-segment-name-used-twice.md) | fixed | Tries of one segment could give one name to two files. |
+| [failed-frees-of-log-pass](bug-failed-frees-of-log-pass.md) | fixed | Files of the log that the nodes failed to free raised no warning. |
