@@ -10,13 +10,14 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
 
-// newGroupInOneSite needs no links, which would not know a successor.
-func newGroupInOneSite(t *testing.T) *group {
-	g := newGroup(t, 0)
-	for _, p := range g.members {
-		p.Site = 0
-	}
-	return g
+// withLinkedSuccessor is withSuccessor, and has the links admit its addresses. They know only the first topology.
+func (g *group) withLinkedSuccessor(i int) *topology.Cluster {
+	next := g.withSuccessor(i)
+	p := next.Groups[0].Members[i]
+	site := g.cluster.Sites[p.Site]
+	site.Nodes = append(site.Nodes, &topology.Process{Name: "stand-in", Role: topology.Node, Site: p.Site, Addr: p.Addr, PeerAddr: p.PeerAddr})
+	g.cluster.Index()
+	return next
 }
 
 // startWith starts some members on a topology, and leaves the group's at that.
@@ -31,8 +32,8 @@ func (g *group) awaitLogged(i int, text string) {
 
 func TestMembersThatStartOnAnOldTopologyFoundTheLatestGroup(t *testing.T) {
 	t.Parallel()
-	g := newGroupInOneSite(t)
-	next := g.withSuccessor(0)
+	g := newGroup(t, 0)
+	next := g.withLinkedSuccessor(0)
 	g.start(3, 4)
 	g.startWith(next, 0, 1, 2)
 	for _, i := range []int{3, 4} {
@@ -50,8 +51,8 @@ func TestMembersThatStartOnAnOldTopologyFoundTheLatestGroup(t *testing.T) {
 
 func TestALeaderOnAnOldTopologyUnseatsNoSuccessor(t *testing.T) {
 	t.Parallel()
-	g := newGroupInOneSite(t)
-	old, next := g.cluster, g.withSuccessor(0)
+	g := newGroup(t, 0)
+	old, next := g.cluster, g.withLinkedSuccessor(0)
 	g.startWith(next, everyone...)
 	g.awaitServing(everyone...)
 	g.stop(everyone...)
