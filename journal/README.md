@@ -583,7 +583,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [empty-ledgers-serve-older-catalog](bug-empty-ledgers-serve-older-catalog.md) | fixed | Empty ledgers opened by themselves without the end of the log. |
 | [reload-erases-the-last-log](bug-reload-erases-the-last-log.md) | fixed | A ledger erased its own log before the archive's had been replayed. |
 | [old-trust-splits-new-map](bug-old-trust-splits-new-map.md) | fixed | Members on old topologies founded one group with different members. |
-| [drain-ignores-maintenance](bug-drain-ignores-maintenance.md) | fixed | A drain did not count the nodes in maintenance, and could stop all writes. |
+| [drain-beside-maintenance](bug-drain-beside-maintenance.md) | fixed | A drain beside a window of maintenance opened volumes without end, and stopped all writes. |
 | [drain-into-a-narrow-site](bug-drain-into-a-narrow-site.md) | fixed | A site was drained into one with too few nodes, and nothing moved. |
 | [lost-piece-closes-catalog](bug-lost-piece-closes-catalog.md) | fixed | One lost piece of the log kept empty ledgers closed for good. |
 | [log-outgrows-its-list](bug-log-outgrows-its-list.md) | fixed | The log could outgrow its list, while writes were still acknowledged. |

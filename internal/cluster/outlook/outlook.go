@@ -118,7 +118,7 @@ func (o *Outlook) Writes(c *topology.Cluster, without ...string) *placement.Heal
 		var view placement.View
 		for _, n := range site.Nodes {
 			switch now := o.Nodes[n.ID]; {
-			case !o.serves[site.ID] || !now.Answers() || now.ReadOnly || o.Draining[n.ID] || !o.Stays(n.Name) || slices.Contains(without, n.Name):
+			case !o.serves[site.ID] || !now.Answers() || now.ReadOnly || !o.Stays(n.Name) || slices.Contains(without, n.Name):
 				view.Set(n.ID, health.Node{Absent: true})
 			case now.Full:
 				view.Set(n.ID, health.Node{Disk: health.Disk{Full: true}})
@@ -267,13 +267,6 @@ func (o *Outlook) Drain(nodes []topology.NodeID) (refusals, notes []string) {
 		} else if note != "" {
 			notes = append(notes, note)
 		}
-	}
-	var names []string
-	for _, id := range nodes {
-		names = append(names, o.Cluster.NodeName(id))
-	}
-	if err := o.Writes(o.Cluster, names...).Refusal(); err != nil && len(refusals) == 0 && o.Writes(o.Cluster).Refusal() == nil {
-		refusals = append(refusals, fmt.Sprintf("Writes would be refused: %v. Wait for the nodes that are down or in maintenance, or add nodes first.", err))
 	}
 	return refusals, notes
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -30,19 +29,18 @@ func (c *Client) Drain(ctx context.Context, names []string, force bool) (d Drain
 	}
 	status, err := c.Status(ctx, true)
 	if err != nil {
-		status = &report.Status{Time: time.Now().UnixMilli()} // a disk may have to be drained while no gateway answers. The map still tells the nodes
+		status = new(report.Status) // a disk may have to be drained while no gateway answers. The map still tells the nodes
 	}
 	var refusals []string
 	err = c.decide(ctx, func(etcd *clientv3.Client, m *clustermap.Snapshot) error {
-		away := m.Maintenance.Open(time.UnixMilli(status.Time)).Parts(c.Cluster())
-		refusals, d.Notes = outlook.New(outlook.Facts{Cluster: c.Cluster(), Status: status, Volumes: m.Volumes, Draining: m.Draining, Away: away}).Drain(ids)
+		refusals, d.Notes = outlook.New(outlook.Facts{Cluster: c.Cluster(), Status: status, Volumes: m.Volumes, Draining: m.Draining}).Drain(ids)
 		if len(refusals) > 0 && !force {
 			return nil
 		}
 		return clustermap.StartDrains(ctx, etcd, m, ids)
 	})
 	if err == nil && len(refusals) > 0 && !force {
-		err = fmt.Errorf("the drain is refused, since it might never end, or stop writes. %s To move what can be moved, as off a failing disk, add --force", strings.Join(refusals, " "))
+		err = fmt.Errorf("the drain is refused, since it might never end. %s To move what can be moved, as off a failing disk, add --force", strings.Join(refusals, " "))
 	}
 	return Drained{nodes, err == nil, append(refusals, d.Notes...)}, c.mirrored(ctx, err)
 }
