@@ -215,6 +215,11 @@ func without(site *topology.Site, gone func(topology.NodeID) bool) *topology.Sit
 	return &rest
 }
 
+// Takers counts the nodes of a site that could be given slots.
+func (o *Outlook) Takers(site *topology.Site) int {
+	return o.Stock(without(site, func(id topology.NodeID) bool { return o.Draining[id] || o.Nodes[id].ReadOnly })).Nodes
+}
+
 // width is how many nodes a site needs under a topology. What is stored keeps its code.
 func (o *Outlook) width(c *topology.Cluster, site topology.SiteID) int {
 	width := c.Shape(placement.FullWidth(c)).Width()
