@@ -386,6 +386,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [backup-loses-packed-objects](bug-backup-loses-packed-objects.md) | fixed | After `migrate FILE`, objects that were packed since the backup could not be read. |
 | [migrate-takes-foreign-backup](bug-migrate-takes-foreign-backup.md) | fixed | `migrate FILE` loaded the backup of an earlier cluster of the same name. |
 | [backup-is-not-loaded-over-a-broken-log](bug-backup-is-not-loaded-over-a-broken-log.md) | fixed | If the nodes had only the end of the log, `migrate FILE` loaded nothing, and the catalog stayed closed. |
+| [quarantine-outlives-a-move](bug-quarantine-outlives-a-move.md) | fixed | A site that gave up its share of a volume kept that volume's stripes in its quarantine for good. |
+| [backup-reopens-completed-upload](bug-backup-reopens-completed-upload.md) | fixed | An upload that was completed during a backup was loaded both as an object and as open. |
 | [search-takes-a-live-reference](bug-search-takes-a-live-reference.md) | fixed | `restore --lost-objects` could have a live object erased. |
 | [lost-records-stay-lost](bug-lost-records-stay-lost.md) | fixed | On ledgers, an object whose record was lost or forged is named, but nothing brings it back. |
 

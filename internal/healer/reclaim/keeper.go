@@ -61,6 +61,7 @@ type keeper struct {
 func (k *keeper) round(ctx context.Context) error {
 	strays := k.findStrays()
 	k.forgetMissed()
+	k.forgetMovedAway(k.Map.Snapshot().Volumes, k.Self.Site, strays)
 	errs := []error{k.examine(ctx, k.ripeSuspects())}
 	if k.last.Warns {
 		errs = append(errs, k.review(ctx), k.heed(ctx))

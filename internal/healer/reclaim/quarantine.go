@@ -2,6 +2,7 @@ package reclaim
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -127,6 +128,15 @@ func (q *quarantine) forget(refs []stripe.Ref) {
 		rec.Stripes = slices.DeleteFunc(rec.Stripes, func(s quarantinedStripe) bool { return gone[stripe.Ref{ID: s.ID, Volume: id}] })
 		q.size -= before - len(rec.Stripes)
 	}
+}
+
+// forgetMovedAway lets go of the stripes of volumes whose share another site has taken over, once no node here has a slot of them.
+// Nobody here could review or erase those. The site that has them now finds them by its own audit.
+func (q *quarantine) forgetMovedAway(volumes map[volume.ID]*volume.Volume, site topology.SiteID, strays []sighting) {
+	q.forget(q.stripesSince(math.MaxInt64, mostInSite, func(id volume.ID) bool {
+		v := volumes[id]
+		return v != nil && v.Index(site) < 0 && !slices.ContainsFunc(strays, func(s sighting) bool { return s.Slot.Volume == id })
+	}))
 }
 
 // stripesSince gives up to limit of those that have been quarantined since through or earlier, in the volumes that pass the test.

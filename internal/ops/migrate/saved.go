@@ -28,7 +28,7 @@ type saved struct {
 	report   *Report
 	progress recovery.Progress
 
-	newestObject time.Time // as check has found it
+	contents contents // as check has found them
 }
 
 func (s *saved) open(use func(*backup.File) error) error {
@@ -81,9 +81,7 @@ func (s *saved) check(ctx context.Context) error {
 	return s.open(func(b *backup.File) error {
 		for g := range stripe.Group(b.Header.Groups) { // a damaged file is found before the topology changes
 			err := b.Read(g, func(i backup.Item) error {
-				if e := i.Entry; e != nil && e.Object != nil && e.Object.Modified.After(s.newestObject) {
-					s.newestObject = e.Object.Modified
-				}
+				s.contents.note(i.Entry)
 				return ctx.Err()
 			})
 			if err != nil {
@@ -97,7 +95,7 @@ func (s *saved) check(ctx context.Context) error {
 func (s *saved) read(ctx context.Context, take func(stripe.Group, []*mvccpb.KeyValue) error) (int64, error) {
 	return -1, s.open(func(b *backup.File) error {
 		h, buckets := b.Header, make(map[string]catalog.Bucket)
-		copies, err := s.old.CopiesSince(ctx, h.Began, s.newestObject, s.progress)
+		copies, err := s.old.CopiesSince(ctx, h.Began, s.contents.newestObject, s.progress)
 		if err != nil {
 			return err
 		} else if copies.Unreadable > 0 {
@@ -111,7 +109,7 @@ func (s *saved) read(ctx context.Context, take func(stripe.Group, []*mvccpb.KeyV
 		for g := range stripe.Group(h.Groups) {
 			var page []*mvccpb.KeyValue
 			err := b.Read(g, func(i backup.Item) (err error) {
-				if page = append(page, catalog.ReleaseRows(g, i.Released, h.Began)...); i.Entry != nil {
+				if page = append(page, catalog.ReleaseRows(g, i.Released, h.Began)...); s.contents.wants(i.Entry) {
 					copies.Follow(*i.Entry)
 					page = append(page, i.Entry.Rows()...)
 					if _, known := buckets[i.Entry.Bucket]; !known { // it was made while the backup ran

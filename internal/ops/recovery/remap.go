@@ -84,7 +84,7 @@ func (r remap) run(ctx context.Context) error {
 
 func errDoubt(doubt string) error {
 	return fmt.Errorf("nothing was given up and no group was opened, because %s. Start the nodes that are down, each on its own disk, or, "+
-		"if that data is gone for good, add --accept-loss", doubt)
+		"if that data is gone for good, run `regrow restore --accept-loss`", doubt)
 }
 
 // goOnFrom adds to a map's records what the nodes know, and chooses the first epoch of the next map.
