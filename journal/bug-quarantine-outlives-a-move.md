@@ -7,3 +7,5 @@
 - **Fix:** it forgets such stripes once no node of the site has a slot of the volume. The site that took them finds them by its own audit.
 - **Test:** `TestTheQuarantineForgetsOnlyWhatHasLeftTheSite` in healer/reclaim.
 - **Cost:** their grace period begins again in the new site.
+- **Left:** the quarantine now empties, but not always within the case's 45 s. Two runs had 12 and 6 of 1,200 stripes left then, and a third was empty after 54 s.
+  The logs show a few stripes being quarantined a second time during the move, with a new grace period. That only delays their erasing, and its cause was not traced.
