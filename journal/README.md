@@ -218,6 +218,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 
 | entry | state | what went wrong |
 |---|---|---|
+| [lost-revisions-are-reused](bug-lost-revisions-are-reused.md) | fixed | After the loss of every ledger, a conditional delete erased an acknowledged version that had a lost one's revision. |
 | [a-read-change-is-undone](bug-a-read-change-is-undone.md) | fixed | A change that a client had read, but that was never acknowledged, was undone if every ledger was lost just then. |
 | [repair-trusts-unarchived-delete](bug-repair-trusts-unarchived-delete.md) | fixed | Repair skipped a stripe on the word of a delete that the loss of the ledgers could still undo. |
 | [late-suspend](bug-late-suspend.md) | fixed | A change of a bucket's settings that its client had given up could land after a later one that found nothing to change. |
@@ -244,6 +245,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [restore-forgets-pauses-and-maintenance](bug-restore-forgets-pauses-and-maintenance.md) | fixed | A restore of the map silently ended `repair pause`, `jobs pause` and all maintenance, so a stopped rack was rebuilt. |
 | [thin-pack-is-never-repacked](bug-thin-pack-is-never-repacked.md) | fixed | With one delete in each `pack_after`, a pack took 18 times its live data, where 2.14 is promised. |
 | [open-uploads-stop-a-bucket](bug-open-uploads-stop-a-bucket.md) | fixed | Any key that may write could open so many uploads that no gateway could add them up in time, and the bucket's writes failed. |
+| [unused-parts-keep-their-room](bug-unused-parts-keep-their-room.md) | open | A part that is replaced or left out keeps its room while another part of its stripe is in use. |
 | [self-copy-undoes-writes](bug-self-copy-undoes-writes.md) | fixed | A copy of an object onto itself, which is how tools change metadata, could undo an overwrite or a delete that was acknowledged while it ran. |
 | [restore-stale-topology](bug-restore-stale-topology.md) | fixed | A restore run from a `pki` folder that predated some nodes never asked them, deleted the records of their objects, and exited 0. |
 | [restore-no-guard-for-merges](bug-restore-no-guard-for-merges.md) | fixed | With two sites' nodes on empty folders, a merge deleted the record of every object and exited 0. |
@@ -593,6 +595,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [leaderless-log-group-stops-reads](bug-leaderless-log-group-stops-reads.md) | fixed | Reads stopped while the log's etcd group had no leader. |
 | [apply-before-the-last-is-heard](bug-apply-before-the-last-is-heard.md) | fixed | A second `apply` could count on processes that had yet to hear of the first. |
 | [nine-nodes-close-catalog](bug-nine-nodes-close-catalog.md) | fixed | After a power cut that nine nodes did not survive, no ledger started. |
+| [blackout-stops-repair-of-copies](bug-blackout-stops-repair-of-copies.md) | fixed | After a blackout, half of a volume's copies were never rebuilt. |
 | [empty-ledgers-serve-older-catalog](bug-empty-ledgers-serve-older-catalog.md) | fixed | Empty ledgers opened by themselves without the end of the log. |
 | [reload-erases-the-last-log](bug-reload-erases-the-last-log.md) | fixed | A ledger erased its own log before the archive's had been replayed. |
 | [lost-piece-closes-catalog](bug-lost-piece-closes-catalog.md) | fixed | One lost piece of the log kept empty ledgers closed for good. |
