@@ -8,4 +8,4 @@
 - **Not chosen:** having healers push the edition. Each server would have to admit callers that its topology lacks, and etcd members have no such port.
 - **Limit:** a process of which every acquaintance has gone or moved still needs `pki/trust`. The status shows it as down or unheard.
 - **Cost:** up to three handshakes for each process while its healers are down, at first each second, and after five minutes twice a minute. Processes of 0.2.0 refuse the question.
-- **Test:** `TestProcessesThatWereAwayWhileTheirHealersWereReplacedLearnTheTopology`, in `test/sim/topology`, for a node, a ledger and an etcd member.
+- **Tests:** `TestProcessesThatWereAwayWhileTheirHealersWereReplacedLearnTheTopology`, in `test/sim/topology`, for a node, a ledger and an etcd member, and `TestHealersThatWereAwayWhileTheMapMovedLearnTheTopology`.

@@ -68,3 +68,23 @@ func TestLedgersThatNeverRanCostNothingAndCanBeRemoved(t *testing.T) {
 		c.Must(applyToSimulated(t, c, func(text string) string { return regexp.MustCompile(`.*name: idle.*\n`).ReplaceAllString(text, "") }))
 	})
 }
+
+// They come back with a topology of which no etcd member is left, and hear each other.
+func TestHealersThatWereAwayWhileTheMapMovedLearnTheTopology(t *testing.T) {
+	labtest.Simulate(t, fixture.SmallSites+" --sites 5", func(t *testing.T, c *labtest.Cluster) {
+		installed, m := c.Sim.Topology().Edition, newMover(t, c)
+		for _, site := range slices.Backward(c.Sites) {
+			m.reseat(site)
+		}
+		healers := labtest.Names(c.Processes("healer", "a"))
+		c.Lab("destroy", healers...)
+		c.Must(edition.Save(c.PKI(), installed))
+		c.Lab("start", healers...)
+		time.Sleep(5 * time.Second)
+		c.Must(edition.Save(c.PKI(), c.Sim.Topology().Edition))
+		time.Sleep(30 * time.Second)
+		if s := c.Status(); s.Site("a").Healer == "" {
+			t.Errorf("the problems are %v", s.Problems)
+		}
+	})
+}
