@@ -22,7 +22,6 @@ func HealerRules(c *topology.Cluster, site topology.SiteID) []access.Rule {
 		{May: access.Read, On: access.Prefix(prefix)},
 		{May: access.Read, On: access.Prefix(leaderKeys)},
 		{May: access.Read, On: access.Prefix(recordKeys)},
-		{May: access.Read, On: access.Key(controlKey)}, // which guards the edition
 		{May: access.PutLeased, On: access.Key(fmt.Sprint(leaderKeys, site))},
 		{May: access.Put | access.Delete, On: access.Prefix(SiteRecords(nil, site).prefix)},
 		{May: access.Put, On: access.Key(totalsKey(site)), Valid: readable},

@@ -35,8 +35,9 @@ func SetDraining(ctx context.Context, etcd *clientv3.Client, nodes []topology.No
 }
 
 // controlKey is written by each command of an operator, also by one that finds nothing to change, and each requires that none has been
-// since it looked. So a command that was given up, or sent twice, cannot land on top of a later one. Nobody watches it.
-const controlKey = "control"
+// since it looked. So a command that was given up, or sent twice, cannot land on top of a later one. It lies among the
+// records, which nobody watches and healers may read: they compare it when they record an edition.
+const controlKey = recordKeys + "control"
 
 func markControl() clientv3.Op { return put(controlKey, true) }
 
