@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
@@ -29,6 +30,7 @@ type plot struct {
 	copies map[string][]int64 // by group: revisions to go back to
 	down   []string
 	cut    string
+	links  [][2]topology.SiteID      // that are cut, from one to the other
 	disks  map[string][]func() error // by ledger: old copies
 }
 
@@ -51,10 +53,24 @@ func (p *plot) mend() {
 	if p.cut != "" {
 		p.c.Lab("join", p.cut)
 	}
+	for _, link := range p.links {
+		p.c.Sim.Network.SetCut(link[0], link[1], false)
+	}
 	if len(p.down) > 0 {
 		p.c.Lab("start", p.down...)
 	}
-	p.down, p.cut = nil, ""
+	p.down, p.cut, p.links = nil, "", nil
+}
+
+// cutLink leaves two sites' ledgers in reach of the other sites, but not of each other. It may cut only one way.
+func (p *plot) cutLink() {
+	sites := p.r.Perm(len(p.c.Sites))
+	a, b := topology.SiteID(sites[0]), topology.SiteID(sites[1])
+	for _, link := range [][2]topology.SiteID{{a, b}, {b, a}}[:1+p.r.IntN(2)] {
+		p.c.Note("the link from site %d to %d is cut", link[0], link[1])
+		p.c.Sim.Network.SetCut(link[0], link[1], true)
+		p.links = append(p.links, link)
+	}
 }
 
 func (p *plot) members(group string) []string {
@@ -227,7 +243,7 @@ func (p *plot) some(names []string) []string {
 func (p *plot) trouble(length time.Duration) {
 	destroyed := false
 	for end := time.Now().Add(length); time.Now().Before(end); p.pause(2 * time.Second) {
-		switch n, site := p.r.IntN(27), oneOf(p.r, p.c.Sites...); {
+		switch n, site := p.r.IntN(29), oneOf(p.r, p.c.Sites...); {
 		case n < 3:
 			g := oneOf(p.r, p.names("gateway")...)
 			p.c.Lab("kill", g)
@@ -282,6 +298,9 @@ func (p *plot) trouble(length time.Duration) {
 			began := time.Now()
 			p.restore(recovery.Options{LostObjects: true})
 			p.restored(searching, began)
+		case n < 25:
+			p.cutLink()
+			p.pause(6 * time.Second)
 		default:
 			p.mend()
 		}
