@@ -22,3 +22,8 @@ Each item names a suspicion by its id, and the run that tried it or the code tha
 - **K10:** one holder on its own disk [now vouches for the log](bug-nine-nodes-close-catalog.md).
 - **H3** (repair acts on an unarchived delete): a unit test showed it, and it is [fixed](bug-repair-trusts-unarchived-delete.md).
 - **K43** (a healer hides a rollback by putting tokens back): the model shows it, and [a healer now writes no token](bug-healer-stops-writes.md). The entry's other two parts were not tried.
+- **K15's race within a second:** shown by a test, and [fixed](bug-late-try-on-a-hot-key.md).
+- **A hot key with `If-Match: *` gets 503:** shown on real processes, and [fixed](bug-hot-key-conditions-starve.md).
+- **K29:** bounded by [a limit on open uploads](bug-open-uploads-stop-a-bucket.md).
+- **K47, in part:** a new topology did renew every ration, and no longer does (`TestANewTopologyRenewsNoRation`). A restart still does, and a quota still does not count objects.
+- **K61, in part:** S3's guide to conditional deletes also gives 404 if the key is gone. A condition at an upload's start still gets 501: to ignore it would be unsafe for a client that does not repeat it at the completion, and to keep it needs a new field.
