@@ -49,16 +49,22 @@ func TestRepairInTinyStepsThroughPowerCuts(t *testing.T) {
 		c.Healed()
 		c.Lab("destroy", lost)
 		var before int64
-		for range 2 {
+		for cut := range 2 {
 			s := c.Await("more rebuilt", func(s *report.Status) bool {
 				return s.Repair.RebuiltBytes > before || s.Healthy && fixture.Replaced(s, lost)
 			})
-			if before = s.Repair.RebuiltBytes; s.Repair.RemainingBytes == 0 {
+			if s.Repair.RemainingBytes == 0 {
 				reconnect()
 				wantEveryFragment(t, c) // which may be why
 				t.Fatal("the repair was over before the power could be cut")
 			}
 			cutPower()
+			if cut == 0 { // the next status may take as long as the rest of the repair, so that waits for it
+				c.Run("repair", "pause")
+				time.Sleep(2 * time.Second)
+				before = c.Status().Repair.RebuiltBytes
+				c.Run("repair", "resume")
+			}
 		}
 		c.Await("replaced", func(s *report.Status) bool { return fixture.Replaced(s, lost) })
 		reconnect()
