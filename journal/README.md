@@ -566,6 +566,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | entry | state | what went wrong |
 |---|---|---|
 | [open-stops-virtual-clock](bug-open-stops-virtual-clock.md) | fixed | A test of the store deadlocked in about one run of ten, and sat until the suite's limit. Real nodes were not affected. |
+| [read-waits-out-silent-nodes](bug-read-waits-out-silent-nodes.md) | fixed | A large read that met many silent nodes took up to a minute. |
 | [listed-stripe-is-erased](bug-listed-stripe-is-erased.md) | fixed | Repair asked other sites for a stripe that its own healer had erased while it was listed. |
 | [failed-segments-cross-the-links](bug-failed-segments-cross-the-links.md) | open | Repair completes failed attempts at the ledgers' files, also over the links. |
 | [second-stall-is-overload](bug-second-stall-is-overload.md) | fixed | A stall within 10 s of another was taken for overload. |

@@ -6,7 +6,7 @@
 
 | test | what it demands again | outcome |
 |---|---|---|
-| `TestRandomHistories` | No restore undoes a change that a read has shown. The lenient judge is deleted. One restore in six has every gateway down. | It needed [a fix](bug-a-read-change-is-undone.md). |
+| `TestRandomHistories` | No restore undoes a change that a read has shown. The lenient judge is deleted. One restore in six has every gateway down, and single links are cut too. | It needed [a fix](bug-a-read-change-is-undone.md). Seeds 1 to 29 then passed, the last nine with cut links. One needed the rule below. |
 | `TestARestoreWithEveryGatewayDownLosesNothing` | The same fault, in every run of the suite. | New. It passes. |
 | `TestTroubleInASitesRebuildCostsFewBytes` | Promise 5's bound with a link cut, a helper paused and a gateway killed. | The three had hidden nothing. Six runs on four seeds sent at most 2.055, against 2.115. |
 | `TestNodesThatRestartOneAfterAnother…` | No byte between sites. | It needed [a fix](bug-listed-stripe-is-erased.md). |
@@ -30,6 +30,21 @@ or was erased only on the nodes that had started by then. In the second case rep
 
 So the old demand has a lab of its own, in which nothing is written or freed. Each recording starts with those timers set to years, and only the ledgers' new log may be rebuilt.
 A recording has fixed addresses, so its test now waits for any other on the machine.
+
+## Tests that had failed now and then
+
+These ran at load averages of 100 to 230 on 32 cores.
+
+| test | finding |
+|---|---|
+| `TestAFailureIsRepeatedByTheCommandThatItPrints` | [A race at a simulation's start.](bug-seed-gives-two-layouts.md) |
+| `TestAStallIsNotTakenForOverload` | One cause was left, [a second stall](bug-second-stall-is-overload.md). It then passed 8 runs of 8. |
+| `TestRepairInTinyStepsThroughPowerCuts` | The first status after a power cut took up to 1.5 s, in which the repair could end before the second cut. Repair is now paused for that call. The cuts still meet it running, with 1.7 MB or more left, where there was as little as 0.5 in the runs that passed. |
+| The three of `internal/meta` | Not reproduced in ten runs each, with the race detector. No cause is known. |
+| `TestSmallObjectsCostTheDisksLittle` | A GET now takes 1.02 accesses, against 1.2. Its PUTs' p99 is at 392 ms of 400, and was the same in three runs. |
+| `TestAHugeObjectStreamsThroughLittleMemory` | One run took 222 MiB of 256. Nothing was changed. |
+
+Two [mutants](mutation.md) of `healer/reclaim` had gone unnoticed: a page of releases that is forgotten, and a quarantine that a new leader loses. Each now fails a test.
 
 ## Still looser than they were
 
