@@ -38,7 +38,7 @@ These ran at load averages of 100 to 230 on 32 cores.
 | test | finding |
 |---|---|
 | `TestAFailureIsRepeatedByTheCommandThatItPrints` | [A race at a simulation's start.](bug-seed-gives-two-layouts.md) |
-| `TestAStallIsNotTakenForOverload` | One cause was left, [a second stall](bug-second-stall-is-overload.md). It then passed 8 runs of 8. |
+| `TestAStallIsNotTakenForOverload` | One cause was left, [a second stall](bug-second-stall-is-overload.md). It then passed 9 runs of 9. |
 | `TestRepairInTinyStepsThroughPowerCuts` | The first status after a power cut took up to 1.5 s, in which the repair could end before the second cut. Repair is now paused for that call. The cuts still meet it running, with 1.7 MB or more left, where there was as little as 0.5 in the runs that passed. |
 | The three of `internal/meta` | Not reproduced in ten runs each, with the race detector. No cause is known. |
 | `TestSmallObjectsCostTheDisksLittle` | A GET now takes 1.02 accesses, against 1.2. Its PUTs' p99 is at 392 ms of 400, and was the same in three runs. |
