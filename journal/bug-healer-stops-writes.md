@@ -15,6 +15,7 @@ To forbid only the fence would have gained nothing, since a healer could put an 
 - **A healer may fence only if another site objects.** The member checks that the transaction depends on that objection. To leave all fencing to gateways was simpler, but the promise is of a fence within 30 s given healers in two sites.
 - **No new format.** Processes of 0.2.0 ignore the wishes. Their healers' tokens are refused by an upgraded member, and gateways of either release then make them.
 - **Cost:** a healer that waits for a token waits for one more write and one more look, about 0.2 s. With no gateway running anywhere, a healer that has just started begins no repair, and nothing is erased.
+- **Changed tests:** the gateways of `test/races` are put together by hand, and now also make tokens.
 - **Tests:** `TestAHealerNeitherFencesTheMapAloneNorWritesAToken` and `TestTheHealersOfTwoSitesFenceAMapThatGoesBackWhileNoGatewayRuns` in test/sim/security, two in `internal/meta/fence/healer_test.go`, and the model's world "a healer is stolen", which fails without either rule.
 
 The catalog has no fence and no tokens, so reads go on in any case (`TestNeitherAHealerNorAGatewayCanFenceTheLedgers`).

@@ -10,3 +10,4 @@
 - **Tests:** `TestAChangeThatWasGivenUpUndoesNoLaterOne` in internal/meta/catalog.
 - **Changed tests:** `TestWhatFreesNothingWritesNothingToACrowdedGroup` demanded that unchanged rules write nothing, which is this bug. For that call it now demands that the group's rows and bytes do not grow. Ledgers keep no old values, so that is the room which the test guards.
 - **Cost:** A repeated setting takes one write and one more in each group, and the bucket's changes under way take a second try. An abort takes another try for each part that lands meanwhile.
+- **Second reader:** found that one call could hide a small leak. The test now makes 50 under the same bound, and is named `TestWhatFreesNothingAddsNothingToACrowdedGroup`.

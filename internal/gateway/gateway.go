@@ -39,6 +39,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/meta"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/meta/fence"
+	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/failover"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
@@ -121,6 +122,7 @@ func New(c Config) *Gateway {
 	}
 	g.archive = archiveFor(pace.Foreground)
 	g.S3.LogRoom = g.archive.AwaitRoom
+	g.S3.OldLedgers = func() bool { return c.Cluster().Edition.ClusterFormat() < release.SecondFormat }
 	background := archiveFor(pace.Recode)
 	g.serveFiles(background)
 	g.recoder = g.newRecoder(background)

@@ -40,12 +40,11 @@ type scribe struct {
 	changed  uint64                            // the last entry that an answer may depend on
 	stored   consensus.Position                // the next segment goes on from here
 	archived consensus.Position                // no fork can lose it: see package archive
-	deposit  uint64                            // the end of the last, which readers may see
-	sought   uint64                            // the latest entry that a reader has waited for
-	advanced chan struct{}                     // is closed when archived or deposit moves
+	advanced chan struct{}                     // is closed when that moves, or a deposit is safe
 	stalled  time.Time                         // since when it has been short of changed, and has not moved
 	failure  error                             // of the last segment, unless archived has moved since
 	untidy   bool
+	deposits deposits
 
 	waiting  int
 	wanted   uint64

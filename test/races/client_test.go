@@ -24,8 +24,10 @@ import (
 	"github.com/regrow-archive/regrow/internal/gateway/relay"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/meta/fence"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
+	"github.com/regrow-archive/regrow/internal/stripeio/census"
 )
 
 // gateway is one without its S3 face.
@@ -88,12 +90,17 @@ func (c *cluster) startGateway(p *topology.Process) *gateway {
 	g.archive = object.New(object.Config{
 		Cluster: c.file.Load, Map: m, Sites: g, Registry: c.catalog, Dispute: func(*volume.Volume, stripe.ID) {}, Log: silent,
 	})
+	tokens := fence.NewWatcher(fence.Config{
+		Cluster: c.file.Load, Site: p.Site, Ask: census.Ask(client, m.Cluster), Map: m, Now: time.Now, Log: log, Standby: true,
+		Led: func(int) bool { return true },
+	})
 	c.serve(p.Name, func(ctx context.Context, l net.Listener) error {
 		var wg sync.WaitGroup
 		defer client.Close()
 		defer wg.Wait()
 		wg.Go(func() { m.Follow(ctx) })
 		wg.Go(func() { g.Run(ctx) })
+		wg.Go(func() { tokens.Run(ctx) })
 		return server.Serve(ctx, l, id, log)
 	})
 	return g

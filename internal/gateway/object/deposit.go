@@ -1,12 +1,13 @@
 package object
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
+	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
@@ -14,37 +15,39 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
 
-// deposit stores a segment of the ledgers' log on all holders of a volume but those of one site, which is out. No client's data is
-// ever stored so, and no write is acknowledged by it.
-func (a *Archive) deposit(ctx context.Context, b *blob, data []byte, runs []stripe.Label) (err error) {
-	m := a.Map.Snapshot()
+// deposit stores a segment of the ledgers' log on those holders of a volume that are not down, while too few sites answer to store
+// it on all. No client's data is ever stored so, and no write is acknowledged by it.
+func (a *Archive) deposit(ctx context.Context, b *blob, data []byte, runs []stripe.Label) error {
+	m, kind := a.Map.Snapshot(), placement.LogKind(a.Cluster())
 	if err := m.Refusal(); err != nil {
 		return err
+	} else if a.Sites.Health().Sites() >= topology.LeastSites {
+		return errors.New("enough sites answer to store the segment")
 	}
-	failure := fmt.Errorf("%w: no volume for the log lacks only one site", stripe.ErrNoPlacement)
-	for _, id := range slices.Backward(slices.Sorted(maps.Keys(m.Volumes))) {
-		v := m.Volumes[id]
-		if b.without = a.onlySiteOut(v); b.without == nil {
-			continue
-		}
-		if _, err = a.attempt(ctx, b, v, data, runs, 0); err == nil || len(b.tried) == maxAttempts {
-			return err
+	var fit []*volume.Volume
+	down := make(map[volume.ID]code.Set)
+	for id, v := range m.Volumes {
+		unreached, _ := a.Sites.Health().Trouble(v)
+		down[id] = unreached.Union(a.found(v, health.Absent))
+		if v.Open() && v.Guessed.Empty() && placement.KindOf(v.Shape) == kind && takesDeposit(v, down[id]) {
+			fit = append(fit, v)
 		}
 	}
-	return errors.Join(failure, err)
+	slices.SortFunc(fit, func(x, y *volume.Volume) int {
+		return cmp.Or(down[x.ID].Len()-down[y.ID].Len(), cmp.Compare(y.ID, x.ID))
+	})
+	err := fmt.Errorf("%w: too many holders of each volume for the log are down", stripe.ErrNoPlacement)
+	for _, v := range fit[:min(len(fit), maxAttempts)] {
+		b.without = down[v.ID]
+		if _, err = a.attempt(ctx, b, v, data, runs, 0); err == nil {
+			break
+		}
+	}
+	return err
 }
 
-// onlySiteOut is nil unless the volume would take a segment but for the holders of one site, and can be read without them.
-func (a *Archive) onlySiteOut(v *volume.Volume) *topology.SiteID {
-	if !v.Open() || !v.Guessed.Empty() || placement.KindOf(v.Shape) != placement.LogKind(a.Cluster()) {
-		return nil
-	}
-	down, _ := a.Sites.Health().Trouble(v)
-	down = down.Union(a.found(v, health.Absent))
-	for _, site := range v.Sites {
-		if out := v.Positions(site); !down.Empty() && down.Minus(out).Empty() && v.Code().Decodable(out) {
-			return &site
-		}
-	}
-	return nil
+// takesDeposit says that the holders which are not down are enough to read a stripe, and are not all in one site.
+func takesDeposit(v *volume.Volume, down code.Set) bool {
+	up := slices.DeleteFunc(slices.Clone(v.Sites), func(s topology.SiteID) bool { return v.Positions(s).Minus(down).Empty() })
+	return len(up) > 1 && v.Code().Decodable(down)
 }

@@ -36,7 +36,7 @@ type signatureForm struct{ presigned, body bool }
 
 func newSignatures(ctx context.Context, o Options) signatures {
 	root := middlewares.RootUserConfig{Access: o.RootAccess, Secret: o.RootSecret}
-	keys := secrets{ctx: ctx, catalog: o.Catalog}
+	keys := secrets{ctx: ctx, options: &o}
 	s := signatures{}
 	for _, body := range []bool{false, true} {
 		s[signatureForm{false, body}] = middlewares.VerifyV4Signature(root, keys, o.Region, body, true, false)
@@ -49,11 +49,11 @@ func newSignatures(ctx context.Context, o Options) signatures {
 type secrets struct {
 	auth.IAMService
 	ctx     context.Context
-	catalog *catalog.Catalog
+	options *Options
 }
 
 func (s secrets) GetUserAccount(id string) (auth.Account, error) {
-	key, err := s.catalog.AccessKey(s.ctx, id)
+	key, err := s.options.Catalog.AccessKey(s.options.forReading(s.ctx), id)
 	if errors.Is(err, catalog.ErrNoSuchAccessKey) {
 		return auth.Account{}, auth.ErrNoSuchUser
 	} else if err != nil {

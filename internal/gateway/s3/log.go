@@ -1,18 +1,32 @@
 package s3
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/meta/access"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
+
+// forReading keeps reads from waiting for the log on the nodes until the upgrade from 0.2.0 is finished. A ledger of that release
+// would have them wait for every key's changes, and so stop them all while the log cannot be stored.
+func (o *Options) forReading(ctx context.Context) context.Context {
+	if o.OldLedgers != nil && o.OldLedgers() {
+		return access.Unarchived(ctx)
+	}
+	return ctx
+}
 
 // prepareLog refuses changes while the catalog's log cannot be stored. One would be applied and never acknowledged, and
 // its key could not be read meanwhile.
 func (s *server) prepareLog(r *request, op *operation) error {
-	if s.LogRoom == nil || !op.changes() {
+	if s.LogRoom == nil {
+		return nil
+	} else if !op.changes() {
+		r.ctx = s.forReading(r.ctx)
 		return nil
 	}
 	storesBytes := op.target == onObject && op.method == http.MethodPut && (op.copies || r.body.size != 0)
@@ -23,7 +37,7 @@ func (s *server) prepareLog(r *request, op *operation) error {
 	err := s.LogRoom(r.ctx, adds)
 	if makesBucket := op.target == onBucket && op.method == http.MethodPut && op.selector == ""; makesBucket && errors.Is(err, stripe.ErrNoSpace) {
 		// Tools such as rclone make their bucket first, and go on only if they hear that it exists.
-		if _, absent := s.Catalog.Bucket(r.ctx, r.bucket); absent == nil {
+		if _, absent := s.Catalog.Bucket(s.forReading(r.ctx), r.bucket); absent == nil {
 			return nil
 		}
 	}

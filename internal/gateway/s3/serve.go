@@ -70,6 +70,8 @@ type Options struct {
 	// LogRoom is set if the catalog keeps its log on the nodes, and is nil once that can be stored. A change that adds
 	// something gets stripe.ErrNoSpace from a full archive, whose last room is for deletes.
 	LogRoom func(_ context.Context, adds bool) error
+	// OldLedgers, if set, says whether any ledger may still be of 0.2.0.
+	OldLedgers func() bool
 
 	Gate      *admission.Gate
 	RoundTrip func() time.Duration // to the farthest site

@@ -74,7 +74,7 @@ type Storage interface {
 	// Put returns once the file is durable. If it fails, the file may be listed all the same.
 	// Clients wait for an urgent one, so it goes first, and may use the room that full disks keep.
 	Put(ctx context.Context, name stripe.Blob, content []byte, urgent bool) error
-	// Deposit is an urgent Put that leaves out a site which is out. The file is listed as any other while that lasts.
+	// Deposit is an urgent Put that leaves out the nodes which are down. The file is listed as any other while that lasts.
 	Deposit(ctx context.Context, name stripe.Blob, content []byte) error
 	Get(context.Context, stripe.File) ([]byte, error)
 	// List gives at least every file whose Put has returned, and that was not deleted. If it cannot be sure, it fails.

@@ -145,7 +145,7 @@ func TestACommitDoesNotTakeARestoresRecordForItsOwn(t *testing.T) {
 	}
 }
 
-func TestWhatFreesNothingWritesNothingToACrowdedGroup(t *testing.T) {
+func TestWhatFreesNothingAddsNothingToACrowdedGroup(t *testing.T) {
 	t.Parallel()
 	w := start(t, 1)
 	setRules := func(c *Catalog, rules string) error {
@@ -179,8 +179,10 @@ func TestWhatFreesNothingWritesNothingToACrowdedGroup(t *testing.T) {
 		return n, bytes
 	}
 	n, bytes := rows()
-	w.must(setRules(crowded, "")) // which must write, or new rules that were given up could land on it
-	const writers = 2 * 8         // each of the bucket's two rows has a random number of up to 8 bytes
+	for range 50 {
+		w.must(setRules(crowded, "")) // which must write, or new rules that were given up could land on it
+	}
+	const writers = 2 * 8 // each of the bucket's two rows has a random number of up to 8 bytes
 	if nAfter, bytesAfter := rows(); nAfter != n || bytesAfter > bytes+writers {
 		t.Errorf("%d rows of %d bytes have become %d of %d", n, bytes, nAfter, bytesAfter)
 	}

@@ -8,6 +8,10 @@ import (
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/meta/access"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -46,10 +50,14 @@ func isGone(t *testing.T, client *load.Client, o load.Object) func() error {
 }
 
 func TestAChangeThatWasUnderWayWhenOneOfThreeSitesStoppedIsShownAndStays(t *testing.T) {
-	for name, flags := range map[string]string{"copies": "", "coded": " --copies-up-to 0"} {
+	for name, flags := range map[string]string{"copies": "", "coded": " --copies-up-to 0", "with a node more": " --copies-up-to 0 --nodes-per-site 3 --racks-per-site 3"} {
 		t.Run(name, func(t *testing.T) {
 			labtest.Simulate(t, fixture.TinySites+" --sites 3"+flags, func(t *testing.T, c *labtest.Cluster) {
-				doomed, kept := strandDelete(t, c, nil)
+				var dead []string
+				if len(c.Nodes("a")) == 3 { // so that it is in every volume
+					dead = c.Nodes("a")[:1]
+				}
+				doomed, kept := strandDelete(t, c, dead)
 				began := time.Now()
 				for _, client := range c.At("a", "b") {
 					c.Eventually("the delete", isGone(t, client, doomed))
@@ -63,7 +71,7 @@ func TestAChangeThatWasUnderWayWhenOneOfThreeSitesStoppedIsShownAndStays(t *test
 				}
 
 				c.Lab("destroy", ledgersOf(c, "a", "b", "c")...)
-				c.Lab("start", append(ledgersOf(c, "a", "b"), "c")...)
+				c.Lab("start", slices.Concat(ledgersOf(c, "a", "b"), dead, []string{"c"})...)
 				c.Healed()
 				c.Must(isGone(t, c.Clients[0], doomed)())
 			})
@@ -71,10 +79,16 @@ func TestAChangeThatWasUnderWayWhenOneOfThreeSitesStoppedIsShownAndStays(t *test
 	}
 }
 
-// Every volume lacks a holder in a second site too, so not even a deposit can be made.
+// The disks of a second site take no writes, so not even a deposit can be made.
 func TestAChangeThatCannotBeStoredIsShownToNobodyAndHoldsUpNoOtherKey(t *testing.T) {
 	labtest.Simulate(t, fixture.TinySites+" --sites 3", func(t *testing.T, c *labtest.Cluster) {
-		doomed, kept := strandDelete(t, c, c.Nodes("a")[:3])
+		setReadOnly := func(readOnly bool) {
+			for _, node := range c.Nodes("a") {
+				c.Sim.Disk(node).SetReadOnly(readOnly)
+			}
+		}
+		doomed, kept := strandDelete(t, c, nil)
+		setReadOnly(true)
 		check := func() {
 			t.Helper()
 			for _, client := range c.At("a", "b") {
@@ -100,8 +114,48 @@ func TestAChangeThatCannotBeStoredIsShownToNobodyAndHoldsUpNoOtherKey(t *testing
 		c.Lab("start", ledgers...)
 		check()
 
-		c.Lab("start", append(c.Nodes("a")[:3], "c")...)
+		setReadOnly(false)
+		c.Lab("kill", c.Nodes("a")...)
+		c.Lab("start", append(c.Nodes("a"), "c")...)
 		c.Healed()
 		c.Must(isGone(t, c.Clients[0], doomed)())
+	})
+}
+
+func TestReadsGoOnSoonWhenOneOfThreeSitesFallsSilentUnderWrites(t *testing.T) {
+	labtest.Simulate(t, fixture.TinySites+" --sites 3", func(t *testing.T, c *labtest.Cluster) {
+		doomed := fixture.PutEach(t, c, "doomed/", 1)[0]
+		c.Lab("cut", "c")
+		began := time.Now()
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		c.Note("a delete gives %v", c.At("a")[0].Delete(ctx, doomed.Key))
+		time.Sleep(3 * time.Second) // which is time to apply it, if a leader must be elected first
+		for _, client := range c.At("a", "b") {
+			c.Eventually("a listing", func() error { _, err := client.List(t.Context(), ""); return err })
+		}
+		fixture.AtMost(t, "seconds until both sites list the bucket", time.Since(began).Seconds(), 10)
+	})
+}
+
+// The ledgers begin a new epoch when they restart.
+func TestAChangeInALaterEpochIsShownWithOneOfThreeSitesOut(t *testing.T) {
+	labtest.Simulate(t, fixture.TinySites+" --sites 3", func(t *testing.T, c *labtest.Cluster) {
+		_, kept := strandDelete(t, c, nil)
+		c.Lab("kill", ledgersOf(c, "a", "b")...)
+		c.Lab("start", ledgersOf(c, "a", "b")...)
+		ledgers := fixture.DialAs(c, "admin", 1)
+		defer ledgers.Close()
+		records := catalog.New([]*clientv3.Client{ledgers})
+		c.Eventually("a delete is applied", func() error {
+			return records.Delete(access.Unarchived(t.Context()), labtest.Bucket, kept[0].Key, catalog.Condition{})
+		})
+		for _, client := range c.At("a", "b") {
+			c.Eventually("the delete", isGone(t, client, kept[0]))
+		}
+		c.Lab("destroy", ledgersOf(c, "a", "b", "c")...)
+		c.Lab("start", append(ledgersOf(c, "a", "b"), "c")...)
+		c.Healed()
+		c.Must(isGone(t, c.Clients[0], kept[0])())
 	})
 }
