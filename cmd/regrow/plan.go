@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -14,7 +15,7 @@ import (
 )
 
 type planCmd struct {
-	Cluster string `help:"A cluster file (default: Tidewater's, the one that regrow init starts from)." placeholder:"FILE" type:"path"`
+	Cluster string `help:"A cluster file (default: $REGROW_CLUSTER, or Tidewater's, the one that regrow init starts from)." placeholder:"FILE" type:"path"`
 	Plot    string `help:"Also draw the trade-offs, in a .svg or .png file." placeholder:"FILE" type:"path"`
 	outputFlags
 }
@@ -52,10 +53,11 @@ func (c *planCmd) Run() error {
 }
 
 func (c *planCmd) load() (*topology.Cluster, error) {
-	if c.Cluster == "" {
+	path := cmp.Or(c.Cluster, os.Getenv(clusterVariable))
+	if path == "" {
 		return topology.Parse("the built-in cluster file", deploy.ClusterFile)
 	}
-	return topology.Load(c.Cluster)
+	return topology.Load(path)
 }
 
 func plot(f *forecast.Forecast, path string) error {
