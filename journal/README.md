@@ -469,6 +469,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [change-after-restart-is-never-shown](bug-change-after-restart-is-never-shown.md) | fixed | A change in a later epoch could never be shown. |
 | [site-and-node-strand-reads](bug-site-and-node-strand-reads.md) | fixed | One more dead node kept a deposit from being made. |
 | [new-gateways-old-ledgers-stop-reads](bug-new-gateways-old-ledgers-stop-reads.md) | fixed | In mid-upgrade, the loss of one of three sites stopped every read. |
+| [map-goes-back-while-no-gateway-runs](bug-map-goes-back-while-no-gateway-runs.md) | fixed | A rollback of the map went unnoticed if no gateway had run meanwhile. |
 | [site-out-stops-commands](bug-site-out-stops-commands.md) | fixed | With one of three sites out, `check`, `backup` and the lists of keys and buckets failed. |
 | [tiny-stripes-never-heal](bug-tiny-stripes-never-heal.md) | fixed | A site on new disks never got back a coded stripe with parts of one byte. |
 | [tiny-pack-never-heals](bug-tiny-pack-never-heals.md) | fixed | The same, for a pack with one tiny object left. |

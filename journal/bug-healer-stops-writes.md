@@ -10,11 +10,12 @@
 
 To forbid only the fence would have gained nothing, since a healer could put an older head, and honest processes then fenced the map. With the same right it could put back the tokens that a rollback had lost, and so hide it.
 
-- **Only gateways write tokens.** A healer that needs a later one writes a wish under its own site's key. A gateway makes the next token once the last is confirmed, or once it has stood by and handed that one out itself. If it made them regardless, each new one would restart its standing by, and with no healer left nobody would hand any out.
+- **No healer writes a token.** A healer that needs a later one writes a wish under its own site's key. A gateway makes the next token once the last is confirmed, or once it has stood by and handed that one out itself. If it made them regardless, each new one would restart its standing by, and with no healer left nobody would hand any out.
 - **A healer's own evidence is an objection,** which stops all erasing. That healer also gives out no more ids or epochs in that era, since two sites that missed the lost tokens may confirm the map. A gateway's own evidence still fences alone.
 - **A healer may fence only if another site objects.** The member checks that the transaction depends on that objection. To leave all fencing to gateways was simpler, but the promise is of a fence within 30 s given healers in two sites.
 - **No new format.** Processes of 0.2.0 ignore the wishes. Their healers' tokens are refused by an upgraded member, and gateways of either release then make them.
-- **Cost:** a healer that waits for a token waits for one more write and one more look, about 0.2 s. With no gateway running anywhere, a healer that has just started begins no repair, and nothing is erased.
+- **Cost:** a healer that waits for a token waits for one more write and one more look, about 0.2 s.
+- **How it was attacked:** a tester rolled the map back, and ran repair and erasing with one healer or one gateway, and through an upgrade. With no gateway at all [no tokens were made](bug-map-goes-back-while-no-gateway-runs.md), which is fixed.
 - **Changed tests:** the gateways of `test/races` are put together by hand, and now also make tokens.
 - **Tests:** `TestAHealerNeitherFencesTheMapAloneNorWritesAToken` and `TestTheHealersOfTwoSitesFenceAMapThatGoesBackWhileNoGatewayRuns` in test/sim/security, two in `internal/meta/fence/healer_test.go`, and the model's world "a healer is stolen", which fails without either rule.
 

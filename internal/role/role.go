@@ -132,6 +132,23 @@ func (p *Process) serve(ctx context.Context) error {
 			SetHealth: p.Metrics.SetHealth, Export: p.Metrics.Ledger, ArchiveKey: key,
 		})
 	}
+	return p.member(ctx)
+}
+
+func (p *Process) member(ctx context.Context) error {
+	if p.inMapGroup() {
+		conn, err := meta.Connect(p.Cluster(), p.Cluster().Groups[0], p.Self.Site, p.Identity, slog.New(slog.DiscardHandler))
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		conn.Follow(p.Cluster)
+		var wg sync.WaitGroup
+		defer wg.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		wg.Go(func() { clustermap.FenceOf(conn.Client).Backstop(ctx, p.Cluster) })
+	}
 	return meta.Run(ctx, meta.Config{
 		Cluster: p.Cluster(), Self: p.Self, Identity: p.Identity, Dir: p.Dir, Listen: p.Listen, Log: p.Log,
 		Latest: p.Cluster, Healers: p.HealerRules, Fence: p.fenceReformed, SetHealth: p.Metrics.SetHealth,
@@ -226,6 +243,9 @@ func (p *Process) healer(ctx context.Context) error {
 	wg.Go(func() {
 		pace.Every(ctx, time.Second, func() { p.recordEdition(ctx, groups[0].Client, clusterMap.Snapshot()) })
 	})
+	if len(p.Cluster().Groups[0].Members) == 0 { // the user's own etcd makes no tokens, and holds a healer to no rules
+		wg.Go(func() { clusterMap.Fence().Backstop(ctx, p.Cluster) })
+	}
 	wg.Go(func() { p.held.Search(ctx, p.Self, p.Identity, func() bool { return !groups.Led(0) }) })
 	return healer.Run(ctx, l, healer.Config{
 		Cluster: p.Cluster, Self: p.Self, Identity: p.Identity, Map: clusterMap, Catalog: objects, Wall: p.Wall, Log: p.Log,

@@ -79,7 +79,7 @@ type History struct {
 	Tokens     []Token // consecutive, ending with Head
 	Nonces     Nonces
 	Vouched    map[topology.SiteID]uint64 // the Seq
-	Wished     uint64                     // the latest Seq that a healer waits for
+	Wishes     []uint64                   // the Seqs that healers have waited for, one for a site
 	Objections map[topology.SiteID]string
 	Fence      string // why it is fenced, or empty
 	FencedAt   int64  // the revision
@@ -120,6 +120,9 @@ func (h *History) Confirmed(sites int) Token {
 	}
 	return Token{Era: h.Head.Era}
 }
+
+// Wished says that a healer waits for the token after the Head.
+func (h *History) Wished() bool { return slices.Contains(h.Wishes, h.Head.Seq+1) }
 
 // Doubt says why the group must not be believed about what is garbage, or is empty.
 func (h *History) Doubt() string {

@@ -158,7 +158,7 @@ func (g *Group) parse(h *lineage.History, kv *mvccpb.KeyValue) (err error) {
 	case strings.HasPrefix(key, g.log+"a/w/"):
 		var seq uint64
 		err = decode(kv, &seq)
-		h.Wished = max(h.Wished, seq)
+		h.Wishes = append(h.Wishes, seq)
 	case strings.HasPrefix(key, g.log+"t/"):
 		h.Tokens = append(h.Tokens, lineage.Token{})
 		err = decode(kv, &h.Tokens[len(h.Tokens)-1])

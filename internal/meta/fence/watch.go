@@ -141,7 +141,7 @@ func (g *watch) renew(ctx context.Context, h *lineage.History) error {
 	switch {
 	case !g.Healer:
 		return g.etcd.mint(ctx, h, g.Now())
-	case h.Wished <= h.Head.Seq:
+	case !h.Wished():
 		return g.etcd.wish(ctx, g.Site, h.Head)
 	}
 	return nil
@@ -222,7 +222,7 @@ func (g *watch) standingBy() bool {
 func (g *watch) due(h *lineage.History) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return !h.Head.After(g.wanted) || !g.Healer && (h.Wished > h.Head.Seq || time.Now().After(g.mintAt))
+	return !h.Head.After(g.wanted) || !g.Healer && (h.Wished() || time.Now().After(g.mintAt))
 }
 
 // trusted waits until the group has been confirmed during the present unbroken watch, and gives its Head. What is
