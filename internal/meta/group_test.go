@@ -144,6 +144,8 @@ func runUnguarded(ctx context.Context, c Config) error {
 
 // group is five members over four sites, with a lab's links between them. Site 0 has members 0 and 4.
 type group struct {
+	linked atomic.Pointer[topology.Cluster] // whose addresses the links admit
+
 	t         testing.TB
 	dir       string
 	cluster   *topology.Cluster
@@ -195,7 +197,8 @@ func newGroup(t testing.TB, rtt time.Duration) *group {
 	t.Cleanup(func() { g.lifeline.Close(); held.Close() })
 
 	g.board = must(link.OpenBoard(filepath.Join(g.dir, "board")))
-	proxy := &link.Proxy{Cluster: g.topology(), Board: g.board, RTT: rtt, Log: slog.New(slog.DiscardHandler)}
+	g.linked.Store(g.cluster)
+	proxy := &link.Proxy{Cluster: g.linked.Load, Board: g.board, RTT: rtt, Log: slog.New(slog.DiscardHandler)}
 	ctx, cancel := context.WithCancel(context.Background())
 	var links sync.WaitGroup
 	for _, site := range g.cluster.Sites {

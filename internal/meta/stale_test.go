@@ -14,9 +14,11 @@ import (
 func (g *group) withLinkedSuccessor(i int) *topology.Cluster {
 	next := g.withSuccessor(i)
 	p := next.Groups[0].Members[i]
-	site := g.cluster.Sites[p.Site]
+	var linked topology.Cluster
+	must(0, json.Unmarshal(must(json.Marshal(g.cluster)), &linked))
+	site := linked.Sites[p.Site]
 	site.Nodes = append(site.Nodes, &topology.Process{Name: "stand-in", Role: topology.Node, Site: p.Site, Addr: p.Addr, PeerAddr: p.PeerAddr})
-	g.cluster.Index()
+	g.linked.Store(linked.Index())
 	return next
 }
 
