@@ -205,6 +205,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 
 | entry | what was looked at |
 |---|---|
+| [attacks-on-0-2-1](attacks-on-0-2-1.md) | What was tried against 0.2.0 and against its fixes, what held, and the leads that are left. |
 | [suspicions-settled](suspicions-settled.md) | Each suspicion, with the run that tried it or the code that rules it out. |
 | [what-erases](what-erases.md) | Every place that erases, releases or overwrites, and the evidence that it acts on. |
 | [restore-suspicions](restore-suspicions.md) | Faults of the restore that were suspected from reading, and what became of each. |

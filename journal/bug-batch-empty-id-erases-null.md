@@ -9,3 +9,4 @@
 - **Tests:** `TestAnEmptyVersionIDNamesNoVersion` in internal/gateway/s3.
 - **Changed tests:** `TestEachVersionIsReadAndDeletedByItsID` made its plain batch delete with an empty id. It now leaves the id out.
 - **Cost:** None.
+- **How it was attacked:** it was [read and tried with the other fixes of versions](attacks-on-0-2-1.md#on-the-fixes).

@@ -9,6 +9,7 @@
 - **Tests:** `TestEmptyLedgersStayClosedIfTheEndOfTheLogWasErased`, `TestLedgersThatKeptTheirDisksPutAnErasedEndOfTheLogBack` and `TestEmptyLedgersServeNoOlderCatalog`.
 - **Cost:** one segment for each such repair, which waits while the ledgers are down. A site that has lost all its copies of a volume also pays it, since its first list does not say which disks the other sites are on. No format changes, but a healer or a ledger of 0.2.0 still has the bug.
 - **Not covered:** the last segment rots on all twelve disks, the scrub drops it, and all ledgers are lost before they next tidy.
+- **How it was attacked:** it was [read and tried with the other fixes of recovery](attacks-on-0-2-1.md#on-the-fixes).
 
 | other design | why not |
 |---|---|

@@ -10,3 +10,4 @@
 - **What remains:** Versions that share a second cannot be told apart by date. A gateway of 0.2.0 ignores the field, and drops it when it recodes the object.
 - **Tests:** `TestAKeyHasChangedSinceTheDateOfAVersionThatWasErased` in internal/gateway/s3, and `TestAKeyWhoseDateGoesBackHasChangedSinceTheLaterOne` in internal/meta/catalog.
 - **Cost:** One more put when the newest version is erased, and 10 bytes in that record.
+- **How it was attacked:** it was [read and tried with the other fixes of versions](attacks-on-0-2-1.md#on-the-fixes).

@@ -8,3 +8,4 @@
 - **Wrong guess:** the first test wrote its keys in order, and passed without the fix. It takes scattered keys.
 - **Cost:** the slices are compacted one after another, so deleted rows give their room back more slowly.
 - **Test:** `TestCompactingEverythingNeedsNoRoomForASecondCopy`, in `ledger/lsm`.
+- **How it was attacked:** it was [read and tried with the other fixes of outages](attacks-on-0-2-1.md#on-the-fixes).

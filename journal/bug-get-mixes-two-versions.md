@@ -8,3 +8,4 @@
 - **Fix:** `SameRecord` compares the id too. Reads compare versions in no other way.
 - **Tests:** `TestAVersionIsNotTakenForTheOneThatWasWrittenWithIt` in internal/meta/catalog.
 - **Cost:** None.
+- **How it was attacked:** it was [read and tried with the other fixes of versions](attacks-on-0-2-1.md#on-the-fixes).

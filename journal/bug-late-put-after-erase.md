@@ -9,3 +9,4 @@
 - **The same elsewhere:** Three deletes by id answered 204 with no mark: by a key limited to a prefix, with `If-Match`, and in a bucket without versioning. A search for lost objects could have brought such a version back. All now mark the cell.
 - **Tests:** `TestAChangeThatWasGivenUpUndoesNoLaterOne` in internal/meta/catalog, with `TestADeleteThatFindsNothingRemovesWhatLandsBeforeItsAnswer`; `TestEveryDeleteOfAVersionThatIsNotFoundLeavesAMark` in internal/gateway/s3.
 - **Cost:** One more comparison in such a commit, and one small write for each of those deletes.
+- **How it was attacked:** it was [read and tried with the other fixes of versions](attacks-on-0-2-1.md#on-the-fixes).

@@ -11,3 +11,4 @@
 - **Changed tests:** `TestWhatFreesNothingWritesNothingToACrowdedGroup` demanded that unchanged rules write nothing, which is this bug. For that call it now demands that the group's rows and bytes do not grow. Ledgers keep no old values, so that is the room which the test guards.
 - **Cost:** A repeated setting takes one write and one more in each group, and the bucket's changes under way take a second try. An abort takes another try for each part that lands meanwhile.
 - **Second reader:** found that one call could hide a small leak. The test now makes 50 under the same bound, and is named `TestWhatFreesNothingAddsNothingToACrowdedGroup`.
+- **How it was attacked:** it was [read and tried with the other fixes of versions](attacks-on-0-2-1.md#on-the-fixes).

@@ -8,3 +8,4 @@
 - **Not chosen:** repeating the call that failed. A failed sync cannot be repeated safely, and a compaction that waits keeps the room that the log needs.
 - **Cost:** the ledger replays its log from the store's last flush.
 - **Tests:** `TestAFaultAtAnyMomentGivesItsCauseAndLosesNothing` and `TestAWriterThatIsHeldBackLearnsOfAFullDisk` in `ledger/lsm`, and `TestALedgerThatCanOpenNoFileWaitsUntilItCan` in `test/lab/faults`.
+- **How it was attacked:** it was [read and tried with the other fixes of outages](attacks-on-0-2-1.md#on-the-fixes).

@@ -14,6 +14,7 @@
 - **Tests:** `TestALedgerMendsWhateverTheArchiveLoses`, `TestAGapBehindAMergedSegmentIsFilledAtOnce`, `TestLedgersThatHaveTheCatalogStartWhateverTheArchiveHasLost`, `TestASalvageGivesAllBeforeAGapAndNothingAfter`, `TestACheckpointThatAcceptsALossOutranksWhatTurnsUpLater`, `TestTheLastLedgerGivesItsStoreToTheOthers` and `TestAcceptingTheLossGivesBackAllBeforeIt`.
 - **Cost:** a read of up to 16 MiB a minute. A checkpoint's list has one more field, which 0.2.0 ignores.
 - **A wrong guess:** one failed read seemed enough to condemn a file. A tidying that was broken off then caused two needless checkpoints.
+- **How it was attacked:** it was [read and tried with the other fixes of recovery](attacks-on-0-2-1.md#on-the-fixes).
 
 ## Left
 

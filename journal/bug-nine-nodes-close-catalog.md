@@ -11,6 +11,7 @@
 - **Tests:** `TestTheWorstTenNodesDoNotSurviveAPowerCut`, on four sites, on three, and with empty ledgers.
 - **Cost:** repair may now swap on the word of two holders that are both old copies, with the other ten dead. That is twelve faults. What it leaves behind is salvaged when a former holder returns.
 - **A design that was dropped:** to let ledgers with sound logs serve without any list. Five disks that have gone back together look sound, and only the nodes show that.
+- **How it was attacked:** it was [read and tried with the other fixes of recovery](attacks-on-0-2-1.md#on-the-fixes).
 
 | who asks | of whole copies it needs | the worst within the tolerances leaves |
 |---|---|---|

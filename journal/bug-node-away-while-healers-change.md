@@ -9,3 +9,4 @@
 - **Limit:** a process of which every acquaintance has gone or moved still needs `pki/trust`. The status shows it as down or unheard.
 - **Cost:** up to three handshakes for each process while its healers are down, at first each second, and after five minutes twice a minute. Processes of 0.2.0 refuse the question.
 - **Tests:** `TestProcessesThatWereAwayWhileTheirHealersWereReplacedLearnTheTopology`, in `test/sim/topology`, for a node, a ledger and an etcd member, and `TestHealersThatWereAwayWhileTheMapMovedLearnTheTopology`.
+- **How it was attacked:** it was [read and tried with the other fixes of outages](attacks-on-0-2-1.md#on-the-fixes).

@@ -8,3 +8,4 @@
 - **Fix:** A revocation requires the key as it read it. For a bucket that was never public it writes the bucket's record anew, which a late `Publish` compares.
 - **Tests:** `TestAChangeThatWasGivenUpUndoesNoLaterOne` in internal/meta/catalog.
 - **Cost:** One more read for a revocation.
+- **How it was attacked:** it was [read and tried with the other fixes of versions](attacks-on-0-2-1.md#on-the-fixes).

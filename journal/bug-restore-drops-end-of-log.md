@@ -20,6 +20,7 @@
   The test of `Census.Foreign` went with that method, which nothing called.
 - **Cost:** one small write on every node when a disk is replaced, a node dies or a gap opens. The roll is a new keyed field, which 0.2.0 ignores, and takes about 8 bytes for each node.
 - **Left:** the roll follows the map by a quarter of a second. A node that gets its first slot in that time, just before the map is lost, is not counted among those that could hide it.
+- **How it was attacked:** it was [read and tried with the other fixes of recovery](attacks-on-0-2-1.md#on-the-fixes).
 
 | option, on paper | why not |
 |---|---|

@@ -10,3 +10,4 @@
 - **Tests:** `TestADeadStripeThatRepairSkippedStopsNoRestore`, `TestNodesThatWereRebuiltElsewhereStopNoRestore` and `TestAVolumeThatOneSiteShowsStopsNoRestore` in test/sim/restore.
   `TestEmptyDisksThatHealersTookInAreNoWitnesses` shows that a true doubt of this kind remains.
 - **Cost:** none beyond the roll's.
+- **How it was attacked:** it was [read and tried with the other fixes of recovery](attacks-on-0-2-1.md#on-the-fixes).

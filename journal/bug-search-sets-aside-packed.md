@@ -14,3 +14,4 @@
 - **Cost:** the search reads the live copy too.
 - **Left:** a write-once PUT that lost a race, with other bytes, is set aside by each search until its grace period ends. It looks the same as the true object behind a forged record.
 - **A wrong first try:** asking only for the reference still counted up to 7 records as mended. A client had replaced them after they were read, which leaves a reference in the same state.
+- **How it was attacked:** it was [read and tried with the other fixes of recovery](attacks-on-0-2-1.md#on-the-fixes).

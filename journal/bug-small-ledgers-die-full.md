@@ -10,3 +10,4 @@
 - **Cost:** that room. A ledger that starts with under 16 GiB free flushes more often until its next start. Each ledger serves nothing for a few seconds as it gives the spare room up.
 - **Result:** the case took 23,058 objects and then gave 507, where it had died at 6,954.
 - **Tests:** `TestNewObjectsAreRefusedWhileTheDiskStillHasRoomToWork` and `TestTheSpareRoomIsGivenUpForAFullDiskAndTakenAgainLater` in `ledger/server`, and the outside check's `cramped`.
+- **How it was attacked:** it was [read and tried with the other fixes of outages](attacks-on-0-2-1.md#on-the-fixes).

@@ -8,3 +8,4 @@
 - **Not done:** letting ledgers take their voters from a later topology without a majority. Two sets of voters could then both go on.
 - **Cost:** none known.
 - **Tests:** `TestTheRemovalOfALedgerIsJudgedByTheTrueVoters` in `ops/change`, and those of the other two entries.
+- **How it was attacked:** it was [read and tried with the other fixes of outages](attacks-on-0-2-1.md#on-the-fixes).

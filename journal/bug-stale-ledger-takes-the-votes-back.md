@@ -8,3 +8,4 @@
 - **The same mistake elsewhere:** an etcd leader gave away any seat whose name it did not know, so a stale one could unseat a successor. It now gives away only the seat of a member that it knows to have been removed.
 - **Cost:** during an upgrade, a ledger of 0.2.0 neither keeps nor heeds the version. `apply` still refuses to remove a ledger while another is known to lag.
 - **Tests:** `TestAnEarlierTopologyCannotTakeTheVotesBack` in `ledger/consensus`, and `TestTheStatusNamesALedgerThatNoHealerHears` in `test/sim/topology`, and `TestALeaderOnAnOldTopologyUnseatsNoSuccessor` in `meta`. The model lets a change be proposed at any time, so it needed no change.
+- **How it was attacked:** it was [read and tried with the other fixes of outages](attacks-on-0-2-1.md#on-the-fixes).

@@ -7,3 +7,4 @@
 - **Fix:** `Cut.Whole` and `Cut.Fingerprint` say in one place which form is sent, and the comparison takes either. No other caller asks for manifests with a partial cut. What nodes send is unchanged.
 - **Cost:** none.
 - **Test:** `TestAnErasedSiteGetsBackStripesOfEverySize` in `test/sim/repair`.
+- **How it was attacked:** it was [read and tried with the other fixes of outages](attacks-on-0-2-1.md#on-the-fixes).

@@ -8,3 +8,4 @@
 - **Fix:** Each change of `undelete` carries a `Basis`, which the catalog judges in the commit. One part is that versioning is enabled. A copy states it in two `x-amz-regrow-` headers. See [the other parts](bug-undelete-undoes-client-changes.md).
 - **Tests:** `TestAChangeCommitsOnlyOnItsBasis` in internal/meta/catalog, `TestACopyCommitsOnlyOnTheBasisThatItStates` in internal/gateway/s3, and internal/ops/undelete/basis_test.go.
 - **Cost:** A gateway of 0.2.0 refuses those headers with 501, so during an upgrade the command copies through the others. It saves a read for each key.
+- **How it was attacked:** it was [read and tried with the other fixes of versions](attacks-on-0-2-1.md#on-the-fixes).

@@ -9,3 +9,4 @@
 - **The same elsewhere:** Markers were removed with no condition. If a client had just erased the version under them, an older one came back. They now have a `Basis` too.
 - **Tests:** `TestAChangeCommitsOnlyOnItsBasis` in internal/meta/catalog, `TestACopyCommitsOnlyOnTheBasisThatItStates` in internal/gateway/s3, and internal/ops/undelete/basis_test.go.
 - **Cost:** A copy is refused only at its commit, so its bytes may be stored in vain.
+- **How it was attacked:** it was [read and tried with the other fixes of versions](attacks-on-0-2-1.md#on-the-fixes).

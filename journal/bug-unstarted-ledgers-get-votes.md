@@ -8,3 +8,4 @@
 - **Not chosen:** waiting until all new ledgers are ready. One that never starts would keep a sound successor from its vote.
 - **Cost:** a replacement may take two changes of the voters, where it took one.
 - **Tests:** `TestALedgerThatDoesNotRunGetsNoVote` and `TestTheStepsTowardsOtherVoters` in `ledger/consensus`, and `TestLedgersThatNeverRanCostNothingAndCanBeRemoved` in `test/sim/topology`.
+- **How it was attacked:** it was [read and tried with the other fixes of outages](attacks-on-0-2-1.md#on-the-fixes).

@@ -10,3 +10,4 @@
 - **What remains:** Racing versions can still tie in a second's last millisecond. A clock that was over 10 s ahead leaves dates out of order.
 - **Tests:** `TestTheDatesOfVersionsAndMarkersGiveTheirOrder` in internal/gateway/s3, and `TestVersionsAreListedWithDatesInTheirOrderHoweverTheyArePaged` in internal/meta/catalog.
 - **Cost:** One more local read for most pages of versions.
+- **How it was attacked:** it was [read and tried with the other fixes of versions](attacks-on-0-2-1.md#on-the-fixes).

@@ -9,3 +9,4 @@
 - **Not chosen:** An id has a time, but that of its write's start. So it gives no sure place.
 - **Tests:** `TestAListingDoesNotGoOnFromAVersionThatIsGone` in internal/gateway/s3.
 - **Cost:** A client that makes its own markers from ids which it erases gets an error.
+- **How it was attacked:** it was [read and tried with the other fixes of versions](attacks-on-0-2-1.md#on-the-fixes).

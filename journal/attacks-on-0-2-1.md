@@ -1,0 +1,35 @@
+# Attacks on 0.2.0, and on the fixes of 0.2.1
+
+Each part was tried on real processes by a model that had written none of it. A run was made once unless it says otherwise. The machine was crowded throughout, with a load of 70 to 290 on 32 cores, so the times say little.
+
+## On 0.2.0
+
+| part | found | held |
+|---|---|---|
+| nodes, repair and garbage | [copies after a blackout](bug-blackout-stops-repair-of-copies.md), [reads beside silent nodes](bug-read-waits-out-silent-nodes.md), [unused parts](bug-unused-parts-keep-their-room.md), [a quarantine after a move](bug-quarantine-outlives-a-move.md) | Fifteen power cuts that drop unsynced data, on ext4 and btrfs. A full archive that loses a rack. Six racks lost on five sites, with faults of helpers, healers and gateways. A site of eight killed under load. Ten or eleven nodes erased, with three codes. Repair's order. Erasing after `reclaim resume`. |
+| clients' requests, checked against the promises | [reused revisions](bug-lost-revisions-are-reused.md), [a revoked key's slow write](bug-write-outlasts-its-key.md), [a remade bucket](bug-limited-key-remakes-bucket.md), [a hot key's conditions](bug-hot-key-conditions-starve.md), [a late failure in the log](bug-late-failure-logged-as-success.md) | Eight seeds and about 51,000 acknowledged changes broke only the last of those, and showed [a read change undone](bug-a-read-change-is-undone.md). A ninth, on tiny disks, timed out and was not traced. The checker gave up 21 searches, and never met the late landings or the mixed GET. |
+| the operator's tools | [a drain beside maintenance](bug-drain-beside-maintenance.md), [old trust at a founding](bug-old-trust-splits-new-map.md) in both groups, [packed objects after a backup](bug-backup-loses-packed-objects.md), [another cluster's backup](bug-migrate-takes-foreign-backup.md) | 3,500 checked requests beside drains, new disks, maintenance, `reform` and restores. `certs renew` past a real expiry. Replacing the first S3 key and the authorities. `apply --offline`. `migrate FILE` with versions and open uploads. |
+
+The record of requests covered P2 to P5, P11 to P22, P24, P27, P30, P40, P58, P60 to P62, P86, P94, P96 to P99 and P101, at least in part. It did not cover durability, repair, overload, full disks, clocks, TLS, restores, upgrades or stolen identities.
+
+## On the fixes
+
+| fixes | found | held |
+|---|---|---|
+| versions, `undelete`, and reads that wait | Four ways in which [reads stopped](bug-a-read-change-is-undone.md) with one of three sites out | Nothing that was shown was undone, with the nodes frozen, sites cut and all ledgers lost, also beside 0.2.0. The order and paging of 2,150 racing versions. The manual's script that erases versions. `If-Modified-Since` after an erasure and packing. `undelete --delete-new` beside clients, and with half the gateways old. Twelve pauses and resumes at once. |
+| the log on the nodes, and recovery | Three faults of `--accept-loss`: [an interrupted run](bug-interrupted-loss-search-undoes-deletes.md), [a lost map too](bug-accepted-loss-with-the-map-revives-keys.md), and [packed objects](bug-accepted-loss-loses-packed-objects.md) | Ten of the log's twelve holders dead, with empty ledgers, and with no map. All twelve erased, when the ledgers stay closed and `restore` refuses. `--lost-objects` in an upgraded cluster, idle and under load, which then lost a site, two nodes and all metadata. |
+| voters, ledgers' disks, tokens and tiny stripes | [A reload that fills its disk](bug-ledger-fills-its-disk-and-never-starts.md), and [no tokens without gateways](bug-map-goes-back-while-no-gateway-runs.md) | Random limits on files and full disks on all ledgers, with 23,234 keys kept. An upgrade from 0.2.0 and back, beside erased nodes and replaced ledgers, with 7,028 right answers. Five processes away while their peers were replaced, with two PUTs refused. One healer in all. An erased site with stripes of 1 to 5,000 bytes. |
+
+## Leads that nobody has followed
+
+- On eight sites, 341 MB of shares moved for 235 MB stored, much of it before a site could count as lost. Shares seemed to move back and forth during deletes.
+- A full archive cannot tidy its log. Its deletes would then end at the [bound on files](bug-log-outgrows-its-list.md).
+- With a site out, a search reported 42 partial stripes "which will be freed". Every read was right.
+- `--accept-loss` waits about a minute, and may outrun a last ledger that is storing its catalog.
+- Weak or flapping nodes beside maintenance may open volumes without end, as a drain did.
+- A site's two healers, on empty folders with old trust, once never rejoined 0.2.0 after all of the map's members had been replaced.
+- On 0.2.0, 9 of 16 versioned writes got 503 behind a slow ledger, and a batch of 1,000 deletes of one versioned key had 400 errors.
+- A removed gateway's log may leave a search with no gap to show for it.
+- A packer of 0.2.0 may drop a record's note that its key has shown another version. Dates in a listing of versions may tie at .999.
+- A copy of the settings may put back a drain that was cancelled just after a restore.
+- Never run: read-only helpers with bad sectors, uploads of 10,000 parts, wrong clocks, the bill against the meter, and a rollback of the map between two releases.
