@@ -111,6 +111,8 @@ func (g *Gateway) listFiles(ctx context.Context) (files stripe.Files, _ error) {
 	files.All, err = census.Files(c, layoutOf(m), said, g.relay.Health().Sites())
 	if errors.As(err, &files.Erased) {
 		return files, nil
+	} else if m.Loss.Log {
+		files.Erased = &stripe.Erasure{ID: uint64(m.Loss.Era)}
 	}
 	return files, err
 }

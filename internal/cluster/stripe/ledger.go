@@ -41,12 +41,15 @@ type Files struct {
 
 // Erasure is the loss of some volumes' disks, whose nodes run on others.
 type Erasure struct {
-	Volumes []volume.ID
+	Volumes []volume.ID // none if the cluster map was rebuilt without them
 	// ID tells this loss from any other, also of the same volumes.
 	ID uint64
 }
 
 func (e *Erasure) Error() string {
+	if len(e.Volumes) == 0 {
+		return "the cluster map was rebuilt without some disks, which may hold the end of the log"
+	}
 	return fmt.Sprintf("the nodes of volumes %v are on new disks, and their old ones may hold the end of the log", e.Volumes)
 }
 

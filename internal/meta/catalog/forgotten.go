@@ -10,10 +10,10 @@ import (
 const forgottenVersions = 1 << 32
 
 // HoldBack gives the rows to put in a group whose later changes are lost. Any of those may have revoked a key, made a bucket
-// write-once, or buried a write that is still under way. So keys and buckets wait to be confirmed, and a floor refuses all
-// earlier writes. rows gives those that the group has under a prefix.
+// write-once, deleted an object, or buried a write that is still under way. So keys and buckets wait to be confirmed, marks count
+// only from now, and a floor refuses all earlier writes. rows gives those that the group has under a prefix.
 func HoldBack(rows func(prefix string) ([]*mvccpb.KeyValue, error), now time.Time) (puts []*mvccpb.KeyValue, _ error) {
-	puts = append(puts, firstRow(timeKey(floorSpace, now), ""))
+	puts = append(puts, firstRow(timeKey(floorSpace, now), ""), firstRow(marksSinceKey, timeKey("", now)))
 	for space, restricted := range map[string]func(*keyValue) (string, error){accessSpace: heldKey, bucketSpace: heldBucket, copySpace: heldBucket} {
 		all, err := rows(space)
 		if err != nil {

@@ -34,6 +34,11 @@ func (s *Snapshot) Saved() Saved {
 
 // Restore replaces a map that is fenced or not Founded, and opens it in the last step.
 func Restore(ctx context.Context, etcd *clientv3.Client, s Saved) error {
+	return RestoreDespite(ctx, etcd, s, Loss{})
+}
+
+// RestoreDespite is Restore for a map that may lack volumes. The step that opens it records the loss, joined with any that it had.
+func RestoreDespite(ctx context.Context, etcd *clientv3.Client, s Saved, loss Loss) error {
 	ops := []clientv3.Op{put(stampKey, stampRecord{s.Stamp, s.Cluster})}
 	for id, v := range s.Volumes {
 		op, err := putVolume(id, v)
@@ -68,6 +73,9 @@ func Restore(ctx context.Context, etcd *clientv3.Client, s Saved) error {
 		}
 	}
 	last := append(claim.Lift(s.Era), clientv3.OpDelete(standingPrefix, clientv3.WithPrefix()), put(nextKey, s.NextVolume))
+	if loss != (Loss{}) {
+		last = append(last, put(lossKey, Loss{loss.Era, loss.Log || old.Loss.Log}))
+	}
 	for _, batch := range append(slices.Collect(slices.Chunk(ops, 2*maxBatch)), last) {
 		if _, err := commit(ctx, etcd, []clientv3.Cmp{claim.Stands()}, batch...); err != nil {
 			return fmt.Errorf("restoring the cluster map: %w", err)

@@ -60,6 +60,7 @@ type Snapshot struct {
 	Totals     map[topology.SiteID]report.Totals
 	Era        lineage.Era // which is also the first epoch that may be used
 	Fenced     string      // why, if the map has gone back in time
+	Loss       Loss
 
 	Maintenance maintenance.Windows // some may have ended
 
@@ -82,7 +83,7 @@ func newSnapshot() *Snapshot {
 func (s *Snapshot) clone() *Snapshot {
 	return &Snapshot{
 		Revision: s.Revision, Stamp: s.Stamp, id: s.id, Edition: s.Edition, NextVolume: s.NextVolume,
-		Era: s.Era, Fenced: s.Fenced, tick: s.tick, state: s.state, Maintenance: s.Maintenance,
+		Era: s.Era, Fenced: s.Fenced, Loss: s.Loss, tick: s.tick, state: s.state, Maintenance: s.Maintenance,
 		Volumes: maps.Clone(s.Volumes), Nodes: maps.Clone(s.Nodes),
 		Draining: maps.Clone(s.Draining), Totals: maps.Clone(s.Totals),
 		Paused: maps.Clone(s.Paused), Limits: maps.Clone(s.Limits),
@@ -157,6 +158,11 @@ func (s *Snapshot) apply(kv *mvccpb.KeyValue, deleted bool) error {
 		s.Maintenance = nil // earlier snapshots share the last one
 		if !deleted {
 			err = format.Decode(kv.Value, &s.Maintenance)
+		}
+	case lossKey:
+		s.Loss = Loss{}
+		if !deleted {
+			err = format.Decode(kv.Value, &s.Loss)
 		}
 	case tickKey:
 		s.tick = kv

@@ -21,6 +21,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/ledger/nodes"
 	"github.com/regrow-archive/regrow/internal/meta"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 )
 
 var errNothingLeft = errors.New("nothing of the catalog is left from before that. If you have a backup, run `regrow migrate FILE --accept-loss`")
@@ -102,6 +103,10 @@ func applyAll(store *kv.Store, entries []consensus.Entry) error {
 
 // Supersede stores an older catalog in the place of a log that no ledger can load, with its keys and buckets held back.
 func (c Cluster) Supersede(ctx context.Context, survey *archive.Survey, store *kv.Store, scratch string) error {
+	m, err := clustermap.Load(ctx, c.Map)
+	if err != nil {
+		return err
+	}
 	var puts []kv.Command
 	now := c.clock(ctx).Now()
 	for g := range stripe.Group(len(c.File.Groups) - 1) {
@@ -123,7 +128,7 @@ func (c Cluster) Supersede(ctx context.Context, survey *archive.Survey, store *k
 	if err != nil {
 		return err
 	}
-	return a.Checkpoint(ctx, store, vfs.Default, scratch, func(ctx context.Context, _ consensus.Position) error {
+	err = a.Checkpoint(ctx, store, vfs.Default, scratch, func(ctx context.Context, _ consensus.Position) error {
 		if now, err := c.Survey(ctx); err != nil {
 			return err
 		} else if now.End() != survey.End() {
@@ -131,6 +136,10 @@ func (c Cluster) Supersede(ctx context.Context, survey *archive.Survey, store *k
 		}
 		return c.LedgersStuck(ctx)
 	})
+	if err != nil {
+		return err
+	}
+	return clustermap.ForgetLoss(ctx, c.Map, m) // the checkpoint has it on record
 }
 
 // rowsUnder gives them without the namespace.

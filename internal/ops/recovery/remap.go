@@ -11,6 +11,7 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
@@ -67,7 +68,7 @@ func (r remap) run(ctx context.Context) error {
 		}
 		census.SealAll(ctx, r.File.Sites, r.Via, epoch) // so that a gateway with the old map completes no write
 	}
-	found, err := r.findVolumes(ctx, was.Volumes, lastToken(said))
+	found, logInDoubt, err := r.findVolumes(ctx, was.Volumes, lastToken(said))
 	switch {
 	case err != nil:
 		return err
@@ -79,7 +80,11 @@ func (r remap) run(ctx context.Context) error {
 		return errors.New("no node holds anything, so there is nothing to restore; a new cluster sets itself up")
 	}
 	was.Stamp = r.File.Stamp()
-	return clustermap.Restore(ctx, r.Map, newGeneration(was, found, epoch))
+	next := newGeneration(was, found, epoch)
+	if len(r.report.Doubts) == 0 {
+		return clustermap.Restore(ctx, r.Map, next)
+	}
+	return clustermap.RestoreDespite(ctx, r.Map, next, clustermap.Loss{Era: next.Era, Log: logInDoubt && r.File.OnLedgers()})
 }
 
 func errDoubt(doubt string) error {
@@ -118,11 +123,13 @@ func lastToken(said lineage.Testimonies) (last time.Time) {
 }
 
 // findVolumes takes a census, and lays out every volume that is known or holds anything.
-func (r remap) findVolumes(ctx context.Context, was map[volume.ID]*volume.Volume, lastToken time.Time) (map[volume.ID]*volume.Volume, error) {
+func (r remap) findVolumes(
+	ctx context.Context, was map[volume.ID]*volume.Volume, lastToken time.Time,
+) (_ map[volume.ID]*volume.Volume, logInDoubt bool, _ error) {
 	nodes := &roster{census: census.Take(ctx, r.File.Sites, r.Via)}
 	nodes.census.LastToken = lastToken
 	if err := nodes.now().Fits(r.File); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	holdings := make(map[volume.ID][]census.Holding)
 	for id := range was { // although no slot is seen: its nodes may be silent
@@ -147,17 +154,24 @@ func (r remap) findVolumes(ctx context.Context, was map[volume.ID]*volume.Volume
 		return nil
 	})
 	r.report.SilentNodes = namesOf(nodes.now().Silent)
-	if doubt := nodes.now().Conclusive(r.File, slices.Collect(maps.Keys(shapes))...); doubt != nil {
-		r.report.Doubts = append(r.report.Doubts, doubt.Error())
+	known, unreadable := slices.Collect(maps.Keys(shapes)), false
+	if doubt := nodes.now().Conclusive(r.File, known...); doubt != nil {
+		r.report.Doubts, logInDoubt = append(r.report.Doubts, doubt.Error()), nodes.now().MayHideLog(r.File, known...)
 	}
 	for id, v := range found {
+		takesLog := placement.TakesLog(r.File, v.Shape)
+		if unreadable && (logInDoubt || !takesLog) { // it could add nothing
+			continue
+		}
 		if hiddenInSites(nodes.now(), v, holdings[id]) || was[id] == nil && r.onEarlierDisks(ctx, nodes.now(), v, holdings[id]) {
-			r.report.Doubts = append(r.report.Doubts, "some volumes cannot be read without sites whose nodes are silent, or on empty or new disks")
-			break
+			unreadable, logInDoubt = true, logInDoubt || takesLog
 		}
 	}
+	if unreadable {
+		r.report.Doubts = append(r.report.Doubts, "some volumes cannot be read without sites whose nodes are silent, or on empty or new disks")
+	}
 	r.report.Volumes = len(found)
-	return found, err
+	return found, logInDoubt, err
 }
 
 // hiddenInSites says that a volume holds something, and needs sites of which no disk was heard.

@@ -73,9 +73,11 @@ func Restore(ctx context.Context, c Cluster, o Options) (_ *Report, err error) {
 	if err := c.awaitCatalog(ctx, o, report); err != nil {
 		return report, err
 	}
-	if len(report.Doubts) > 0 && !o.DryRun { // deletes may be among what was given up
-		if err := c.Catalog.WithClock(c.clock(ctx)).DistrustMarks(ctx); err != nil {
-			report.Warnings = append(report.Warnings, fmt.Sprintf("the loss is not on record, so --lost-objects may bring back objects whose deletes were given up: %v", err))
+	if !o.DryRun {
+		if err := c.recordLoss(ctx); err != nil && (len(search) > 0 || ctx.Err() != nil) {
+			return report, err
+		} else if err != nil {
+			report.Warnings = append(report.Warnings, fmt.Sprintf("%v. Run this again once the cluster takes writes", err))
 		}
 	}
 	for _, id := range search {
@@ -91,6 +93,19 @@ func Restore(ctx context.Context, c Cluster, o Options) (_ *Report, err error) {
 			report.FromFragments, report.SetAside, report.Doubts[0])
 	}
 	return report, nil
+}
+
+// recordLoss hands the map's Loss, if it has one, to the catalog, since deletes may be among what was given up. That write
+// also gives the log a new end, which no volume that was left out can have.
+func (c Cluster) recordLoss(ctx context.Context) error {
+	m, err := clustermap.Load(ctx, c.Map)
+	if err != nil || m.Loss == (clustermap.Loss{}) {
+		return err
+	}
+	if err := c.Catalog.WithClock(c.clock(ctx)).DistrustMarks(ctx); err != nil {
+		return fmt.Errorf("the catalog has yet to record the loss that was accepted for the map: %w", err)
+	}
+	return clustermap.ForgetLoss(ctx, c.Map, m)
 }
 
 func (c Cluster) checkBackup(ctx context.Context, path string) error {

@@ -93,10 +93,25 @@ func (c Census) Conclusive(cluster *topology.Cluster, known ...code.Shape) error
 	if err := c.Fits(cluster); err != nil {
 		return err
 	}
+	return c.rulesOut(cluster, possibleShapes(cluster, known))
+}
+
+// MayHideLog says that a volume which can have escaped the census may hold the end of the ledgers' log.
+func (c Census) MayHideLog(cluster *topology.Cluster, known ...code.Shape) bool {
+	shapes := slices.DeleteFunc(possibleShapes(cluster, known), func(s code.Shape) bool { return !placement.TakesLog(cluster, s) })
+	return c.rulesOut(cluster, shapes) != nil
+}
+
+func possibleShapes(cluster *topology.Cluster, known []code.Shape) []code.Shape {
 	shapes := append(slices.Clip(known), cluster.Shape(3))
 	for sites := 3; cluster.CopiesUpTo > 0 && sites <= placement.FullWidth(cluster); sites++ {
 		shapes = append(shapes, cluster.Shape(sites).Copies())
 	}
+	return shapes
+}
+
+// rulesOut is nil if no volume of these shapes can be hidden.
+func (c Census) rulesOut(cluster *topology.Cluster, shapes []code.Shape) error {
 	anyMissing := slices.ContainsFunc(cluster.Sites, func(s *topology.Site) bool { return c.count(s.ID, missing) > 0 })
 	for _, shape := range shapes {
 		// A coded volume fills PerSite nodes in three sites or more. If one site hides it, and one more was erased, it is still seen.
