@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"reflect"
 	"slices"
 
@@ -76,6 +77,39 @@ func (c *Catalog) Relocate(ctx context.Context, bucket string, o *Object, old Wr
 	if err := checkSize(old.Size(), copied); err != nil {
 		return err
 	}
+	return c.apply(ctx, c.relocation(bucket, o, old, copied))
+}
+
+// Follow is Relocate for a copy that a search has found, whose commit was lost. No floor refuses it, since nothing is erased
+// during the Hold. It gives false if the record has changed, or something else has the copy's reference.
+func (h *Hold) Follow(ctx context.Context, e Entry, old Write, copied []stripe.Extent) (bool, error) {
+	ch := h.c.relocation(e.Bucket, e.Object, old, copied)
+	if err := errors.Join(checkSize(old.Size(), copied), ch.identify(ctx, h.c)); err != nil {
+		return false, err
+	}
+	seen, err := ch.group.read(ctx, linearizable, ch.reads...)
+	if err != nil {
+		return false, err
+	}
+	t, err := ch.decide(ctx, bucketRecord{}, seen)
+	if errors.Is(err, ErrPrecondition) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	t.when = append(t.when, h.stands(), unchanged(ch.receipt, nil))
+	t.then = slices.Concat(t.then, ch.putReceipt(encode(ch.owner)), h.c.occupy(e.Bucket, copied, t.then))
+	t.otherwise = gets(linearizable, []span{one(h.key)})
+	r, err := ch.group.write(ctx, t)
+	if err != nil {
+		return false, err
+	} else if !r.Succeeded && snapshotOf(r, linearizable).first(0).GetCreateRevision() != h.began {
+		return false, errHoldEnded
+	}
+	return r.Succeeded, nil
+}
+
+func (c *Catalog) relocation(bucket string, o *Object, old Write, copied []stripe.Extent) change {
 	g, key := c.groupOf(bucket, o.Key), o.recordKey(bucket)
 	ch := change{
 		group: g, bucket: bucket, extents: copied, owner: reference{Bucket: bucket, Key: o.Key}, reads: []span{one(key)},
@@ -118,7 +152,7 @@ func (c *Catalog) Relocate(ctx context.Context, bucket string, o *Object, old Wr
 		}
 		return t, nil
 	}
-	return c.apply(ctx, ch)
+	return ch
 }
 
 // Relocates says that o is the same object as an earlier Revision, with some of its writes moved.

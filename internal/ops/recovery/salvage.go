@@ -25,6 +25,7 @@ const keysAtOnce = 256
 //
 //   - What the log of releases names was deleted or given up, and is left alone. In a write-once bucket that may be forged.
 //   - A record that still lists such stripes gets its references back.
+//   - A record whose stripes are gone gets the copy that packing or recoding has made of them.
 //   - What a client has committed since the search began is left alone.
 //   - A failed attempt at a write, or a write-once object's former copy, is left alone if a live record has the same bytes.
 //   - Any other whole object gets its key if that is catalog.Vacant, and is otherwise set aside. So nothing is displaced.
@@ -37,6 +38,7 @@ type salvage struct {
 	hold      *catalog.Hold // nil in a dry run
 	began     int64         // the catalog's revision
 	volumes   map[volume.ID]*volume.Volume
+	nodes     census.Census
 	clusterID topology.ClusterID
 	writeOnce stripe.Buckets // that ever were, by the nodes' word
 	abandoned time.Time      // a write that began later may be under way
@@ -64,7 +66,7 @@ func (s *salvage) run(ctx context.Context) (err error) {
 	if err := nodes.Fits(s.File); err != nil {
 		return err
 	}
-	s.report.SilentNodes = namesOf(nodes.Silent)
+	s.nodes, s.report.SilentNodes = nodes, namesOf(nodes.Silent)
 	if s.writeOnce, err = s.Catalog.WriteOnce(ctx); err != nil {
 		return err
 	}
@@ -76,7 +78,7 @@ func (s *salvage) run(ctx context.Context) (err error) {
 		return err
 	}
 	s.volumes, s.clusterID = m.Volumes, m.Saved().Cluster
-	blobs, err := s.unowned(ctx, nodes)
+	blobs, err := s.unowned(ctx)
 	if err != nil {
 		return err
 	}
@@ -177,6 +179,11 @@ func (s *salvage) settle(ctx context.Context, writes []*write) error {
 	owners, err := s.Catalog.Owners(ctx, writes[0].name(), uploads)
 	if err != nil {
 		return err
+	}
+	for _, e := range owners {
+		if err := s.follow(ctx, e, writes); err != nil {
+			return err
+		}
 	}
 	if writes, err = s.withoutVacated(ctx, writes); err != nil { // after the owners, so that none leaves between the two
 		return err

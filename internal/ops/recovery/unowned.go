@@ -44,9 +44,9 @@ func (s source) lackedByASite() bool {
 }
 
 // unowned gives, by blob and in order, the group's whole stripes that the catalog does not keep alive, or not for all their objects.
-func (s *salvage) unowned(ctx context.Context, nodes census.Census) (map[stripe.Blob][]source, error) {
+func (s *salvage) unowned(ctx context.Context) (map[stripe.Blob][]source, error) {
 	holdings := make(map[volume.ID][]census.Holding)
-	for _, h := range nodes.Holdings {
+	for _, h := range s.nodes.Holdings {
 		holdings[h.Slot.Volume] = append(holdings[h.Slot.Volume], h)
 	}
 	blobs := make(map[stripe.Blob][]source)
@@ -66,7 +66,7 @@ func (s *salvage) unowned(ctx context.Context, nodes census.Census) (map[stripe.
 	}
 	volumes := slices.Collect(maps.Values(s.volumes))
 	err := inParallel(ctx, "listing the volumes", s.Progress, volumesAtOnce, volumes, func(ctx context.Context, v *volume.Volume) error {
-		return s.listUnowned(ctx, v, s.answering(v, nodes), holdings[v.ID], take)
+		return s.listUnowned(ctx, v, s.answering(v, s.nodes), holdings[v.ID], take)
 	})
 	sortSources(blobs)
 	return blobs, err

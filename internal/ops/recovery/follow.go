@@ -1,0 +1,62 @@
+package recovery
+
+import (
+	"context"
+	"slices"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+)
+
+// follow has a record list the latest copy of each of its writes that is gone. Packing and recoding have the original erased,
+// so that is what is left if their commits were lost with the end of the log. It changes e as it does the record.
+func (s *salvage) follow(ctx context.Context, e catalog.Entry, writes []*write) (err error) {
+	if e.Object == nil {
+		return nil
+	}
+	mended := false
+	for _, own := range e.Writes() {
+		copies := slices.DeleteFunc(slices.Clone(writes), func(w *write) bool {
+			return w.label.Origin == nil || !w.copies(e, own) || w.listedBy(e)
+		})
+		if len(copies) == 0 || !slices.ContainsFunc(own.Extents, func(x stripe.Extent) bool { return s.gone(ctx, x) }) {
+			continue
+		}
+		copied, followed := slices.MaxFunc(copies, (*write).compare).extents, s.DryRun
+		if !s.DryRun {
+			if followed, err = s.hold.Follow(ctx, e, own, copied); err != nil {
+				return err
+			}
+		}
+		mended = followed && e.Replace(own, copied) || mended
+	}
+	if mended {
+		s.count(&s.report.Mended)
+	}
+	return nil
+}
+
+// gone says that an extent's stripe is not whole, whatever the nodes that do not answer may have.
+func (s *salvage) gone(ctx context.Context, x stripe.Extent) bool {
+	v := s.volumes[x.Volume]
+	if v == nil {
+		return true
+	}
+	page := s.listPage(ctx, v, s.answering(v, s.nodes), justBefore(x.Stripe), &s.group)
+	found := source{volume: v, reached: page.Reached}
+	for _, listed := range page.Stripes {
+		if listed.ID == x.Stripe {
+			found.has = found.has.Union(listed.Has)
+		}
+	}
+	return page.Through.Compare(x.Stripe) >= 0 && !found.whole() && !found.hidden()
+}
+
+func justBefore(id stripe.ID) stripe.ID {
+	for i := len(id) - 1; i >= 0; i-- {
+		if id[i]--; id[i] != 0xff {
+			break
+		}
+	}
+	return id
+}
