@@ -620,6 +620,9 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [drain-beside-maintenance](bug-drain-beside-maintenance.md) | fixed | A drain beside a window of maintenance opened volumes without end, and stopped all writes. |
 | [drain-into-a-narrow-site](bug-drain-into-a-narrow-site.md) | fixed | A site was drained into one with too few nodes, and nothing moved. |
 | [lost-piece-closes-catalog](bug-lost-piece-closes-catalog.md) | fixed | One lost piece of the log kept empty ledgers closed for good. |
+| [interrupted-loss-search-undoes-deletes](bug-interrupted-loss-search-undoes-deletes.md) | fixed | A `restore --accept-loss` that was broken off forgot its loss, and a search then undid deletes. |
+| [accepted-loss-with-the-map-revives-keys](bug-accepted-loss-with-the-map-revives-keys.md) | fixed | If the map was lost with the end of the log, `--accept-loss` let revoked keys work. |
+| [accepted-loss-loses-packed-objects](bug-accepted-loss-loses-packed-objects.md) | fixed | Objects that were packed in the lost end of the log stayed unreadable. |
 | [log-outgrows-its-list](bug-log-outgrows-its-list.md) | fixed | The log could outgrow its list, while writes were still acknowledged. |
 | [failing-checkpoints-pile-up](bug-failing-checkpoints-pile-up.md) | fixed | A ledger whose checkpoints kept failing kept the job, and piled pieces up. |
 | [segment-name-used-twice](bug-segment-name-used-twice.md) | fixed | Tries of one segment could give one name to two files. |

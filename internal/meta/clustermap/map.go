@@ -8,6 +8,7 @@
 //	m/p/SITE     present while an operator has paused its repair
 //	m/t/SITE     a site's repair totals
 //	m/w          the windows of maintenance
+//	m/loss       present from a restore that accepted a Loss until the catalog has that on record
 //	m/next       the next volume id
 //	m/stamp      what may never change in the cluster file
 //	m/topology   the latest topology.Edition
