@@ -44,12 +44,11 @@ func TestASiteThatWasCutOffDeniesNoWriteThatARollbackLost(t *testing.T) {
 // The copy is from well after the cut, so it has confirmed tokens that site d's member has never seen. Nobody can reach
 // that member or that site's ledger, so they run on.
 func TestASiteThatWasCutOffBeforeTheCopyDeniesNoWrite(t *testing.T) {
-	labtest.Simulate(t, fixture.TinySites+" --dead-after 1h", func(t *testing.T, c *labtest.Cluster) {
+	withAndWithoutLedgers(t, fixture.TinySites+" --dead-after 1h", func(t *testing.T, c *labtest.Cluster, copyLedgers ledgerCopier) {
 		ctx, lost := t.Context(), load.Object{Key: "lost", Size: 3000}
 		c.Lab("cut", "d")
 		time.Sleep(30 * time.Second)
-		ledgers := slices.DeleteFunc(c.Processes("ledger", ""), func(p labtest.Process) bool { return p.Site == "d" })
-		putBackLedgers := c.CopyLedgers(ledgers)
+		putBackLedgers := copyLedgers(slices.DeleteFunc(c.Processes("ledger", ""), func(p labtest.Process) bool { return p.Site == "d" }))
 		copied := c.Sim.Etcd("catalog1").Revision()
 		c.Eventually("a write without d", func() error { return c.At("a")[0].Put(ctx, lost) })
 		time.Sleep(20 * time.Second) // for tokens that the copy lacks
@@ -61,8 +60,7 @@ func TestASiteThatWasCutOffBeforeTheCopyDeniesNoWrite(t *testing.T) {
 		})
 		c.Lab("kill", labtest.Names(members)...)
 		c.Sim.Etcd("catalog1").RollBack(copied)
-		putBackLedgers()
-		c.Lab("start", labtest.Names(slices.Concat(members, ledgers))...)
+		c.Lab("start", labtest.Names(slices.Concat(members, putBackLedgers()))...)
 		c.Lab("join", "d")
 		for joined := time.Now(); time.Since(joined) < fixture.ChanceForHarm; time.Sleep(100 * time.Millisecond) {
 			if err := c.At("d")[0].Get(ctx, lost); load.StatusOf(err) == http.StatusNotFound {

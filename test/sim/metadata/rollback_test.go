@@ -380,14 +380,13 @@ func TestABackupOfALostHistoryHidesNoLaterChange(t *testing.T) {
 // A group goes back and takes writes, and then returns to the history that it had left. So it does if two members that
 // were ahead are elected, or if an old majority outlives a re-forming. Each history has writes that were acknowledged.
 func TestAGroupThatReturnsToItsFirstHistoryKeepsTheWritesOfBoth(t *testing.T) {
-	labtest.Simulate(t, fixture.SmallAndSlowToFree+" --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
+	withAndWithoutLedgers(t, fixture.SmallAndSlowToFree+" --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster, copyLedgers ledgerCopier) {
 		ctx, client, both, deleted := t.Context(), c.Clients[0], load.Object{Key: "both", Size: 3000}, load.Object{Key: "deleted", Size: 3000}
 		rollBack := c.CopyGroup("catalog1")
 		fixture.PutSmall(t, c, "first", 10)
 		c.Must(errors.Join(client.Put(ctx, both), client.Put(ctx, deleted)))
 		time.Sleep(20 * time.Second)
-		ledgers := c.Processes("ledger", "")
-		putBackLedgers, putBack := c.CopyLedgers(ledgers), c.Sim.Etcd("catalog1").Copy()
+		putBackLedgers, putBack := copyLedgers(c.Processes("ledger", "")), c.Sim.Etcd("catalog1").Copy()
 
 		fixture.GoBackUnnoticed(c, rollBack)
 		fixture.PutSmall(t, c, "second", 3)
@@ -398,8 +397,7 @@ func TestAGroupThatReturnsToItsFirstHistoryKeepsTheWritesOfBoth(t *testing.T) {
 		members := slices.DeleteFunc(labtest.Names(c.Processes("meta", "")), func(name string) bool { return !strings.HasPrefix(name, "catalog1") })
 		c.Lab("kill", members...)
 		putBack()
-		putBackLedgers()
-		c.Lab("start", append(members, labtest.Names(slices.Concat(ledgers, c.Processes("healer", "")))...)...)
+		c.Lab("start", append(members, labtest.Names(slices.Concat(putBackLedgers(), c.Processes("healer", "")))...)...)
 		fixture.RestoreMetadata(c, "--no-backup")
 		if err := fixture.SettledRead(t, c, client, deleted); load.StatusOf(err) != http.StatusNotFound {
 			t.Errorf("the deleted object gives %v", err)
