@@ -13,7 +13,7 @@
 | `TestWhatEachReleaseStoredIsRead` | No object's fragment is rebuilt. | See below. |
 | `TestARestoreMissesNoVolumeOfCopies` | No spare nodes, and one copy is enough after eleven are lost. | It needed [a fix](bug-nine-nodes-close-catalog.md). The spare nodes had only kept three sites writable while two others each had a silent node. With ten lost, the last two now share a site. |
 | The slow PUT, the remade bucket and the completed upload | They outlast a rollback of the ledgers too, beside that of the log's group alone. | They pass. |
-| `TestASiteThatWasCutOffBeforeTheCopy…`, `TestAGroupThatReturnsToItsFirstHistory…`, `TestAnExternalEtcdGoesBack` | The ledgers go back with their group. | They pass. |
+| `TestASiteThatWasCutOffBeforeTheCopy…`, `TestAGroupThatReturnsToItsFirstHistory…`, `TestAnExternalEtcdGoesBack` | The ledgers go back with their group. | They pass. A second reader found that the first two had thereby lost their earlier fault, in which only the log's etcd group goes back. Each now runs both, and passes both. |
 | `TestTheMapGoesBackInAnExternalEtcd` | That is noticed and restored. | New. It passes. |
 | The three tests of torn writes and parts | `--lost-objects` reads the torn write, or the test fails. `abandon_after` is 10 s, since the search would leave it alone for six hours. | They pass. |
 

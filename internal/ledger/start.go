@@ -136,7 +136,7 @@ func replace(ctx context.Context, c Config, survey *archive.Survey) error {
 	err := inTurn(
 		func() error { return errors.Join(c.FS.RemoveAll(c.path(checkpointFolder)), c.FS.RemoveAll(beside.Dir)) },
 		func() error { return survey.Load(ctx, c.FS, beside.path(StoreFolder), c.Log) },
-		func() error { return catchUp(ctx, beside, survey, true) },
+		func() error { return catchUpLoaded(ctx, beside, survey) },
 	)
 	if errors.Is(err, syscall.ENOSPC) && othersServe(ctx, c) { // then they are no last copy, and the next try needs their room
 		err = errors.Join(err, c.FS.RemoveAll(beside.Dir), discard(c))
@@ -206,7 +206,7 @@ func catchUp(ctx context.Context, c Config, survey *archive.Survey, replaced boo
 		}
 	}
 	if log.Stable.Index < survey.Anchor.Index {
-		err := survey.Replay(ctx, log.Stable.Position, log.add)
+		err := survey.Replay(ctx, log.Stable.Position, func(entries []consensus.Entry) error { return l.replay(ctx, &log, entries) })
 		if errors.Is(err, archive.ErrGap) && log.Stable.Index < survey.Checkpointed() && !replaced {
 			return fmt.Errorf("%w: %w", errUnusable, err)
 		} else if err != nil {

@@ -56,9 +56,15 @@ func (l *Ledger) expireLeases(before leaseTerms) leaseTerms {
 	return terms
 }
 
-// trim keeps the log to its size. It drops an eighth at a time, since the store must be flushed first.
+// logBounds gives the log's size, and what a trim leaves of it. That drops an eighth at a time, since the store must be flushed first.
+func (c Config) logBounds() (most, kept uint64) {
+	most = cmp.Or(c.LogBytes, 16<<30)
+	return most, most - most/8
+}
+
+// trim keeps the log to its size.
 func (l *Ledger) trim(ctx context.Context) error {
-	most := cmp.Or(l.config.LogBytes, 16<<30)
+	most, kept := l.config.logBounds()
 	for pace.Sleep(ctx, upkeepEvery) == nil {
 		if l.log.Bytes() <= most {
 			continue
@@ -68,7 +74,7 @@ func (l *Ledger) trim(ctx context.Context) error {
 			durable.Index = min(durable.Index, archived.Index)
 		}
 		if err == nil {
-			err = l.ask(ctx, func(*driver) error { return l.log.Trim(most-most/8, durable.Index) })
+			err = l.ask(ctx, func(*driver) error { return l.log.Trim(kept, durable.Index) })
 		}
 		if err != nil {
 			return err
