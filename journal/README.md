@@ -612,6 +612,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [ledger-panics-without-files](bug-ledger-panics-without-files.md) | fixed | A ledger panicked or hung when its disk refused a write. |
 | [ledger-keeps-a-bad-sector](bug-ledger-keeps-a-bad-sector.md) | fixed | A ledger with a bad sector stayed in service. |
 | [ledger-fills-its-disk-and-never-starts](bug-ledger-fills-its-disk-and-never-starts.md) | fixed | A ledger that reloaded filled its own disk, and never started. |
+| [damaged-ledgers-have-no-room-to-reload](bug-damaged-ledgers-have-no-room-to-reload.md) | open | Most ledgers are damaged at once, and have no room to reload. |
 | [leaderless-log-group-stops-reads](bug-leaderless-log-group-stops-reads.md) | fixed | Reads stopped while the log's etcd group had no leader. |
 | [apply-before-the-last-is-heard](bug-apply-before-the-last-is-heard.md) | fixed | A second `apply` could count on processes that had yet to hear of the first. |
 | [nine-nodes-close-catalog](bug-nine-nodes-close-catalog.md) | fixed | After a power cut that nine nodes did not survive, no ledger started. |
