@@ -368,6 +368,11 @@ type keyState struct {
 	version int
 	firmAt  time.Time // when the last change that was acknowledged began
 	lastAt  time.Time // the same for the last that took effect
+
+	// A write with no answer that met the key absent and had no effect, and when it began. Any change forgets it.
+	stray   int
+	strayAt time.Time
+	lost    bool // a restore came next, so that may have cost it its record
 }
 
 // A change with no answer may take effect for this long after its client has given up, or until the end of the next restore.
@@ -376,31 +381,32 @@ const unansweredFor = 15 * time.Second
 
 func (k keyState) step(d deed) []any {
 	holds := d.expects < 0 || d.expects == k.version
+	if k.stray > 0 && !k.lost && d.what != restoring && d.what != searching {
+		return nil // the orders in which it is no stray remain
+	}
 	switch {
+	case d.what == searching && k.lost:
+		return []any{k, keyState{version: k.stray, firmAt: k.firmAt, lastAt: k.strayAt}}
+	case d.what == searching, d.what == restoring:
+		k.lost = k.stray > 0
 	case d.read && d.version != k.version, d.outcome == unmet && holds, !d.read && d.outcome == told && !holds:
 		return nil
 	case !d.read && d.outcome == told:
-		return []any{keyState{d.version, d.began, d.began}}
+		return []any{keyState{version: d.version, firmAt: d.began, lastAt: d.began}}
 	case d.outcome == untold && holds && k.firmAt.Before(d.end.Add(unansweredFor)):
-		return []any{k, keyState{d.version, k.firmAt, d.began}}
+		next := []any{k, keyState{version: d.version, firmAt: k.firmAt, lastAt: d.began}}
+		if k.version == 0 && d.version > 0 && k.lastAt.Before(d.end) {
+			k.stray, k.strayAt, k.lost = d.version, d.began, false
+			next = append(next, k)
+		}
+		return next
 	}
 	return []any{k}
 }
 
-// searching marks a run of --lost-objects among the restores.
-const searching = "SEARCH"
-
-// sought is the step for a search, which cannot tell a write with no answer from one that has lost its record. It may give such a
-// write its key, but only one that is absent and has not changed since. So no read is contradicted, and no delete undone.
-func (k keyState) sought(search deed, deeds []deed) []any {
-	next := []any{k}
-	for _, d := range deeds {
-		if d.outcome == untold && d.expects <= 0 && k.version == 0 && d.began.Before(search.end) && k.lastAt.Before(d.end) {
-			next = append(next, keyState{d.version, k.firmAt, d.began})
-		}
-	}
-	return next
-}
+// These mark the restores. A search is a run of --lost-objects, which cannot tell a write with no answer from one that has lost its
+// record, so it may give a stray write its key. No read is contradicted by that, no delete undone, and no write applied twice.
+const restoring, searching = "RESTORE", "SEARCH"
 
 // explains says whether some order of the deeds gives what the clients were told.
 //
@@ -432,16 +438,10 @@ func (s *story) explains(deeds []deed) bool {
 func (s *story) search(deeds []deed) bool {
 	model := porcupine.NondeterministicModel{
 		Init: func() []any { return []any{keyState{}} },
-		Step: func(state, input, _ any) []any {
-			if d := input.(deed); d.what == searching {
-				return state.(keyState).sought(d, deeds)
-			}
-			return state.(keyState).step(input.(deed))
-		},
+		Step: func(state, input, _ any) []any { return state.(keyState).step(input.(deed)) },
 	}
-	searches := slices.DeleteFunc(slices.Clone(s.restores), func(r deed) bool { return r.what != searching })
 	var history []porcupine.Operation
-	for _, d := range slices.Concat(deeds, searches) {
+	for _, d := range slices.Concat(deeds, s.restores) {
 		end := d.end
 		if d.outcome == untold {
 			end = end.Add(unansweredFor)

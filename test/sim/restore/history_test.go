@@ -181,7 +181,9 @@ func TestTheJudgeOfHistoriesCatchesWhatARestoreMayNotDo(t *testing.T) {
 	get := func(second int64, version int) deed {
 		return at(second, deed{read: true, version: version, outcome: told})
 	}
-	s := &story{restores: []deed{at(100, deed{what: "RESTORE"}), at(300, deed{what: searching})}}
+	slow, late := put(1, 1, untold), put(99, 1, untold)
+	slow.end, late.end = time.Unix(30, 0), time.Unix(130, 0)
+	s := &story{restores: []deed{at(100, deed{what: restoring}), at(300, deed{what: searching})}}
 	for name, c := range map[string]struct {
 		deeds []deed
 		sound bool
@@ -199,6 +201,12 @@ func TestTheJudgeOfHistoriesCatchesWhatARestoreMayNotDo(t *testing.T) {
 		"it replaces an object":                 {[]deed{put(1, 1, told), put(3, 2, untold), get(200, 1), get(400, 2)}, false},
 		"it undoes an unanswered delete":        {[]deed{put(1, 1, untold), get(3, 1), put(5, 0, untold), get(7, 0), get(400, 1)}, false},
 		"it undoes the delete of an absent key": {[]deed{put(1, 1, untold), put(5, 0, told), get(200, 0), get(400, 1)}, false},
+		"a slow write follows a delete":         {[]deed{slow, put(5, 0, told), get(200, 0), get(400, 1)}, true},
+		"it was read before that delete":        {[]deed{slow, get(3, 1), put(5, 0, told), get(200, 0), get(400, 1)}, false},
+		"and the delete had no answer":          {[]deed{slow, get(3, 1), put(5, 0, untold), get(200, 0), get(400, 1)}, false},
+		"a condition had shown it":              {[]deed{slow, at(5, deed{expects: 1, outcome: told}), get(200, 0), get(400, 1)}, false},
+		"it finds one that met no restore":      {[]deed{late, put(110, 0, told), get(200, 0), get(400, 1)}, false},
+		"a search finds a refused write":        {[]deed{put(1, 1, refused), get(200, 0), get(400, 1)}, false},
 		"a delete is undone with no restore":    {[]deed{put(1, 1, told), put(3, 0, untold), get(5, 0), get(50, 1)}, false},
 	} {
 		if sound := s.explains(c.deeds); sound != c.sound {
@@ -288,7 +296,7 @@ func (p *plot) trouble(length time.Duration) {
 			p.c.Lab("start", p.down...)
 			p.down = nil
 			p.pause(8 * time.Second)
-			p.restored("RESTORE", began)
+			p.restored(restoring, began)
 		case n == 20:
 			by := oneOf(p.r, 0, 3*time.Second, -3*time.Second, time.Hour, -time.Hour)
 			p.c.Note("the clocks of b are off by %v", by)
@@ -357,7 +365,7 @@ func (p *plot) round() {
 	if slices.ContainsFunc(p.c.Status().Metadata, func(g report.Group) bool { return g.Fenced }) {
 		p.restore(recovery.Options{})
 	}
-	p.restored("RESTORE", began)
+	p.restored(restoring, began)
 	stop()
 	p.readAll(p.r)
 	p.checkUploads()

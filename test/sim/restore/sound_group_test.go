@@ -473,16 +473,49 @@ func TestAMergeSetsNothingAsideThatIsBeingErased(t *testing.T) {
 	})
 }
 
-// A write-once object is recoded, and a search leaves its old copy alone. The group then goes back to before the PUT, so that
-// only the backup has the record of the new copy.
+// A write-once object is recoded, and a search leaves its old copy alone.
 func TestABackupsRecodedObjectStaysThoughItsOldCopyIsFound(t *testing.T) {
+	wantBackupsRecodedObject(t, func(t *testing.T, c *labtest.Cluster, _ load.Object, _ catalog.Entry) {
+		if r := fixture.RestoreMetadata(c, "--no-backup", "--group", "catalog1"); r.SetAside > 0 || r.ReadBytes == 0 {
+			t.Fatalf("the merge gives %+v", r)
+		}
+	})
+}
+
+// A search sets the old copy aside if it cannot read the new one, and that of 0.2.0 always did.
+func TestABackupsRecodedObjectStaysThoughItsOldCopyWasSetAside(t *testing.T) {
+	wantBackupsRecodedObject(t, func(t *testing.T, c *labtest.Cluster, o load.Object, old catalog.Entry) {
+		c.Must(fixture.WithSimulatedMetadata(t, c, func(cluster recovery.Cluster) error {
+			hold, err := cluster.Catalog.Hold(t.Context(), 0)
+			if err != nil {
+				return err
+			}
+			defer hold.End()
+			return hold.SetAside(t.Context(), old)
+		}))
+		fixture.WantSetAside(t, c, o)
+	})
+}
+
+// wantBackupsRecodedObject has a write-once object recoded, and lets search meet the old copy. The group then goes back to
+// before the PUT, so that only the backup has the record of the new copy.
+func wantBackupsRecodedObject(t *testing.T, search func(_ *testing.T, _ *labtest.Cluster, _ load.Object, old catalog.Entry)) {
 	labtest.Simulate(t, fixture.SmallAndSlowToFree+" --gateways-per-site 1 --dead-after 5s", func(t *testing.T, c *labtest.Cluster) {
 		ctx, client, o, backup := t.Context(), c.Clients[0], load.Object{Key: "scene", Size: 3000}, filepath.Join(t.TempDir(), "backup")
+		record := func() catalog.Entry {
+			e := catalog.Entry{Bucket: labtest.Bucket}
+			c.Must(fixture.WithSimulatedMetadata(t, c, func(cluster recovery.Cluster) (err error) {
+				e.Object, err = cluster.Catalog.Lookup(ctx, e.Bucket, o.Key)
+				return err
+			}))
+			return e
+		}
 		c.Run("bucket", "write-once", labtest.Bucket, "--yes")
 		rollBack := c.CopyGroup("catalog1")
 		c.Lab("kill", "d-gateway1")
 		time.Sleep(10 * time.Second)
 		c.Eventually("", func() error { return client.Put(ctx, o) })
+		old := record()
 		c.Lab("start", "d-gateway1")
 		c.Eventually("it is recoded", func() error {
 			if time.Sleep(5 * time.Second); len(holdersOfCopies(t, c, o.Key)) < 12 {
@@ -490,9 +523,10 @@ func TestABackupsRecodedObjectStaysThoughItsOldCopyIsFound(t *testing.T) {
 			}
 			return nil
 		})
-		if r := fixture.RestoreMetadata(c, "--no-backup", "--group", "catalog1"); r.SetAside > 0 || r.ReadBytes == 0 {
-			t.Fatalf("the merge gives %+v", r)
+		if slices.Equal(record().Extents(), old.Extents()) {
+			t.Fatal("it has no new copy")
 		}
+		search(t, c, o, old)
 		time.Sleep(30 * time.Second) // in which that gets its verdict
 		c.Run("backup", backup)
 		rollBack()
