@@ -5,6 +5,6 @@
 - **Found by:** the author, who saw one such key in seed 3015 of the [random histories](random-histories.md), and worked this case out by reading. That run kept too little to prove that it was the same.
 - **Cause:** a commit is overruled if every copy of its write has been set aside. Only the copies that the restore reads were counted, and it does not read one that the backup names. With no commit left to choose it, that record lost.
 - **Fix:** the backup's records count as copies of the commits that made them.
-- **Test:** `TestABackupsRecodedObjectStaysThoughItsOldCopyIsFound` in test/sound_group_test.go.
+- **Test:** `TestABackupsRecodedObjectStaysThoughItsOldCopyWasSetAside` in test/sim/restore.
 - **Tried to break it:** a tester only read it, and found no harm to an honest cluster. The test gives `NoSuchKey` without the fix.
 - **Cost:** none.

@@ -10,7 +10,7 @@
   - One that was committed and replaced during the search could be set aside. What was committed after the search began is left alone.
   - Each search takes names of its own in `regrow-set-aside`, so no deleted name returns.
 - **Tests:** `TestASearchLeavesThePackedCopiesOfWriteOnceObjectsAlone` and `TestSearchesBesideClientsFindNothing` in test/sim/restore.
-- **Changed test:** `TestABackupsRecodedObjectStaysThoughItsOldCopyIsFound` required this bug as its premise. It now requires that the old copy is read and not set aside.
+- **Changed test:** `TestABackupsRecodedObjectStaysThoughItsOldCopyIsFound` required this bug as its premise. It now requires that the old copy is read and not set aside. `TestABackupsRecodedObjectStaysThoughItsOldCopyWasSetAside` sets that copy aside itself, and keeps the old demand.
 - **Cost:** the search reads the live copy too.
 - **Left:** a write-once PUT that lost a race, with other bytes, is set aside by each search until its grace period ends. It looks the same as the true object behind a forged record.
 - **A wrong first try:** asking only for the reference still counted up to 7 records as mended. A client had replaced them after they were read, which leaves a reference in the same state.

@@ -23,6 +23,10 @@ The strict judge had only ever logged. Enforced, it failed seed 12: three PUTs g
 The promises allow that, since a change with no answer may take effect later, and the search cannot tell one from a write that has lost its record. So the judge allows exactly that:
 during a search, for a key that is absent and has not changed since. The old excuse also let any restore replace an object, or take a change back.
 
+A second reader found that this could apply one PUT twice: it was read, the key was deleted, and a search brought it back. The judge of 0.2.0 refused that.
+Now the write must have had no effect, and a restore must have come before anything else happened to the key. Without that last rule, random histories still found a case that only the new judge accepted.
+With it, of 100,000 made-up histories both judges accepted 51,951, only the old one 3,815, and only the new one none. `TestTheJudgeOfHistoriesCatchesWhatARestoreMayNotDo` has both cases.
+
 ## The fragment after an upgrade
 
 One run of CI had rebuilt a fragment of 128 bytes, the size of the recording's deleted object. That was never reproduced. Two causes fit: the object was [erased while it was listed](bug-listed-stripe-is-erased.md), which is fixed,
@@ -46,12 +50,31 @@ These ran at load averages of 100 to 230 on 32 cores.
 
 Two [mutants](mutation.md) of `healer/reclaim` had gone unnoticed: a page of releases that is forgotten, and a quarantine that a new leader loses. Each now fails a test.
 
+## A second reading of other changes
+
+The reader wrote none of these. Each is compared with 0.2.0.
+
+| test | verdict |
+|---|---|
+| `TestABackupsRecodedObjectStaysThoughItsOldCopyIsFound` | It had lost its premise. `…WasSetAside` is back beside it, and records the old copy as a search does. It passes. |
+| Five tests of dates, releases and parts that use `ofMembers` | As strict. Only a member can now be overtaken, so they need one to meet their race. |
+| Five tests of starvation that use `ofMembers` or `asMember` | **Looser.** Their rivals ignore rounds, and the test with rivals that wait had one key and one clock. It now also has a neighbour in the cell, which passes, and a clock that is behind, which showed [a bug](bug-slow-clock-starves-a-writer.md). One gap stays: see below. |
+| `TestRepairInTinyStepsThroughPowerCuts` | As strict. Both cuts must still meet a running repair, and the second must now follow progress made after the first. Repair rests for 2 s between them. |
+| `TestWhatEachReleaseStoredIsRead`, with no repair | Stricter, since 0.2.0 did not look at repair there. It cannot tell a recording's own log from the new one, so rebuilding the former would pass. |
+| `test/races` | As strict. Its gateways make tokens, as real ones do, and no demand has changed. |
+| `TestWritesWaitForFailedWritesButNotForLateReads` | As strict. The new argument is empty, so every node is judged. |
+| internal/meta and meta/fence | As strict. The erased member names the same founders as its peer, or the test would pass for the wrong reason. |
+| ledger/consensus and healer/schedule | As strict. They fill in new fields. The fixed hash now also shows that one of those is left out of it. |
+| The calls of each release, in rpc/protocol | Stricter: today's messages must decode too. The framing has a valid value that is not zero. |
+| Who may call `Latest` | Wider on purpose, and still exact. It gives the signed topology, which those roles get when they check in. |
+
 ## Still looser than they were
 
 | test | what it allows | why it stays |
 |---|---|---|
 | `TestAnUpgradeFailsNoRequestAndRepairsNothing`, `TestCertificatesAreRenewed…` | Repair of the log, also between sites. | An [open bug](bug-failed-segments-cross-the-links.md), with a marked test. The upgrade may now send only what the plans need and 20 kB, where it had 227 kB to spare. One run of each sent nothing, and that upgrade was from the real 0.2.0. |
 | `TestRollingRestartFailsNoCall` | Failed calls, after an election that nobody asked for. | A starved machine causes those. Its twin allows none, with elections of 10 s. |
+| The catalog's tests of starvation | A writer whose tries take over half a second each is tested only against members of its round. | Later rivals wait no longer than that, so they can starve it. In 0.2.0 it won by overtaking them, which was [a bug](bug-late-try-on-a-hot-key.md). |
 | `TestSpaceComesBack` | The log's bytes. | Each call for the status stores a segment of 10 kB. The log levels off, so no promise is broken. |
 | `TestOverloadIsRefusedQuickly…` | One order of simultaneous requests, which gives 0.98 s against 1. | Other orders take up to 1.10 s. That is a speed, and is not promised. |
 | `TestAnImagesFirstBytesDoNotWaitForItsStripe` | 4.5 round trips, and not 2.5. | A lookup may wait behind another's round. The goal of 2.5 is missed, and nothing guards it. |

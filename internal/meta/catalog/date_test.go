@@ -149,13 +149,19 @@ func TestANewKeyIsNotDatedBeforeWhatAClockThatIsAheadHasDeleted(t *testing.T) {
 	}
 }
 
+// neighbour gives another key of the same cell.
+func neighbour() string {
+	for n := 0; ; n++ {
+		if other := fmt.Sprint(n); cellOf(bucket, other) == cellOf(bucket, key) {
+			return other
+		}
+	}
+}
+
 // Other keys are deleted before each try of a distant gateway, in some cases one that shares the new key's cell.
 func TestDeletesOfOtherKeysStarveNoWriter(t *testing.T) {
 	t.Parallel()
-	neighbour := "0"
-	for n := 0; cellOf(bucket, neighbour) != cellOf(bucket, key); n++ {
-		neighbour = fmt.Sprint(n)
-	}
+	neighbour := neighbour()
 	for _, c := range []struct {
 		collisions, tries int
 		slow              time.Duration

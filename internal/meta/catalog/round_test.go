@@ -13,6 +13,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
+	"github.com/regrow-archive/regrow/internal/testbed/bug"
 )
 
 func isRound(key []byte) bool { return bytes.Contains(key, []byte(roundSpace)) }
@@ -109,53 +110,81 @@ func TestATryThatFollowsALostRaceUndoesNoLaterChange(t *testing.T) {
 	}
 }
 
-// Before each try of a distant gateway, a near one begins another change of the key, and goes on with it until it is done or waits.
+// againstLaterRivals makes a distant gateway's change, whose clock may be behind. Before each try a near gateway begins a change
+// of its own, and goes on with it until it is done or waits.
+func (w *world) againstLaterRivals(far, near func(context.Context, *Catalog) error, behind time.Duration, mostTries int) error {
+	var rivals sync.WaitGroup
+	landed, tries := make(chan struct{}), 0
+	distant := w.gateway(func(sent *call) (*pb.TxnResponse, error) {
+		if sent.writes() {
+			tries++
+			idle := make(chan struct{})
+			rest := sync.OnceFunc(func() { close(idle) })
+			rival := w.gateway(func(own *call) (*pb.TxnResponse, error) {
+				if isRound(own.Success[0].GetRequestRange().GetKey()) {
+					rest()
+					<-landed
+				}
+				return own.send()
+			}).waiting(time.Minute)
+			rival.now = w.now
+			rivals.Go(func() {
+				defer rest()
+				if err := near(ctx, rival); err != nil {
+					w.t.Error(err)
+				}
+			})
+			<-idle
+		}
+		return sent.send()
+	}).waiting(time.Minute)
+	shareClock(w.Catalog)
+	distant.now = func() time.Time { return w.now().Add(-behind) }
+	defer rivals.Wait()
+	defer close(landed)
+	return far(WhileWanted(ctx, func() error {
+		if tries >= mostTries {
+			return fmt.Errorf("%d tries were not enough", tries)
+		}
+		return nil
+	}), distant)
+}
+
 func TestChangesThatBeginLaterStarveNoWriter(t *testing.T) {
 	t.Parallel()
 	etcd := ledgertest.Start(t)
 	for _, versioning := range versionings {
-		for _, c := range []struct {
-			far, near string
-			tries     int
-		}{{"put", "put", 2}, {"put", "replace", 2}, {"put", "delete", 2}, {"delete", "put", 2}, {"replace", "put", 2}} {
+		for _, c := range [][2]string{{"put", "put"}, {"put", "replace"}, {"put", "delete"}, {"delete", "put"}, {"replace", "put"}} {
 			t.Run(fmt.Sprint(versioning, c), func(t *testing.T) {
 				t.Parallel()
 				w := newWorld(t, etcd, 1).with(versioning)
 				w.put(key, "first")
-				var rivals sync.WaitGroup
-				landed, tries := make(chan struct{}), 0
-				distant := w.gateway(func(sent *call) (*pb.TxnResponse, error) {
-					if tries > c.tries {
-						return nil, errLost
-					} else if sent.writes() {
-						tries++
-						idle := make(chan struct{})
-						rest := sync.OnceFunc(func() { close(idle) })
-						near := w.gateway(func(own *call) (*pb.TxnResponse, error) {
-							if isRound(own.Success[0].GetRequestRange().GetKey()) {
-								rest()
-								<-landed
-							}
-							return own.send()
-						})
-						near.now = w.now
-						rivals.Go(func() {
-							defer rest()
-							if err := w.hotChanges()[c.near](ctx, near); err != nil {
-								t.Error(err)
-							}
-						})
-						<-idle
-					}
-					return sent.send()
-				}).waiting(time.Minute)
-				shareClock(w.Catalog, distant)
-				err := w.hotChanges()[c.far](ctx, distant)
-				close(landed)
-				if rivals.Wait(); err != nil || tries > c.tries {
-					t.Errorf("it took %d tries: %v", tries, err)
-				}
+				w.must(w.againstLaterRivals(w.hotChanges()[c[0]], w.hotChanges()[c[1]], 0, 2))
 			})
+		}
+	}
+}
+
+func TestLaterDeletesInItsCellStarveNoNewKey(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	create := func(ctx context.Context, c *Catalog) error {
+		return c.Commit(ctx, bucket, w.object(key, "far", 1), Condition{IfAbsent: true})
+	}
+	other := neighbour()
+	w.must(w.againstLaterRivals(create, func(ctx context.Context, c *Catalog) error { return c.Delete(ctx, bucket, other, Condition{}) }, 0, 3))
+}
+
+func TestChangesThatBeginLaterStarveNoWriterWhoseClockIsBehind(t *testing.T) {
+	bug.Known(t, "slow_clock_starves_a_writer")
+	etcd := ledgertest.Start(t)
+	for _, versioning := range versionings {
+		for _, behind := range []time.Duration{250 * time.Millisecond, 500 * time.Millisecond, 3 * time.Second} {
+			w := newWorld(t, etcd, 1).with(versioning)
+			put := w.hotChanges()["put"]
+			if err := w.againstLaterRivals(put, put, behind, 8); err != nil {
+				t.Errorf("with versioning %q and a clock %v behind: %v", versioning, behind, err)
+			}
 		}
 	}
 }

@@ -1,0 +1,8 @@
+# A gateway whose clock was a little behind could not write a hot key
+
+**Open.** If a gateway's clock is half a second or more behind the others', its writes of a key that they keep writing lose every race, and fail. Clocks may differ by 5 s. No data is harmed.
+
+- **How it showed:** With a clock 0.5 or 3 s behind, and a rival that began before each try, 8 tries were not enough. With 0.25 s they were. It was not tried on real processes.
+- **Found by:** a second reading of the tests that [the rounds](bug-late-try-on-a-hot-key.md) had changed. `TestAHotKeyWithVersionsStarvesNoWriter` has those clocks, but its rivals no longer wait for a round. So no release has this bug.
+- **Cause:** A round's end is dated by its opener's clock, and read by each rival's. To them it had ended before it began, so they did not wait.
+- **Test:** `TestChangesThatBeginLaterStarveNoWriterWhoseClockIsBehind` in internal/meta/catalog.
