@@ -3,7 +3,6 @@ package recovery
 import (
 	"context"
 	"slices"
-	"sync"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
@@ -86,10 +85,25 @@ func (s *salvage) readListed(ctx context.Context, listed []stripe.Extent) []*wri
 	if len(listed) == 1 && listed[0].Sharers > 1 {
 		s.mu.Lock()
 		if s.packs[listed[0].Stripe] == nil {
-			s.packs[listed[0].Stripe] = sync.OnceValue(read)
+			s.packs[listed[0].Stripe] = once(read)
 		}
 		read = s.packs[listed[0].Stripe]
 		s.mu.Unlock()
 	}
 	return read()
+}
+
+// once is sync.OnceValue for a function that makes calls. That one would have the others wait on a mutex, which stops virtual time.
+func once[T any](f func() T) func() T {
+	var value T
+	first, done := make(chan struct{}, 1), make(chan struct{})
+	return func() T {
+		select {
+		case first <- struct{}{}:
+			value = f()
+			close(done)
+		case <-done:
+		}
+		return value
+	}
 }
