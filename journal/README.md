@@ -538,7 +538,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [writes-fail-until-a-fault-is-noticed](bug-writes-fail-until-a-fault-is-noticed.md) | open | Writes stop for many seconds under faults within the tolerances. |
 | [conditional-upload-is-refused](bug-conditional-upload-is-refused.md) | open | minio-go's conditional multipart upload gets 501. |
 | [long-copy-never-ends](bug-long-copy-never-ends.md) | open | A long copy never ends for a client that gets no early 200. |
-| [slow-clock-starves-a-writer](bug-slow-clock-starves-a-writer.md) | open | A gateway whose clock was a little behind could not write a hot key. |
+| [slow-clock-starves-a-writer](bug-slow-clock-starves-a-writer.md) | fixed | A gateway whose clock was a little behind could not write a hot key. |
 
 ## Traffic, space, quotas, logs and warnings
 

@@ -47,7 +47,11 @@ func (e *entrant) patience(round *keyValue, now time.Time) time.Duration {
 		return 0
 	}
 	r, _ := decode[roundRecord](round.Value) // one that cannot be read has ended
-	return min(fromMillis(r.Ends).Sub(now), roundLasts)
+	left := fromMillis(r.Ends).Sub(now)
+	if left <= 0 && left > -clocksDiffer { // by its opener's clock it may just have begun. If not, this change removes it
+		return roundLasts
+	}
+	return min(left, roundLasts)
 }
 
 // awaitTurn gives errReread unless a try may be made by what was seen.

@@ -13,7 +13,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 )
 
 func isRound(key []byte) bool { return bytes.Contains(key, []byte(roundSpace)) }
@@ -176,7 +175,7 @@ func TestLaterDeletesInItsCellStarveNoNewKey(t *testing.T) {
 }
 
 func TestChangesThatBeginLaterStarveNoWriterWhoseClockIsBehind(t *testing.T) {
-	bug.Known(t, "slow_clock_starves_a_writer")
+	t.Parallel()
 	etcd := ledgertest.Start(t)
 	for _, versioning := range versionings {
 		for _, behind := range []time.Duration{250 * time.Millisecond, 500 * time.Millisecond, 3 * time.Second} {
