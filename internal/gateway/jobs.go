@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/check"
@@ -11,6 +12,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/gateway/object"
 	"github.com/regrow-archive/regrow/internal/jobs"
 	"github.com/regrow-archive/regrow/internal/meta/access"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 )
 
@@ -59,7 +61,11 @@ func (g *Gateway) prune(ctx context.Context, _ []byte) (jobs.Progress, error) {
 	if g.watcher.Begin()(ctx) != nil { // an old copy of the catalog would have it abort uploads that were completed since
 		return jobs.Progress{}, nil
 	}
-	return jobs.Progress{Finished: true}, g.S3.Catalog.WithReclaimAfter(g.Cluster().Timing.ReclaimAfter).Prune(ctx)
+	err := g.S3.Catalog.WithReclaimAfter(g.Cluster().Timing.ReclaimAfter).Prune(ctx)
+	if errors.Is(err, catalog.ErrMoreToPrune) {
+		return jobs.Progress{}, nil
+	}
+	return jobs.Progress{Finished: true}, err
 }
 
 // mirrorSettings does what an operator's command has left undone, because the catalog was down or the command was broken off.

@@ -32,7 +32,7 @@ func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*repor
 		examined.Wait()
 		s.Metadata = groups
 		for _, group := range groups {
-			s.Add(group.Problems()...)
+			s.Add(groupProblems(group, sites)...)
 		}
 		s.JudgeUnheard()
 		addHalfSites(s, sites)
@@ -71,6 +71,25 @@ func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*repor
 		})
 	}
 	return s, nil
+}
+
+// groupProblems does not advise starting members whose whole sites are out of reach, since they may well be running.
+func groupProblems(group report.Group, sites *survey) []report.Problem {
+	problems, away := group.Problems(), make(map[string]bool)
+	for _, name := range group.Down {
+		member := sites.cluster.Process(name)
+		if member == nil || int(member.Site) >= len(sites.reports) || sites.reached(member.Site) || sites.reports[member.Site] != nil {
+			return problems
+		}
+		away[sites.cluster.Sites[member.Site].Name] = true
+	}
+	for i, p := range problems {
+		if p.Kind == report.MemberDown && len(away) > 0 {
+			problems[i].Action = fmt.Sprintf("Nothing in site %s can be reached. Check its links to the other sites, and its power. They rejoin by themselves.",
+				report.Some(slices.Sorted(maps.Keys(away))))
+		}
+	}
+	return problems
 }
 
 // addHalfSites names the sites that have lost their gateways or their healers, but not both.

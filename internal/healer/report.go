@@ -12,6 +12,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -137,7 +138,9 @@ func (h *leader) reportProcesses(r *protocol.SiteReport, asked time.Time, detail
 		r.Problems = append(r.Problems, h.Desk.Expiring()...)
 	}
 	space := h.core.Space()
-	r.Site.Room = max(0, space.Limit-space.Needed)
+	width := h.cluster.Shape(placement.FullWidth(h.cluster)).Width()
+	coded := placement.CodedLimit(site, width, func(id topology.NodeID) bool { return h.core.Node(id).Dead })
+	r.Site.Room = max(0, min(space.Limit, coded)-space.Needed)
 	r.Site.RoomSeconds = h.growth.Lasts(r.Site.Room)
 	slots := make(map[topology.NodeID]int)
 	for _, v := range h.snapshot.Volumes {

@@ -8,7 +8,6 @@ package outlook
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 
@@ -182,31 +181,7 @@ func (o *Outlook) Stock(site *topology.Site) (s Stock) {
 	return s
 }
 
-// limit is placement.Limit, with no more of a disk than it can be given. Each volume has width nodes in the site, so
-// none can have more than that share of what they all have.
-func (o *Outlook) limit(site *topology.Site, width int) int64 {
-	var sizes []int64
-	var rest int64
-	for _, n := range site.Nodes {
-		if !o.Nodes[n.ID].Gone() {
-			sizes, rest = append(sizes, n.Capacity), rest+n.Capacity
-		}
-	}
-	slices.Sort(sizes)
-	most := int64(math.MaxInt64)
-	for large := 0; len(sizes) >= width && sizes[len(sizes)-1-large] > rest/int64(width-large); {
-		rest, large = rest-sizes[len(sizes)-1-large], large+1
-		most = rest / int64(width-large)
-	}
-	usable, dead := &topology.Site{}, int64(0)
-	for _, n := range site.Nodes {
-		usable.Nodes = append(usable.Nodes, &topology.Process{Rack: n.Rack, Capacity: min(n.Capacity, most)})
-		if o.Nodes[n.ID].Gone() {
-			dead += min(n.Capacity, most)
-		}
-	}
-	return placement.Limit(usable, dead)
-}
+func (o *Outlook) gone(id topology.NodeID) bool { return o.Nodes[id].Gone() }
 
 // without gives a copy of a site that lacks some nodes.
 func without(site *topology.Site, gone func(topology.NodeID) bool) *topology.Site {
@@ -242,7 +217,8 @@ func (o *Outlook) Shortage(next *topology.Cluster, is *topology.Site) (refusal, 
 		{func(id topology.NodeID) bool { return o.Draining[id] || o.Nodes[id].ReadOnly }, "neither dead nor draining"},
 	} {
 		before, after := o.Stock(without(was, when.gone)), o.Stock(without(is, when.gone))
-		limitWas, limit := o.limit(without(was, when.gone), widthWas), o.limit(without(is, when.gone), widthWas)
+		limitWas := placement.CodedLimit(without(was, when.gone), widthWas, o.gone)
+		limit := placement.CodedLimit(without(is, when.gone), widthWas, o.gone)
 		fewer := after.Nodes < before.Nodes || width > widthWas
 		switch {
 		case limit < limitWas && limit < used:

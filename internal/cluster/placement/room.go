@@ -1,6 +1,11 @@
 package placement
 
-import "github.com/regrow-archive/regrow/internal/cluster/topology"
+import (
+	"math"
+	"slices"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+)
 
 // How far clients may fill a site and a node, and repair a node, in percent of their capacity. Nodes are never quite
 // even, and a site stops when too many are full, so they may go further than their site. The rest is for the daily deaths.
@@ -22,6 +27,32 @@ func Limit(site *topology.Site, deadCapacity int64) int64 {
 	}
 	reserve := min(largest, int64(mostReserve*float64(all)))
 	return (all - max(reserve, deadCapacity)) / 100 * sitePercent
+}
+
+// CodedLimit is Limit, with no more of a disk than coded data can fill. Each volume has width nodes in the site, so
+// none can have more than that share of what they all have. Only whole copies can use the rest.
+func CodedLimit(site *topology.Site, width int, gone func(topology.NodeID) bool) int64 {
+	var sizes []int64
+	var rest int64
+	for _, n := range site.Nodes {
+		if !gone(n.ID) {
+			sizes, rest = append(sizes, n.Capacity), rest+n.Capacity
+		}
+	}
+	slices.Sort(sizes)
+	most := int64(math.MaxInt64)
+	for large := 0; len(sizes) >= width && sizes[len(sizes)-1-large] > rest/int64(width-large); {
+		rest, large = rest-sizes[len(sizes)-1-large], large+1
+		most = rest / int64(width-large)
+	}
+	usable, dead := &topology.Site{}, int64(0)
+	for _, n := range site.Nodes {
+		usable.Nodes = append(usable.Nodes, &topology.Process{Rack: n.Rack, Capacity: min(n.Capacity, most)})
+		if gone(n.ID) {
+			dead += min(n.Capacity, most)
+		}
+	}
+	return Limit(usable, dead)
 }
 
 func rackSizes(site *topology.Site) map[string]int64 {

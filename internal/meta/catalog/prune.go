@@ -20,8 +20,11 @@ const (
 
 	prunePage  = 2000
 	mostSpared = prunePage / 4 // slow writes that the floor passes. It waits for any more
-	prunePages = 100           // in one call; the rest waits for the next
+	prunePages = 100           // in one call
 )
+
+// ErrMoreToPrune is no failure. It says that Prune has done as much as one call may, and should be called again.
+var ErrMoreToPrune = errors.New("more is left to prune")
 
 // WithReclaimAfter gives the same catalog, whose Prune keeps the log for that much longer. Healers read no entry before then.
 func (c *Catalog) WithReclaimAfter(wait time.Duration) *Catalog {
@@ -32,9 +35,12 @@ func (c *Catalog) WithReclaimAfter(wait time.Duration) *Catalog {
 
 // Prune ends abandoned uploads, trims the log, and forgets old tombstones, renewals and receipts.
 // Any number of gateways may call it at any time.
-func (c *Catalog) Prune(ctx context.Context) error {
+func (c *Catalog) Prune(ctx context.Context) error { return c.prune(ctx, prunePages) }
+
+func (c *Catalog) prune(ctx context.Context, pages int) error {
 	now := c.now()
-	return c.eachGroup(func(g *group) error {
+	var unfinished atomic.Bool
+	err := c.eachGroup(func(g *group) error {
 		ctx := withFooting(ctx)
 		if err := c.expireUploads(ctx, g, now); err != nil {
 			return err
@@ -46,7 +52,11 @@ func (c *Catalog) Prune(ctx context.Context) error {
 			return g.trimLog(ctx, now.Add(-c.reclaimAfter))
 		}
 		for _, prune := range []func(context.Context, time.Time) (bool, error){trimLog, g.raiseFloor} {
-			for page, more := 0, true; more && page < prunePages; page++ {
+			for page, more := 0, true; more; page++ {
+				if page == pages {
+					unfinished.Store(true)
+					break
+				}
 				var err error
 				if more, err = prune(ctx, now); err != nil {
 					return err
@@ -55,6 +65,10 @@ func (c *Catalog) Prune(ctx context.Context) error {
 		}
 		return nil
 	})
+	if err == nil && unfinished.Load() {
+		return ErrMoreToPrune
+	}
+	return err
 }
 
 // expireUploads aborts the uploads that have been idle too long, and those whose bucket is gone.

@@ -103,6 +103,7 @@ func (p Proposal) Review() Review {
 	r.checkRemovals()
 	r.checkMargins()
 	r.checkRacks()
+	r.checkMachines()
 	r.checkWindows()
 	r.checkGroups()
 	for _, site := range p.staying() {
@@ -382,6 +383,16 @@ func (r *reviewer) checkRacks() {
 		if crowded > 0 {
 			r.refuse("The new racks of site %s would put more fragments of %d volumes in one rack than now: up to %d. "+
 				"Drain the nodes that move, apply this, and then cancel the drain.", site.Name, crowded, worst)
+		}
+	}
+}
+
+// checkMachines gives those of `regrow plan`'s warnings about machines that the change brings.
+func (r *reviewer) checkMachines() {
+	known := placement.MachineWarnings(r.Was)
+	for _, warning := range placement.MachineWarnings(r.Is) {
+		if !slices.Contains(known, warning) {
+			r.note("%s", warning)
 		}
 	}
 }

@@ -242,3 +242,25 @@ func TestThePageShowsProblemsAndMetadataGroups(t *testing.T) {
 		}
 	}
 }
+
+func TestAMarginThatACutLinkLowersIsNotGreen(t *testing.T) {
+	s := &report.Status{Healthy: true, ToleratedFailures: 10, StripesByMargin: map[int]int64{2: 5, 10: 5}}
+	if body := page(t, monitor.Sample{Status: s}, `2<td class="rest warning"`); strings.Count(body, "rest good") != 1 {
+		t.Error("the whole stripes are not the only green ones")
+	}
+}
+
+func TestThePageSaysThatRequestsFailWithoutTheLedgers(t *testing.T) {
+	s := &report.Status{Sites: []report.Site{{Name: "a", Reachable: true}}, Metadata: []report.Group{{Ledgers: true, Members: 5, MembersUp: 2}}}
+	s.Add(s.Metadata[0].Problems()...)
+	body := page(t, monitor.Sample{Status: s, Paces: []monitor.Pace{{}}}, "writes fail", "nothing queued", "with <code>regrow ledger</code>, or")
+	if strings.Contains(body, "not started") || strings.Contains(body, "`") {
+		t.Errorf("the page waits for a repair that nothing needs, or shows backticks: %s", body)
+	}
+}
+
+func TestAdviceStaysText(t *testing.T) {
+	s := new(report.Status)
+	s.Add(report.Problem{Text: "the key a`b`c", Action: "<b>Run `<i>` on a`b"})
+	page(t, monitor.Sample{Status: s}, "the key a`b`c", "&lt;b&gt;Run <code>&lt;i&gt;</code> on a`b")
+}

@@ -34,6 +34,8 @@ var formats = template.FuncMap{
 	"dearest":   func(items []bill.Item) []bill.Item { return items[:min(len(items), statementRows)] },
 	"fill":      monitor.Fill,
 	"unwell":    unwell,
+	"damaged":   monitor.Damaged,
+	"phrases":   phrases,
 	"seconds":   units.Seconds,
 	"racks":     monitor.Racks,
 	"census":    monitor.Census,
@@ -114,6 +116,20 @@ func length(part, whole float64) float64 {
 		return 0
 	}
 	return math.Round(10*min(100, max(0.8, 100*part/whole))) / 10
+}
+
+// A phrase is some prose, and the command or name that follows it between backticks.
+type phrase struct{ Prose, Code string }
+
+func phrases(text string) (all []phrase) {
+	for {
+		prose, rest, _ := strings.Cut(text, "`")
+		code, rest, closed := strings.Cut(rest, "`")
+		if !closed {
+			return append(all, phrase{Prose: text})
+		}
+		all, text = append(all, phrase{prose, code}), rest
+	}
 }
 
 func newView(cluster string, sample monitor.Sample) *view {
@@ -215,7 +231,7 @@ func (v *view) addMargins(s *report.Status) {
 			continue
 		case margin <= report.ThinMargin:
 			level = monitor.Danger
-		case margin < s.ToleratedFailures && !s.Healthy:
+		case margin < s.ToleratedFailures:
 			level = monitor.Warning
 		}
 		v.Margins = append(v.Margins, marginBar{margin, n, level, length(float64(n), float64(most))})

@@ -109,6 +109,8 @@ func dataFacts(s *report.Status) (f facts) {
 	}
 	siteOut := slices.ContainsFunc(s.Sites, func(site report.Site) bool { return !site.Reachable && !s.Connected(site.Name) })
 	switch {
+	case slices.ContainsFunc(s.Metadata, func(g report.Group) bool { return g.Ledgers && !g.Quorum }):
+		f.add("The ledgers cannot commit, so writes fail, and reads may.")
 	case len(s.CutLinks()) > 0: // so the sites' clients fare differently
 		for _, site := range s.Sites {
 			if site.WritesRefused != "" {

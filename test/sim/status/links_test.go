@@ -3,6 +3,7 @@ package status_test
 import (
 	"math"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -126,6 +127,23 @@ func TestTheBillChargesEachByteAtItsLinksPrice(t *testing.T) {
 		c.Lab("restart", labtest.Names(c.Processes("healer", ""))...)
 		if after := c.Healed().Repair.Totals; after != r.Totals || r.PricedBytes != r.RebuiltBytes {
 			t.Errorf("%+v became %+v under new healers", r.Totals, after)
+		}
+	})
+}
+
+func TestASiteThatIsCutOffIsNotToldToStartItsMembers(t *testing.T) {
+	labtest.Simulate(t, fewNodes+" --dead-after 1h", func(t *testing.T, c *labtest.Cluster) {
+		c.Healed()
+		c.Lab("cut", "c")
+		time.Sleep(20 * time.Second)
+		s := c.Status()
+		for _, p := range s.Problems {
+			if strings.Contains(p.Action, "Start") || p.Kind == report.MemberDown && !strings.Contains(p.Action, "site c can be reached. Check its links") {
+				t.Errorf("the status advises: %s %s", p.Text, p.Action)
+			}
+		}
+		if !fixture.Warns(s, report.MemberDown) {
+			t.Errorf("no member is missed: %v", s.Problems)
 		}
 	})
 }
