@@ -16,10 +16,10 @@ func TestPruneSaysWhenItHasLeftSomeForTheNextCall(t *testing.T) {
 		entries[i] = clientv3.OpPut(timeKey(logSpace, w.now())+fmt.Sprint(i), encode(logRecord{}))
 	}
 	w.must(w.home().writeAll(ctx, entries))
-	if err := w.later(2 * keepLog).prune(ctx, 2); !errors.Is(err, ErrMoreToPrune) || w.count(logSpace) != 1 {
+	if err := w.later(2*keepLog).prune(ctx, 2); !errors.Is(err, ErrMoreToPrune) || w.count(logSpace) != 1 {
 		t.Fatalf("the first call left %d entries, and gave %v", w.count(logSpace), err)
 	}
-	if err := w.later(2 * keepLog).prune(ctx, 2); err != nil || w.count(logSpace) != 0 {
+	if err := w.later(2*keepLog).prune(ctx, 2); err != nil || w.count(logSpace) != 0 {
 		t.Errorf("the second call left %d entries, and gave %v", w.count(logSpace), err)
 	}
 }
