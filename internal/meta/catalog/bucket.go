@@ -14,7 +14,7 @@ import (
 )
 
 // A bucket's record in group 0 is the truth, and every step in its life is one compare-and-swap
-// there. Each group keeps a copy for its transactions to check. Copies only move forward, and
+// there. Each group keeps a copy for its transactions to check, and group 0's changes with the record. Copies only move forward, and
 // whoever meets one that is not open asks group 0, so a gateway may die at any step. Records and
 // copies outlive their bucket: otherwise a late transaction could bring it back.
 
@@ -233,18 +233,6 @@ func (c *Catalog) Bucket(ctx context.Context, name string) (*Bucket, error) {
 	return new(b.public(name)), nil
 }
 
-// Buckets lists all buckets by name.
-func (c *Catalog) Buckets(ctx context.Context) (buckets []Bucket, err error) {
-	err = c.home().walkLatest(ctx, under(bucketSpace), func(kv *keyValue) error {
-		b, err := decodeBucket(kv)
-		if b.State != absent {
-			buckets = append(buckets, b.public(string(kv.Key[len(bucketSpace):])))
-		}
-		return err
-	})
-	return buckets, err
-}
-
 // WriteOnce gives the buckets that this site's member takes to be write-once.
 func (c *Catalog) WriteOnce(ctx context.Context) (stripe.Buckets, error) {
 	var hashes []stripe.BucketHash
@@ -291,7 +279,8 @@ func (c *Catalog) advance(
 	edit(&next)
 	next.Version, next.Writer = old.Version+1, rand.Uint64()
 	get := clientv3.OpGet(key)
-	then := []clientv3.Op{clientv3.OpPut(key, next.encode())}
+	copying := copyOf(name, next)
+	then := []clientv3.Op{clientv3.OpPut(key, next.encode()), clientv3.OpTxn(copying.when, nil, copying.otherwise)}
 	if next.State == absent { // whoever takes the name next must not find it public
 		isPublic := clientv3.Compare(clientv3.Value(accessSpace+PublicKey(name)), "!=", revoked) // which fails if there is no key
 		then = append(then, clientv3.OpTxn([]clientv3.Cmp{isPublic}, c.revocation(PublicKey(name)), nil))
@@ -324,12 +313,17 @@ func (c *Catalog) spread(ctx context.Context, name string, b bucketRecord) error
 }
 
 func (g *group) copyBucket(ctx context.Context, name string, b bucketRecord) error {
+	_, err := g.write(ctx, copyOf(name, b))
+	return err
+}
+
+// copyOf brings a group's copy up to b, unless it is there already.
+func copyOf(name string, b bucketRecord) txn {
 	key, value := copySpace+name, b.encode()
-	_, err := g.write(ctx, txn{
+	return txn{
 		when:      []clientv3.Cmp{clientv3.Compare(clientv3.Value(key), ">", value[:bucketHeaderLen])},
 		otherwise: []clientv3.Op{clientv3.OpPut(key, value)},
-	})
-	return err
+	}
 }
 
 // openCopy lets g take writes for a bucket that exists. A writer wins against a deletion under

@@ -17,7 +17,7 @@ type Settings struct {
 	Quota int64 `cbor:"3,keyasint,omitempty"` // in bytes; zero for none
 }
 
-// Configure changes a bucket's settings. After ErrUnknown they may hold for some keys only, until the call is repeated.
+// Configure changes a bucket's settings. After ErrUnknown they may hold for some keys only, until it is repeated or Buckets is asked.
 func (c *Catalog) Configure(ctx context.Context, name string, edit func(*Settings)) error {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
