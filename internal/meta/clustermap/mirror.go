@@ -99,26 +99,65 @@ func MirrorSettings(ctx context.Context, etcd *clientv3.Client, m *Snapshot, to 
 	})
 }
 
-// putBack leaves alone what has been set since the restore. It gives the map's revision afterwards.
+// putBack leaves alone what has been set or lifted since the restore. It gives the map's revision afterwards.
 func putBack(ctx context.Context, etcd *clientv3.Client, was, is mirrored, restored int64) (int64, error) {
+	lifted, looked, err := liftedSince(ctx, etcd, restored)
+	if err != nil {
+		return 0, err
+	}
 	ops := slices.Concat(
 		differences(drainKey, was.Draining, is.Draining), differences(budgetKey, was.Budgets, is.Budgets), differences(limitKey, was.Limits, is.Limits),
 		differences(pauseKey, was.Paused, is.Paused), differences(jobKey, was.PausedJobs, is.PausedJobs))
-	if !maps.Equal(was.Maintenance, is.Maintenance) {
-		ops = append(ops, put(windowsKey, was.Maintenance))
-	}
-	revision := is.Revision
+	ops = slices.DeleteFunc(ops, func(op clientv3.Op) bool { return lifted[string(op.KeyBytes())] })
+	ops = append(ops, exemptions(ops, lifted)...)
 	for i, op := range ops {
 		ops[i] = clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(string(op.KeyBytes())), "<", restored)}, []clientv3.Op{op}, nil)
 	}
+	windows := make(maintenance.Windows)
+	maps.Copy(windows, was.Maintenance)
+	maps.DeleteFunc(windows, func(name string, _ int64) bool { return lifted[windowKey(name)] })
+	if maps.Copy(windows, is.Maintenance); !maps.Equal(windows, is.Maintenance) {
+		ops = append(ops, put(windowsKey, windows))
+	}
+	revision := is.Revision
 	for batch := range slices.Chunk(ops, maxBatch) {
-		done, err := commit(ctx, etcd, unfenced(etcd), batch...)
+		done, err := commit(ctx, etcd, append(unfenced(etcd), older(controlKey, looked), older(windowsKey, is.Revision)), batch...)
 		if err != nil {
 			return 0, err
 		}
 		revision = done.Header.Revision
 	}
 	return revision, nil
+}
+
+// liftedSince gives the keys of the settings that were lifted after a revision, and the revision at which it looked.
+func liftedSince(ctx context.Context, etcd *clientv3.Client, since int64) (map[string]bool, int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	marks, err := etcd.Get(ctx, liftedPrefix, clientv3.WithPrefix(), clientv3.WithMinModRev(since))
+	if err != nil {
+		return nil, 0, fmt.Errorf("reading the cluster map: %w", err)
+	}
+	lifted := make(map[string]bool)
+	for _, kv := range marks.Kvs {
+		lifted[strings.TrimPrefix(string(kv.Key), liftedPrefix)] = true
+	}
+	return lifted, marks.Header.Revision, nil
+}
+
+// exemptions are the zeros that keep lifted settings from inheriting a record of LaterSites that is put back.
+func exemptions(back []clientv3.Op, lifted map[string]bool) (ops []clientv3.Op) {
+	for _, key := range slices.Sorted(maps.Keys(lifted)) {
+		inherited := slices.ContainsFunc(back, func(op clientv3.Op) bool {
+			return op.IsPut() && kindOf(string(op.KeyBytes())) == kindOf(key) && ofLaterSites(string(op.KeyBytes()))
+		})
+		if inherited && kindOf(key) == kindOf(pauseKey(0)) {
+			ops = append(ops, put(key, false))
+		} else if inherited {
+			ops = append(ops, put(key, int64(0)))
+		}
+	}
+	return ops
 }
 
 func differences[K, V comparable](key func(K) string, want, has map[K]V) (ops []clientv3.Op) {

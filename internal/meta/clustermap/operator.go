@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -40,6 +41,14 @@ func SetDraining(ctx context.Context, etcd *clientv3.Client, nodes []topology.No
 const controlKey = recordKeys + "control"
 
 func markControl() clientv3.Op { return put(controlKey, true) }
+
+// liftedPrefix begins the mark that a setting leaves when it is lifted. Without that, one which a restored map has yet to get
+// back would look the same before and after.
+const liftedPrefix = recordKeys + "lifted/"
+
+func markLifted(key string) clientv3.Op { return put(liftedPrefix+key, true) }
+
+func windowKey(name string) string { return windowsKey + "/" + name }
 
 func older(key string, revision int64) clientv3.Cmp {
 	return clientv3.Compare(clientv3.ModRevision(key), "<", revision+1)
@@ -130,13 +139,21 @@ func SetMaintenance(ctx context.Context, etcd *clientv3.Client, since *Snapshot,
 	return err
 }
 
+// EndMaintenance ends a window, whether or not a snapshot has it. It gives ErrChanged if the snapshot is out of date.
+func EndMaintenance(ctx context.Context, etcd *clientv3.Client, since *Snapshot, name string) error {
+	windows := maps.Clone(since.Maintenance)
+	delete(windows, name)
+	_, err := commit(ctx, etcd, noneSince(etcd, since.Revision), put(windowsKey, windows), markLifted(windowKey(name)), markControl())
+	return err
+}
+
 // setAll gives some records one value. The zero value deletes them, unless a record of LaterSites would then count in their place.
 func setAll[K any, V comparable](ctx context.Context, etcd *clientv3.Client, key func(K) string, all []K, value V) error {
 	var keys []string
 	for _, k := range all {
 		keys = append(keys, key(k))
 	}
-	for batch := range slices.Chunk(keys, 2*maxBatch) {
+	for batch := range slices.Chunk(keys, maxBatch) {
 		err := control(ctx, etcd, func(guard clientv3.Cmp) error {
 			inherited, err := inherits(ctx, etcd, keys)
 			if err != nil {
@@ -145,7 +162,7 @@ func setAll[K any, V comparable](ctx context.Context, etcd *clientv3.Client, key
 			ops := []clientv3.Op{markControl()}
 			for _, key := range batch {
 				if value == *new(V) && !inherited {
-					ops = append(ops, clientv3.OpDelete(key))
+					ops = append(ops, clientv3.OpDelete(key), markLifted(key))
 				} else {
 					ops = append(ops, put(key, value))
 				}
@@ -162,8 +179,8 @@ func setAll[K any, V comparable](ctx context.Context, etcd *clientv3.Client, key
 
 // inherits says whether LaterSites has a record that is of the same kind as some, and not among them.
 func inherits(ctx context.Context, etcd *clientv3.Client, keys []string) (bool, error) {
-	kind := keys[0][:len(drainPrefix)]
-	if kind == drainPrefix { // whose numbers are nodes'
+	kind := kindOf(keys[0])
+	if kind == drainPrefix {
 		return false, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
@@ -173,6 +190,13 @@ func inherits(ctx context.Context, etcd *clientv3.Client, keys []string) (bool, 
 		return false, fmt.Errorf("reading the cluster map: %w", err)
 	}
 	return slices.ContainsFunc(records.Kvs, func(kv *mvccpb.KeyValue) bool {
-		return strings.Contains(string(kv.Key), fmt.Sprint("/", LaterSites)) && !slices.Contains(keys, string(kv.Key))
+		return ofLaterSites(string(kv.Key)) && !slices.Contains(keys, string(kv.Key))
 	}), nil
+}
+
+func kindOf(key string) string { return key[:len(drainPrefix)] }
+
+// ofLaterSites is never true of a drain, whose number is a node's.
+func ofLaterSites(key string) bool {
+	return kindOf(key) != drainPrefix && strings.Contains(key, fmt.Sprint("/", LaterSites))
 }

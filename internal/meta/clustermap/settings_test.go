@@ -87,3 +87,24 @@ func TestPausesAndMaintenanceOutliveTheMap(t *testing.T) {
 		t.Errorf("the job is paused: %t, and the map has %+v", jobPaused, m)
 	}
 }
+
+func TestWhatIsLiftedAfterARestoreIsNotPutBack(t *testing.T) {
+	ctx, lost, restored, mirror := t.Context(), startGroup(t, Saved{Era: 1}), startGroup(t, Saved{Era: 2}), new(mirrorInMemory)
+	everywhere := []topology.SiteID{0, 1, LaterSites}
+	lost.must(SetPaused(ctx, lost.etcd, everywhere, true), SetLimit(ctx, lost.etcd, everywhere, 7), SetDraining(ctx, lost.etcd, []topology.NodeID{1, 2}, true))
+	lost.must(SetMaintenance(ctx, lost.etcd, lost.now(), maintenance.Windows{"ended": 7, "open": 7}))
+	lost.must(MirrorSettings(ctx, lost.etcd, lost.now(), mirror))
+
+	etcd, one := restored.etcd, []topology.SiteID{1}
+	restored.must(SetPaused(ctx, etcd, one, false), SetLimit(ctx, etcd, one, 0), SetDraining(ctx, etcd, []topology.NodeID{1}, false))
+	restored.must(EndMaintenance(ctx, etcd, restored.now(), "ended"))
+	restored.must(SetMaintenance(ctx, etcd, restored.now(), maintenance.Windows{"new": 8}))
+	restored.must(MirrorSettings(ctx, etcd, restored.now(), mirror))
+	m := restored.now()
+	if m.PausedIn(1) || m.LimitIn(1) != 0 || m.Draining[1] || m.Maintenance["ended"] != 0 {
+		t.Errorf("something that was lifted is back: %+v", m)
+	}
+	if !m.PausedIn(0) || m.LimitIn(2) != 7 || !m.Draining[2] || m.Maintenance["open"] != 7 || m.Maintenance["new"] != 8 {
+		t.Errorf("something that was not lifted is gone: %+v", m)
+	}
+}

@@ -82,12 +82,8 @@ func (c *Client) EndMaintenance(ctx context.Context, name string) (had bool, _ e
 		name = part.Name
 	}
 	err := c.decide(ctx, func(etcd *clientv3.Client, m *clustermap.Snapshot) error {
-		if m.Maintenance[name] == 0 {
-			return clustermap.Confirm(ctx, etcd, m)
-		}
-		had = true
-		delete(m.Maintenance, name) // nobody else has this snapshot
-		return clustermap.SetMaintenance(ctx, etcd, m, m.Maintenance)
+		had = had || m.Maintenance[name] != 0
+		return clustermap.EndMaintenance(ctx, etcd, m, name)
 	})
 	return had, c.mirrored(ctx, err)
 }
