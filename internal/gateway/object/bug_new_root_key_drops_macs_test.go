@@ -5,12 +5,10 @@ import (
 	"testing/synctest"
 
 	"github.com/regrow-archive/regrow/code"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 )
 
 // No fragment is to spare, and one is forged. The read may fail, but must give no wrong byte.
 func TestMACsStillHoldAfterTheRootKeyIsReplaced(t *testing.T) {
-	bug.Known(t, "new_root_key_drops_macs")
 	for name, secret := range map[string]string{"the same key": writersSecret, "a new key": secretOfBand(false)} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

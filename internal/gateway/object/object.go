@@ -3,7 +3,7 @@
 //
 // A write returns only when every fragment of every stripe is durable on its node. If one is not,
 // that stripe is written again to another volume under a new id. A read gives out no byte before
-// its block has matched the checksum that was coded with it, and has matched its MAC or been confirmed by other holders.
+// its block has matched the checksum that was coded with it, and its MAC, other sites or the catalog's MD5 have borne it out.
 // Only a reader that has a hash of its own (stripe.Hashed) gets blocks without MACs on their checksum alone.
 package object
 
@@ -77,6 +77,7 @@ type Archive struct {
 	key                  stripe.Key
 	jitter               *rand.Rand
 	tables               *tables
+	wholes               *wholes
 	packer               *packer
 	company              *company
 	cache                *cache           // nil if there is none
@@ -109,7 +110,7 @@ func New(c Config) *Archive {
 	m := memory.Of(c.Cluster())
 	a := &Archive{
 		Config: c, gatherer: c.Sites.Gatherer(),
-		key: stripe.NewKey(c.Secret), tables: &tables{room: m.MACs, kept: make(map[stripe.Extent]*table)},
+		key: stripe.NewKey(c.Secret), tables: &tables{room: m.MACs / 2, kept: make(map[stripe.Extent]*table)}, wholes: newWholes(m.MACs / 2),
 		uploads: admission.NewShare(m.Uploads), largeUploads: buffer.NewBudget(m.LargeUploads),
 		coded: buffer.NewBudget(m.Coded), smallCoded: buffer.NewBudget(m.SmallCoded),
 		reads: buffer.NewBudget(m.Downloads), largeReads: buffer.NewBudget(m.LargeDownloads),

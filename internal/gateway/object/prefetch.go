@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/regrow-archive/regrow/internal/cluster/bill"
-	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
@@ -16,7 +15,7 @@ func (a *Archive) Prefetch(ctx context.Context, q *protocol.PrefetchRequest) (*p
 	if a.Disk == nil {
 		return nil, errors.New("this gateway has no disk cache; set disk_cache in the cluster file, and restart it")
 	}
-	b, result := blocks{q.Extent, 0, stripe.BlocksIn(int(q.Extent.Length)) - 1}, new(protocol.Prefetched)
+	b, result := allOf(q.Extent), new(protocol.Prefetched)
 	ctx = bill.To(ctx, bill.Account{Cause: bill.Reads, Bucket: q.Bucket})
 	room, err := a.forPeer(ctx, b, func(ctx context.Context, v *volume.Volume, framed []byte) error {
 		far := a.far(v, b)

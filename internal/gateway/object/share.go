@@ -12,6 +12,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
 
 // A site has one cache. Each stripe has a cache owner among the site's gateways, and the others fetch its blocks
@@ -41,8 +42,10 @@ func (a *Archive) readCached(ctx context.Context, v *volume.Volume, b blocks) (d
 		a.Log.Error("cached blocks did not match their checksums", "stripe", b.Stripe)
 	}
 	buffer.Put(memory)
-	// Only a read that works without the owner shows that the fault was the owner's.
-	if data, memory, err = a.readFramed(ctx, v, b); err == nil && owner != nil {
+	// Only a read that works without the owner shows that the fault was the owner's. Blocks without MACs it may rightly refuse,
+	// since it does not know their MD5.
+	excused := !a.carriesMACs(b.Extent) && errors.As(err, new(*wire.RemoteError))
+	if data, memory, err = a.readFramed(ctx, v, b); err == nil && owner != nil && !excused {
 		a.Sites.AvoidOwner(owner)
 	}
 	return data, memory, err

@@ -198,10 +198,27 @@ func (h *held) flip(at int, bits []byte, positions code.Set) code.Set {
 	return positions
 }
 
+// sameAs stands in for the catalog's MD5.
+type sameAs struct {
+	bytes.Buffer
+	want []byte
+}
+
+func (s *sameAs) Check() error {
+	if !bytes.Equal(s.Bytes(), s.want) {
+		return errors.New("other bytes")
+	}
+	return nil
+}
+
+func wholeOf(object []byte, extents ...stripe.Extent) stripe.Whole {
+	return stripe.Whole{Extents: extents, NewVerifier: func() stripe.Verifier { return &sameAs{want: object} }}
+}
+
 // read fails the test if it gets wrong bytes.
 func (h *held) read(a *Archive, offset, length int) error {
 	h.t.Helper()
-	body, err := a.Read(h.t.Context(), []stripe.Extent{h.extent}, int64(offset), int64(length))
+	body, err := a.Read(stripe.Within(h.t.Context(), []stripe.Whole{wholeOf(h.object, h.extent)}), []stripe.Extent{h.extent}, int64(offset), int64(length))
 	if err != nil {
 		return err
 	}
@@ -273,8 +290,7 @@ func TestAReadGetsTheRightBytesPastAForger(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			forEachStripe(t, func(h *held, secret string, _ bool) {
 				story(h)
-				// With an earlier key of the same band, it may be refused.
-				if err := h.readAll(secret); err != nil && secret != secretOfBand(true) {
+				if err := h.readAll(secret); err != nil {
 					h.t.Error(err)
 				}
 			})
@@ -323,19 +339,15 @@ func TestWhatIsLeftToAHashCostsNoMoreAndMisleadsNoRange(t *testing.T) {
 }
 
 func TestWithNoFragmentToSpareAllIsReadAndTagsStillHold(t *testing.T) {
-	forEachStripe(t, func(h *held, secret string, hasMACs bool) {
+	forEachStripe(t, func(h *held, secret string, _ bool) {
 		for p := code.Position(len(h.v.Nodes) - 1); p > 0 && h.v.Code().Decodable(h.lost.With(p)); p-- {
 			h.lost = h.lost.With(p)
 		}
-		if !hasMACs || secret == writersSecret {
-			if err := h.readAll(secret); err != nil {
-				h.t.Error(err)
-			}
+		if err := h.readAll(secret); err != nil {
+			h.t.Error(err)
 		}
-		if hasMACs {
-			h.forge(forgedAt, h.v.Positions(0))
-			_ = h.readAll(secret) // but no wrong bytes
-		}
+		h.forge(forgedAt, h.v.Positions(0))
+		_ = h.readAll(secret) // but no wrong bytes
 	})
 }
 
@@ -377,7 +389,7 @@ func TestStaleNewsOfDeadSitesMakesNoForgerBelieved(t *testing.T) {
 		h.forge(forgedAt, code.Set{})
 		a := h.gateway(0, secret)
 		a.Sites.(*heldSites).health = placement.NewHealth(h.file, map[topology.SiteID]placement.View{0: {}})
-		if err := h.read(a, forgedAt-50, 100); err != nil && secret != secretOfBand(true) {
+		if err := h.read(a, forgedAt-50, 100); err != nil {
 			h.t.Error(err)
 		}
 	})

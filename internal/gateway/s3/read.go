@@ -45,15 +45,12 @@ func (s *server) startReading(ctx context.Context, bucket string, o *catalog.Obj
 			return
 		}
 		r.left = r.span.step(0)
-		extents, offset, err := s.Catalog.Extents(ctx, bucket, o, r.span.offset, r.left)
+		wholes, offset, err := s.Catalog.Wholes(ctx, bucket, o, r.span.offset, r.left)
 		r.err = err
 		if err != nil {
 			return
 		}
-		if r.span.length == o.Size { // see download
-			ctx = stripe.Hashed(ctx)
-		}
-		if body, err := s.Archive.Read(ctx, extents, offset, r.left); err != nil {
+		if body, err := s.Archive.Read(stripe.Within(ctx, wholes), stripe.ExtentsOf(wholes), offset, r.left); err != nil {
 			r.err = err
 		} else {
 			r.body = body

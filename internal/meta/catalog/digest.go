@@ -29,6 +29,10 @@ type Digest struct {
 // NewDigest begins at the object's first byte.
 func NewDigest(o *Object) *Digest { return &Digest{object: o, hash: md5.New(), want: o.MD5[:]} }
 
+func (o *Object) whole() stripe.Whole {
+	return stripe.Whole{Extents: o.Extents, NewVerifier: func() stripe.Verifier { return NewDigest(o) }}
+}
+
 // NewCRC is a Digest thirty times as fast, for an object that has a CRC. It shows a record with the wrong extents, but no forgery.
 func NewCRC(o *Object) *Digest {
 	return &Digest{object: o, hash: crc32.New(castagnoli), want: binary.BigEndian.AppendUint32(nil, uint32(o.CRC))}

@@ -376,8 +376,16 @@ func (o *Object) hasPart(number int) bool {
 func (c *Catalog) Extents(
 	ctx context.Context, bucket string, o *Object, offset, length int64,
 ) ([]stripe.Extent, int64, error) {
+	wholes, offset, err := c.Wholes(ctx, bucket, o, offset, length)
+	return stripe.ExtentsOf(wholes), offset, err
+}
+
+// Wholes is Extents, with the MD5s that cover them.
+func (c *Catalog) Wholes(
+	ctx context.Context, bucket string, o *Object, offset, length int64,
+) ([]stripe.Whole, int64, error) {
 	if !o.paged() {
-		return o.Extents, offset, nil
+		return []stripe.Whole{o.whole()}, offset, nil
 	}
 	var wanted []PartSize
 	var start, skipped int64
@@ -392,12 +400,12 @@ func (c *Catalog) Extents(
 	if len(wanted) == 0 {
 		return nil, 0, nil
 	}
-	var extents []stripe.Extent
+	var wholes []stripe.Whole
 	keys := span{from: partKey(o.Upload, wanted[0].Number), to: partKey(o.Upload, wanted[len(wanted)-1].Number+1)}
 	err := c.groupOf(bucket, o.Key).walk(ctx, o.Revision, keys, func(kv *keyValue) error {
 		p, err := decodePart(kv)
 		if len(wanted) > 0 && wanted[0] == (PartSize{p.Number, p.Size}) {
-			extents, wanted = append(extents, p.Extents...), wanted[1:]
+			wholes, wanted = append(wholes, (&Object{MD5: p.MD5, Extents: p.Extents}).whole()), wanted[1:]
 		}
 		return err
 	})
@@ -407,5 +415,5 @@ func (c *Catalog) Extents(
 	if len(wanted) > 0 {
 		return nil, 0, fmt.Errorf("%w: this version was deleted", ErrNoSuchKey)
 	}
-	return extents, offset - skipped, nil
+	return wholes, offset - skipped, nil
 }
