@@ -10,7 +10,7 @@
   repair and restores keep them. The stripe's number says that it has them. A wrong tag is treated as a wrong checksum: the reader gets the right bytes from other holders, and the node is named.
   A range with no tags of the gateway's key is decoded a second time, without the sites that gave it. So 0.1.0's data is covered, and losing the key loses no data. A whole object is also compared with the catalog's MD5.
 - **Not covered:** Data without such tags, in three cases: a range when no fragment is to spare; junk on several nodes of a site while another site is out; and the bytes of a whole object that arrive before its read is broken off.
-  Nothing was stored that the first two could be checked by. See [security.md](../docs/security.md#forged-bytes).
+  All three were [fixed later](bug-new-root-key-drops-macs.md).
 - **Test:** `TestAHostileNodeChangesNoRangeThatIsRead` and `TestAHostileNodeChangesNoWholeObjectThatIsRead` in test/forged_bytes_test.go, and internal/gateway/object/vouch_test.go.
 - **Cost:** SHA-256 of all that is written or read, and MD5 of whole objects that are read. Tags take 0.04% of the space. A range whose tags its gateway has not kept takes one more disk access, often in another site, and
   22 kB for a 60 MB image. If no range finds them kept, `regrow plan` puts the clients' share of the disks at 37% where it was 31%, and what fits with a site out at 31% where it was 43%.

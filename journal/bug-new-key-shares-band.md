@@ -6,7 +6,7 @@
 - **Found by:** a reviewer of the [fix that added tags](bug-hostile-node-wrong-bytes.md), which caused it, by reading.
 - **Cause:** a stripe's id has room for only 59 bands, each of which stands for many keys. With a new key of the same band, true tags look forged. The gateway then wants the bytes confirmed without each whole site, and with one out that cannot be done.
 - **Fix:** `regrow init` keeps a hash of each first key in `pki/root-key.used`, and draws a new key until its band is none of the last 58 keys'. The band now follows from that hash, which is also the console's login. So it is known for a key that 0.1.0 made, too.
-- **Not covered:** a 60th key shares the band of the first, and a key that was not made by `regrow init` in the cluster's own `pki` folder may share any.
+- **Not covered:** a 60th key shares the band of the first, and a key that was not made by `regrow init` in the cluster's own `pki` folder may share any. Such data is now [read by its MD5](bug-new-root-key-drops-macs.md).
 - **Test:** `TestWhatAnEarlierKeyOfTheSameBandTaggedIsReadWithASiteOut` in internal/gateway/object/vouch_test.go.
 - **Tried to break it:** a tester of the core, by reading only, and found nothing. They found the changed test as strict.
 - **Cost:** one more small file with the operator. No release has written tags, so none has the earlier bands.

@@ -68,13 +68,7 @@ a forger can match. So what is rebuilt of them with another site's help is teste
 A node can change a block so that its checksum still matches. So each block also has a **MAC**, an HMAC under a key that gateways derive from `root-key.json`, which no node has.
 A gateway gives out no block before it has matched its MAC. The object's record in the catalog names the key of its MACs, so a node cannot turn the check off.
 
-What 0.1.0 stored has no MACs, and those of an earlier `root-key.json` are of no use. Such data is still read, in one of two ways:
-
-- **A range is confirmed.** The gateway decodes it again without each site that had a part in it, and compares. That reads up to 30 more disks, and sends about three times the range between sites.
-  While a site is out it leaves out single nodes instead, which costs more, and holds against one node but not against junk that it has put on its neighbours.
-  A node that the others cannot do without is believed: that takes the loss of a site and two more nodes.
-- **A whole object is compared with the MD5 in the catalog**, and does not use the site's cache. If that differs, the read is broken off before its last bytes, and no copy is made.
-  The bytes before the break may be wrong, so a client that resumes from them must compare the whole with the ETag.
+What 0.1.0 stored has no MACs, and those of an earlier `root-key.json` are of no use. Such data is [verified by other sites, or by its MD5](bug-new-root-key-drops-macs.md).
 
 Writing an object again gives it MACs, and so does recoding. Repair and a restore keep them.
 

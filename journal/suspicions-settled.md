@@ -32,3 +32,4 @@ Each item names a suspicion by its id, and the run that tried it or the code tha
 - **K3, K42, K45, K46 with K16, K47:** each is shown by a test in one process, and open: [K3](bug-healer-takes-a-share.md), [K42](bug-write-once-is-only-sampled.md), [K45](bug-drain-keeps-junk.md), [K46 and K16](bug-new-root-key-drops-macs.md), [K47](bug-one-key-fills-the-catalog.md).
 - **K23, K25, K32, K33, K48, K61, K62:** one part of each is shown likewise, and open: [K23](bug-cache-status-lags.md), [K25](bug-move-waits-for-an-absent-site.md), [K32](bug-status-stores-segments.md), [K33](bug-writes-fail-until-a-fault-is-noticed.md), [K48](bug-continue-before-the-signature.md), [K61](bug-conditional-upload-is-refused.md), [K62](bug-long-copy-never-ends.md). K22 is [fixed](bug-plan-ignores-the-variable.md).
 - **K66** (erasing does not go on after `reclaim resume`): [tried on real processes](attacks-on-0-2-1.md#on-020), also site by site with restarts. Erasing went on. The stripes of the two runs that raised it were never matched, so it is not explained.
+- **K38** (a later key shares the band of 0.1.1's data, and a site is out): `TestAReadGetsTheRightBytesPastAForger` excused that failure, and now demands the bytes. [Fixed with K16](bug-new-root-key-drops-macs.md).

@@ -27,7 +27,7 @@ func TestDataFromBeforeANewRootKeyIsNeverReadWrong(t *testing.T) {
 		"with none to spare":     {siteOut: true, neighbours: 2},
 	} {
 		t.Run(name, func(t *testing.T) {
-			const shape = "--nodes-per-site 12 --racks-per-site 12 --fragments-per-site 12 --gateways-per-site 2"
+			const shape = "--nodes-per-site 6 --racks-per-site 6 --fragments-per-site 4 --local-parities 2 --gateways-per-site 2"
 			labtest.Simulate(t, shape, func(t *testing.T, c *labtest.Cluster) {
 				forged, sound := load.Object{Key: "forged", Seed: 1, Size: 6e6}, load.Object{Key: "sound", Seed: 2, Size: 6e6}
 				for _, o := range []load.Object{forged, sound} {
