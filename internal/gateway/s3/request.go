@@ -174,7 +174,7 @@ func (s *server) answer(r *request) (err error) {
 		}
 	}
 	defer r.conn.stopWatching()
-	r.commit = catalog.WhileWanted(s.ctx, func() error { return s.stillWanted(r) })
+	r.commit = catalog.WhileWanted(catalog.MadeWith(s.ctx, r.caller.ID), func() error { return s.stillWanted(r) })
 	r.body.atEnd = func() {
 		if op.changes() {
 			r.conn.present() // so that nothing is stored in vain

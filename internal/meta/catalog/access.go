@@ -152,11 +152,15 @@ func (c *Catalog) RevokeAccessKey(ctx context.Context, id string) error {
 			return err
 		}
 		t, outcome := txn{when: []clientv3.Cmp{unchanged(key, seen.first(0))}, then: c.revocation(id)}, error(nil)
-		if seen.first(0) == nil {
-			bucket, public := strings.CutPrefix(id, PublicKey(""))
-			if !public {
-				return ErrNoSuchAccessKey
+		bucket, public := strings.CutPrefix(id, PublicKey(""))
+		if !public && seen.first(0) == nil {
+			return ErrNoSuchAccessKey
+		} else if !public { // first, so that a key which is listed no more has no change left that could land
+			end := []clientv3.Op{clientv3.OpPut(endedSpace+id, "")}
+			if err := c.eachGroup(func(g *group) error { return g.writeAll(ctx, end) }); err != nil {
+				return err
 			}
+		} else if seen.first(0) == nil {
 			t.then, outcome = []clientv3.Op{touch(bucketSpace + bucket)}, ErrNoSuchAccessKey // which stops a Publish that is on its way
 		}
 		if r, err := c.home().write(ctx, t); err != nil || r.Succeeded {

@@ -290,6 +290,7 @@ func (c *Catalog) advance(
 		then:      append(then, get),
 		otherwise: []clientv3.Op{get},
 		wanted:    wantedIn(ctx),
+		author:    authorIn(ctx),
 	})
 	if err != nil && lost {
 		return old, unknown(err)

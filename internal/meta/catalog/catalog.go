@@ -30,6 +30,7 @@
 //	N turn hash          the round that the writers of a hot key are in
 //	N deleted hash       a cell: the date of the last delete of any key with this hash of two bytes
 //	N refused hash       a cell for the aborts, and for the writes that were stored and then refused
+//	N ended id           an access key that was revoked, and whose changes no longer apply
 //	N marks              the date since which the cells have every mark, if some were lost
 //	h lease              a Hold
 //	g                    the stamp: which group of how many this is

@@ -84,7 +84,7 @@ func (c *Catalog) apply(ctx context.Context, ch change) error {
 			continue
 		}
 		own := len(t.otherwise)
-		t.otherwise, t.wanted = append(t.otherwise, gets(linearizable, spans)...), wantedIn(ctx)
+		t.otherwise, t.wanted, t.author = append(t.otherwise, gets(linearizable, spans)...), wantedIn(ctx), authorIn(ctx)
 		r, lost, sendErr := g.send(ctx, t)
 		inDoubt, err = inDoubt || lost, sendErr
 		if err == nil && r.Succeeded {

@@ -121,6 +121,7 @@ type txn struct {
 	then, otherwise []clientv3.Op
 	via             clientv3.KV  // optional; in place of the group's
 	wanted          func() error // optional; no copy is sent after it has given an error
+	author          string       // optional; it does not apply once this access key has been revoked
 }
 
 // putListed writes a key, and has the answer give what it replaced.
@@ -155,7 +156,7 @@ func (g *group) errUnstamped() error {
 
 // send repeats t until it is answered. lost says that an unanswered copy may have applied, or may yet.
 func (g *group) send(ctx context.Context, t txn) (r *clientv3.TxnResponse, lost bool, err error) {
-	r, lost, err = g.guarded(ctx, txn{then: []clientv3.Op{clientv3.OpTxn(t.when, t.then, t.otherwise)}, wanted: t.wanted})
+	r, lost, err = g.guarded(ctx, txn{then: []clientv3.Op{clientv3.OpTxn(t.when, t.then, t.otherwise)}, wanted: t.wanted, author: t.author})
 	if err != nil {
 		return nil, lost, err
 	}
@@ -167,11 +168,17 @@ func (g *group) send(ctx context.Context, t txn) (r *clientv3.TxnResponse, lost 
 // guarded has a quorum apply a transaction that has no conditions, if the group is usable.
 func (g *group) guarded(ctx context.Context, t txn) (_ *clientv3.TxnResponse, lost bool, _ error) {
 	t.when = g.usable
-	r, lost, err := g.repeat(ctx, t)
-	if err == nil && !r.Succeeded {
+	if ended := endedSpace + t.author; t.author != "" {
+		t.when, t.otherwise = append(slices.Clip(t.when), unchanged(ended, nil)), []clientv3.Op{clientv3.OpGet(ended)}
+	}
+	switch r, lost, err := g.repeat(ctx, t); {
+	case err != nil || r.Succeeded:
+		return r, lost, err
+	case t.author != "" && snapshotOf(r, linearizable).first(0) != nil:
+		return nil, lost, ErrNoSuchAccessKey
+	default:
 		return nil, lost, g.errUnstamped()
 	}
-	return r, lost, err
 }
 
 // within limits calls to the group. The time for which a ledger holds an answer back for the archive comes on top.

@@ -35,6 +35,7 @@ const (
 	cellSpace    = groupSpace + "deleted"
 	refusalSpace = groupSpace + "refused"
 	roundSpace   = groupSpace + "turn"
+	endedSpace   = groupSpace + "ended"
 
 	renewalSuffix = "h"
 	receiptSuffix = "r"

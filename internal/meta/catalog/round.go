@@ -90,16 +90,13 @@ func (s *replacement) inRound(t txn, b bucketRecord, seen snapshot) (txn, error)
 	if !s.mayOvertake(b) && s.tries == mostStrictTries {
 		return txn{}, ErrContended
 	}
-	key, round := roundOf(s.bucket, s.key), seen.first(seenRound)
+	key := roundOf(s.bucket, s.key)
 	opened := func(how string, revision int64) []clientv3.Cmp {
 		return []clientv3.Cmp{clientv3.Compare(clientv3.CreateRevision(key), how, revision)}
 	}
-	t.when = append(t.when, opened("=", round.GetCreateRevision())...)
+	t = s.keepToRound(t, seen)
 	if s.cond.IfMatch == "*" { // which is all that it asks of a version that it overtakes
 		t.when = append(t.when, clientv3.Compare(clientv3.ModRevision(objectKey(s.bucket, s.key)), ">", 0))
-	}
-	if round != nil && !s.isMember(round) {
-		t.then = append(t.then, s.endRound())
 	}
 	if s.mayOvertake(b) || s.tries > 0 {
 		s.offer = encode(roundRecord{s.c.now().Add(roundLasts).UnixMilli(), rand.Uint64()})
@@ -114,7 +111,15 @@ func (s *replacement) inRound(t txn, b bucketRecord, seen snapshot) (txn, error)
 	return t, nil
 }
 
-func (s *replacement) endRound() clientv3.Op { return clientv3.OpDelete(roundOf(s.bucket, s.key)) }
+// keepToRound has a try apply only in the round that it saw, and end that unless it is a member.
+func (s *replacement) keepToRound(t txn, seen snapshot) txn {
+	key, round := roundOf(s.bucket, s.key), seen.first(seenRound)
+	t.when = append(t.when, clientv3.Compare(clientv3.CreateRevision(key), "=", round.GetCreateRevision()))
+	if round != nil && !s.isMember(round) {
+		t.then = append(t.then, clientv3.OpDelete(key))
+	}
+	return t
+}
 
 // mayOvertake says that the change does not depend on which version its key holds.
 func (s *replacement) mayOvertake(b bucketRecord) bool {

@@ -263,3 +263,17 @@ func TestNoRoundIsWaitedForLong(t *testing.T) {
 		}
 	}
 }
+
+func TestDeletesByIDStarveNoWriter(t *testing.T) {
+	t.Parallel()
+	for _, versioning := range versionings {
+		w := start(t, 1).with(versioning)
+		erase := func(ctx context.Context, c *Catalog) error {
+			_, err := c.DeleteVersion(ctx, bucket, key, NullVersion, Condition{})
+			return err
+		}
+		if err := w.againstLaterRivals(w.hotChanges()["put"], erase, 0, 3); err != nil {
+			t.Errorf("with versioning %q: %v", versioning, err)
+		}
+	}
+}

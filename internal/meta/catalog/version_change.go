@@ -27,8 +27,8 @@ func (c *Catalog) DeleteVersion(ctx context.Context, bucket, key, id string, con
 	}
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
-	for {
-		s := replacement{c: c, bucket: bucket, key: key, cond: cond}
+	for s := (replacement{}); ; {
+		s = replacement{c: c, bucket: bucket, key: key, cond: cond, entrant: s.entrant}
 		ch := s.change(func(ctx context.Context, b bucketRecord, seen snapshot) (txn, error) {
 			return s.delete(ctx, id, b, seen)
 		})
@@ -36,7 +36,7 @@ func (c *Catalog) DeleteVersion(ctx context.Context, bucket, key, id string, con
 		none, foundNothing := errors.AsType[*nothingToDelete](err)
 		switch {
 		case foundNothing:
-			r, err := ch.group.write(ctx, txn{when: none.while, then: []clientv3.Op{c.markCell(cellOf(bucket, key)), s.endRound()}})
+			r, err := ch.group.write(ctx, none.mark)
 			if err != nil || r.Succeeded {
 				return none.answer, err
 			}
@@ -51,8 +51,16 @@ func (c *Catalog) DeleteVersion(ctx context.Context, bucket, key, id string, con
 // nothingToDelete refuses a delete whose receipt would take room, and free none. The delete then only marks its key's cell.
 // That stops a write which is on its way, and keeps a restore from bringing back a record that was lost.
 type nothingToDelete struct {
-	while  []clientv3.Cmp // it stays so
+	mark   txn
 	answer Deletion
+}
+
+// onlyMark gives a nothingToDelete, whose mark applies while the conditions hold.
+func (s *replacement) onlyMark(ctx context.Context, seen snapshot, answer Deletion, while ...clientv3.Cmp) error {
+	if err := s.awaitTurn(ctx, seen); err != nil {
+		return err
+	}
+	return &nothingToDelete{s.keepToRound(txn{when: while, then: []clientv3.Op{s.c.markCell(cellOf(s.bucket, s.key))}}, seen), answer}
 }
 
 func (*nothingToDelete) Error() string { return "there is nothing to delete" }
@@ -61,9 +69,12 @@ func (*nothingToDelete) Error() string { return "there is nothing to delete" }
 func (s *replacement) delete(ctx context.Context, id string, b bucketRecord, seen snapshot) (txn, error) {
 	switch {
 	case id != "" && b.Versioning != Unversioned:
-		return s.removeVersion(ctx, id, b, seen.revision)
+		return s.removeVersion(ctx, id, b, seen)
 	case id != "" && id != NullVersion:
-		return txn{}, cmp.Or[error](s.cond.check(b, nil), &nothingToDelete{})
+		if err := s.cond.check(b, nil); err != nil {
+			return txn{}, err
+		}
+		return txn{}, s.onlyMark(ctx, seen, Deletion{})
 	}
 	t, err := s.to(ctx, nil, b, seen)
 	switch full := s.c.Room(s.bucket, s.key); {
@@ -71,7 +82,7 @@ func (s *replacement) delete(ctx context.Context, id string, b bucketRecord, see
 	case b.Versioning != Unversioned:
 		err = full // a marker frees nothing
 	case seen.first(seenRecord) == nil:
-		err = &nothingToDelete{unused(s.bucket, s.key), Deletion{VersionID: id}}
+		err = s.onlyMark(ctx, seen, Deletion{VersionID: id}, unused(s.bucket, s.key)...)
 	}
 	return t, err
 }
@@ -222,8 +233,8 @@ func hasRank(indexKey string, rank int64) clientv3.Cmp {
 }
 
 // removeVersion is the transaction that deletes a version by its id.
-func (s *replacement) removeVersion(ctx context.Context, id string, b bucketRecord, since int64) (t txn, _ error) {
-	h, err := s.c.groupOf(s.bucket, s.key).readHead(ctx, since, s.bucket, s.key)
+func (s *replacement) removeVersion(ctx context.Context, id string, b bucketRecord, seen snapshot) (t txn, _ error) {
+	h, err := s.c.groupOf(s.bucket, s.key).readHead(ctx, seen.revision, s.bucket, s.key)
 	if err != nil {
 		return t, err
 	}
@@ -231,7 +242,7 @@ func (s *replacement) removeVersion(ctx context.Context, id string, b bucketReco
 	if err := cmp.Or(err, s.cond.check(b, o)); err != nil {
 		return t, err
 	} else if o == nil {
-		return t, &nothingToDelete{[]clientv3.Cmp{s.stillAbsent(id, h)}, Deletion{VersionID: id}}
+		return t, s.onlyMark(ctx, seen, Deletion{VersionID: id}, s.stillAbsent(id, h))
 	}
 	asJudged, err := s.checkBasis(ctx, h)
 	if err != nil {
@@ -242,7 +253,10 @@ func (s *replacement) removeVersion(ctx context.Context, id string, b bucketReco
 	t.when = append(asJudged, o.unchanged(s.bucket))
 	t.then = append(s.release(o), clientv3.OpDelete(key), clientv3.OpDelete(indexKey(s.bucket, s.key, id)), s.c.markCell(cellOf(s.bucket, s.key)))
 	if id == NullVersion || key == string(h.newest.GetKey()) { // no write could undo the delete of another
-		t.then = append(t.then, s.endRound())
+		if err := s.awaitTurn(ctx, seen); err != nil {
+			return t, err
+		}
+		t = s.keepToRound(t, seen)
 	}
 	if h.second != nil { // which keeps the conditions cheap, however many versions there are
 		all.to = after(string(h.second.Key))

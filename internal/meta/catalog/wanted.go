@@ -18,3 +18,15 @@ func wantedIn(ctx context.Context) func() error {
 	wanted, _ := ctx.Value(wantedKey{}).(func() error)
 	return wanted
 }
+
+type authorKey struct{}
+
+// MadeWith gives a context under which no change applies once an access key has been revoked, even one that was sent before.
+func MadeWith(ctx context.Context, accessKey string) context.Context {
+	return context.WithValue(ctx, authorKey{}, accessKey)
+}
+
+func authorIn(ctx context.Context) string {
+	id, _ := ctx.Value(authorKey{}).(string)
+	return id
+}
