@@ -34,6 +34,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/gateway/recode"
 	"github.com/regrow-archive/regrow/internal/gateway/relay"
 	"github.com/regrow-archive/regrow/internal/gateway/s3"
+	"github.com/regrow-archive/regrow/internal/gateway/underway"
 	"github.com/regrow-archive/regrow/internal/jobs"
 	"github.com/regrow-archive/regrow/internal/logbook"
 	"github.com/regrow-archive/regrow/internal/meta"
@@ -72,6 +73,7 @@ type Gateway struct {
 	watcher      *fence.Watcher
 	relay        *relay.Relay
 	archive      *object.Archive
+	writes       underway.Writes
 	diskCache    *diskcache.Cache // nil if there is none
 	recoder      *recode.Recoder
 	patrol       *check.Patrol
@@ -118,6 +120,7 @@ func New(c Config) *Gateway {
 		return object.New(object.Config{
 			Cluster: c.Cluster, Map: c.Map, Sites: g.relay, Registry: g.S3.Catalog, Class: class, Dispute: g.disputes.Add, Log: c.Log,
 			Secret: pki.MACSecret(c.S3.RootAccess, c.S3.RootSecret), Discard: g.discard, Disk: g.diskCache, Seed: c.Seed.For("archive", class),
+			Writes: &g.writes,
 		})
 	}
 	g.archive = archiveFor(pace.Foreground)
@@ -143,6 +146,7 @@ func New(c Config) *Gateway {
 	protocol.Blocks.Handle(g.server, g.archive.ServeBlocks)
 	protocol.Announce.Handle(g.server, g.archive.ServeAnnouncement)
 	protocol.Pack.HandleApart(g.server, m.Packs, g.archive.ServePack) // the packer has made room for each
+	protocol.Wanted.Handle(g.server, g.serveWanted)
 	protocol.Status.Handle(g.server, g.status)
 	protocol.Reach.Handle(g.server, g.serveReach)
 	protocol.SiteStatusOf.Handle(g.server, g.serveSiteStatus)

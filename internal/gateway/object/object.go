@@ -27,6 +27,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/gateway/admission"
 	"github.com/regrow-archive/regrow/internal/gateway/diskcache"
 	"github.com/regrow-archive/regrow/internal/gateway/memory"
+	"github.com/regrow-archive/regrow/internal/gateway/underway"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/stripeio/gather"
@@ -66,6 +67,7 @@ type Config struct {
 	Dispute  func(*volume.Volume, stripe.ID) // is told of a stripe that was right only without fragments that look good
 	Discard  func(*volume.Volume, stripe.ID) // if it is not nil, has the room of an attempt freed that a full node refused
 	Disk     *diskcache.Cache                // for clients' reads, if it is not nil
+	Writes   *underway.Writes                // optional
 	Seed     random.Seed
 	Log      *slog.Logger
 }

@@ -139,6 +139,7 @@ func (a *Archive) storeRuns(ctx context.Context, group stripe.Group, data []byte
 		kind = placement.Copies
 	}
 	b := &blob{id: id}
+	a.Writes.Begin(b.id)
 	extents, err := a.place(ctx, b, kind, data, runs)
 	return a.conclude(b, extents, err)
 }

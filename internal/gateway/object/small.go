@@ -117,6 +117,7 @@ func (a *Archive) storeObjects(
 		}
 		defer buffer.Put(data)
 	}
+	a.Writes.Begin(b.id)
 	extents, err := a.place(ctx, b, kind, data, labels)
 	extents, err = a.conclude(b, extents, err)
 	return extents[max(len(extents)-len(runs), 0):], err

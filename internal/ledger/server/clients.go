@@ -67,18 +67,22 @@ func (s *server) admitHealer(ctx context.Context, healer *topology.Process, requ
 	if _, grant := request.(*pb.LeaseGrantRequest); grant { // it needs none here, and could take all that there are
 		return access.ErrDenied
 	}
+	var burials []catalog.Burial
 	gate := access.Gate{
-		Caller: healer.Name, Rules: catalog.HealerRules(),
+		Caller: healer.Name, Rules: catalog.HealerRules(func(b catalog.Burial) { burials = append(burials, b) }),
 		Unwrap: func(_, stored []byte) ([]byte, bool) { return stored, true },
 		Get:    func(key []byte, applied int64) (*mvccpb.KeyValue, error) { return s.get(ctx, key, applied) },
 	}
 	for g := range stripe.Group(len(s.Cluster().Groups) - 1) {
-		gate.Namespace = meta.LedgerNamespace(g)
+		gate.Namespace, burials = meta.LedgerNamespace(g), nil
 		if err = gate.Admit(request); !errors.Is(err, access.ErrDenied) {
 			break
 		}
 	}
-	return err
+	if err != nil || len(burials) == 0 {
+		return err
+	}
+	return s.admitBurials(ctx, healer.Site, gate.Namespace, burials)
 }
 
 // get is for access.Gate.

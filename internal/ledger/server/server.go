@@ -46,9 +46,10 @@ type Config struct {
 
 type server struct {
 	Config
-	ledger *ledger.Ledger
-	etcd   *meta.Conn // the group that orders the log
-	peers  *peers
+	ledger  *ledger.Ledger
+	etcd    *meta.Conn // the group that orders the log
+	peers   *peers
+	burials *burials
 	*vitals
 }
 

@@ -15,6 +15,9 @@ import (
 // ErrDenied is the answer to whatever no rule allows.
 var ErrDenied = status.Error(codes.PermissionDenied, "the certificate of a healer does not allow this request to etcd")
 
+// ErrSpared is the answer to a tombstone that the rules allow, but not now. Nothing of its request has been applied.
+var ErrSpared = status.Error(codes.PermissionDenied, "a write that is under way needs one of the stripes, or the site has written too many tombstones")
+
 var errGarbled = status.Error(codes.Unavailable, "the value that would be replaced fails its checksum on this etcd member")
 
 // Gate holds one caller's request against the rules.

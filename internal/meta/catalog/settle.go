@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/meta/access"
 )
 
 const (
@@ -29,9 +31,23 @@ const (
 // A committed stripe that its owner still lists is alive, and finding that out crosses no link.
 // Any other is recorded as dead, in a transaction that a late commit loses to. The exception is a
 // blob that was never committed and was renewed after spareRenewedAfter, unless that is zero.
-// A blob with a record that cannot be read is left alone.
+// A blob with a record that cannot be read is left alone. So is a stripe that the ledgers do not let the caller bury.
 func (c *Catalog) Settle(ctx context.Context, ids []stripe.ID, spareRenewedAfter time.Time) ([]stripe.ID, error) {
-	return c.settleSince(ctx, make([]int64, len(c.groups)), ids, spareRenewedAfter)
+	dead, err := c.settleSince(ctx, make([]int64, len(c.groups)), ids, spareRenewedAfter)
+	if !errors.Is(err, access.ErrSpared) {
+		return dead, err
+	} else if len(ids) == 1 {
+		return nil, nil
+	}
+	for half := range slices.Chunk(ids, (len(ids)+1)/2) {
+		more, err := c.Settle(ctx, half, spareRenewedAfter)
+		if err != nil {
+			return nil, err
+		}
+		dead = append(dead, more...)
+	}
+	slices.SortFunc(dead, stripe.ID.Compare)
+	return slices.Compact(dead), nil
 }
 
 // settleSince sees at least a revision of each group.

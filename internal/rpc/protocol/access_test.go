@@ -82,6 +82,7 @@ var doors = []door{
 	opensFor(Status, admin, console),
 	opensFor(SiteStatus, gateway),
 	opensFor(Discard, gateway),
+	opensFor(Wanted, ledger),
 	opensFor(Redeem, node),
 	opensFor(CensusOf, gateway, healer, farHealer),
 	opensFor(Kept, healer, farHealer),
