@@ -74,6 +74,7 @@ type Gateway struct {
 	relay        *relay.Relay
 	archive      *object.Archive
 	writes       underway.Writes
+	opener       *opener
 	diskCache    *diskcache.Cache // nil if there is none
 	recoder      *recode.Recoder
 	patrol       *check.Patrol
@@ -114,13 +115,14 @@ func New(c Config) *Gateway {
 		Refusing: func() float32 { return g.S3.Gate.State().Refusing }, Silenced: g.S3.Gate.Stalled,
 		Requests: g.S3.Counter.Requests, Failing: g.failing, Seed: c.Seed.For("relay"),
 	}, g.server)
+	g.opener = g.newOpener()
 	g.disputes = dispute.NewQueue()
 	g.diskCache = g.newDiskCache()
 	archiveFor := func(class pace.Class) *object.Archive {
 		return object.New(object.Config{
 			Cluster: c.Cluster, Map: c.Map, Sites: g.relay, Registry: g.S3.Catalog, Class: class, Dispute: g.disputes.Add, Log: c.Log,
 			Secret: pki.MACSecret(c.S3.RootAccess, c.S3.RootSecret), Discard: g.discard, Disk: g.diskCache, Seed: c.Seed.For("archive", class),
-			Writes: &g.writes,
+			Writes: &g.writes, OpenDetours: g.opener.wantDetours,
 		})
 	}
 	g.archive = archiveFor(pace.Foreground)
@@ -215,6 +217,7 @@ func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
 	wg.Go(func() { g.S3.Catalog.Watch(rest) })
 	wg.Go(func() { g.watcher.Run(rest) })
 	wg.Go(func() { g.found(rest) })
+	wg.Go(func() { g.opener.run(rest) })
 	wg.Go(func() { g.clock.Run(rest) })
 	wg.Go(func() { g.bill.Run(rest) })
 	wg.Go(func() { g.relay.Run(rest) })

@@ -175,7 +175,7 @@ func (p *Process) fenceReformed(ctx context.Context, kv clientv3.KV) error {
 // HealerRules are all that this etcd member lets a site's healers do.
 func (p *Process) HealerRules(site topology.SiteID) []access.Rule {
 	if p.inMapGroup() {
-		return clustermap.HealerRules(p.Cluster(), site)
+		return clustermap.HealerRules(p.Cluster(), site, p.held.Supersedes)
 	}
 	return nil
 }

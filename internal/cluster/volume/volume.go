@@ -48,6 +48,7 @@ type Volume struct {
 	Former  []Former          `cbor:"9,keyasint,omitzero"`  // the latest last
 	Full    bool              `cbor:"10,keyasint,omitzero"` // it has had its share of data; only a hint to writers
 	Guessed code.Set          `cbor:"11,keyasint,omitzero"` // the positions whose nodes are stand-ins: see Claim
+	Detour  bool              `cbor:"12,keyasint,omitzero"` // it was opened for writes to do without some site: see Reserved
 }
 
 // Intent is one site's word that it is repairing a volume.
@@ -118,6 +119,9 @@ func (v *Volume) Code() *code.Code {
 
 // Open says whether the volume takes writes.
 func (v *Volume) Open() bool { return len(v.Intents) == 0 }
+
+// Reserved says that no other site may take over the share of one that is active. It could otherwise close every detour round itself.
+func (v *Volume) Reserved() bool { return v.Detour && !v.Full }
 
 // Width is the number of positions in each site.
 func (v *Volume) Width() int { return len(v.Nodes) / len(v.Sites) }

@@ -70,6 +70,9 @@ type Config struct {
 	Writes   *underway.Writes                // optional
 	Seed     random.Seed
 	Log      *slog.Logger
+
+	// OpenDetours has volumes opened that each leave out one of some sites, and does not wait. If it is nil, no detour is taken.
+	OpenDetours func(placement.Kind, []topology.SiteID)
 }
 
 // Archive writes and reads through one gateway.
@@ -91,11 +94,12 @@ type Archive struct {
 	smallPeerReads, largePeerReads *buffer.Budget
 	impatience                     health.Budget
 
-	mu       sync.Mutex
-	choices  [2]choices // by kind
-	rotation [2]placement.Rotation
-	full     bool      // the archive was, when a write last looked
-	roomBy   time.Time // when the room that failed attempts hold should be seen to be back
+	mu         sync.Mutex
+	choices    [2]choices // by kind
+	rotation   [2]placement.Rotation
+	lastDetour detour
+	full       bool      // the archive was, when a write last looked
+	roomBy     time.Time // when the room that failed attempts hold should be seen to be back
 }
 
 // choices are the writable volumes, with what they were worked out from.

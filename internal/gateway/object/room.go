@@ -15,7 +15,7 @@ func (a *Archive) AwaitRoom(ctx context.Context, lasts bool) error {
 	if lasts && errors.Is(a.Sites.Health().Refusal(), stripe.ErrNoSpace) {
 		writable = a.Writable
 	}
-	_, err := a.chooseFrom(ctx, placement.LogKind(a.Cluster()), 0, nil, writable)
+	_, err := a.chooseFrom(ctx, placement.LogKind(a.Cluster()), 0, nil, a.route(writable, true).writable)
 	return err
 }
 

@@ -15,9 +15,14 @@ import (
 // mostCreated is more volumes than fit one transaction.
 const mostCreated = 128
 
-// HealerRules are what a site's healer may do in the map's group: open volumes, and change what concerns its own site.
-func HealerRules(c *topology.Cluster, site topology.SiteID) []access.Rule {
-	h, open := healerOf{c, site}, unfenced(nil)
+// HealerRules are what a site's healer may do in the map's group: found it, and change what concerns its own site.
+// outdated is true of an edition that is not signed, or is earlier than the member's own.
+func HealerRules(c *topology.Cluster, site topology.SiteID, outdated func(topology.Edition) bool) []access.Rule {
+	h, open := healerOf{c, site, outdated}, unfenced(nil)
+	opening := append(unfenced(nil), unchanged(nextKey, 0))
+	if HealersOpen(c) {
+		opening = open
+	}
 	return append(FenceOf(nil).HealerRules(c, site), []access.Rule{
 		{May: access.Read, On: access.Prefix(prefix)},
 		{May: access.Read, On: access.Prefix(leaderKeys)},
@@ -26,10 +31,11 @@ func HealerRules(c *topology.Cluster, site topology.SiteID) []access.Rule {
 		{May: access.Put | access.Delete, On: access.Prefix(SiteRecords(nil, site).prefix)},
 		{May: access.Put, On: access.Key(totalsKey(site)), Valid: readable},
 		{May: access.Put, On: access.Prefix(standingPrefix), Valid: h.ownStanding},
+		{May: access.Put, On: access.Prefix(volumePrefix), Follows: h.mayOpenOrChangeVolume, If: opening},
 		{May: access.Put, On: access.Prefix(volumePrefix), Follows: h.mayChangeVolume, If: open},
-		{May: access.Put, On: access.Key(nextKey), Follows: countsOn, If: open},
+		{May: access.Put, On: access.Key(nextKey), Follows: countsOn, If: opening},
 		{May: access.Put, On: access.Key(stampKey), Valid: readable, If: append(unfenced(nil), unchanged(stampKey, 0))},
-		{May: access.Put, On: access.Key(editionKey)}, // whose signature every reader checks
+		{May: access.Put, On: access.Key(editionKey), Follows: h.bringsNews},
 		{May: access.Put, On: access.Key(tickKey)},
 	}...)
 }
@@ -49,8 +55,16 @@ func countsOn(_ string, old, next []byte) bool {
 }
 
 type healerOf struct {
-	cluster *topology.Cluster
-	site    topology.SiteID
+	cluster  *topology.Cluster
+	site     topology.SiteID
+	outdated func(topology.Edition) bool
+}
+
+// bringsNews keeps a healer from writing the edition at will, which would void every opening of volumes.
+func (h healerOf) bringsNews(_ string, old, next []byte) bool {
+	var was, is topology.Edition
+	_ = format.Decode(old, &was) // junk is to be replaced
+	return format.Decode(next, &is) == nil && !is.Same(was) && !h.outdated(is)
 }
 
 func (h healerOf) ownStanding(key string, value []byte) bool {
@@ -66,6 +80,19 @@ func (h healerOf) mayBeIn(site topology.SiteID, node topology.NodeID) bool {
 }
 
 func (h healerOf) mayChangeVolume(key string, old, next []byte) bool {
+	return old != nil && h.mayOpenOrChangeVolume(key, old, next) && !h.intrudes(decodeVolume(old), decodeVolume(next))
+}
+
+// intrudes says that the site begins a takeover that the volume is Reserved against.
+func (h healerOf) intrudes(was, v *volume.Volume) bool {
+	if !was.Reserved() || was.Touches(h.site) || !v.TakenBy(h.site) {
+		return false
+	}
+	donor, _, _ := v.Takeover()
+	return int(donor) >= len(h.cluster.Sites) || h.cluster.Sites[donor].State == topology.Active
+}
+
+func (h healerOf) mayOpenOrChangeVolume(key string, old, next []byte) bool {
 	v := decodeVolume(next)
 	if v == nil || key != volumeKey(v.ID) || !h.placed(v) {
 		return false

@@ -41,7 +41,7 @@ func SiteRecords(etcd clientv3.KV, site topology.SiteID) Records {
 // Records are the site's own. Writes fail once another healer leads.
 func (t *Term) Records() Records {
 	r := SiteRecords(t.m.etcd, t.site)
-	r.guards = []clientv3.Cmp{t.leading}
+	r.guards = t.leading
 	return r
 }
 

@@ -34,7 +34,7 @@ const (
 type Term struct {
 	m       *Map
 	site    topology.SiteID
-	leading clientv3.Cmp
+	leading []clientv3.Cmp // none for a change that is not a healer's
 	began   *Snapshot
 	updates chan *update
 }
@@ -107,7 +107,7 @@ func (m *Map) campaign(ctx context.Context, self *topology.Process, lead func(co
 		return err
 	}
 
-	t := &Term{m: m, site: self.Site, began: began, leading: unchanged(key, won.Header.Revision), updates: make(chan *update)}
+	t := &Term{m: m, site: self.Site, began: began, leading: []clientv3.Cmp{unchanged(key, won.Header.Revision)}, updates: make(chan *update)}
 	ctx, end := context.WithCancel(ctx)
 	var wg sync.WaitGroup
 	defer wg.Wait()
@@ -161,32 +161,11 @@ func (t *Term) commit(ctx context.Context, guards []clientv3.Cmp, ops ...clientv
 		return nil, err
 	}
 	f := t.m.Fence()
-	done, err := commit(ctx, t.m.etcd, append(guards, t.leading, f.Open(), f.Has(lineage.Token{Era: t.began.Era})), ops...)
+	done, err := commit(ctx, t.m.etcd, append(slices.Concat(guards, t.leading), f.Open(), f.Has(lineage.Token{Era: t.began.Era})), ops...)
 	if err == nil {
 		_, err = t.m.await(ctx, done.Header.Revision)
 	}
 	return done, err
-}
-
-// Create adds volumes that were numbered from the snapshot, unless another site was quicker.
-func (t *Term) Create(ctx context.Context, from *Snapshot, volumes []*volume.Volume) error {
-	guards, ops := t.m.stamping(from)
-	// A later edition may have retired one of their sites.
-	guards = append(guards, unchanged(nextKey, from.revisions[nextKey]), unchanged(editionKey, from.revisions[editionKey]))
-	ops = append(ops, put(nextKey, from.NextVolume+volume.ID(len(volumes))))
-	for _, v := range volumes {
-		first := *v
-		first.Epoch = max(v.Epoch, volume.Epoch(from.Era))
-		write, err := putVolume(v.ID, &first)
-		if err != nil {
-			return err
-		}
-		// An id can be taken already only by a forged record, which must not keep the others from being opened.
-		key := volumeKey(v.ID)
-		ops = append(ops, clientv3.OpTxn([]clientv3.Cmp{unchanged(key, 0)}, []clientv3.Op{write}, nil))
-	}
-	_, err := t.commitCurrent(ctx, guards, ops...)
-	return err
 }
 
 // SetStandings records what the healer has concluded about some of its nodes.

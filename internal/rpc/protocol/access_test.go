@@ -83,6 +83,7 @@ var doors = []door{
 	opensFor(SiteStatus, gateway),
 	opensFor(Discard, gateway),
 	opensFor(Wanted, ledger),
+	opensFor(Open, healer),
 	opensFor(Redeem, node),
 	opensFor(CensusOf, gateway, healer, farHealer),
 	opensFor(Kept, healer, farHealer),

@@ -2,11 +2,11 @@ package lab
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"path/filepath"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/meta"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
@@ -32,12 +32,12 @@ func (s *session) addPhantoms(ctx context.Context) error {
 	if err := s.stop(stopped, 0); err != nil {
 		return err
 	}
-	healer, log := s.cluster.Sites[0].Healers[0], slog.New(slog.DiscardHandler)
-	identity, err := pki.Load(s.PKI(), healer.Name)
+	log := slog.New(slog.DiscardHandler)
+	identity, err := pki.Load(s.PKI(), string(topology.Admin))
 	if err != nil {
 		return err
 	}
-	etcd, err := meta.Dial(s.cluster, s.cluster.Groups[0], healer.Site, identity, log)
+	etcd, err := meta.Dial(s.cluster, s.cluster.Groups[0], 0, identity, log)
 	if err != nil {
 		return err
 	}
@@ -46,12 +46,10 @@ func (s *session) addPhantoms(ctx context.Context) error {
 	defer done()
 	m := clustermap.New(etcd, log)
 	go m.Follow(ctx)
-	err = errors.New("the cluster map did not take the phantom volumes in time")
-	m.Lead(ctx, healer, func(ctx context.Context, term *clustermap.Term) {
-		defer done()
-		err = phantom.Create(ctx, s.cluster, m, term, func(n *topology.Process) string {
-			return filepath.Join(s.Dir, "data", n.Name)
-		})
-	})
-	return err
+	for _, err = m.Sync(ctx); err != nil; _, err = m.Sync(ctx) {
+		if pace.Sleep(ctx, time.Second) != nil {
+			return err
+		}
+	}
+	return phantom.Create(ctx, s.cluster, m, func(n *topology.Process) string { return filepath.Join(s.Dir, "data", n.Name) })
 }

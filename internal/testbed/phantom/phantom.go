@@ -65,7 +65,7 @@ func digest(v volume.ID) (sum uint64) {
 }
 
 // Create fills a cluster with phantom volumes. No healer may run meanwhile, and the nodes must be restarted after.
-func Create(ctx context.Context, c *topology.Cluster, m *clustermap.Map, term *clustermap.Term, dirOf func(*topology.Process) string) error {
+func Create(ctx context.Context, c *topology.Cluster, m *clustermap.Map, dirOf func(*topology.Process) string) error {
 	views := map[topology.SiteID]placement.View{}
 	for _, s := range c.Sites {
 		views[s.ID] = placement.View{}
@@ -101,7 +101,7 @@ func Create(ctx context.Context, c *topology.Cluster, m *clustermap.Map, term *c
 		}
 	}
 	for some := range slices.Chunk(volumes, perCommit) {
-		if err := term.Create(ctx, m.Snapshot(), some); err != nil {
+		if err := m.Create(ctx, m.Snapshot(), some); err != nil {
 			return err
 		}
 	}
