@@ -153,7 +153,7 @@ func (s Shares) emptiest(v Sized) (best topology.SiteID, found bool) {
 func (s Shares) fullest(v Sized, taker topology.SiteID) (_ topology.SiteID, found bool) {
 	_, leaves := s.vacating(v)
 	worthMoving := v.Share > 0 && !v.Shape.Whole() && len(v.Sites) >= topology.StripeSites
-	atRest := v.Sound && v.Open() && len(v.Gaps) == 0
+	atRest := v.Sound && v.Open() && len(v.Gaps) == 0 && !v.Reserved()
 	if leaves || !worthMoving || !atRest || v.Index(taker) >= 0 || s.Sites[taker].Nodes < v.Width() {
 		return 0, false
 	}

@@ -256,3 +256,39 @@ func TestATokenOfTheFutureIsNotConfirmed(t *testing.T) {
 		t.Errorf("token %d of %v is confirmed", confirmed.Seq, confirmed.Time())
 	}
 }
+
+// Sites 1 and 2 stand for sites that have just been added.
+func TestSitesThatHoldNoTokenConfirmNoMapByThemselves(t *testing.T) {
+	w := start(t)
+	w.loseAToken(0)
+	w.blank(1, 2)
+	w.step(1, 2)
+	w.mint()
+	w.step(1, 2, 1, 2)
+	if h := w.read(); h.Confirmed(3) == h.Head {
+		t.Error("they have confirmed a map that has gone back")
+	}
+}
+
+func TestASiteThatHoldsNoTokenSecondsOneThatDoes(t *testing.T) {
+	w := start(t)
+	w.mint()
+	w.step(0, 1, 2)
+	w.blank(1)
+	w.step(1)
+	w.mint()
+	w.step(0, 1)
+	if h := w.read(); h.Confirmed(3) != h.Head {
+		t.Error("the map is not confirmed")
+	}
+}
+
+// blank gives some sites new nodes, and all sites new watchers.
+func (w *world) blank(sites ...int) {
+	for _, site := range sites {
+		for _, n := range w.cluster.Sites[site].Nodes {
+			delete(w.held, n)
+		}
+	}
+	w.restart()
+}

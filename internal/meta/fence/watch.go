@@ -106,7 +106,7 @@ func (g *watch) act(ctx context.Context, h *lineage.History, said lineage.Testim
 	case ahead >= lineage.Quorum:
 		why := fmt.Sprintf("%d nodes of site %s know of changes that it lacks", ahead, g.Cluster().Sites[g.Site].Name)
 		return g.etcd.object(ctx, g.Site, h.Head.Era, why)
-	case !enough:
+	case !enough || !g.mayVouch(h, said):
 		return nil
 	case g.Now().UnixMilli() > 0 && h.Head.Time().Sub(g.Now()) > mostAhead:
 		// A restore takes a group to lack nothing from before its confirmed token's date.
@@ -127,6 +127,23 @@ func (g *watch) act(ctx context.Context, h *lineage.History, said lineage.Testim
 		return g.etcd.vouch(ctx, g.Site, witnessed)
 	}
 	return g.renewIfDue(ctx, h)
+}
+
+// mayVouch is false for a new or erased site, whose nodes could not show a rollback, until another site has vouched during
+// the present watch. At the start of an era all sites may be such.
+func (g *watch) mayVouch(h *lineage.History, said lineage.Testimonies) bool {
+	remembering := said.Count(func(t *lineage.Testimony) bool { return t.Tokens[g.id].Seq > 0 })
+	if remembering >= lineage.Quorum || h.Confirmed(len(g.Cluster().Sites)).Seq == 0 {
+		return true
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, seq := range h.Vouched {
+		if (lineage.Token{Era: h.Head.Era, Seq: seq}).After(g.since) {
+			return true
+		}
+	}
+	return false
 }
 
 func (g *watch) renewIfDue(ctx context.Context, h *lineage.History) error {
