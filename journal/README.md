@@ -439,7 +439,11 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [write-once-pieces-unwarned](bug-write-once-pieces-unwarned.md) | fixed | A gateway's certificate could take a write-once object's key away, and have all its stripes but the last erased with no warning. |
 | [junk-passes-the-check](bug-junk-passes-the-check.md) | fixed | Junk that a hostile node had stored with a manifest to match passed `regrow check --read`. |
 | [write-once-replaced-unwarned](bug-write-once-replaced-unwarned.md) | fixed | A gateway's certificate could point a write-once key at other bytes. The true ones went after the grace period, with no warning. |
-| [healer-stops-writes](bug-healer-stops-writes.md) | **open** | A healer's certificate can make any site's writes fail. It can no longer fence the map, or hide its rollback. |
+| [healer-stops-writes](bug-healer-stops-writes.md) | fixed | A healer's certificate could stop any site's writes, by the fence, by tombstones or by spoiling volumes. |
+| [healer-calls-its-site-full](bug-healer-calls-its-site-full.md) | **open** | A healer that calls its site full has every site refuse writes. |
+| [new-sites-confirm-old-map](bug-new-sites-confirm-old-map.md) | fixed | Two new sites could confirm a cluster map that had gone back. |
+| [restore-keeps-forged-shape](bug-restore-keeps-forged-shape.md) | fixed | A restore of the map kept a volume's forged code. |
+| [old-folder-signs-old-topology](bug-old-folder-signs-old-topology.md) | fixed | With no healer and a restored map, an old copy of `pki` went on from its own topology. |
 | [bug-relays-slow-reads](bug-relays-slow-reads.md) | Relays on nearly full links slowed the median read by up to a half. |
 | [bug-full-log-group-stops-reads](bug-full-log-group-stops-reads.md) | Reads failed too while the etcd group that orders the log was full. |
 | [missed-deletes-look-lost](bug-missed-deletes-look-lost.md) | fixed | If most holders were replaced in three sites while objects were deleted, a new leader named those as lost, and the erasing stopped. |

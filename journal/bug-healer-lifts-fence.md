@@ -13,6 +13,6 @@
 - **The risk of such a list** is to refuse an honest healer, which would stop repair. So the simulated etcd now applies the same rules, and every simulation tests them. Those that forge records turn them off, to meet the defences that a user's own etcd relies on.
   That was not enough. When the fence's record got a new format, the rule still read the old one, and refused every healer's fence. The random histories passed all the same, because gateways fence too. A log of all refusals showed it, and `TestHealersAloneFenceAGroupThatHasGoneBack` now does.
 - **Tried to break it:** a second reader had one site write its former holders out of order. Another site's swap tidied them, and was refused for touching what was not its own. A site's entries must now be tidy and bounded.
-- **What remains:** [a healer can still stop service](bug-healer-stops-writes.md).
+- **What remains:** a healer could still stop service, which was [mended later](bug-healer-stops-writes.md).
 - **Test:** `TestAHealerLiftsNoFence` and `TestAHealerChangesOnlyWhatConcernsItsSite` in test/lab/security, and the unit tests of `access` and `volume`.
 - **Cost:** a new cluster needs one running gateway before it has volumes. A member reads the old record for each change of a volume.

@@ -1,10 +1,10 @@
-# A healer's certificate can stop every site's writes
+# A healer's certificate could stop every site's writes
 
-**Open.** A healer should be able to harm only its own site. It can no longer fence the cluster map, but it can still bury the stripes of any write that is under way, which then fails. Nothing is lost, and no answer is wrong.
+**Fixed.** A healer should be able to harm only its own site. It could fence the cluster map, bury the stripes of any write that was under way, and spoil every volume. Nothing was lost, and no answer was wrong. [One more way](bug-healer-calls-its-site-full.md) is open.
 
 - **Found by:** [reading the admitted limits](security-limits.md).
-- **Cause:** a healer had three powers over other sites. It made the map's tokens and could fence the map. It opens and closes volumes that span all sites. And it buries the stripes of writes that seem abandoned.
-- **Test:** `TestAHealerStopsNoOtherSitesClients` in test/sim/security, marked as expected to fail. It used to fence the map, and now buries a write.
+- **Cause:** a healer had three powers over other sites. It made the map's tokens and could fence the map. It opened and closed volumes that span all sites. And it buried any stripe that was not committed.
+- **Test:** `TestAHealerStopsNoOtherSitesClients` in test/sim/security, and those below.
 
 ## Fixed: the fence and the tokens
 
@@ -21,8 +21,25 @@ To forbid only the fence would have gained nothing, since a healer could put an 
 
 The catalog has no fence and no tokens, so reads go on in any case (`TestNeitherAHealerNorAGatewayCanFenceTheLedgers`).
 
-## Left
+## Fixed: burials
 
-- **Burials.** Refuse a healer's tombstones for future blobs, limit their number, and have a gateway bury young uncommitted writes once it has checked that they are torn. Repair must not skip a stripe whose burial was refused.
-- **Volumes.** Have gateways open them, and leave out a site that keeps closing them. Two attacks were tried in a simulation of four sites, and neither failed a write in another site: calling every volume full, and giving a slot of each new volume to a node that does not exist. Raising epochs, and opening bad volumes, were not tried.
-- **Until then:** remove a stolen healer.
+- **The ledger asks the gateways** before it takes a healer's tombstone, and refuses it if a write still needs the stripe. A gateway knows that from memory, from a blob's naming until its request ends. No stored data depends on the answer: a commit still loses to any tombstone.
+- **A gateway gives up three kinds of stripe,** so that repair ends: a failed attempt, an attempt whose volume has a new epoch, and a stripe that can no longer be read.
+- **Repair rebuilds what it may not bury.** Erasing tries again later.
+- **Each site has a ration of tombstones** at each ledger: 0.5% of its capacity in six hours. A small tombstone of a committed write is free, and one that is dated ahead costs more. A ledger's restart renews the ration.
+- **A tombstone alone keeps no intact stripe from repair.** It did, and so a healer could let an object decay whose record was lost.
+- **Weighed and dropped:** to have a gateway check on the nodes that a stripe is torn. A healer can tear any stripe in its own site.
+- **Cost:** a batch of tombstones takes one more round trip, to every gateway. A hung gateway delays one for 1.2 s, and is then not asked for 30 s, in which its writes are unprotected. So are recoding and packing from 3 s after their last stripe, and all writes until `regrow upgrade finish`. Repair may rebuild a deleted stripe in the second before it is freed.
+- **Tests:** the four in `healer_burials_test.go`, and `TestAHealerKeepsNoLostObjectFromAnotherSitesRepair`. Each fails without the fix.
+- **Changed test:** `forgeAMoveAfterALoss` in test/sim/gc relied on repair to skip a buried stripe. It now takes the fragments away again.
+
+## Fixed: volumes
+
+A healer that sealed one of its nodes ahead of the map, or kept raising epochs, failed every write after 12 attempts. One that closed each new volume had the others open 80 a second, towards the limit of slots on a node.
+
+- **Gateways lay out and open volumes.** A healer only says when. It opens a cluster's first volumes, and no others, so it chooses no id, epoch or rack.
+- **A write that gets nowhere makes a detour.** After 5 s with no volume, or six refusals, the gateway opens two volumes without each site in turn. Nobody has to find the culprit: it cannot touch the volumes that leave it out. No detour goes to fewer than three sites.
+- **No site may take over a share of such a volume** until it is full or has lost a site, since a takeover closes it.
+- **A healer stores only a signed topology that the map lacks.** Each such write voids the openings under way.
+- **Cost:** writes go to three sites during an attack, and are recoded later. The same happens if no healer asks for volumes, where writes used to fail. An attack can leave thousands of empty volumes, which later writes use.
+- **Tests:** `TestAHealerThatSpoilsEveryVolumeStopsNoOtherSitesWrites` and `TestAHealerOpensNoVolume`.

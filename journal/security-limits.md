@@ -13,10 +13,10 @@ Each limit was read against that, for default settings. A fate with no link was 
 | a healer | lifts a fence; deposes other sites' leaders; spoils the map with junk or a false stamp | [fixed](bug-healer-lifts-fence.md) |
 | a healer | moves other sites' slots; forges a volume's code or sites; so misleads a restore, or hides the warning of a lost object | [fixed](bug-forged-volume-that-is-written-to.md) |
 | a healer | turns verdicts off, and then has a restore repeat an old delete | [gone with the code for 0.1.0](bug-early-verdicts.md) |
-| a healer | fences a group; fails a write that is under way | [open](bug-healer-stops-writes.md) |
-| a healer | puts slots into one rack | Only for new volumes now. It goes with the same open bug, since a healer opens volumes for all sites. |
-| a healer | keeps an object that the catalog has lost from being repaired | Left to the ledger: it takes a rollback. |
-| a healer | puts lost tokens back after a rollback. This had not been admitted. | Left to the ledger, likewise. |
+| a healer | fences a group; fails a write that is under way | [fixed](bug-healer-stops-writes.md) |
+| a healer | puts slots into one rack | Fixed with the same bug, but for its own site's slots. |
+| a healer | keeps an object that the catalog has lost from being repaired | Fixed with the same bug. |
+| a healer | puts lost tokens back after a rollback. This had not been admitted. | Likewise. |
 | a healer | reads names and fragments | Within the model, which promises no secrecy among the processes. |
 | a node | stores junk that passes the check, also on neighbours, which can spoil a range of data without MACs while a site is out | [fixed](bug-junk-passes-the-check.md): `regrow check --read` finds it and has it rebuilt. It stays until that or a read meets it. |
 | a node | spoils a whole read of data without MACs | Within the promises: the read ends in an error before its last bytes. |
@@ -28,7 +28,7 @@ Each limit was read against that, for default settings. A fate with no link was 
 | anyone | reads S3 secrets in a backup | A bug of the backups, and not of these rules. |
 | anyone | reads a stolen disk; floods a port; keeps an operator's certificate until the authorities are replaced | Outside the model. |
 
-The ledger is the planned replacement of the catalog's groups by one log that cannot go back. Only limits on rollbacks and on two histories are left to it: the two above, [two that random histories met](random-histories.md#after-those-fixes), and
+The ledger is the planned replacement of the catalog's groups by one log that cannot go back. Only limits on rollbacks and on two histories are left to it: [two that random histories met](random-histories.md#after-those-fixes), and
 [the dates below a gap in the verdicts](bug-slow-clock-behind-a-backup.md). The three bugs that this reading left open are not among them. None had a fix of a few lines.
 
 ## The limits in full, at 0.2.0

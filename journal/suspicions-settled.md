@@ -21,7 +21,11 @@ Each item names a suspicion by its id, and the run that tried it or the code tha
 - **H5:** `TestALedgerMendsWhateverTheArchiveLoses` loses each shared piece, which a running ledger mends. With no ledger left it [stays open](bug-lost-piece-closes-catalog.md#left).
 - **K10:** one holder on its own disk [now vouches for the log](bug-nine-nodes-close-catalog.md).
 - **H3** (repair acts on an unarchived delete): a unit test showed it, and it is [fixed](bug-repair-trusts-unarchived-delete.md).
-- **K43** (a healer hides a rollback by putting tokens back): the model shows it, and [a healer now writes no token](bug-healer-stops-writes.md). The entry's other two parts were not tried.
+- **K43** (a healer hides a rollback by putting tokens back): the model shows it, and [a healer now writes no token](bug-healer-stops-writes.md). Simulations showed the other two parts, a lost object kept from repair and volumes laid out by a healer. The same entry has their fixes.
+- **K17** (a map that has gone back is believed): a unit test showed that two new sites confirm it, which is [fixed](bug-new-sites-confirm-old-map.md). That entry says why the other two cases cannot be.
+- **K44** (an etcd of the user's own holds a healer to no rules): true. The rules and the refusal of removed names are in `meta.Door`, which only the built-in members run, and `TestARestoreOfTheMapUndoesForgedVolumes` forges so. It stays a documented condition. The ledgers' rules hold with any etcd.
+- **K51** (a restore keeps what was forged): shown for a shape in a simulation, and [fixed](bug-restore-keeps-forged-shape.md).
+- **K52** (an old copy of `pki` signs a topology, or reuses a name): shown in a simulation, and [fixed](bug-old-folder-signs-old-topology.md).
 - **K15's race within a second:** shown by a test, and [fixed](bug-late-try-on-a-hot-key.md).
 - **A hot key with `If-Match: *` gets 503:** shown on real processes, and [fixed](bug-hot-key-conditions-starve.md).
 - **K29:** bounded by [a limit on open uploads](bug-open-uploads-stop-a-bucket.md).

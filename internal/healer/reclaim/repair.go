@@ -17,7 +17,8 @@ import (
 // holders that were sealed and listed, and are verified.
 //
 // A stripe that one of those lacks is of a torn write, unless it is committed, so it is given up. Any other
-// uncommitted stripe may be whole and belong to a slow write, so it is rebuilt, and Sift gives those too.
+// uncommitted stripe may be whole and belong to a slow write, so it is rebuilt, and Sift gives those too. So is an intact
+// one that only a tombstone calls dead: any site's healer can write that for an object which the catalog has lost.
 //
 // Torn writes are common, and the nodes bear the catalog out on them. So they are skipped without waiting for the
 // metadata's history to be confirmed, which one site or one group that is down could keep every repair from.
@@ -44,14 +45,26 @@ func (r *Reclaimer) Sift(ctx context.Context, v *volume.Volume, lacking []listin
 		return nil, nil, err
 	}
 	confirm := func(context.Context) error { return nil }
+	var buried []stripe.ID
 	for id, fate := range fates {
-		if fate != catalog.Unreferenced {
-			doomed = append(doomed, id)
-		} else {
+		switch fate {
+		case catalog.Unreferenced:
 			uncommitted = append(uncommitted, id)
+		case catalog.Buried, catalog.Disowned:
+			buried = append(buried, id)
+		default:
+			doomed = append(doomed, id)
 		}
 		if fate == catalog.Buried { // perhaps by a Settle that was never confirmed
 			confirm = r.Begin()
+		}
+	}
+	seen := r.Site.Inspect(ctx, v, buried)
+	for _, id := range buried {
+		if p, asked := seen[id]; asked && p.intact(v) {
+			uncommitted = append(uncommitted, id)
+		} else {
+			doomed = append(doomed, id)
 		}
 	}
 	dead, err = r.giveUp(ctx, v, doomed, shared, confirm)
@@ -67,7 +80,8 @@ func (r *Reclaimer) Settle(ctx context.Context, v *volume.Volume, ids []stripe.I
 }
 
 // giveUp gives those of the stripes that are not committed, and sees to their freeing. It buries them, so that no write is
-// acknowledged with one that repair has skipped. But one node's word makes no tombstone, or a node could fill the catalog by
+// acknowledged with one that repair has skipped, and leaves out any that it may not bury.
+// But one node's word makes no tombstone, or a node could fill the catalog by
 // listing stripes that it has made up. shared are those that several nodes are known to have.
 func (r *Reclaimer) giveUp(
 	ctx context.Context, v *volume.Volume, ids []stripe.ID, shared map[stripe.ID]bool, confirm func(context.Context) error,
@@ -114,6 +128,12 @@ func (r *Reclaimer) giveUp(
 
 // Presence is what the holders in all sites say of a stripe.
 type Presence struct{ Lacking, Silent code.Set }
+
+// intact says that most holders have a stripe, and enough to read it.
+func (p Presence) intact(v *volume.Volume) bool {
+	missing := p.Lacking.Union(p.Silent)
+	return 2*missing.Len() < len(v.Nodes) && v.Code().Decodable(missing)
+}
 
 // hearsay says that most holders lack a stripe, and no two have it. No gateway will commit that: it waits for every holder.
 func (p Presence) hearsay(v *volume.Volume) bool {

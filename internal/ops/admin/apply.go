@@ -98,11 +98,17 @@ func (c *Client) Review(ctx context.Context, ch Change) (*Reviewed, error) {
 }
 
 func (c *Client) review(ctx context.Context, ch Change, next *topology.Cluster) (*Reviewed, error) {
-	if _, err := c.Fetch(ctx); err != nil {
+	sites, err := c.Fetch(ctx)
+	if err != nil {
 		return nil, err
 	}
 	r, p := &Reviewed{Change: ch, next: next}, change.Proposal{Is: next, Abandon: ch.Abandon, Migrating: ch.Migrating}
 	seen, unread := c.loadMap(ctx)
+	if unread == nil && !c.most(sites) { // a map that was restored has the latest edition only once a healer has put it back
+		if _, err := c.askAround(ctx); err != nil && c.held.Supersedes(seen.Edition) {
+			return nil, err
+		}
+	}
 	compare := func() {
 		p.Was = c.Cluster()
 		p.NewKeys = topology.AddsKeys(p.Was.Edition.Text, string(ch.Text))

@@ -211,6 +211,9 @@ func (r remap) findVolume(ctx context.Context, nodes *roster, holdings []census.
 	lone := was == nil && !slices.ContainsFunc(holdings, func(h census.Holding) bool { return h.Node.Site != holdings[0].Node.Site })
 	var v *volume.Volume
 	shape, err := r.shapeOf(ctx, holdings, was)
+	if was != nil && was.Shape != shape {
+		was = nil
+	}
 	if err == nil {
 		v, _, err = layOut(r.File, nodes.now(), shape, r.withLatest(ctx, holdings, nodes), was)
 	}

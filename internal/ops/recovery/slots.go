@@ -69,12 +69,10 @@ func inParallel[T any](
 	return cmp.Or(all.Wait(), outer.Err())
 }
 
-// shapeOf gives the shape that most slots' first manifests have, unless the volume is known.
+// shapeOf gives the shape that most slots' first manifests have. A volume's record may be forged, but is believed unless
+// most slots, of several sites, contradict it.
 func (c Cluster) shapeOf(ctx context.Context, holdings []census.Holding, was *volume.Volume) (best code.Shape, failure error) {
-	if was != nil {
-		return was.Shape, nil
-	}
-	votes := make(map[code.Shape]int)
+	votes, sites := make(map[code.Shape]int), make(map[topology.SiteID]bool)
 	for _, h := range holdings {
 		m, err := c.firstManifest(ctx, h)
 		if err == nil {
@@ -84,15 +82,21 @@ func (c Cluster) shapeOf(ctx context.Context, holdings []census.Holding, was *vo
 			failure = err
 			continue
 		}
+		if was != nil && m.Shape == was.Shape {
+			return was.Shape, nil
+		}
 		votes[m.Shape]++
+		sites[h.Node.Site] = true
 		if votes[m.Shape] > votes[best] {
 			best = m.Shape
 		}
-		if 2*votes[best] > len(holdings) {
-			break
+		if 2*votes[best] > len(holdings) && (was == nil || len(sites) > 1) {
+			return best, nil
 		}
 	}
-	if len(votes) == 0 {
+	if was != nil {
+		return was.Shape, nil
+	} else if len(votes) == 0 {
 		return best, fmt.Errorf("no manifest can be read: %w", failure)
 	}
 	return best, nil

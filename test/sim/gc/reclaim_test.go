@@ -326,7 +326,7 @@ func TestAForgedMoveErasesNoLostObjectThatLacksAFragment(t *testing.T) {
 	forgeAMoveAfterALoss(t, "", 2)
 }
 
-// Repair does not replace the fragment of a stripe that has a tombstone, so each site has kept all but one.
+// Each site has lost a fragment, and has yet to notice.
 func forgeAMoveAfterALoss(t *testing.T, flags string, kept int) {
 	labtest.Simulate(t, fixture.Eager+" --grace-period 1000h "+flags, func(t *testing.T, c *labtest.Cluster) {
 		c.Stored = fixture.PutEach(t, c, "lost/", 1)
@@ -341,6 +341,10 @@ func forgeAMoveAfterALoss(t *testing.T, flags string, kept int) {
 			c.Lab("start", c.Holders(ref.Volume, site)[0])
 		}
 		time.Sleep(10 * time.Second)
+		width := c.Map().Volumes[ref.Volume].Width()
+		fixture.FreeAsHealers(t, c, func(id stripe.ID, _ topology.SiteID, p code.Position) bool { // which repair has put back
+			return id == ref.ID && int(p)%width == 0
+		})
 		fixture.ForgeRotation(t, c, c.Map().Volumes[ref.Volume])
 		time.Sleep(20 * time.Second)
 		if left := fixture.FragmentsOf(t, c, ref, c.Map().Volumes[ref.Volume]); left < kept*len(c.Sites) {
