@@ -42,7 +42,7 @@ var layers = []struct {
 	{pure, "healer/schedule healer/progress ops/forecast ops/monitor"},
 	{pure, "healer/core ops/change"},
 
-	{edge, "base/detach meta/access gateway/diskcache"},
+	{edge, "base/detach meta/access gateway/diskcache gateway/underway"},
 	{edge, "meta/fence node/queue node/witness ledger/lsm"},
 	{edge, "ledger/kv"},
 	{edge, "ledger/client"},

@@ -51,17 +51,22 @@ func start(t *testing.T) *world {
 	t.Parallel()
 	w := &world{T: t, etcd: metatest.Start(t), cluster: new(topology.Cluster), held: map[*topology.Process]lineage.Token{}}
 	w.group = New(w.etcd, "state/", "log/")
-	for s := range topology.SiteID(3) {
+	_, err := w.etcd.Put(t.Context(), founded, "")
+	w.must(err)
+	w.addSites(3)
+	return w
+}
+
+func (w *world) addSites(n int) {
+	for range n {
+		s := topology.SiteID(len(w.cluster.Sites))
 		site := &topology.Site{ID: s, Name: fmt.Sprint(s)}
 		for n := range 3 {
 			site.Nodes = append(site.Nodes, &topology.Process{ID: topology.NodeIDOf(fmt.Sprint(s, n))})
 		}
 		w.cluster.Sites = append(w.cluster.Sites, site)
 	}
-	_, err := w.etcd.Put(t.Context(), founded, "")
-	w.must(err)
 	w.restart()
-	return w
 }
 
 // restart makes new watchers, which remember nothing.
@@ -257,38 +262,27 @@ func TestATokenOfTheFutureIsNotConfirmed(t *testing.T) {
 	}
 }
 
-// Sites 1 and 2 stand for sites that have just been added.
-func TestSitesThatHoldNoTokenConfirmNoMapByThemselves(t *testing.T) {
+func TestNewSitesConfirmNoMapByThemselves(t *testing.T) {
 	w := start(t)
-	w.loseAToken(0)
-	w.blank(1, 2)
-	w.step(1, 2)
+	w.loseAToken(0, 1, 2)
+	w.addSites(2)
+	w.step(3, 4)
 	w.mint()
-	w.step(1, 2, 1, 2)
-	if h := w.read(); h.Confirmed(3) == h.Head {
+	w.step(3, 4, 3, 4)
+	if h := w.read(); h.Confirmed(5) == h.Head {
 		t.Error("they have confirmed a map that has gone back")
 	}
 }
 
-func TestASiteThatHoldsNoTokenSecondsOneThatDoes(t *testing.T) {
+func TestANewSiteSecondsAnOldOne(t *testing.T) {
 	w := start(t)
 	w.mint()
 	w.step(0, 1, 2)
-	w.blank(1)
-	w.step(1)
+	w.addSites(1)
+	w.step(3)
 	w.mint()
-	w.step(0, 1)
-	if h := w.read(); h.Confirmed(3) != h.Head {
+	w.step(0, 3)
+	if h := w.read(); h.Confirmed(4) != h.Head {
 		t.Error("the map is not confirmed")
 	}
-}
-
-// blank gives some sites new nodes, and all sites new watchers.
-func (w *world) blank(sites ...int) {
-	for _, site := range sites {
-		for _, n := range w.cluster.Sites[site].Nodes {
-			delete(w.held, n)
-		}
-	}
-	w.restart()
 }

@@ -129,11 +129,12 @@ func (g *watch) act(ctx context.Context, h *lineage.History, said lineage.Testim
 	return g.renewIfDue(ctx, h)
 }
 
-// mayVouch is false for a new or erased site, whose nodes could not show a rollback, until another site has vouched during
+// mayVouch is false for a new site, whose nodes could not show a rollback, until another site has vouched during
 // the present watch. At the start of an era all sites may be such.
 func (g *watch) mayVouch(h *lineage.History, said lineage.Testimonies) bool {
 	remembering := said.Count(func(t *lineage.Testimony) bool { return t.Tokens[g.id].Seq > 0 })
-	if remembering >= lineage.Quorum || h.Confirmed(len(g.Cluster().Sites)).Seq == 0 {
+	isNew := h.Vouched[g.Site] == 0 && remembering < lineage.Quorum
+	if !isNew || h.Confirmed(len(g.Cluster().Sites)).Seq == 0 {
 		return true
 	}
 	g.mu.Lock()

@@ -83,6 +83,11 @@ var (
 	// SiteStatusOf passes SiteStatus and Reach on to a site that the caller does not reach.
 	Reach        = endpoint[time.Duration, Reached]("reach", gateway)
 	SiteStatusOf = endpoint[SiteStatusRequest, SiteAnswers]("site-status-of", gateway)
+
+	// For what concerns every site, and so is not left to a healer. Wanted asks whether a write that is under way needs any of up to
+	// MaxInspected stripes. Open has the gateway open the volumes that it finds lacking, and says whether there were any.
+	Wanted = endpoint[[]stripe.ID, bool]("wanted", ledger)
+	Open   = endpoint[OpenRequest, bool]("open", healer)
 )
 
 // What a healer answers. Editions are signed, so it does not matter who brings one.
