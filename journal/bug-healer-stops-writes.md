@@ -29,6 +29,7 @@ The catalog has no fence and no tokens, so reads go on in any case (`TestNeither
 - **Each site has a ration of tombstones** at each ledger: 0.5% of its capacity in six hours. A small tombstone of a committed write is free, and one that is dated ahead costs more. A ledger's restart renews the ration.
 - **A tombstone alone keeps no intact stripe from repair.** It did, and so a healer could let an object decay whose record was lost.
 - **Weighed and dropped:** to have a gateway check on the nodes that a stripe is torn. A healer can tear any stripe in its own site.
+- **Failed attempt:** to refuse every tombstone that adds no stripe. Healers extend the log with an empty one, so some repairs never ended. That one now has its own rule.
 - **Cost:** a batch of tombstones takes one more round trip, to every gateway. A hung gateway delays one for 1.2 s, and is then not asked for 30 s, in which its writes are unprotected. So are recoding and packing from 3 s after their last stripe, and all writes until `regrow upgrade finish`. Repair may rebuild a deleted stripe in the second before it is freed.
 - **Tests:** the four in `healer_burials_test.go`, and `TestAHealerKeepsNoLostObjectFromAnotherSitesRepair`. Each fails without the fix.
 - **Changed test:** `forgeAMoveAfterALoss` in test/sim/gc relied on repair to skip a buried stripe. It now takes the fragments away again.

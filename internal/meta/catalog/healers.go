@@ -46,7 +46,10 @@ func HealerRules(note func(Burial)) []access.Rule {
 		}
 		return len(added) > 0 // even to write the same again would make a commit start over
 	}
-	rules := []access.Rule{{May: access.Put, On: access.Prefix(markSpace), Follows: buries}}
+	rules := []access.Rule{
+		extendingLog(),
+		{May: access.Put, On: access.Prefix(markSpace), Follows: buries},
+	}
 	for _, space := range []string{
 		objectSpace, versionSpace, indexSpace, refSpace, uploadSpace, partSpace, markSpace, floorSpace, logSpace, vacancySpace,
 		copySpace, bucketSpace, groupSpace, stampKey, holdSpace,

@@ -6,6 +6,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/meta/access"
 )
 
 // ExtendLog returns once the ledgers have stored an entry on the nodes that was made after the call. Whatever the nodes had
@@ -18,4 +19,11 @@ func (c *Catalog) ExtendLog(ctx context.Context) error {
 		then: []clientv3.Op{clientv3.OpPut(key, encode([]uint16{}))},
 	})
 	return err
+}
+
+// extendingLog lets a healer call ExtendLog.
+func extendingLog() access.Rule {
+	key := blobKey(markSpace, stripe.Blob{})
+	empty := func(_ string, value []byte) bool { return string(value) == encode([]uint16{}) }
+	return access.Rule{May: access.Put, On: access.Key(key), If: []clientv3.Cmp{unchanged(key, nil)}, Valid: empty}
 }
