@@ -82,6 +82,8 @@ var doors = []door{
 	opensFor(Status, admin, console),
 	opensFor(SiteStatus, gateway),
 	opensFor(Discard, gateway),
+	opensFor(Wanted, ledger),
+	opensFor(Open, healer),
 	opensFor(Redeem, node),
 	opensFor(CensusOf, gateway, healer, farHealer),
 	opensFor(Kept, healer, farHealer),
