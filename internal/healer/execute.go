@@ -28,10 +28,9 @@ func (h *leader) execute(command core.Command) {
 	case core.Take:
 		h.update(q.Call, q.Volume, func(v *volume.Volume) (*volume.Volume, error) { return v.Take(h.site, q.Donor, q.Moves), nil })
 	case core.CallOff:
-		h.call(q.Call, func(ctx context.Context) core.Event {
-			err := h.term.Update(ctx, q.Volume, func(v *volume.Volume) (*volume.Volume, error) { return v.CallOff(q.Taker), nil })
-			return core.Done{Call: q.Call, Err: err}
-		})
+		h.answerTaker(q.Call, q.Volume, func(v *volume.Volume) (*volume.Volume, error) { return v.CallOff(q.Taker), nil })
+	case core.Agree:
+		h.answerTaker(q.Call, q.Volume, func(v *volume.Volume) (*volume.Volume, error) { return v.Agree(q.To), nil })
 	case core.Swap:
 		h.call(q.Call, func(ctx context.Context) core.Event { return core.Done{Call: q.Call, Err: h.swap(ctx, q)} })
 	case core.Record:
@@ -79,6 +78,11 @@ func (h *leader) call(id core.Call, f func(context.Context) core.Event) {
 
 func (h *leader) update(id core.Call, v volume.ID, change func(*volume.Volume) (*volume.Volume, error)) {
 	h.call(id, func(ctx context.Context) core.Event { return core.Done{Call: id, Err: h.change(ctx, v, change)} })
+}
+
+// answerTaker is update for a step in another site's takeover, which may change nothing else.
+func (h *leader) answerTaker(id core.Call, v volume.ID, step func(*volume.Volume) (*volume.Volume, error)) {
+	h.call(id, func(ctx context.Context) core.Event { return core.Done{Call: id, Err: h.term.Update(ctx, v, step)} })
 }
 
 func (h *leader) change(ctx context.Context, v volume.ID, change func(*volume.Volume) (*volume.Volume, error)) error {

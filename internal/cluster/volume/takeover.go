@@ -6,6 +6,7 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/release"
 )
 
 // A site's share of a volume is all its positions. A takeover passes one from its site, the donor, to a site that has none, the
@@ -55,6 +56,34 @@ func (v *Volume) Take(taker, donor topology.SiteID, moves []Move) *Volume {
 	return v.intend(taker, moves)
 }
 
+// AwaitsConsent says that a takeover is under way, and may not finish on its taker's word alone. Otherwise a stolen healer could
+// take a share into its own site, and erase it there. The operator's signature on a drain is consent enough.
+func (v *Volume) AwaitsConsent(c *topology.Cluster) bool {
+	donor, taker, underWay := v.Takeover()
+	if !underWay || v.IntentOf(taker).Agreed || c.Edition.ClusterFormat() < release.SecondFormat {
+		return false
+	}
+	return int(donor) >= len(c.Sites) || c.Sites[donor].State == topology.Active
+}
+
+// Agree gives a site's consent to the takeover whose intent has this epoch. Only a site with a share may: the donor, or any
+// other if the donor is lost. The volume keeps its epoch, so no work is voided.
+func (v *Volume) Agree(to Epoch) *Volume {
+	_, taker, underWay := v.Takeover()
+	if !underWay || v.IntentOf(taker).Epoch != to {
+		return v
+	}
+	next := *v
+	next.Intents = slices.Clone(v.Intents)
+	next.IntentOf(taker).Agreed = true
+	return &next
+}
+
+// Seizes says that v has finished a takeover for which old had no consent.
+func (v *Volume) Seizes(old *Volume, c *topology.Cluster) bool {
+	return old.AwaitsConsent(c) && !slices.Equal(v.Sites, old.Sites)
+}
+
 // CallOff ends a site's takeover, if it has one. That can only waste work, so any site may do it for a taker that is gone.
 func (v *Volume) CallOff(taker topology.SiteID) *Volume {
 	if !v.TakenBy(taker) {
@@ -94,7 +123,10 @@ func (v *Volume) followsTakeover(old *Volume, site topology.SiteID) bool {
 	if underWay && taker == site && v.Index(site) >= 0 {
 		return v.Moved == v.Epoch && v.followsRepair(old.SeenBy(site), site)
 	}
-	return underWay && v.equal(old.CallOff(taker))
+	if !underWay {
+		return false
+	}
+	return v.equal(old.CallOff(taker)) || old.Index(site) >= 0 && v.equal(old.Agree(old.IntentOf(taker).Epoch))
 }
 
 func (v *Volume) equal(w *Volume) bool {

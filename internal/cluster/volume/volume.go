@@ -55,6 +55,8 @@ type Intent struct {
 	Site  topology.SiteID `cbor:"1,keyasint,omitzero"`
 	Epoch Epoch           `cbor:"2,keyasint,omitzero"`
 	Moves []Move          `cbor:"3,keyasint,omitzero"`
+
+	Agreed bool `cbor:"4,keyasint,omitzero"` // for a takeover: see Agree
 }
 
 // Move hands a position to a node of the intent's site.

@@ -45,6 +45,13 @@ type CallOff struct {
 	Taker  topology.SiteID
 }
 
+// Agree does the same with volume.Volume.Agree.
+type Agree struct {
+	Call   Call
+	Volume volume.ID
+	To     volume.Epoch
+}
+
 // List seals the volume's nodes at Epoch, and takes one page of the union of their lists. Listed answers it.
 type List struct {
 	Call     Call
@@ -139,6 +146,7 @@ type Log struct {
 func (Seal) isCommand()        {}
 func (Take) isCommand()        {}
 func (CallOff) isCommand()     {}
+func (Agree) isCommand()       {}
 func (List) isCommand()        {}
 func (ListSurplus) isCommand() {}
 func (Sift) isCommand()        {}

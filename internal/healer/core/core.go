@@ -132,7 +132,7 @@ func (Tick) applyTo(c *Core) {
 	}
 	c.addTakeovers(situation, elsewhere)
 	c.follow(schedule.Decide(situation))
-	c.callOffOrphans()
+	c.answerTakers()
 	c.dispatch()
 	c.record()
 }

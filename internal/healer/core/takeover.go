@@ -23,6 +23,8 @@ type takeovers struct {
 	offers   []schedule.Offer
 	stranded int
 	filled   bool // see schedule.Shares.For
+
+	warranted map[volume.ID]bool // see schedule.Shares.Warranted
 }
 
 func (e Measured) applyTo(c *Core) {
@@ -85,7 +87,7 @@ func (c *Core) judgeSites() {
 
 // planTakeovers chooses the shares that this site is to take over.
 func (c *Core) planTakeovers(elsewhere troubles) {
-	c.offers, c.stranded = nil, 0
+	c.offers, c.stranded, c.warranted = nil, 0, nil
 	if c.measured == nil || len(c.Gateways()) == 0 {
 		return
 	}
@@ -101,7 +103,7 @@ func (c *Core) planTakeovers(elsewhere troubles) {
 		shares.Volumes = append(shares.Volumes, schedule.Sized{Volume: v, Share: slot * int64(v.Width()), Sound: dead.Union(absent).Empty()})
 	}
 	deal := shares.For(c.site, !c.filled)
-	c.offers, c.filled = deal.Offers, !deal.Filling
+	c.offers, c.filled, c.warranted = deal.Offers, !deal.Filling, shares.Warranted(c.world.Cluster)
 	if int(c.site) == slices.IndexFunc(c.standing, func(s schedule.SiteStanding) bool { return !s.Out && !s.Vacates }) {
 		c.stranded = deal.Stranded
 	}
@@ -147,21 +149,37 @@ func (c *Core) describeTakeover(v *volume.Volume, donor topology.SiteID, elsewhe
 	blocked := !v.Code().Decodable(unlisted) || len(v.Gaps) > 0
 	// An active donor that loses its share meanwhile may well get it back, and otherwise rebuilds it by itself.
 	tooDear := t.Optional && sites[donor].State == topology.Active && t.Restores()
-	t.Needless = blocked || tooDear || sites[c.site].State != topology.Active
+	// One that will get no consent would keep the volume closed for ever.
+	warranted, judged := c.warranted[v.ID]
+	refused := judged && !warranted || t.Optional && c.abandoned(donor)
+	t.Unagreed = v.AwaitsConsent(c.world.Cluster)
+	t.Needless = blocked || tooDear || refused || sites[c.site].State != topology.Active
 	return t
 }
 
-// callOffOrphans ends the takeovers whose takers cannot, or their volumes would take no writes and find no other taker.
-func (c *Core) callOffOrphans() {
-	if len(c.unled) == 0 {
+// answerTakers agrees to the other sites' takeovers that this one finds warranted. It speaks for another donor only if that is lost.
+// It ends those whose takers cannot, or their volumes would take no writes and find no other taker.
+func (c *Core) answerTakers() {
+	if len(c.unled)+len(c.warranted) == 0 {
 		return
 	}
 	for _, v := range c.volumes() {
-		if _, taker, underWay := v.Takeover(); underWay && c.abandoned(taker) {
-			if j := c.jobOf(v.ID); c.maySeal(j) {
-				c.enter(j, Sealing)
-				c.send(CallOff{c.begin(j, new(call)), v.ID, taker})
-			}
+		donor, taker, underWay := v.Takeover()
+		orphaned := underWay && c.abandoned(taker)
+		agrees := underWay && c.warranted[v.ID] && (donor == c.site || c.standing[donor].Vacates)
+		if !orphaned && !agrees {
+			continue
+		}
+		j := c.jobOf(v.ID)
+		if !c.maySeal(j) {
+			continue
+		}
+		c.enter(j, Sealing)
+		id := c.begin(j, new(call))
+		if orphaned {
+			c.send(CallOff{id, v.ID, taker})
+		} else {
+			c.send(Agree{id, v.ID, v.IntentOf(taker).Epoch})
 		}
 	}
 }

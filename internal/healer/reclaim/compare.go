@@ -1,6 +1,7 @@
 package reclaim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -40,6 +41,9 @@ type comparison struct {
 	replaced bool // it has other bytes under the id of a write-once one, which only a forger brings about
 	inDoubt  bool // see handOver. That sets lacks too
 
+	entrusted bool      // it has write-once stripes, and its holder is in another site: see inGrace
+	first     time.Time // when this leader first compared it
+
 	of sighting
 
 	// If it is not finished: how far it has come, and whether the holder lacks live stripes up to there.
@@ -73,6 +77,8 @@ func (r *Reclaimer) spareLastCopies(ctx context.Context, strays []sighting) (dro
 			if err != nil {
 				found = before[id]
 			}
+			found.first = cmp.Or(before[id].first, time.Now())
+			found.lacks = found.lacks || r.inGrace(found)
 			mu.Lock()
 			defer mu.Unlock()
 			if found.lacks || found.unfinished() {
@@ -104,7 +110,7 @@ func (r *Reclaimer) compare(ctx context.Context, s sighting) (comparison, error)
 
 // compareOn goes on from where the last call left off.
 func (r *Reclaimer) compareOn(ctx context.Context, s sighting, last comparison) (comparison, error) {
-	found, lacksLive := comparison{lacks: last.lacks, replaced: last.replaced, inDoubt: last.inDoubt, of: s}, last.lacksLive
+	found, lacksLive := comparison{lacks: last.lacks, replaced: last.replaced, inDoubt: last.inDoubt, entrusted: last.entrusted, of: s}, last.lacksLive
 	writeOnce, err := r.writeOnceAt(ctx, s.node)
 	if err != nil {
 		return found, err
@@ -144,11 +150,8 @@ func (r *Reclaimer) compareOn(ctx context.Context, s sighting, last comparison) 
 		var all, only []stripe.ID
 		var unlisted []stripe.Entry
 		for _, entry := range page.Stripes {
-			if heldThere[entry.ID] {
-				continue
-			}
 			all = append(all, entry.ID) // even if the page says that the stray lacks it: it may have another length there
-			if !entry.Has.Has(holder) {
+			if !entry.Has.Has(holder) && !heldThere[entry.ID] {
 				only, unlisted = append(only, entry.ID), append(unlisted, entry.Entry)
 			}
 		}
@@ -237,9 +240,12 @@ func (r *Reclaimer) compareBytes(ctx context.Context, s sighting, ids []stripe.I
 	for some := range slices.Chunk(ids, min(max(protocol.MaxPieceBytes/int(longest), 1), ownersAtOnce)) {
 		strays, err := r.fingerprints(ctx, s.node, protocol.VouchRequest{Slot: s.Slot, Stripes: some})
 		var holders map[stripe.ID]protocol.Fingerprint
+		q := protocol.VouchRequest{Slot: s.Slot, Epoch: s.volume.Epoch, Stripes: some}
 		if err == nil && s.ours(r.Self.Site) {
-			q := protocol.VouchRequest{Slot: s.Slot, Epoch: s.volume.Epoch, Stripes: some}
 			holders, err = r.fingerprints(ctx, s.volume.Nodes[s.Slot.Position], q)
+		} else if err == nil && s.departed(r.Self.Site) {
+			holders, err = r.fingerprintsThere(ctx, s, q)
+			found.entrusted = true
 		}
 		if err != nil {
 			return err

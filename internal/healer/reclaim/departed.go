@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
 	"github.com/regrow-archive/regrow/internal/stripeio/listing"
 )
 
@@ -26,6 +29,40 @@ func (r *Reclaimer) heldThere(ctx context.Context, s sighting, stripes []listing
 		held[id] = !p.Lacking.Has(at)
 	}
 	return held, nil
+}
+
+// fingerprintsThere is fingerprints for the holder of such a position.
+func (r *Reclaimer) fingerprintsThere(ctx context.Context, s sighting, q protocol.VouchRequest) (map[stripe.ID]protocol.Fingerprint, error) {
+	ctx, cancel := context.WithTimeout(ctx, compareLimit)
+	defer cancel()
+	at, errs := code.Position(s.Slot.Position), []error{errors.New("no healer vouches for a slot that another site has taken over")}
+	for _, healer := range r.Cluster().Sites[s.volume.SiteOf(at)].Healers {
+		all, err := protocol.VouchOf.Call(ctx, r.Client, wire.Control, healer, &protocol.VouchOfRequest{Node: s.volume.Nodes[at], Vouch: q})
+		if err == nil {
+			return *all, nil
+		}
+		errs = append(errs, err)
+	}
+	return nil, errors.Join(errs...)
+}
+
+// VouchOf answers that call. It passes on no epoch that the volume has yet to reach, or the node would never drop the slot.
+func (r *Reclaimer) VouchOf(ctx context.Context, q *protocol.VouchOfRequest) (*map[stripe.ID]protocol.Fingerprint, error) {
+	v, n := r.Map.Snapshot().Volumes[q.Vouch.Slot.Volume], r.Cluster().Node(q.Node)
+	if v == nil || q.Vouch.Epoch > v.Epoch {
+		return nil, errors.New("the map has no such volume, or no such epoch of it")
+	} else if n == nil || n.Site != r.Self.Site || !(place{n.ID, q.Vouch.Slot}).heldIn(v) {
+		return nil, errors.New("the node does not hold that slot in this site")
+	}
+	all, err := r.fingerprints(ctx, q.Node, q.Vouch)
+	return &all, err
+}
+
+// inGrace says that write-once fragments have left the site less than a grace period ago, and that the operator has not signed for that.
+// Their new site's healer can erase them at any time, so whoever has forged the map could otherwise erase one share after another.
+func (r *Reclaimer) inGrace(found comparison) bool {
+	c := r.Cluster()
+	return found.entrusted && c.Sites[r.Self.Site].State == topology.Active && time.Since(found.first) < c.Timing.Grace
 }
 
 // stillKept is handOver for such a stray, which can hand nothing over. It stays until the other sites say that they have freed

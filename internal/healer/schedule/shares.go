@@ -52,12 +52,9 @@ type Deal struct {
 // For gives a site's deal. Every site deals out the shares that must move in the same way, so each gets one taker without any agreement.
 // filling is the last deal's, or true at the first: the last leader may not have finished.
 func (s Shares) For(taker topology.SiteID, filling bool) (deal Deal) {
-	s.held = make([]int64, len(s.Sites))
+	s.held = s.holdings()
 	var staying []Sized
 	for _, v := range s.Volumes {
-		for _, site := range v.Sites {
-			s.held[site] += v.Share
-		}
 		if donor, taker, underWay := v.Takeover(); underWay {
 			s.pass(v, donor, taker)
 		} else {
@@ -97,6 +94,47 @@ func (s Shares) For(taker topology.SiteID, filling bool) (deal Deal) {
 	heldUp := s.fill(taker, 0) < fillTo*mean && s.anyUnsound()
 	deal.Filling = filling && (len(deal.Offers) > 0 || heldUp)
 	return deal
+}
+
+// Warranted says of each takeover that awaits consent whether it deserves that: its donor is lost, or stays fuller than its taker is now.
+// That is a share less than a taker asks for before it begins, so the two need not have measured at the same moment.
+func (s Shares) Warranted(c *topology.Cluster) map[volume.ID]bool {
+	s.held = s.holdings()
+	var waiting []Sized
+	for _, v := range s.Volumes {
+		if v.AwaitsConsent(c) {
+			waiting = append(waiting, v)
+		} else if donor, taker, underWay := v.Takeover(); underWay {
+			s.pass(v, donor, taker)
+		}
+	}
+	warranted := make(map[volume.ID]bool, len(waiting))
+	for _, v := range waiting {
+		donor, taker, _ := v.Takeover()
+		evensOut := v.worthMoving() && s.fill(taker, 0) < s.mean() && s.fill(donor, -v.Share) > s.fill(taker, 0)
+		warranted[v.ID] = s.Sites[donor].Vacates || evensOut
+		if warranted[v.ID] {
+			s.pass(v, donor, taker)
+		}
+	}
+	return warranted
+}
+
+// holdings are the bytes in each site.
+func (s Shares) holdings() []int64 {
+	held := make([]int64, len(s.Sites))
+	for _, v := range s.Volumes {
+		for _, site := range v.Sites {
+			held[site] += v.Share
+		}
+	}
+	return held
+}
+
+// worthMoving says whether a share may move only to even the sites out. Whole copies stay, since they cost the links most for each
+// byte of data. So does what is to be recoded onto more sites.
+func (v Sized) worthMoving() bool {
+	return v.Share > 0 && !v.Shape.Whole() && len(v.Sites) >= topology.StripeSites
 }
 
 func (s Shares) anyUnsound() bool {
@@ -149,12 +187,11 @@ func (s Shares) emptiest(v Sized) (best topology.SiteID, found bool) {
 }
 
 // fullest is the site from which to take a share of v only to even the sites out. It stays at least as full as the taker, so no share
-// comes back. Whole copies stay, since they cost the links most for each byte of data. So does what is to be recoded onto more sites.
+// comes back.
 func (s Shares) fullest(v Sized, taker topology.SiteID) (_ topology.SiteID, found bool) {
 	_, leaves := s.vacating(v)
-	worthMoving := v.Share > 0 && !v.Shape.Whole() && len(v.Sites) >= topology.StripeSites
 	atRest := v.Sound && v.Open() && len(v.Gaps) == 0
-	if leaves || !worthMoving || !atRest || v.Index(taker) >= 0 || s.Sites[taker].Nodes < v.Width() {
+	if leaves || !v.worthMoving() || !atRest || v.Index(taker) >= 0 || s.Sites[taker].Nodes < v.Width() {
 		return 0, false
 	}
 	donor := slices.MaxFunc(v.Sites, func(a, b topology.SiteID) int { return cmp.Compare(s.fill(a, -v.Share), s.fill(b, -v.Share)) })

@@ -14,6 +14,7 @@ type Takeover struct {
 	Unusable, Absent code.Set // as in Job, but of Recorded
 	Optional         bool     // it only evens the sites out
 	Needless         bool     // so it is called off
+	Unagreed         bool     // see volume.Volume.AwaitsConsent
 }
 
 // Copies says whether the share is read from its donor. Otherwise that has nothing left, and it is rebuilt as a lost site's is.
@@ -59,6 +60,9 @@ func (d *decision) assignShare(job *Job) {
 	}
 	for i := range moves {
 		moves[i].Rebalance = v.Takeover.Optional
+	}
+	if v.Takeover.Unagreed {
+		job.Blocked = NoConsent
 	}
 	d.sealFor(job, moves)
 }

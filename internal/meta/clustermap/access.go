@@ -73,7 +73,7 @@ func (h healerOf) mayChangeVolume(key string, old, next []byte) bool {
 		return v.Unused()
 	}
 	was := decodeVolume(old)
-	return was != nil && v.Follows(was, h.site)
+	return was != nil && v.Follows(was, h.site) && !v.Seizes(was, h.cluster)
 }
 
 // decodeVolume gives nil for a record that makes no sense.

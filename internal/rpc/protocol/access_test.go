@@ -85,6 +85,7 @@ var doors = []door{
 	opensFor(Redeem, node),
 	opensFor(CensusOf, gateway, healer, farHealer),
 	opensFor(Kept, healer, farHealer),
+	opensFor(VouchOf, healer, farHealer),
 	opensFor(Sizes, healer, farHealer),
 	opensFor(CheckIn, node, gateway, healer, member, ledger),
 	opensFor(Trade, admin, console),

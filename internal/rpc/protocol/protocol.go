@@ -94,6 +94,8 @@ var (
 
 	// Kept is answered by a leader, with those of the stripes that its site has in most positions, on whichever nodes.
 	Kept = endpoint[KeptRequest, []stripe.ID]("kept", healer, farHealer)
+	// VouchOf has a leader put a Vouch to one of its site's nodes. No gateway passes it on, since a stolen one could answer for junk.
+	VouchOf = endpoint[VouchOfRequest, map[stripe.ID]Fingerprint]("vouch-of", healer, farHealer)
 	// Sizes is answered by a leader, with the bytes in one slot of each of its volumes in which the given site has no share.
 	Sizes = endpoint[topology.SiteID, map[volume.ID]int64]("sizes", healer, farHealer)
 
@@ -266,6 +268,12 @@ type VouchRequest struct {
 	Slot    volume.Slot
 	Epoch   volume.Epoch
 	Stripes []stripe.ID
+}
+
+// VouchOfRequest is a VouchRequest for a node of another site.
+type VouchOfRequest struct {
+	Node  topology.NodeID
+	Vouch VouchRequest
 }
 
 // Fingerprint is the SHA-256 of a fragment's manifest and bytes. Unlike a stripe.Digest, it cannot be forged.
