@@ -60,7 +60,7 @@ func beginTakeover(file *topology.Cluster, v *volume.Volume) (_ *volume.Volume, 
 }
 
 // allowed says whether the built-in etcd would let a site's healer put next in the place of the volume's record.
-func allowed(t *testing.T, c *labtest.Cluster, site topology.SiteID, next *volume.Volume) bool {
+func allowed(t *testing.T, c *labtest.Cluster, file *topology.Cluster, site topology.SiteID, next *volume.Volume) bool {
 	etcd, key := fixture.DialAs(c, "admin", 0), fmt.Sprint("m/v/", next.ID)
 	defer etcd.Close()
 	got, err := etcd.Get(t.Context(), key)
@@ -68,7 +68,7 @@ func allowed(t *testing.T, c *labtest.Cluster, site topology.SiteID, next *volum
 	record, err := cbor.Marshal(next)
 	c.Must(err)
 	old := got.Kvs[0].Value
-	return slices.ContainsFunc(clustermap.HealerRules(c.Sim.Topology(), site), func(r access.Rule) bool {
+	return slices.ContainsFunc(clustermap.HealerRules(file, site), func(r access.Rule) bool {
 		return r.On == access.Prefix("m/v/") && r.Follows(key, old, slices.Concat(old[:1], record))
 	})
 }
@@ -77,7 +77,8 @@ func TestAShareLeavesASiteOnlyWithItsConsentOrTheOperators(t *testing.T) {
 	labtest.Simulate(t, fixture.SmallSites+" --sites 5 --dead-after 1m", func(t *testing.T, c *labtest.Cluster) {
 		c.Stored = []load.Object{{Key: "coded", Size: 1.5e6}}
 		c.Must(c.Clients[0].Put(t.Context(), c.Stored[0]))
-		taking, thief := beginTakeover(c.Sim.Topology(), c.Map().Volumes[fixture.StoredStripes(t, c)[0].Volume])
+		_, file := fixture.Stolen(c, "admin")
+		taking, thief := beginTakeover(file, c.Map().Volumes[fixture.StoredStripes(t, c)[0].Volume])
 		c.Lab("kill", labtest.Names(c.Processes("healer", c.Sites[thief]))...)
 		fixture.ForgeVolume(t, c, taking)
 		time.Sleep(30 * time.Second)
@@ -86,14 +87,14 @@ func TestAShareLeavesASiteOnlyWithItsConsentOrTheOperators(t *testing.T) {
 		taken, err := taking.Swap(thief, taking.Epoch, volume.Findings{})
 		c.Must(err)
 		agreed := taking.Agree(taking.IntentOf(thief).Epoch)
-		if allowed(t, c, thief, taken) || allowed(t, c, thief, agreed) {
+		if allowed(t, c, file, thief, taken) || allowed(t, c, file, thief, agreed) {
 			t.Error("the thief may finish its takeover, or agree to it")
 		}
-		if !allowed(t, c, taking.Sites[0], agreed) {
+		if !allowed(t, c, file, taking.Sites[0], agreed) {
 			t.Error("the donor may not agree")
 		}
-		c.Must(c.Sim.SetSiteState(c.Sites[taking.Sites[0]], topology.Draining))
-		if !allowed(t, c, thief, taken) {
+		file.Sites[taking.Sites[0]].State = topology.Draining
+		if !allowed(t, c, file, thief, taken) {
 			t.Error("the share of a draining site may not be taken")
 		}
 	})
