@@ -119,3 +119,29 @@ func TestAHealerThatDoesNotConfirmCostsOnlyTime(t *testing.T) {
 		t.Error("no ticket was shown")
 	}
 }
+
+func TestAWorkerPutsNoJunkOnItsNeighbour(t *testing.T) {
+	c := start(t, options{spares: 1})
+	e := c.put("key").extents[0]
+	var capability protocol.Capability
+	var to string
+	var at code.Position
+	g := hold(c, protocol.Install, func(p *topology.Process, q *protocol.InstallRequest) bool {
+		capability, to, at = q.Capability, p.Name, code.Position(q.Slot.Position)
+		return true
+	})
+	finish := c.drainTwo()
+	g.await().shut()
+
+	truth, _ := c.fragment(c.full.Process(c.holder(at)), c.volume(), at, e)
+	junk, manifest := c.junk(e.Stripe, e.PartSize)
+	if c.installBy(capability, to, at, junk, manifest) == nil {
+		t.Error("the junk was taken")
+	}
+	g.open()
+	finish()
+	if now, _ := c.fragment(c.full.Process(to), c.volume(), at, e); !slices.Equal(now, truth) {
+		t.Error("the drain has kept the junk")
+	}
+	c.verify()
+}

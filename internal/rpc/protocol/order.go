@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -11,6 +12,17 @@ type Order struct {
 	Node    topology.NodeID
 	Slot    volume.Slot
 	Stripes []stripe.Entry
+
+	Witnesses *Witnesses `cbor:",omitzero"` // nil from a healer of 0.2.0
+}
+
+// Witnesses are the holders with which a node compares the manifests that a worker brings. The fields are as in RebuildRequest.
+type Witnesses struct {
+	Volume   *volume.Volume
+	Unusable code.Set
+	Slow     code.Set
+	Gateways []string
+	Margin   int
 }
 
 // Capability stands for an Order while its batch is under way. The healer gives it to the worker alone. The worker
