@@ -73,6 +73,9 @@ func tuning(steps topology.Steps) core.Tuning {
 // lead returns when the term is over, and all its tasks have ended.
 func (h *leader) lead(ctx context.Context) {
 	defer h.tasks.Wait()
+	keepWaits := h.waitsKeeper()
+	_ = keepWaits(ctx) // before the first tick can begin a rebuild. If it fails, the task tries again and says so
+	h.repeat(ctx, time.Second, "hand on the waits for sites and racks", keepWaits)
 	h.repeat(ctx, 100*time.Millisecond, "open volumes", h.opener())
 	h.repeat(ctx, time.Second, "mark full volumes", h.markFull)
 	h.repeat(ctx, 2*time.Second, "record the totals", h.recordTotals)

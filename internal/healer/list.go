@@ -27,10 +27,10 @@ func (h *leader) listPage(ctx context.Context, q core.List) core.Listed {
 		Query: listing.Query{
 			Volume: q.Volume.ID, Epoch: q.Epoch, After: q.After, Limit: h.Cluster().Steps.Page, Holders: holders(q.Holders), Needed: q.Needed,
 		},
-		Of: q.Volume, Sites: q.Sites, Unasked: q.Unasked, Ask: h.askSite, Thorough: q.Thorough,
+		Of: q.Volume, Recorded: q.Recorded, Sites: q.Sites, Unasked: q.Unasked, Ask: h.askSite, Thorough: q.Thorough,
 	})
 	e := core.Listed{Call: q.Call, Reached: page.Reached, Boots: page.Boots, Through: page.Through, Last: page.Through == listing.End, Lone: page.Lone}
-	e.Stripes = make([]core.Stripe, len(page.Stripes))
+	e.Donors, e.Stripes = page.Donors, make([]core.Stripe, len(page.Stripes))
 	for i, s := range page.Stripes {
 		e.Stripes[i] = core.Stripe{Entry: s.Entry, Has: s.Has, Arrival: page.Arrivals[s.ID]}
 	}

@@ -63,6 +63,7 @@ type List struct {
 	Sites    []topology.SiteID // the other sites to ask
 	Unasked  code.Set          // the positions that those are to leave out
 	Thorough bool              // wait for every node, and leave no stripe out
+	Recorded *volume.Volume    // for a takeover whose donor is to be asked too: the volume as the map has it
 }
 
 // ListSurplus takes one page of the stripes that one node has in a slot and another lacks. It seals neither. SurplusListed answers it.

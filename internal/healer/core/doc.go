@@ -17,6 +17,7 @@
 // changes none of them.
 //
 // All that the core knows comes from the map and from polls, so a new leader begins with a new Core.
+// Only its long [Waits] are handed on.
 //
 // # Unverified slots
 //

@@ -88,6 +88,7 @@ type Stranded struct {
 type Listed struct {
 	Call    Call
 	Reached code.Set                      // the positions, in all sites, that were sealed and listed
+	Donors  code.Set                      // the positions for which a takeover's donor has answered
 	Boots   map[code.Position]health.Boot // that gave those lists; in other sites only if the List was thorough
 	Through stripe.ID
 	Last    bool     // no list goes on after Through

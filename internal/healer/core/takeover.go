@@ -19,7 +19,8 @@ type takeovers struct {
 	recorded map[volume.ID]*volume.Volume // as the map has them
 	measured map[volume.ID]int64          // see Measured; nil until then
 	outSince map[topology.SiteID]time.Time
-	standing []schedule.SiteStanding // as of the last Tick, as is the rest
+	wasOut   map[topology.SiteID]time.Time // by the last leader's word. It holds until a site is seen to be back, since finding it out takes dead_after
+	standing []schedule.SiteStanding       // as of the last Tick, as is the rest
 	offers   []schedule.Offer
 	stranded int
 	filled   bool // see schedule.Shares.For
@@ -72,7 +73,9 @@ func (c *Core) judgeSites() {
 		// A site that still has a leader reaches the map, so it is only cut off from this one.
 		gone := c.sites[site.ID].State() == health.Dead && c.abandoned(site.ID)
 		if !excused && (gone || living < cluster.PerSite) {
-			since[site.ID] = cmp.Or(c.outSince[site.ID], c.now)
+			since[site.ID] = cmp.Or(c.wasOut[site.ID], c.outSince[site.ID], c.now)
+		} else if state := c.sites[site.ID].State(); excused || state.Present() || state == health.Dead && c.unled[site.ID] == nil {
+			delete(c.wasOut, site.ID)
 		}
 		out, isOut := since[site.ID]
 		lost := isOut && c.now.Sub(out) >= time.Duration(c.tuning.SiteLostAfter)*c.deadAfter()
@@ -139,14 +142,15 @@ func (c *Core) describeTakeover(v *volume.Volume, donor topology.SiteID, elsewhe
 	dead, absent := elsewhere.of(v, c.site)
 	t := &schedule.Takeover{Recorded: v, Donor: donor, Unusable: dead.Union(absent), Absent: absent}
 	sites := c.world.Cluster.Sites
-	unlisted := dead.Union(v.Positions(donor)) // the donor is no witness
+	unlisted := dead
 	if in := v.IntentOf(c.site); in != nil {
 		t.Optional = in.Moves[0].Rebalance
 	} else {
 		t.Optional, unlisted = !c.standing[donor].Vacates, unlisted.Union(absent)
 	}
-	// One that cannot finish would keep the volume from the takeover that mends it. A gap may need the donor's fragments to close.
-	blocked := !v.Code().Decodable(unlisted) || len(v.Gaps) > 0
+	// It must not keep the volume from the takeover that mends it. A gap may need the donor's fragments to close.
+	givesWay := !c.toBeRebuilt(donor) && slices.ContainsFunc(v.Sites, c.toBeRebuilt)
+	blocked := givesWay || !v.Code().Decodable(unlisted) || len(v.Gaps) > 0
 	// An active donor that loses its share meanwhile may well get it back, and otherwise rebuilds it by itself.
 	tooDear := t.Optional && sites[donor].State == topology.Active && t.Restores()
 	// One that will get no consent would keep the volume closed for ever.
@@ -155,6 +159,24 @@ func (c *Core) describeTakeover(v *volume.Volume, donor topology.SiteID, elsewhe
 	t.Unagreed = v.AwaitsConsent(c.world.Cluster)
 	t.Needless = blocked || tooDear || refused || sites[c.site].State != topology.Active
 	return t
+}
+
+// toBeRebuilt says that a site is out, and is not waited for.
+func (c *Core) toBeRebuilt(site topology.SiteID) bool {
+	return int(site) < len(c.standing) && c.standing[site].Out && c.standing[site].Vacates
+}
+
+// withDonor gives List.Recorded. The donor's lists cost bytes on a link, so it is asked only if the other sites may be too few witnesses.
+func (c *Core) withDonor(j *job) *volume.Volume {
+	t := j.order.Takeover()
+	if !t.Copies() || !t.Recorded.TakenBy(c.site) {
+		return nil
+	}
+	v := t.Recorded
+	if j.failedAttempts == 0 && enough(v, v.Everywhere().Minus(t.Unusable).Minus(v.Positions(t.Donor))) {
+		return nil
+	}
+	return v
 }
 
 // answerTakers agrees to the other sites' takeovers that this one finds warranted. It speaks for another donor only if that is lost.

@@ -445,6 +445,38 @@ func TestABadSectorDoesNotStopSpaceFromComingBack(t *testing.T) {
 	}
 }
 
+func TestASegmentThatMayNotBeReadHoldsUpNoOtherCompaction(t *testing.T) {
+	t.Parallel()
+	disk := newFaultyDisk()
+	s := open(t, memDir, options(disk, 64<<20))
+	locked, kept := fragment(1, 1, 1, 100), fragment(2, 1, 1, 100)
+	dead := []Fragment{fragment(1, 2, 1, 3*minWaste), fragment(2, 2, 1, 2*minWaste)}
+	must(t, s.Install(t.Context(), locked, dead[0]))
+	must(t, s.Install(t.Context(), kept, dead[1]))
+	_, path := whereIs(t, s, locked)
+	was, other := whereIs(t, s, kept)
+	if path == other {
+		t.Fatal("the two share a segment")
+	}
+	disk.set(func(op errorfs.Op) error {
+		if op.Path == path {
+			return syscall.EACCES
+		}
+		return nil
+	})
+	for _, f := range dead {
+		must(t, s.Delete(f.Slot, f.Stripe))
+	}
+	for range 5 {
+		_ = settle(s) // which fails whenever it is that segment's turn
+	}
+	if now, _ := whereIs(t, s, kept); now == was {
+		t.Error("the other segment was not compacted")
+	}
+	disk.mend()
+	wantStored(t, s, locked, kept)
+}
+
 func TestOnlyADiskThatCannotBeReadHasFailed(t *testing.T) {
 	disk := newFaultyDisk()
 	s, f := open(t, memDir, options(disk, 8<<20)), fragment(1, 1, 1, 100)

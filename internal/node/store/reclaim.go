@@ -199,6 +199,7 @@ func (s *Store) compact(x *index) (more bool, err error) {
 	if s.compacting.segment == 0 {
 		s.compacting.segment = s.mostWasteful(x)
 		if s.compacting.segment == 0 {
+			s.passedOver = nil
 			return false, nil
 		}
 	}
@@ -211,6 +212,7 @@ func (s *Store) compact(x *index) (more bool, err error) {
 	defer func() { buffer.Put(b.bytes) }()
 	switch {
 	case err != nil:
+		s.compacting, s.passedOver = position{}, append(s.passedOver, id)
 	case len(from) > 0:
 		err = s.appendRun(x, compaction, b, func(c *change, i int) { c.move(b.records[i].key(), from[i], b.places[i]) })
 	default: // what is left could not be read
@@ -268,6 +270,9 @@ func (s *Store) mostWasteful(x *index) (worst segmentID) {
 	defer s.turn.Unlock()
 	var most int64
 	for id, segment := range s.log.list() {
+		if slices.Contains(s.passedOver, id) {
+			continue
+		}
 		t := x.tally.segments[id]
 		waste, holes := segment.allocated-t.live, t.end-t.live
 		// A segment that is being written takes room that is not indexed yet, so only its holes count as waste.

@@ -133,9 +133,10 @@ type Store struct {
 	log         *log
 	seals       *seals
 
-	upkeep     lock     // held to reclaim space or to replace the index
-	erased     uint64   // the number in erased-<n>
-	compacting position // how far a compaction has come; zero if there is none
+	upkeep     lock        // held to reclaim space or to replace the index
+	erased     uint64      // the number in erased-<n>
+	compacting position    // how far a compaction has come; zero if there is none
+	passedOver []segmentID // could not be read, and wait until all others have had their turn
 
 	installing lock
 

@@ -23,6 +23,8 @@ type Comparison struct {
 	Query
 	Of    *volume.Volume
 	Sites []topology.SiteID // the others
+	// Recorded, if set, is the volume as the map has it, while Of is as a taker sees it. The donor is then asked too.
+	Recorded *volume.Volume
 	// Unasked are the positions that those leave out.
 	Unasked code.Set
 	// Ask has one of them call Answer, and gives nil if it cannot be reached.
@@ -137,14 +139,19 @@ func (q Query) of(replies []reply) Query {
 
 // consult adds what the other sites have and the page does not. Without digests it only learns whether there is any.
 func (p *Page) consult(ctx context.Context, c Comparison, digests []uint64) (differ bool) {
-	answers := make([]*protocol.CompareAnswer, len(c.Sites))
+	of, sites := c.Of, c.Sites
+	if c.Recorded != nil {
+		donor, _, _ := c.Recorded.Takeover()
+		of, sites = c.Recorded, append(slices.Clip(sites), donor)
+	}
+	answers := make([]*protocol.CompareAnswer, len(sites))
 	nodes := slices.Clone(c.Of.Nodes)
 	for at := range c.Unasked.All() {
 		nodes[at] = 0 // which is no node's id
 	}
 	var wg sync.WaitGroup
-	for i, site := range c.Sites {
-		first := c.Of.Index(site) * c.Of.Width()
+	for i, site := range sites {
+		first := of.Index(site) * c.Of.Width()
 		question := &protocol.CompareRequest{
 			Volume: c.Volume, Epoch: c.Epoch, First: code.Position(first), Nodes: nodes[first : first+c.Of.Width()],
 			After: abridge(c.After, stripe.ID{}), Through: abridge(p.Through, End), Known: p.known, Digests: digests, Thorough: c.Thorough,
@@ -159,9 +166,14 @@ func (p *Page) consult(ctx context.Context, c Comparison, digests []uint64) (dif
 		for _, e := range a.Entries { // which nobody here has, unless they are listed already
 			p.Stripes = append(p.Stripes, Stripe{Entry: e, votes: 1})
 		}
-		p.Reached, differ = p.Reached.Union(a.Reached), differ || a.Differs
+		if i < len(c.Sites) {
+			p.Reached = p.Reached.Union(a.Reached)
+		} else {
+			p.Donors = a.Reached.Intersect(of.Positions(sites[i]))
+		}
+		differ = differ || a.Differs
 		maps.Copy(p.Boots, a.Boots)
-		p.trim(expand(a.Through, End), a.Lone.Intersect(c.Of.Positions(c.Sites[i])))
+		p.trim(expand(a.Through, End), a.Lone.Intersect(of.Positions(sites[i])))
 	}
 	return differ
 }

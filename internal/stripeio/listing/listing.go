@@ -73,6 +73,7 @@ type Stripe struct {
 // Page is the union of the reached positions' lists in (After, Through].
 type Page struct {
 	Reached code.Set
+	Donors  code.Set // the positions of a takeover whose present holders were reached. In Reached those stand for the targets
 	Through stripe.ID
 	Stripes []Stripe
 	// Lone are the positions whose lists ended the page, and had mostly stripes that no other of its site has.

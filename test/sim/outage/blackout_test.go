@@ -99,3 +99,20 @@ func TestRacksThatNeverReturnFromABlackoutAreRebuilt(t *testing.T) {
 		c.Verify(c.Clients)
 	})
 }
+
+func TestANewLeaderStillWaitsForRacksThatAreReturning(t *testing.T) {
+	labtest.Simulate(t, blackoutLab, func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(10e6, load.Sizes{Large: 500e3})
+		c.Healed()
+		blackOut(c, "c")
+		for rack := range blackoutRacks {
+			c.Lab("start", c.Rack("c", rack)...)
+			time.Sleep(blackoutDeadAfter / 3)
+			c.Lab("restart", labtest.Names(c.Processes("healer", "c"))...)
+			time.Sleep(blackoutDeadAfter / 3)
+		}
+		if r := c.Healed().Repair; r.CrossSiteBytes > 20e3 { // which is for the log, and far less than a fragment of any object
+			t.Errorf("with every disk intact, repair counts %+v", r.Totals)
+		}
+	})
+}

@@ -121,3 +121,29 @@ func holdersOf(t *testing.T, c *labtest.Cluster, o load.Object) (names []string)
 	}
 	return names
 }
+
+// That is past the tolerance, and no list shows it: the only holder that answers is verified, and does not know that it has lost a stripe.
+func TestCopiesThatASwapLeftBehindComeBackWithTheirHolders(t *testing.T) {
+	labtest.Simulate(t, fixture.SmallSites, func(t *testing.T, c *labtest.Cluster) {
+		c.Stored = fixture.PutEach(t, c, "kept/", 1)
+		c.Healed()
+		holders, ref := holdersOf(t, c, c.Stored[0]), fixture.StoredStripes(t, c)[0]
+		_, file := fixture.Stolen(c, "admin")
+		was := c.Map().Volumes[ref.Volume]
+		c.Lab("kill", holders[1:]...)
+		witness := fixture.Victim{Forger: &fixture.Forger{Cluster: c, T: t, File: file, Was: was}, Node: was.Nodes[0]}
+		c.Must(witness.Free(file.Sites[was.Sites[0]].Healers[0].Name, ref.ID))
+		c.AwaitState("dead", holders[1:]...)
+		time.Sleep(30 * time.Second)
+		if now := c.Map().Volumes[ref.Volume]; now.Moved == was.Moved {
+			t.Fatal("no slot was swapped")
+		}
+		c.Lab("start", holders[1:]...)
+		time.Sleep(30 * time.Second)
+		c.Healed()
+		c.Verify(c.Clients)
+		if n := fixture.FragmentsOf(t, c, ref, c.Map().Volumes[ref.Volume]); n < len(was.Nodes) {
+			t.Errorf("%d of %d copies are back", n, len(was.Nodes))
+		}
+	})
+}
