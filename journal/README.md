@@ -455,9 +455,9 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [only-server-vetoes-removal](bug-only-server-vetoes-removal.md) | fixed | A thief who had a site's only healer or gateway could keep it from being removed, by forging the map's stamp. |
 | [trailer-drops-presigned-pins](bug-trailer-drops-presigned-pins.md) | fixed | An unsigned header turned off the checksum and metadata that a presigned URL had pinned. |
 | [comma-widens-a-key](bug-comma-widens-a-key.md) | fixed | A comma in a grant's prefix silently made a second grant. |
-| [healer-takes-a-share](bug-healer-takes-a-share.md) | open | A stolen healer's certificate can erase a share of other sites' volumes. |
+| [healer-takes-a-share](bug-healer-takes-a-share.md) | fixed | A stolen healer's certificate could erase a share of other sites' volumes. |
 | [write-once-is-only-sampled](bug-write-once-is-only-sampled.md) | open | Write-once data can be erased with no warning among much garbage. |
-| [drain-keeps-junk](bug-drain-keeps-junk.md) | open | A drain keeps a hostile node's junk in the place of a true fragment. |
+| [drain-keeps-junk](bug-drain-keeps-junk.md) | fixed | A drain kept a hostile node's junk in the place of a true fragment. |
 | [new-root-key-drops-macs](bug-new-root-key-drops-macs.md) | open | Replacing the first S3 key takes the MACs from all stored data. |
 | [one-key-fills-the-catalog](bug-one-key-fills-the-catalog.md) | open | One S3 key can fill the catalog for everybody. |
 | [continue-before-the-signature](bug-continue-before-the-signature.md) | open | A gateway asks for a body before it checks the signature. |
@@ -534,7 +534,9 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [steady-download-is-cut](bug-steady-download-is-cut.md) | fixed | A download that was read steadily at up to 50 kB/s, 15 times the least pace, was cut after its first 4 MB. |
 | [check-misses-split](bug-check-misses-split.md) | fixed | With the sites split two and two, `regrow check` found nothing wrong while nobody could read. |
 | [little-used-gateway-fails-unseen](bug-little-used-gateway-fails-unseen.md) | fixed | Under a light load the status was healthy while gateways that reached no etcd member failed every request. |
-| [move-waits-for-an-absent-site](bug-move-waits-for-an-absent-site.md) | open | The move of a site stands still while another site is out. |
+| [move-waits-for-an-absent-site](bug-move-waits-for-an-absent-site.md) | fixed | The move of a site stood still while another site was out. |
+| [new-leader-forgets-waits](bug-new-leader-forgets-waits.md) | fixed | A new leader forgot how long a site had been out, and that racks were returning. |
+| [one-segment-stops-compaction](bug-one-segment-stops-compaction.md) | fixed | One file that could not be opened stopped a node's compaction. |
 | [writes-fail-until-a-fault-is-noticed](bug-writes-fail-until-a-fault-is-noticed.md) | open | Writes stop for many seconds under faults within the tolerances. |
 | [conditional-upload-is-refused](bug-conditional-upload-is-refused.md) | open | minio-go's conditional multipart upload gets 501. |
 | [long-copy-never-ends](bug-long-copy-never-ends.md) | open | A long copy never ends for a client that gets no early 200. |

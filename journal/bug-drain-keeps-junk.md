@@ -1,9 +1,14 @@
-# A drain keeps a hostile node's junk in the place of a true fragment
+# A drain kept a hostile node's junk in the place of a true fragment
 
-**Open.** A hostile node that takes part in a repair or a drain can put junk on its neighbours, with a manifest to match. The drain drops the true fragment, and the status calls the junk sound. [`regrow check --read` finds it](bug-junk-passes-the-check.md).
+**Fixed.** A hostile node that took part in a repair or a drain could put junk on its neighbours, with a manifest to match. The drain dropped the true fragment, and the status called the junk sound.
 
-- **How it showed:** Zeros were planted on the possible targets of a drain. Afterwards the new holder had them, the old one had nothing, and the status was healthy.
-- **Found by:** reading the code, and then this test. It was not run on real processes.
-- **Cause:** Manifests are not signed, and only `check --read` and a failed read compare them. A move compares bytes only for write-once stripes.
-- **Test:** `TestADrainKeepsNoJunkInThePlaceOfATrueFragment` in test/sim/security. It plants the junk with a gateway's certificate, in place of a worker's order.
-- **What a fix needs:** A move or a repair must compare the target's manifest with those of other holders before it counts the fragment. No fix was tried.
+- **Found by:** reading the code, and then a simulation that planted zeros on a drain's targets.
+- **Cause:** Within a site, one node's manifest vouched for that node's own bytes. A holder believed its worker, and a worker its first helper.
+- **Fix:** A manifest needs a second node's word before a fragment is stored under it. A worker compares those of two helpers, or asks another holder if it has only one. A holder that is sent fragments asks a holder other than the worker, whom the healer's order names.
+  Either refuses if no holder that it asks has the same manifest, and one has another. Holders in its own site are asked first.
+- **Cost:** One more disk is read for each copied slot, and for each holder that is not its batch's worker. If the site has no other holder of a stripe, one question and a 12-byte hash cross a link. A coded repair on the holder itself reads nothing more.
+- **Tests:** `TestAWorkerPutsNoJunkOnItsNeighbour` in test/races, and `TestAHelperPutsNoJunkOnItsNeighbour` in test/sim/security. Neither runs real processes.
+  They replace a test that planted its junk with a gateway's certificate, in place of a worker's order. A gateway can still do that. It is trusted with all but write-once data, whose bytes a move compares.
+- **What a node can still do:** spoil the fragments that it holds itself. It is also believed while no other holder answers with the stripe, since repair must work from the last copy. Stripes of 0.1.0 [have no proofs](bug-old-stripes-have-no-proofs.md), so junk can match their true manifests.
+
+To compare all bytes before a former holder drops its slot would read both disks again, and do nothing for a repair. It was not built.

@@ -8,4 +8,5 @@
   Twenty nodes that were killed in turn, each once the last had been compared, made 21 attempts fail and sent nothing between sites.
 - **Fix to try:** the gateway frees the failed attempts once a later one is stored. It was not built, because a ledger that surveys the log lists the volumes one by one. It could then see neither attempt of a segment that an earlier survey had counted on.
   That needs an argument of its own, for a gain of kilobytes.
+- **Rejected on paper:** to skip a file that the site's holders lack on the disks that they had before. A site that came back from a snapshot would then lack the log's end until the next audit.
 - **Test:** `TestASiteThatRestartsFetchesNoFailedSegment` in test/sim/outage, marked as expected to fail. It failed on four seeds of four. The labs of upgrades and renewed certificates still allow for these bytes.

@@ -1,9 +1,13 @@
-# The move of a site stands still while another site is out
+# The move of a site stood still while another site was out
 
-**Open.** A coded share does not move while another of its volume's sites is out, although its donor and its taker are sound. Nor does a move finish while one stripe cannot be rebuilt.
+**Fixed.** A coded share did not move while another of its volume's sites was out, although its donor and its taker were sound.
 
-- **How it showed:** With one of five sites killed, a draining site still had its share of a single object a minute later. It was empty 2 s after the other had returned.
-- **Found by:** reading the code, and then this test. It was not run on real processes.
-- **Cause:** [The donor is no witness](takeovers.md#the-decisions), so too few sites can be listed, and no takeover finishes over a gap.
-- **Test:** `TestAShareMovesWhileAnotherSiteIsOut` in test/sim/takeover. It does not try the stripe that cannot be rebuilt.
-- **What a fix needs:** The donor's lists must count beside the targets'. No fix was tried.
+- **How it showed:** With one of five sites killed, a draining site still had its share of a single object a minute later.
+- **Found by:** reading the code, and then a simulation.
+- **Cause:** The donor was no witness, so too few sites could be sealed and listed.
+- **Fix:** The taker seals and lists the donor too, when the others are too few or an attempt has failed. A write needs every holder, so a donor's node is as good a witness as any. model/takeover.pml does not have this case.
+  A move still gives way to the rebuild of a lost site's share, since a volume has one takeover at a time.
+- **Cost:** The donor's lists cross a link in those cases.
+- **Test:** `TestAShareMovesWhileAnotherSiteIsOut` in test/sim/takeover. It then destroys the donor and the other site, and reads.
+
+A volume with a stripe that cannot be rebuilt still does not move, on purpose: the donor may have that stripe's last fragments, and [finishing without them lost objects](takeovers.md#what-was-wrong-at-first). The site's other volumes move meanwhile.

@@ -29,9 +29,17 @@ Each item names a suspicion by its id, and the run that tried it or the code tha
 - **K61, in part:** S3's guide to conditional deletes also gives 404 if the key is gone. A condition at an upload's start still gets 501: to ignore it would be unsafe for a client that does not repeat it at the completion, and to keep it needs a new field.
 - **A damaged ledger has no room to reload:** it showed, and is fixed while the other ledgers serve (`TestADamagedLedgerReloadsWithNoRoomForTwoStores`).
 - **K59, in part:** [a second `apply` no longer counts on a process that has yet to hear of the first](bug-apply-before-the-last-is-heard.md). A move that ends within an `apply`'s last round trip, and the table of what needs a restart, were not tried.
-- **K3, K42, K45, K46 with K16, K47:** each is shown by a test in one process, and open: [K3](bug-healer-takes-a-share.md), [K42](bug-write-once-is-only-sampled.md), [K45](bug-drain-keeps-junk.md), [K46 and K16](bug-new-root-key-drops-macs.md), [K47](bug-one-key-fills-the-catalog.md).
-- **K23, K25, K32, K33, K48, K61, K62:** one part of each is shown likewise, and open: [K23](bug-cache-status-lags.md), [K25](bug-move-waits-for-an-absent-site.md), [K32](bug-status-stores-segments.md), [K33](bug-writes-fail-until-a-fault-is-noticed.md), [K48](bug-continue-before-the-signature.md), [K61](bug-conditional-upload-is-refused.md), [K62](bug-long-copy-never-ends.md). K22 is [fixed](bug-plan-ignores-the-variable.md).
+- **K42, K46 with K16, K47:** each is shown by a test in one process, and open: [K42](bug-write-once-is-only-sampled.md), [K46 and K16](bug-new-root-key-drops-macs.md), [K47](bug-one-key-fills-the-catalog.md).
+- **K23, K32, K33, K48, K61, K62:** one part of each is shown likewise, and open: [K23](bug-cache-status-lags.md), [K32](bug-status-stores-segments.md), [K33](bug-writes-fail-until-a-fault-is-noticed.md), [K48](bug-continue-before-the-signature.md), [K61](bug-conditional-upload-is-refused.md), [K62](bug-long-copy-never-ends.md). K22 is [fixed](bug-plan-ignores-the-variable.md).
 - **K66** (erasing does not go on after `reclaim resume`): [tried on real processes](attacks-on-0-2-1.md#on-020), also site by site with restarts. Erasing went on. The stripes of the two runs that raised it were never matched, so it is not explained.
 - **K60:** `apply` did omit the warnings, and is [fixed](bug-apply-omits-machine-warnings.md). A machine inside one rack has no more of a volume than that rack, which `Racks.Exposed` judges; where the racks are too few anyway, nothing warns of a crowded machine. A machine with several addresses counts as several by `Process.Machine`, and the cluster file has no way to say otherwise.
 - **K28:** the job [rested with work left](bug-pruning-rests-with-work-left.md), which is fixed.
 - **K23's room:** [fixed](bug-room-counts-all-of-a-large-disk.md).
+- **K6** (a swap leaves whole copies behind): the third way is true. `TestCopiesThatASwapLeftBehindComeBackWithTheirHolders` takes one holder's copy unnoticed and stops the other eleven, which is past the tolerance. Nothing is erased, and all twelve copies are back once those return. The other two ways also take every holder, and were not run.
+- **K11** (a salvage loses its only source): true that the copy waits for up to `dead_after` while the slot's node is away, as the last story in `a_former_holder_returns.txt` shows. But a salvage begins only for a stripe that its holders cannot rebuild, so the source's death is a loss past the tolerance.
+- **K36** (a gap keeps every stray slot): true by `Volume.DropsStrays`, and meant: a stray may have the stripe's last fragments. `Volume.RetryAfter` bounds the attempts. It was not run.
+- **K57; a new leader begins a lost site's 12 hours again:** [fixed](bug-new-leader-forgets-waits.md). That nodes which all stay dark for `dead_after` are rebuilt is what that setting means.
+- **K67** (a drain never ended): a job that is stopping still settles no failed stripe, by `Core.rebuilt`, but it lists the stripe again. `TestASlowCopyIsNotStoppedForItsOwnDonor` rules out the endless stops. It did not recur in test/sim/takeover, and the first cause stays unproven.
+- **One failing segment holds up a node's compaction:** shown by a unit test, and [fixed](bug-one-segment-stops-compaction.md).
+- **K3, K25, K45:** shown in one process, and fixed: [K3](bug-healer-takes-a-share.md), [K25](bug-move-waits-for-an-absent-site.md), [K45](bug-drain-keeps-junk.md).
+- **K50** (a hostile node holds repair up): true by the code, and within what docs/security.md admits. `Core.weighLone` bounds slow pages. A batch that is falsely called done leaves fragments missing until the next audit, which has them rebuilt. No new run tried it, and nothing was changed.

@@ -23,8 +23,8 @@ A dead donor's share costs what a lost site's does. With 4+2 fragments a site th
 ## The decisions
 
 - **The taker does the work, as an ordinary job.** Its healer sees the volume with the share in its own site, on nodes that it does not have. Targets, lists, batches, limits and relays then need no
-  change. The donor takes no step, so a dead one is no special case.
-- **The donor is no witness.** Its positions are the targets', and a listing has one answer for each position. The price is that a coded share cannot move while another of its volume's sites is out.
+  change. The donor only [agrees](bug-healer-takes-a-share.md), and any other site does that for a lost one.
+- **The donor is a witness only [when the others are too few](bug-move-waits-for-an-absent-site.md).**
 - **A site is lost after 48 times `dead_after`.** Rebuilding a full-size site takes six days, so 12 hours add a twelfth to that. Starting after 15 minutes would pay 2.5 a byte during every blackout. The figure is a judgement.
 - **Filling begins under 75% of the mean and ends at 95%.** With one threshold, chance would keep moving shares. A new leader goes on to 95%, since it cannot know whether the last had finished.
 - **Whole copies move only off a site that must be emptied.** Each byte of their data costs 1 on the links, against a third for coded data.
