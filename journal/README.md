@@ -457,6 +457,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [comma-widens-a-key](bug-comma-widens-a-key.md) | fixed | A comma in a grant's prefix silently made a second grant. |
 | [healer-takes-a-share](bug-healer-takes-a-share.md) | fixed | A stolen healer's certificate could erase a share of other sites' volumes. |
 | [write-once-is-only-sampled](bug-write-once-is-only-sampled.md) | open | Write-once data can be erased with no warning among much garbage. |
+| [last-copy-in-a-site-is-believed](bug-last-copy-in-a-site-is-believed.md) | open | Repair believes the last whole copy in a site, even if it is a hostile node's junk. |
 | [drain-keeps-junk](bug-drain-keeps-junk.md) | fixed | A drain kept a hostile node's junk in the place of a true fragment. |
 | [new-root-key-drops-macs](bug-new-root-key-drops-macs.md) | open | Replacing the first S3 key takes the MACs from all stored data. |
 | [one-key-fills-the-catalog](bug-one-key-fills-the-catalog.md) | open | One S3 key can fill the catalog for everybody. |

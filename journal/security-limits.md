@@ -46,7 +46,7 @@ Whoever has taken over a node can still:
 
 - **Read any fragment**, of other sites too, as repair does. That is held to the links' budget for repair, and takes from it.
   By asking for [relays](../docs/repair.md#a-lost-site) it can also take from the budgets between other sites, whose own repairs keep at least half.
-- **Keep junk in the place of its own fragments**, but [put none on its neighbours](bug-drain-keeps-junk.md) while another holder answers.
+- **Keep junk in the place of its own fragments**, but [put none on its neighbours](bug-drain-keeps-junk.md) while another holder in its site answers.
   Such junk comes with a forged **manifest**, the record of a stripe's digests that is stored with each fragment. It matches that, so the scrub passes it, but [`regrow check --read` finds it](../docs/security.md#forged-bytes).
 - Give wrong pieces, hold up the fragments that others install, and say that a batch is done or cannot be done. That delays repair, and can leave a fragment missing until its slot is next compared.
 - Misstate its own share of the repair totals, up to what it could have done. It cannot lower a total, nor add to the bytes between sites without sending them.

@@ -24,6 +24,7 @@ type orders struct {
 func (o *orders) issue(q core.Rebuild) (capabilities map[code.Position]protocol.Capability, revoke func()) {
 	capabilities = make(map[code.Position]protocol.Capability)
 	witnesses := protocol.Witnesses{Volume: q.Volume, Unusable: q.Unusable, Slow: q.Spare.Union(q.Avoid), Gateways: q.Gateways, Margin: q.Margin}
+	witnesses.Crosses = q.Volume.Positions(o.site).Minus(q.Unusable).Len() < q.Volume.Code().Share()
 	for _, h := range q.Wanted {
 		if h.Node == q.Worker {
 			continue

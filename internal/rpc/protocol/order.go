@@ -16,13 +16,14 @@ type Order struct {
 	Witnesses *Witnesses `cbor:",omitzero"` // nil from a healer of 0.2.0
 }
 
-// Witnesses are the holders with which a node compares the manifests that a worker brings. The fields are as in RebuildRequest.
+// Witnesses are the holders with which a node compares the manifests that a worker brings. Most fields are as in RebuildRequest.
 type Witnesses struct {
 	Volume   *volume.Volume
 	Unusable code.Set
 	Slow     code.Set
 	Gateways []string
 	Margin   int
+	Crosses  bool // the batch needs other sites
 }
 
 // Capability stands for an Order while its batch is under way. The healer gives it to the worker alone. The worker
