@@ -1,9 +1,17 @@
-# Write-once data can be erased with no warning among much garbage
+# Write-once data could be erased with no warning among much garbage
 
-**Open.** A healer reports only 256 of the write-once stripes that wait out their grace period, and draws another sample each minute. A forged delete among very many true ones may never be examined. That takes a gateway's, a ledger's or an operator's certificate.
+**Fixed.** A healer reported only 256 of the write-once stripes that wait out their grace period. A forged delete among very many true ones might never be examined. That takes a gateway's, a ledger's or an operator's certificate.
 
-- **How it showed:** Of 2,048 stripes with a grace period of ten minutes, 727 came due without ever being in a sample. The default of 7 days has 10,080 samples, so it takes some hundreds of thousands of stripes to hide one (computed).
-- **Found by:** reading the code, and then this test. It was not run on real processes.
-- **Cause:** `Reprieves.some` draws at random, and a reprieve ends by time alone.
-- **Test:** `TestEveryWriteOnceStripeIsReportedBeforeItIsDue` in internal/healer/reclaim. No test shows two related gaps: after a large recoding the status compares only part of the copies (`comparedPerSecond`), and aborted uploads keep a warning on, to which a theft adds only a name.
-- **What a fix needs:** A stripe's grace period must begin when it has been reported. No fix was tried.
+- **How it showed:** Of 2,048 stripes with a grace period of ten minutes, 727 came due without ever being in a sample.
+- **Found by:** reading the code, and then a unit test.
+- **Cause:** Only a status examined stripes, and a reprieve ended by time alone.
+- **Fix:** The healer has gateways of two sites examine each stripe, every run of it, and saves the finding. Nothing is erased without one. A stripe that is not harmless goes into a list of its own in the report, and its grace period begins again then.
+  Half of that list is kept for `erasing-write-once`, so aborted uploads cannot crowd it out. A copy that has a reprieve itself excuses no other stripe.
+- **Tests:** `TestATheftAmongMuchWriteOnceGarbageIsInEveryStatus` in test/sim/security, and `TestEveryWriteOnceStripeIsReportedBeforeItIsDue` and examine_test.go in internal/healer/reclaim.
+- **Cost:** Two gateways read all replaced write-once bytes, and their copies, within repair's budget on the links. That is up to four bytes read for each that was packed or recoded (computed), and more if sites ask at very different times.
+  Such garbage stays until gateways of two sites run 0.2.1.
+- **Not covered:** A theft that looks exactly like an aborted upload adds only a name to a warning that may be on already. [Nothing stored tells them apart](bug-write-once-pieces-unwarned.md).
+  A harmless stripe is not examined again, except in the status's sample.
+- **A design that was dropped:** to begin the period once a stripe has been in a sample. Someone who reads the status daily would still see only 256 a day.
+
+Changed test: in `TestReprievesOutliveARestartUnlessTheyWereRevokedOrTheFileIsBad` the stripe is now found harmless first, so that finding must outlive the restart too.

@@ -11,6 +11,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
@@ -37,6 +38,7 @@ type Doomed struct {
 	read    *lru.Cache[protocol.QuarantinedStripe, reading] // not by the stripe alone, since a wrong length makes it unreadable
 
 	duplicates *duplicates
+	examining  singleflight.Group // since every site asks about the same stripes
 }
 
 type reading struct {
@@ -71,8 +73,8 @@ func (r run) ends() bool {
 func NewDoomed(c *Checker, labels func(context.Context, protocol.QuarantinedStripe, ...uint32) ([]stripe.Labelled, error), background Archive) *Doomed {
 	read, _ := lru.New[protocol.QuarantinedStripe, reading](labelsKept) // fails only for a size below 1
 	found, _ := lru.New[stripe.Extent, comparison](comparisonsKept)
-	return &Doomed{c, time.Now, labels, read, &duplicates{
-		checker: c, archive: background, now: time.Now, found: found, wake: make(chan chan struct{}), waiting: make(map[int][]pair),
+	return &Doomed{checker: c, now: time.Now, labels: labels, read: read, duplicates: &duplicates{
+		checker: c, archive: background, now: time.Now, found: found, wake: make(chan chan struct{}), waiting: make(map[list][]pair),
 	}}
 }
 
@@ -89,17 +91,21 @@ func (d *Doomed) Report(ctx context.Context, sites []*protocol.SiteReport, s *re
 	var mu sync.Mutex
 	var wg sync.WaitGroup
 	for site, r := range sites {
-		if r == nil || len(r.Lost)+len(r.Reprieved) == 0 {
+		if r == nil || len(r.Lost)+len(r.Reprieved)+len(r.Suspected) == 0 {
 			continue
 		}
 		manyLost = manyLost || len(r.Lost) >= protocol.MostQuarantinedReported
 		wg.Go(func() {
 			whole := d.objectsAmong(ctx, d.runs(ctx, r.Lost))
-			given := d.runs(ctx, r.Reprieved)
-			odd, differing := d.unexplained(ctx, site, given)
+			suspected := d.runs(ctx, r.Suspected) // apart, so that harmless ones cannot crowd them out
+			odd, differing := d.unexplained(ctx, list{site, true}, suspected)
+			sampled := d.runs(ctx, r.Reprieved)
+			moreOdd, moreDiffering := d.unexplained(ctx, list{site, false}, sampled)
+			given := slices.Concat(suspected, sampled)
+			odd, differing = slices.Concat(odd, moreOdd), slices.Concat(differing, moreDiffering)
 			mu.Lock()
 			defer mu.Unlock()
-			for _, s := range r.Reprieved[:min(len(r.Reprieved), protocol.MostQuarantinedReported)] {
+			for _, s := range slices.Concat(bounded(r.Suspected), bounded(r.Reprieved)) {
 				if last, _ := d.read.Peek(s); last.lasting() {
 					unread[s.Ref.ID] = true
 				}
@@ -152,6 +158,11 @@ func (d *Doomed) Report(ctx context.Context, sites []*protocol.SiteReport, s *re
 	}
 }
 
+// bounded cuts a healer's list to the length that it may have.
+func bounded(stripes []protocol.QuarantinedStripe) []protocol.QuarantinedStripe {
+	return stripes[:min(len(stripes), protocol.MostQuarantinedReported)]
+}
+
 // objectsAmong leaves out pieces, and the objects that have left a shared stripe. If the catalog cannot say, none has.
 func (d *Doomed) objectsAmong(ctx context.Context, runs []run) []run {
 	var shared []stripe.Extent
@@ -170,7 +181,7 @@ func (d *Doomed) objectsAmong(ctx context.Context, runs []run) []run {
 // unreadable gives those of the stripes whose labels the map's nodes lack, or have not given for long.
 func (d *Doomed) unreadable(stripes []protocol.QuarantinedStripe) map[stripe.Ref]bool {
 	refs := make(map[stripe.Ref]bool)
-	for _, s := range stripes[:min(len(stripes), protocol.MostQuarantinedReported)] {
+	for _, s := range bounded(stripes) {
 		last, _ := d.read.Peek(s)
 		if len(last.runs) == 0 && !last.failed.IsZero() && (last.since.IsZero() || last.lasting()) {
 			refs[s.Ref] = true
@@ -180,25 +191,34 @@ func (d *Doomed) unreadable(stripes []protocol.QuarantinedStripe) map[stripe.Ref
 }
 
 // unexplained leaves out only what loses nothing: bytes that the key has in other stripes, after a second attempt or recoding.
-// A piece whose key is absent is most likely of an aborted upload, but a thief can make a finished object look like one.
-func (d *Doomed) unexplained(ctx context.Context, site int, runs []run) (odd, differing []run) {
+func (d *Doomed) unexplained(ctx context.Context, from list, runs []run) (odd, differing []run) {
 	if len(runs) > mostNamed { // others each minute, so that none can hide behind its stripe's first
 		first := int(d.now().Unix()/60) * mostNamed % len(runs)
 		runs = slices.Concat(runs[first:], runs[:first])[:mostNamed]
 	}
+	odd, differing, replaced, err := d.byTheirKeys(ctx, runs)
+	if err != nil {
+		return runs, nil
+	}
+	stolen, other := d.duplicates.judge(ctx, from, replaced)
+	return append(odd, stolen...), append(differing, other...)
+}
+
+// byTheirKeys sorts runs by what the catalog has under their keys. Only the bytes can tell about the replaced ones.
+// A piece whose key is absent is most likely of an aborted upload, but a thief can make a finished object look like one.
+func (d *Doomed) byTheirKeys(ctx context.Context, runs []run) (odd, differing []run, replaced []pair, _ error) {
 	names := make([]catalog.Name, len(runs))
 	for i, r := range runs {
 		names[i] = r.name()
 	}
 	current, err := d.checker.Catalog.Current(ctx, names)
 	if err != nil {
-		return runs, nil
+		return nil, nil, nil, err
 	}
 	hashes := make(map[catalog.Name]recordHash)
 	for name, o := range current {
 		hashes[name] = hashOf(o)
 	}
-	var replaced []pair
 	for _, r := range runs {
 		o := current[r.name()]
 		switch {
@@ -210,8 +230,7 @@ func (d *Doomed) unexplained(ctx context.Context, site int, runs []run) (odd, di
 			replaced = append(replaced, pairOf(r, o, hashes[r.name()]))
 		}
 	}
-	stolen, other := d.duplicates.judge(ctx, site, replaced)
-	return append(odd, stolen...), append(differing, other...)
+	return odd, differing, replaced, nil
 }
 
 func uses(o catalog.Stored, id stripe.ID) bool {
@@ -238,7 +257,7 @@ func among(names []string) string {
 }
 
 func (d *Doomed) runs(ctx context.Context, stripes []protocol.QuarantinedStripe) []run {
-	stripes = stripes[:min(len(stripes), protocol.MostQuarantinedReported)]
+	stripes = bounded(stripes)
 	found := make([][]run, len(stripes))
 	var reads errgroup.Group
 	reads.SetLimit(labelsAtOnce)
@@ -260,9 +279,10 @@ func (d *Doomed) readOnce(ctx context.Context, s protocol.QuarantinedStripe) rea
 	labels, err := d.labels(ctx, s)
 	last := r.failure
 	r = reading{}
-	if len(labels) == 0 && !d.checker.torn(ctx, s.Ref) {
+	incomplete := err != nil || len(labels) == 0
+	if incomplete && !d.checker.torn(ctx, s.Ref) {
 		r.failure = last.again(d.now())
-	} else if err != nil || len(labels) == 0 {
+	} else if incomplete {
 		r.failed = d.now()
 	}
 	for _, l := range labels {

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"io"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -19,7 +18,7 @@ import (
 )
 
 const (
-	comparedPerSecond = 1 << 20 // bytes of garbage. Recoding can leave terabytes, and both reads cross the links
+	comparedPerSecond = 1 << 20 // bytes of garbage, for the status. Both reads cross the links
 	compareLimit      = 5 * time.Minute
 	compareWait       = time.Second // of a status, so that the first one has the answer for a small object
 	longestTrace      = 1 << 20
@@ -43,7 +42,13 @@ type duplicates struct {
 	wake    chan chan struct{} // what is sent is closed when nothing waits any more
 
 	mu      sync.Mutex
-	waiting map[int][]pair // by site
+	waiting map[list][]pair
+}
+
+// list names one of those in the sites' reports.
+type list struct {
+	site      int
+	suspected bool
 }
 
 type comparison struct {
@@ -52,21 +57,24 @@ type comparison struct {
 	failure
 }
 
+func (c comparison) conflicts() bool { return c.outcome == differs || c.lasting() }
+
 // judge gives the runs whose keys' records are forged, and those that differ or have long been impossible to compare. Those that have
-// yet to be compared replace what the site had waiting. A result stands until the next one, so a record that keeps changing hides none.
-func (d *duplicates) judge(ctx context.Context, site int, pairs []pair) (stolen, differing []run) {
+// yet to be compared replace what the list had waiting. A result stands until the next one, so a record that keeps changing hides none.
+// A suspected run differs until it has been compared.
+func (d *duplicates) judge(ctx context.Context, from list, pairs []pair) (stolen, differing []run) {
 	due := slices.DeleteFunc(slices.Clone(pairs), d.settled)
 	slices.SortStableFunc(due, func(a, b pair) int { return cmp.Compare(min(a.cost(), 1), min(b.cost(), 1)) }) // first what needs no read
 	d.mu.Lock()
-	d.waiting[site] = due
+	d.waiting[from] = due
 	d.mu.Unlock()
 	if len(due) > 0 {
 		d.begin(ctx)
 	}
 	for _, p := range pairs {
-		if c, _ := d.found.Get(p.Extent); c.outcome == forged {
+		if c, compared := d.found.Get(p.Extent); c.outcome == forged {
 			stolen = append(stolen, p.run)
-		} else if c.outcome == differs || c.lasting() {
+		} else if c.conflicts() || from.suspected && !compared {
 			differing = append(differing, p.run)
 		}
 	}
@@ -101,7 +109,10 @@ func (d *duplicates) work(ctx context.Context) {
 		case done := <-d.wake:
 			for round := d.oneOfEachSite(); len(round) > 0 && ctx.Err() == nil; round = d.oneOfEachSite() {
 				for _, p := range round {
-					d.settle(ctx, p)
+					if !d.settled(p) { // for another site
+						d.settle(ctx, p)
+						_ = pace.Sleep(ctx, time.Duration(p.cost())*time.Second/comparedPerSecond)
+					}
 				}
 			}
 			close(done)
@@ -113,18 +124,15 @@ func (d *duplicates) work(ctx context.Context) {
 func (d *duplicates) oneOfEachSite() (round []pair) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for _, site := range slices.Sorted(maps.Keys(d.waiting)) {
-		if pairs := d.waiting[site]; len(pairs) > 0 {
-			round, d.waiting[site] = append(round, pairs[0]), pairs[1:]
+	for from, pairs := range d.waiting {
+		if len(pairs) > 0 {
+			round, d.waiting[from] = append(round, pairs[0]), pairs[1:]
 		}
 	}
 	return round
 }
 
 func (d *duplicates) settle(ctx context.Context, p pair) {
-	if d.settled(p) { // for another site
-		return
-	}
 	limited, cancel := context.WithTimeout(ctx, compareLimit)
 	defer cancel()
 	found, err := d.compare(limited, p)
@@ -139,6 +147,7 @@ func (d *duplicates) settle(ctx context.Context, p pair) {
 	default:
 		c.outcome = found
 	}
-	d.found.Add(p.Extent, c)
-	_ = pace.Sleep(ctx, time.Duration(p.cost())*time.Second/comparedPerSecond)
+	if ctx.Err() == nil {
+		d.found.Add(p.Extent, c)
+	}
 }

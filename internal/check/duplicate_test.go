@@ -99,6 +99,8 @@ func TestWriteOnceGarbageIsSilentOnlyIfItsKeyHasAProtectedCopy(t *testing.T) {
 		}
 		d, now := NewDoomed(w.Checker, s.Labels, s), time.Now()
 		d.duplicates.now = func() time.Time { return now }
+		asked := NewDoomed(w.Checker, s.Labels, s)
+		asked.duplicates.now = d.duplicates.now
 		sites := []*protocol.SiteReport{{Reprieved: []protocol.QuarantinedStripe{{Ref: stripe.Ref{ID: doomed.Stripe, Volume: 1}}}}}
 		for i, want := range []bool{c.now, c.later} {
 			var status report.Status
@@ -109,6 +111,10 @@ func TestWriteOnceGarbageIsSilentOnlyIfItsKeyHasAProtectedCopy(t *testing.T) {
 			d.Report(t.Context(), sites, &status)
 			if warned := len(status.Problems) > 0; warned != want {
 				t.Errorf("%s: at look %d the problems are %+v", name, i, status.Problems)
+			}
+			found, err := asked.Examine(t.Context(), &sites[0].Reprieved[0])
+			if err != nil || (found.Finding > protocol.Harmless) != want || (found.Finding == protocol.Harmless) == c.later {
+				t.Errorf("%s: at look %d a healer is told %+v: %v", name, i, found, err)
 			}
 			now = now.Add(unreadFor)
 		}

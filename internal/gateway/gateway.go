@@ -143,6 +143,7 @@ func New(c Config) *Gateway {
 	protocol.Blocks.Handle(g.server, g.archive.ServeBlocks)
 	protocol.Announce.Handle(g.server, g.archive.ServeAnnouncement)
 	protocol.Pack.HandleApart(g.server, m.Packs, g.archive.ServePack) // the packer has made room for each
+	protocol.Examine.Handle(g.server, g.doomed.Examine)
 	protocol.Status.Handle(g.server, g.status)
 	protocol.Reach.Handle(g.server, g.serveReach)
 	protocol.SiteStatusOf.Handle(g.server, g.serveSiteStatus)

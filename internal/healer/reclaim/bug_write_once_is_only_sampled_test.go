@@ -7,12 +7,10 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 )
 
 // The status can warn only of what a healer reports. Here it reads every sample of a grace period.
 func TestEveryWriteOnceStripeIsReportedBeforeItIsDue(t *testing.T) {
-	bug.Known(t, "write_once_is_only_sampled")
 	const samples, stripes = 10, 8 * protocol.MostQuarantinedReported
 	s, _ := newSite(t, 2, 1)
 	s.config.Reprieves, s.config.Begin, s.config.Cluster().Timing.Grace = new(Reprieves), behind, samples*sampleEvery

@@ -144,6 +144,8 @@ type Reclaimer struct {
 	reprieved int
 	sample    []protocol.QuarantinedStripe // of the reprieved
 	sampled   time.Time
+	shown     []protocol.QuarantinedStripe // of those that were not found harmless
+	shownAt   time.Time
 }
 
 // New returns a Reclaimer that does nothing until it is run.
@@ -190,6 +192,7 @@ func (r *Reclaimer) Run(ctx context.Context) {
 	repeat(tick/2, "drop the slots that have moved", r.dropNext)
 	if r.Clock.Await(ctx) == nil {
 		repeat(tick, "look after write-once stripes", r.endReprieves)
+		repeat(2*tick, "have write-once stripes examined", r.newExaminer().round)
 		repeat(2*tick, "save the reprieves", func(context.Context) error { return r.Reprieves.save(r.Cluster().Timing.Grace) })
 		repeat(2*tick, "free released stripes", (&follower{Reclaimer: r}).follow)
 		repeat(tick/2, "free the attempts that full nodes refused", r.freeFailed)

@@ -31,7 +31,7 @@ func (r *Reclaimer) Report(to *protocol.SiteReport) {
 
 	r.mu.Lock()
 	p, quarantined, reprieved := r.progress, r.quarantined, r.reprieved
-	to.Lost, to.Reprieved = r.lost, r.sample
+	to.Lost, to.Reprieved, to.Suspected = r.lost, r.sample, r.shown
 	r.mu.Unlock()
 	to.Site.Audit = report.Audit{Passes: p.Passes, Stripes: p.Audited}
 	to.Site.Unreferenced = report.Unreferenced{

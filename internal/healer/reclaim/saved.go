@@ -13,6 +13,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/base/versioned"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
 const (
@@ -32,6 +33,8 @@ type savedReprieves struct {
 	Led       time.Duration
 	Stripes   []byte // for each: its id, volume, fragment length, and since when, all big endian
 	WriteOnce stripe.Buckets
+	Findings  []protocol.Finding // for each of Stripes, or for none
+	Shown     []bool             // likewise
 }
 
 // OpenReprieves gives those that were saved in a folder. With an error it gives none, which are saved there all the same.
@@ -51,12 +54,16 @@ func OpenReprieves(dir, cluster string) (*Reprieves, error) {
 	if err != nil {
 		return r, fmt.Errorf("%s: %w", r.path, err)
 	}
-	r.led, r.savedAt, r.writeOnce, r.stripes = s.Led, s.Led, s.WriteOnce, make(map[stripe.Ref]reprieve)
-	for rest := s.Stripes; len(rest) > 0; rest = rest[reprieveBytes:] {
+	r.led, r.savedAt, r.writeOnce = s.Led, s.Led, s.WriteOnce
+	for i, rest := 0, s.Stripes; len(rest) > 0; i, rest = i+1, rest[reprieveBytes:] {
 		var id stripe.ID
 		b := rest[copy(id[:], rest):]
 		ref := stripe.Ref{ID: id, Volume: volume.ID(binary.BigEndian.Uint32(b))}
-		r.stripes[ref] = reprieve{time.Duration(binary.BigEndian.Uint64(b[8:])), binary.BigEndian.Uint32(b[4:])}
+		one := reprieve{since: time.Duration(binary.BigEndian.Uint64(b[8:])), length: binary.BigEndian.Uint32(b[4:])}
+		if i < min(len(s.Findings), len(s.Shown)) {
+			one.finding, one.shown = s.Findings[i], s.Shown[i]
+		}
+		r.set(ref, one)
 	}
 	return r, nil
 }
@@ -85,10 +92,11 @@ func (r *Reprieves) toSave(grace time.Duration) (s savedReprieves, due bool) {
 		return s, false
 	}
 	r.savedAt, r.outdated = r.led, false
-	s = savedReprieves{r.cluster, r.led, make([]byte, 0, len(r.stripes)*reprieveBytes), r.writeOnce}
+	s = savedReprieves{Cluster: r.cluster, Led: r.led, Stripes: make([]byte, 0, len(r.stripes)*reprieveBytes), WriteOnce: r.writeOnce}
 	for ref, one := range r.stripes {
 		s.Stripes = binary.BigEndian.AppendUint32(append(s.Stripes, ref.ID[:]...), uint32(ref.Volume))
 		s.Stripes = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(s.Stripes, one.length), uint64(one.since))
+		s.Findings, s.Shown = append(s.Findings, one.finding), append(s.Shown, one.shown)
 	}
 	return s, true
 }

@@ -25,33 +25,45 @@ const (
 	ownersLimit   = 30 * time.Second
 )
 
-// Reprieves are the stripes of write-once buckets that the metadata calls dead. Each is erased only once this healer
-// has led the site, and so reported it, for the grace period. They are kept in its memory and its own folder, because
+// Reprieves are the stripes of write-once buckets that the metadata calls dead. Each is erased only once gateways have examined it,
+// and this healer has led the site for the grace period. They are kept in its memory and its own folder, because
 // nobody else can write there. The zero value has none, and saves nothing.
 type Reprieves struct {
 	path, cluster string
 
-	mu        sync.Mutex
-	led       time.Duration
-	stripes   map[stripe.Ref]reprieve
-	writeOnce stripe.Buckets // that this healer has ever known of
-	savedAt   time.Duration
-	outdated  bool // the file says something that is no longer so
+	mu          sync.Mutex
+	led         time.Duration
+	stripes     map[stripe.Ref]reprieve
+	uncleared   map[stripe.Ref]bool // those that have not been found harmless
+	writeOnce   stripe.Buckets      // that this healer has ever known of
+	newSuspects bool                // have been found since the report's list was last filled
+	savedAt     time.Duration
+	outdated    bool // the file says something that is no longer so
 }
 
 type reprieve struct {
-	since  time.Duration
-	length uint32
+	since   time.Duration
+	length  uint32
+	finding protocol.Finding
+	shown   bool // as a suspect, in a report. Its time began again then
 }
 
 func (r *Reprieves) begin(s protocol.QuarantinedStripe) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.stripes == nil {
-		r.stripes = make(map[stripe.Ref]reprieve)
-	}
 	if _, begun := r.stripes[s.Ref]; !begun && len(r.stripes) < mostReprieved {
-		r.stripes[s.Ref] = reprieve{r.led, s.Length}
+		r.set(s.Ref, reprieve{since: r.led, length: s.Length})
+	}
+}
+
+// set needs the lock.
+func (r *Reprieves) set(ref stripe.Ref, s reprieve) {
+	if r.stripes == nil {
+		r.stripes, r.uncleared = make(map[stripe.Ref]reprieve), make(map[stripe.Ref]bool)
+	}
+	r.stripes[ref], r.uncleared[ref] = s, true
+	if s.finding == protocol.Harmless {
+		delete(r.uncleared, ref)
 	}
 }
 
@@ -59,13 +71,14 @@ func (r *Reprieves) state(ref stripe.Ref, grace time.Duration) (begun, over bool
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s, begun := r.stripes[ref]
-	return begun, begun && r.led-s.since >= grace
+	return begun, (s.finding == protocol.Harmless || s.shown) && r.led-s.since >= grace
 }
 
 func (r *Reprieves) end(ref stripe.Ref) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	delete(r.stripes, ref)
+	delete(r.uncleared, ref)
 	r.outdated = r.outdated || len(r.stripes) == 0
 }
 
@@ -74,6 +87,7 @@ func (r *Reprieves) revoke(ref stripe.Ref) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	delete(r.stripes, ref)
+	delete(r.uncleared, ref)
 	r.outdated = true
 }
 
@@ -267,6 +281,7 @@ func (r *Reclaimer) unreprieved(ctx context.Context, at place, dead []stripe.ID)
 // endReprieves goes through some. It lets go of those that are alive again, and erases those whose time is over.
 func (r *Reclaimer) endReprieves(ctx context.Context) error {
 	r.Reprieves.pass(tick)
+	r.showSuspects()
 	some, all := r.Reprieves.some(protocol.MostQuarantinedReported)
 	r.mu.Lock()
 	if all != r.reprieved && len(r.sample) < protocol.MostQuarantinedReported || time.Since(r.sampled) > sampleEvery {

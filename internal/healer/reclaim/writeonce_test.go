@@ -197,6 +197,7 @@ func TestReprievesOutliveARestartUnlessTheyWereRevokedOrTheFileIsBad(t *testing.
 	r.pass(time.Minute)
 	r.begin(protocol.QuarantinedStripe{Ref: stays, Length: 64})
 	r.begin(protocol.QuarantinedStripe{Ref: revived})
+	r.examined(stays, protocol.Examination{Finding: protocol.Harmless})
 	r.remember(stripe.Buckets{5})
 	r.pass(grace - time.Second)
 	err := r.save(grace)

@@ -74,6 +74,7 @@ var doors = []door{
 	opensFor(Pack, gateway),
 	opensFor(Compare, healer, farHealer),
 	opensFor(Probe, gateway, healer, farHealer),
+	opensFor(Examine, healer, farHealer),
 	opensFor(Inspect, gateway, admin, healer, farHealer),
 	opensFor(Time, gateway, healer, farHealer, admin),
 	opensFor(PollGateway, healer),

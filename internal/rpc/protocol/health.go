@@ -176,6 +176,7 @@ type SiteReport struct {
 	// those of write-once buckets.
 	Lost      []QuarantinedStripe `cbor:"7,keyasint,omitzero"`
 	Reprieved []QuarantinedStripe `cbor:"8,keyasint,omitzero"`
+	Suspected []QuarantinedStripe `cbor:"12,keyasint,omitzero"` // reprieved ones that Examine has not found harmless
 }
 
 // MostQuarantinedReported is the longest that each of those lists gets.

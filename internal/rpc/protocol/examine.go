@@ -1,0 +1,25 @@
+package protocol
+
+import (
+	"github.com/regrow-archive/regrow/internal/cluster/bill"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+)
+
+// Examine asks a gateway what would be lost with a dead stripe of a write-once bucket.
+var Examine = endpoint[QuarantinedStripe, Examination]("examine", healer, farHealer).For(bill.Checks)
+
+// Finding is the result, the gravest last. Healers save it.
+type Finding uint8
+
+const (
+	Unexamined  Finding = iota // it cannot be told yet
+	Harmless                   // it is torn, or its keys have the same bytes in other stripes
+	Conflicting                // the status would warn with report.ConflictingWriteOnce
+	Unexplained                // and here with report.ErasingWriteOnce
+)
+
+// Examination answers Examine.
+type Examination struct {
+	Finding Finding      `cbor:"1,keyasint,omitzero"`
+	Copies  []stripe.Ref `cbor:"2,keyasint,omitzero"` // those other stripes
+}
