@@ -14,4 +14,4 @@
   A harmless stripe is not examined again, except in the status's sample.
 - **A design that was dropped:** to begin the period once a stripe has been in a sample. Someone who reads the status daily would still see only 256 a day.
 
-Changed test: in `TestReprievesOutliveARestartUnlessTheyWereRevokedOrTheFileIsBad` the stripe is now found harmless first, so that finding must outlive the restart too.
+Changed tests: in `TestAWriteOnceStripeIsFreedOnlyAfterItsReprieve`, `TestAReprieveEndsWhenItsStripeIsAliveAgainButNotWhenErasingFails` and `TestReprievesOutliveARestartUnlessTheyWereRevokedOrTheFileIsBad`, the stripe is now found harmless first.

@@ -204,6 +204,7 @@ func TestAWriteOnceStripeIsFreedOnlyAfterItsReprieve(t *testing.T) {
 	want("while no node says whose it is", 0)
 	quarantined := protocol.QuarantinedStripe{Ref: stripe.Ref{ID: dead[0], Volume: v.ID}}
 	r.Reprieves.begin(quarantined)
+	r.Reprieves.examined(quarantined.Ref, protocol.Examination{Finding: protocol.Harmless})
 	r.Reprieves.pass(time.Hour - 1)
 	want("during its reprieve", 0)
 	r.Reprieves.begin(quarantined) // which does not begin it again

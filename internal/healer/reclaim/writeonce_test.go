@@ -184,6 +184,7 @@ func TestAReprieveEndsWhenItsStripeIsAliveAgainButNotWhenErasingFails(t *testing
 	r, dead, alive := New(s.config), uncommitted[0], stripe.Ref{ID: s.lists[1][2], Volume: 1}
 	r.Reprieves.begin(protocol.QuarantinedStripe{Ref: dead})
 	r.Reprieves.begin(protocol.QuarantinedStripe{Ref: alive})
+	r.Reprieves.examined(dead, protocol.Examination{Finding: protocol.Harmless})
 	err := r.endReprieves(t.Context())
 	if left, _ := r.Reprieves.some(2); !errors.Is(err, errBehind) || len(left) != 1 || left[0].Ref != dead {
 		t.Errorf("%v are left, want %v: %v", left, dead, err)

@@ -1,14 +1,8 @@
 package protocol
 
-import (
-	"github.com/regrow-archive/regrow/internal/cluster/bill"
-	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-)
+import "github.com/regrow-archive/regrow/internal/cluster/stripe"
 
-// Examine asks a gateway what would be lost with a dead stripe of a write-once bucket.
-var Examine = endpoint[QuarantinedStripe, Examination]("examine", healer, farHealer).For(bill.Checks)
-
-// Finding is the result, the gravest last. Healers save it.
+// Finding says what would be lost with a dead stripe of a write-once bucket, the gravest last. Healers save it.
 type Finding uint8
 
 const (
