@@ -246,7 +246,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [restore-forgets-pauses-and-maintenance](bug-restore-forgets-pauses-and-maintenance.md) | fixed | A restore of the map silently ended `repair pause`, `jobs pause` and all maintenance, so a stopped rack was rebuilt. |
 | [thin-pack-is-never-repacked](bug-thin-pack-is-never-repacked.md) | fixed | With one delete in each `pack_after`, a pack took 18 times its live data, where 2.14 is promised. |
 | [open-uploads-stop-a-bucket](bug-open-uploads-stop-a-bucket.md) | fixed | Any key that may write could open so many uploads that no gateway could add them up in time, and the bucket's writes failed. |
-| [unused-parts-keep-their-room](bug-unused-parts-keep-their-room.md) | open | A part that is replaced or left out keeps its room while another part of its stripe is in use. |
+| [unused-parts-keep-their-room](bug-unused-parts-keep-their-room.md) | fixed | A replaced part kept its room while another part of its stripe was in use. |
 | [self-copy-undoes-writes](bug-self-copy-undoes-writes.md) | fixed | A copy of an object onto itself, which is how tools change metadata, could undo an overwrite or a delete that was acknowledged while it ran. |
 | [restore-stale-topology](bug-restore-stale-topology.md) | fixed | A restore run from a `pki` folder that predated some nodes never asked them, deleted the records of their objects, and exited 0. |
 | [restore-no-guard-for-merges](bug-restore-no-guard-for-merges.md) | fixed | With two sites' nodes on empty folders, a merge deleted the record of every object and exited 0. |
@@ -602,6 +602,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [tags-hide-overload](bug-tags-hide-overload.md) | fixed | Reads that waited for their tags kept a gateway from seeing the start of an overload. |
 | [open-slots-crowd-a-node](bug-open-slots-crowd-a-node.md) | fixed | After a bulk delete, one node could take over twice its share of the writes. |
 | [refused-part-returns](bug-refused-part-returns.md) | fixed | A part that had been refused replaced the acknowledged one in a restore. |
+| [put-outlives-its-stripe](bug-put-outlives-its-stripe.md) | fixed | A long PUT was acknowledged after one of its stripes was lost. |
 | [quantities-as-typed](bug-quantities-as-typed.md) | fixed | A decimal comma multiplied a size by ten, and other slips in flags and in the cluster file were misread without a word. |
 | [check-reads-page-cache](bug-check-reads-page-cache.md) | fixed | The scrub and `regrow check --read` passed rot on the disk while the page cache had the sound bytes. |
 | [console-states-the-unknown](bug-console-states-the-unknown.md) | fixed | The console showed zeros and an old verdict as facts, hid cut links, and billed repair at the mean price of all links. |

@@ -6,8 +6,10 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/check"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
@@ -19,12 +21,7 @@ var (
 
 // newPatrol also has the gateway answer the checks of other sites and of operators.
 func (g *Gateway) newPatrol() *check.Patrol {
-	here := check.Site{
-		Have: func(ctx context.Context, id topology.NodeID, q *protocol.HaveRequest) (*protocol.Absent, error) {
-			return protocol.Have.CallNode(ctx, g.client, wire.Bulk, id, q)
-		},
-		Down: func(id topology.NodeID) bool { return g.relay.Health().Down(id) },
-	}
+	here := g.ownNodes()
 	protocol.Inspect.Handle(g.server, func(ctx context.Context, q *protocol.InspectRequest) (*protocol.Inspection, error) {
 		if caller := g.Cluster().Process(wire.Caller(ctx)); caller != nil && caller.Role == topology.Healer {
 			return here.Inspect(ctx, &protocol.InspectRequest{Volumes: q.Volumes}) // it needs no more than the nodes' lists say
@@ -39,6 +36,24 @@ func (g *Gateway) newPatrol() *check.Patrol {
 		}
 		return answer, err
 	})
+	return &check.Patrol{
+		Checker:  g.newChecker(),
+		Register: check.Register{Records: g.Map.Records()},
+		Site:     g.Self.Site, Down: g.knownDown, Random: g.Seed.For("check").Rand(), Log: g.Log,
+	}
+}
+
+func (g *Gateway) ownNodes() check.Site {
+	return check.Site{
+		Have: func(ctx context.Context, id topology.NodeID, q *protocol.HaveRequest) (*protocol.Absent, error) {
+			return protocol.Have.CallNode(ctx, g.client, wire.Bulk, id, q)
+		},
+		Down: func(id topology.NodeID) bool { return g.relay.Health().Down(id) },
+	}
+}
+
+func (g *Gateway) newChecker() check.Checker {
+	here := g.ownNodes()
 	elsewhere := &check.Gateways{Cluster: g.Cluster, Via: func(topology.SiteID) *wire.Client { return g.client }}
 	inspect := func(ctx context.Context, site topology.SiteID, q *protocol.InspectRequest) (*protocol.Inspection, error) {
 		if site == g.Self.Site {
@@ -48,11 +63,7 @@ func (g *Gateway) newPatrol() *check.Patrol {
 		}
 		return elsewhere.Inspect(ctx, site, q)
 	}
-	return &check.Patrol{
-		Checker:  check.Checker{Cluster: g.Cluster, Catalog: g.S3.Catalog, Map: g.Map, Inspect: inspect},
-		Register: check.Register{Records: g.Map.Records()},
-		Site:     g.Self.Site, Down: g.knownDown, Random: g.Seed.For("check").Rand(), Log: g.Log,
-	}
+	return check.Checker{Cluster: g.Cluster, Catalog: g.S3.Catalog, Map: g.Map, Inspect: inspect}
 }
 
 // addCutOff lists as silent the sites that this gateway does not reach, in each volume that it cannot read without them.
@@ -93,4 +104,12 @@ func (g *Gateway) knownDown(v *volume.Volume) code.Set {
 	}
 	down, _ := g.relay.Health().Trouble(v)
 	return down.Union(v.Where(func(id topology.NodeID) bool { return c.Node(id) == nil }))
+}
+
+// newLacking has a checker of its own. A write gives up on a site early, and the patrol must not then leave that site alone.
+func (g *Gateway) newLacking() func(context.Context, []stripe.Extent) map[stripe.ID]code.Set {
+	checker := g.newChecker()
+	return func(ctx context.Context, extents []stripe.Extent) map[stripe.ID]code.Set {
+		return checker.Look(ctx, []catalog.Stored{{Extents: extents}}, protocol.InIndex, nil).Lacking
+	}
 }

@@ -92,7 +92,7 @@ func New(c Config) *Gateway {
 	c.Wall.Serve(g.server)
 	protocol.AnswerLatest(g.server, c.Cluster)
 	g.clock = clock.New(clock.Config{Cluster: c.Cluster, Self: c.Self, Wall: c.Wall, Read: clock.OverWire(g.client)})
-	g.S3.Catalog = c.S3.Catalog.WithClock(g.clock)
+	g.S3.Catalog = c.S3.Catalog.WithClock(g.clock).WithStranded(g.stranded)
 	g.watcher = fence.NewWatcher(fence.Config{
 		Cluster: c.Cluster, Site: c.Self.Site, Ask: census.Ask(g.client, c.Map.Cluster), Map: c.Map,
 		Now: g.clock.AtLeast, Log: c.Log, Standby: true, Seed: c.Seed.For("fence"),
@@ -118,6 +118,7 @@ func New(c Config) *Gateway {
 		return object.New(object.Config{
 			Cluster: c.Cluster, Map: c.Map, Sites: g.relay, Registry: g.S3.Catalog, Class: class, Dispute: g.disputes.Add, Log: c.Log,
 			Secret: pki.MACSecret(c.S3.RootAccess, c.S3.RootSecret), Discard: g.discard, Disk: g.diskCache, Seed: c.Seed.For("archive", class),
+			Lacking: g.newLacking(),
 		})
 	}
 	g.archive = archiveFor(pace.Foreground)

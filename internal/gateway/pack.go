@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"github.com/regrow-archive/regrow/internal/cluster/bill"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/gateway/recode"
 	"github.com/regrow-archive/regrow/internal/jobs"
@@ -11,6 +12,7 @@ import (
 func (g *Gateway) packJob(archive recode.Packs) jobs.Job {
 	p := &recode.Packer{
 		Catalog: g.S3.Catalog, Archive: archive, Timing: g.recoder.Timing, Now: g.clock.Now, Log: g.Log,
+		Stranded: g.stranded, Recoder: g.recoder,
 		Copies: func(id volume.ID) bool {
 			v := g.Map.Snapshot().Volumes[id]
 			return v != nil && v.Shape.Whole()
@@ -24,4 +26,14 @@ func (g *Gateway) packJob(archive recode.Packs) jobs.Job {
 	}
 	ready := func() bool { return g.Map.Snapshot().Founded() && g.recoder.SitesIn() }
 	return jobs.Job{Name: "pack", Cause: bill.Packing, Shards: shards, Rate: p.Rate, Ready: ready}
+}
+
+func (g *Gateway) stranded(extents []stripe.Extent) map[stripe.ID]bool {
+	size := func(e stripe.Extent) int64 {
+		if v := g.Map.Snapshot().Volumes[e.Volume]; v != nil {
+			return int64(e.PartSize) * int64(v.Code().DataParts())
+		}
+		return 0
+	}
+	return recode.Stranded(extents, size, g.Cluster().CopiesUpTo)
 }

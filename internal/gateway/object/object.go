@@ -68,6 +68,9 @@ type Config struct {
 	Disk     *diskcache.Cache                // for clients' reads, if it is not nil
 	Seed     random.Seed
 	Log      *slog.Logger
+
+	// Lacking, if it is not nil, asks the holders of some stripes, and gives those that say that they do not have theirs.
+	Lacking func(context.Context, []stripe.Extent) map[stripe.ID]code.Set
 }
 
 // Archive writes and reads through one gateway.

@@ -46,6 +46,9 @@ type Packer struct {
 	Timing  func() topology.Timing
 	Now     func() time.Time // the cluster's
 	Log     *slog.Logger
+
+	Stranded func([]stripe.Extent) map[stripe.ID]bool
+	Recoder  *Recoder // copies the parts in those
 }
 
 // Rate has no rest within a pass, since the disks' queues and the links pace the work.
@@ -101,6 +104,10 @@ func (p *Packer) gather(ctx context.Context, s Shard, place []byte) (b *batch, _
 			switch {
 			case len(b.sources) > 0 && q.Bucket != b.last().Bucket:
 				return b, q.Place(), nil
+			case q.Traced != nil:
+				if s.has(q.Bucket) && p.free(ctx, *q.Traced) {
+					settled, q.Traced = append(settled, q), nil
+				}
 			case !from.settled(b.size):
 				b.add(from)
 			case s.has(q.Bucket):

@@ -92,6 +92,10 @@ func (r *Recoder) step(ctx context.Context, s Shard, after []byte) (jobs.Progres
 
 // copyAll recodes the narrow writes of some objects, and counts their bytes. One that fails waits for the next pass.
 func (r *Recoder) copyAll(ctx context.Context, entries []catalog.Entry) (copiedBytes, failedBytes int64) {
+	return r.copyChosen(ctx, entries, r.narrow)
+}
+
+func (r *Recoder) copyChosen(ctx context.Context, entries []catalog.Entry, chosen func([]stripe.Extent) bool) (copiedBytes, failedBytes int64) {
 	var wg sync.WaitGroup
 	var copied, failed atomic.Int64
 	var complaint sync.Once
@@ -105,7 +109,7 @@ all:
 		}
 		sums := &partSums{turn: make(chan struct{}, 1)}
 		for _, w := range writes {
-			if !r.narrow(w.Extents) {
+			if !chosen(w.Extents) {
 				continue
 			}
 			weight := min(max(largest, size/copiesAtOnce), mostWeight, size)

@@ -186,6 +186,7 @@ func (a *Admission) Complete(ctx context.Context, u *Upload, chosen []Part, o *O
 		t, err := s.to(ctx, o, b, seen)
 		t.when = append(t.when, unchanged(u.key(), seen.first(seenMore)), unwrittenSince(u.parts(), seen.revision))
 		t.then = slices.Concat(t.then, g.deleteListed(u.key()), c.log(g, logRecord{Refs: unused}))
+		t.then = append(t.then, c.enqueueStranded(u.Bucket, o, chosen)...)
 		if !o.paged() {
 			t.then = append(t.then, clientv3.OpDelete(u.parts().from, clientv3.WithPrefix()))
 		}

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -36,14 +37,29 @@ func requeues(op clientv3.Op, bucket string, e stripe.Extent) bool {
 	return len(when) > 0 && string(when[0].KeyBytes()) == queueKey(bucket, e.Stripe.Blob())
 }
 
-// Queued is a stripe of small objects.
+// WithStranded gives the same catalog, which also queues a multipart object, by its trace, if its parts leave much of any stripe unused.
+func (c *Catalog) WithStranded(stripes func([]stripe.Extent) map[stripe.ID]bool) *Catalog {
+	watchful := *c
+	watchful.stranded = stripes
+	return &watchful
+}
+
+func (c *Catalog) enqueueStranded(bucket string, o *Object, chosen []Part) []clientv3.Op {
+	if c.stranded == nil || len(o.Trace) == 0 || len(c.stranded(Entry{Parts: chosen}.Extents())) == 0 {
+		return nil
+	}
+	return []clientv3.Op{c.enqueue(bucket, o.Trace[0])}
+}
+
+// Queued is a stripe of small objects, or such a trace.
 type Queued struct {
 	Bucket string
 	Blob   stripe.Blob
 
-	// Occupants fills in these two.
+	// Occupants fills in these.
 	Objects []*Object // that are in it now
 	Vacant  int64     // bytes that have been given up
+	Traced  *Entry    // the multipart object whose trace it is
 
 	revision int64
 }
@@ -128,15 +144,21 @@ func (g *group) confirmOccupants(ctx context.Context, since int64, claims []occu
 	}
 	records, err := g.readKeys(ctx, &since, objectKeys(names))
 	if err == nil {
-		_, err = g.findVersions(ctx, since, names, records)
+		since, err = g.findVersions(ctx, since, names, records)
 	}
 	if err != nil {
 		return err
 	}
 	for i, c := range claims {
 		o, _ := decodeObject(c.owner.Key, records[i]) // one that cannot be read stays where it is
-		if o != nil && o.Upload == "" && len(o.Extents) == 1 && refersTo(c.reference, o.Extents[0]) {
+		switch {
+		case o == nil:
+		case o.Upload == "" && len(o.Extents) == 1 && refersTo(c.reference, o.Extents[0]):
 			c.of.Objects = append(c.of.Objects, o)
+		case o.Upload != "" && len(o.Trace) > 0 && refersTo(c.reference, o.Trace[0]):
+			if c.of.Traced, err = g.objectEntry(ctx, since, c.owner, records[i]); err != nil && !errors.Is(err, ErrCorrupt) {
+				return err
+			}
 		}
 	}
 	return nil

@@ -12,14 +12,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
 // Three parts are sent together, and the completion names only the first.
 func TestPartsThatAreLeftOutGiveTheirRoomBack(t *testing.T) {
-	bug.Known(t, "unused_parts_keep_their_room")
 	labtest.Simulate(t, fixture.TinySites+" --reclaim-after 1s --pack-after 2s", func(t *testing.T, c *labtest.Cluster) {
 		o, id := load.Object{Key: "image", Size: 5 << 20}, startUpload(t, c, "image")
 		send := func(method string, query url.Values, body io.Reader, size int64) (tag string, _ error) {

@@ -1,0 +1,46 @@
+package outage_test
+
+import (
+	"io"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/test/fixture"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+func TestAPutIsNotAcknowledgedIfAStripeOfItWasLostMeanwhile(t *testing.T) {
+	labtest.Simulate(t, fixture.TinySites, func(t *testing.T, c *labtest.Cluster) {
+		o := load.Object{Key: "long", Size: 33 << 20}
+		body, feed := io.Pipe()
+		done := make(chan error, 1)
+		go func() {
+			defer body.Close()
+			answer, err := c.Clients[0].Do(t.Context(), load.Request{Method: http.MethodPut, Key: o.Key, Body: body, Size: o.Size})
+			if err == nil {
+				answer.Body.Close()
+			}
+			done <- err
+		}()
+		content := o.Reader(0, o.Size)
+		_, err := io.CopyN(feed, content, o.Size-1000)
+		c.Must(err)
+		c.Await("its first stripe is stored", func(s *report.Status) bool { return s.StoredBytes > 10<<20 })
+		nodes := labtest.Names(c.Processes("node", ""))
+		c.Lab("destroy", nodes...)
+		c.Lab("start", nodes...)
+		time.Sleep(5 * time.Second)
+		c.Eventually("a write", func() error { return c.Clients[0].Put(t.Context(), load.Object{Key: "probe", Size: 2 << 20}) })
+		_, err = io.Copy(feed, content)
+		c.Must(err)
+		feed.Close()
+		if err := <-done; err == nil {
+			t.Errorf("it was acknowledged, and a read gives %v", c.Clients[0].Get(t.Context(), o))
+		} else {
+			c.Note("it gives %v", err)
+		}
+	})
+}
