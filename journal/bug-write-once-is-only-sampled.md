@@ -7,7 +7,7 @@
 - **Cause:** Only a status examined stripes, and a reprieve ended by time alone.
 - **Fix:** The healer has gateways of two sites examine each stripe, every run of it, and saves the finding. Nothing is erased without one. A stripe that is not harmless goes into a list of its own in the report, and its grace period begins again then.
   Half of that list is kept for `erasing-write-once`, so aborted uploads cannot crowd it out. A copy that has a reprieve itself excuses no other stripe.
-- **Tests:** `TestATheftAmongMuchWriteOnceGarbageIsInEveryStatus` in test/sim/security, and `TestEveryWriteOnceStripeIsReportedBeforeItIsDue` and examine_test.go in internal/healer/reclaim.
+- **Tests:** `TestATheftAmongMuchWriteOnceGarbageRaisesAWarning` in test/sim/security, and `TestEveryWriteOnceStripeIsReportedBeforeItIsDue` and examine_test.go in internal/healer/reclaim.
 - **Cost:** Two gateways read all replaced write-once bytes, and their copies, within repair's budget on the links. That is up to four bytes read for each that was packed or recoded (computed), and more if sites ask at very different times.
   Such garbage stays until gateways of two sites run 0.2.1.
 - **Not covered:** A theft that looks exactly like an aborted upload adds only a name to a warning that may be on already. [Nothing stored tells them apart](bug-write-once-pieces-unwarned.md).
