@@ -385,6 +385,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [search-gives-key-to-replaced-bytes](bug-search-gives-key-to-replaced-bytes.md) | fixed | The search gave a key to replaced bytes while the later write was out of reach. |
 | [killed-search-leaves-object-without-parts](bug-killed-search-leaves-object-without-parts.md) | fixed | Pruning and a kill could leave a large object that was found without its references. |
 | [neighbours-delete-sets-object-aside](bug-neighbours-delete-sets-object-aside.md) | open | In a cluster that deletes steadily, most lost objects come back under other names. |
+| [long-stall-looks-like-loss](bug-long-stall-looks-like-loss.md) | open | The status calls objects unreadable whose nodes are only frozen. |
 | [lost-object-in-a-pack-is-unnamed](bug-lost-object-in-a-pack-is-unnamed.md) | open | The status names a lost object only once no other is left in its stripe. |
 | [backup-loses-packed-objects](bug-backup-loses-packed-objects.md) | fixed | After `migrate FILE`, objects that were packed since the backup could not be read. |
 | [migrate-takes-foreign-backup](bug-migrate-takes-foreign-backup.md) | fixed | `migrate FILE` loaded the backup of an earlier cluster of the same name. |
@@ -606,6 +607,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [quantities-as-typed](bug-quantities-as-typed.md) | fixed | A decimal comma multiplied a size by ten, and other slips in flags and in the cluster file were misread without a word. |
 | [check-reads-page-cache](bug-check-reads-page-cache.md) | fixed | The scrub and `regrow check --read` passed rot on the disk while the page cache had the sound bytes. |
 | [console-states-the-unknown](bug-console-states-the-unknown.md) | fixed | The console showed zeros and an old verdict as facts, hid cut links, and billed repair at the mean price of all links. |
+| [no-packing-while-a-site-is-out](bug-no-packing-while-a-site-is-out.md) | open | Small objects can fill the disks while a site is out. |
 | [node-away-while-healers-change](bug-node-away-while-healers-change.md) | fixed | A process that was away while its healers were replaced never rejoined. |
 | [stale-ledger-takes-the-votes-back](bug-stale-ledger-takes-the-votes-back.md) | fixed | A ledger on an old topology gave the votes back to removed ledgers. |
 | [stale-ledger-closes-the-catalog](bug-stale-ledger-closes-the-catalog.md) | fixed | With a stale ledger, a third replacement closed the catalog. |

@@ -39,3 +39,5 @@ Each item names a suspicion by its id, and the run that tried it or the code tha
 - **K42, and K46 with K16:** shown by tests, and fixed: [K42](bug-write-once-is-only-sampled.md), [K16](bug-new-root-key-drops-macs.md). Data from before a new first key still costs more to read.
 - **K12** (a PUT is acknowledged though a stripe was lost meanwhile): shown in a simulation, and [fixed](bug-put-outlives-its-stripe.md).
 - **K63** (space that never comes back): the part keys do go, as `TestThePartsOfALargeObjectGoAlthoughItsReplacementWasNeverLogged` shows. A failed attempt in a write-once bucket goes after the grace period, as docs/reclaim.md says.
+- **K30** (small objects fill the disks while a site is out): shown in a simulation, and [open](bug-no-packing-while-a-site-is-out.md).
+- **K21** (false alarms): the long stall is shown in a simulation, and [open](bug-long-stall-looks-like-loss.md). The aborted upload's warning [cannot be avoided](bug-write-once-pieces-unwarned.md). That of a site which was away for over a day is true by `keepLog`, is in docs/reclaim.md, and was not run.

@@ -32,7 +32,10 @@ func TestATheftAmongMuchWriteOnceGarbageRaisesAWarning(t *testing.T) {
 		}
 		c.Must(writers.Wait())
 		c.Await("the copies wait to be erased", fixture.EverySite(func(s report.Site) bool { return s.Unreferenced.WriteOnce > garbage-stripe.Crowd }))
-		forgeDeaths(t, c, "a-gateway1", stripe.RefsOf(recordOf(t, c, "stolen").Extents))
+		time.Sleep(time.Minute) // for the gateways to examine them
+		refs := stripe.RefsOf(recordOf(t, c, "stolen").Extents)
+		fixture.LoseRecords(t, c, "stolen", false)
+		forgeDeaths(t, c, "a-gateway1", refs)
 		time.Sleep(20 * time.Second)
 		if s := c.Status(); !fixture.Warns(s, report.ErasingWriteOnce) || fixture.Warns(s, report.ConflictingWriteOnce) {
 			t.Errorf("the problems are %+v", s.Problems)
