@@ -73,6 +73,8 @@ type Config struct {
 
 	// OpenDetours has volumes opened that each leave out one of some sites, and does not wait. If it is nil, no detour is taken.
 	OpenDetours func(placement.Kind, []topology.SiteID)
+	// Lacking, if it is not nil, asks the holders of some stripes, and gives those that say that they do not have theirs.
+	Lacking func(context.Context, []stripe.Extent) map[stripe.ID]code.Set
 }
 
 // Archive writes and reads through one gateway.
