@@ -461,12 +461,9 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [trailer-drops-presigned-pins](bug-trailer-drops-presigned-pins.md) | fixed | An unsigned header turned off the checksum and metadata that a presigned URL had pinned. |
 | [comma-widens-a-key](bug-comma-widens-a-key.md) | fixed | A comma in a grant's prefix silently made a second grant. |
 | [healer-takes-a-share](bug-healer-takes-a-share.md) | fixed | A stolen healer's certificate could erase a share of other sites' volumes. |
-| [write-once-is-only-sampled](bug-write-once-is-only-sampled.md) | open | Write-once data can be erased with no warning among much garbage. |
+| [write-once-is-only-sampled](bug-write-once-is-only-sampled.md) | fixed | Write-once data could be erased with no warning among much garbage. |
 | [last-copy-in-a-site-is-believed](bug-last-copy-in-a-site-is-believed.md) | open | Repair believes the last whole copy in a site, even if it is a hostile node's junk. |
 | [drain-keeps-junk](bug-drain-keeps-junk.md) | fixed | A drain kept a hostile node's junk in the place of a true fragment. |
-| [healer-takes-a-share](bug-healer-takes-a-share.md) | open | A stolen healer's certificate can erase a share of other sites' volumes. |
-| [write-once-is-only-sampled](bug-write-once-is-only-sampled.md) | fixed | Write-once data could be erased with no warning among much garbage. |
-| [drain-keeps-junk](bug-drain-keeps-junk.md) | open | A drain keeps a hostile node's junk in the place of a true fragment. |
 | [new-root-key-drops-macs](bug-new-root-key-drops-macs.md) | fixed | Data without usable MACs could be read wrong beside a hostile node. |
 | [one-key-fills-the-catalog](bug-one-key-fills-the-catalog.md) | open | One S3 key can fill the catalog for everybody. |
 | [continue-before-the-signature](bug-continue-before-the-signature.md) | open | A gateway asks for a body before it checks the signature. |
