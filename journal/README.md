@@ -650,3 +650,6 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [resume-is-undone-after-restore](bug-resume-is-undone-after-restore.md) | fixed | A setting that was lifted just after a restore came back. |
 | [change-lands-after-revoke](bug-change-lands-after-revoke.md) | fixed | A revoked key's changes landed when a link returned. |
 | [deletes-by-id-starve-a-put](bug-deletes-by-id-starve-a-put.md) | fixed | Deletes by id starved a PUT of the same key. |
+| [loaded-backup-is-never-packed](bug-loaded-backup-is-never-packed.md) | fixed | A backup's small objects were never packed. |
+| [loaded-backup-drops-limits](bug-loaded-backup-drops-limits.md) | open | A loaded backup does not bring back limits and pauses. |
+| [resume-erasing-misses-new-site](bug-resume-erasing-misses-new-site.md) | fixed | `reclaim resume` from an older folder did not know a new site. |

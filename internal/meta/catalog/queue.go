@@ -26,6 +26,16 @@ func (c *Catalog) enqueue(bucket string, e stripe.Extent) clientv3.Op {
 	return clientv3.OpPut(queueKey(bucket, e.Stripe.Blob()), encode(c.now().UnixMilli()))
 }
 
+// QueueRows give packing those of the entry's stripes that small objects share. A backup does not have the queue.
+func (e Entry) QueueRows(at time.Time) (rows []*keyValue) {
+	for _, x := range e.Extents() {
+		if x.Sharers > 0 {
+			rows = append(rows, firstRow(queueKey(e.Bucket, x.Stripe.Blob()), encode(at.UnixMilli())))
+		}
+	}
+	return rows
+}
+
 // requeue is for an object that moves out. It keeps the date of an entry that is there, or a pack that keeps losing objects would never be due.
 func (c *Catalog) requeue(bucket string, e stripe.Extent) clientv3.Op {
 	return touch(queueKey(bucket, e.Stripe.Blob()), c.enqueue(bucket, e))

@@ -1,0 +1,55 @@
+package replay_test
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/testbed/bug"
+	"github.com/regrow-archive/regrow/test/fixture"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+// fallBackOnABackup takes one, loses the ledgers and their log, and loads it.
+func fallBackOnABackup(t *testing.T, c *labtest.Cluster, meanwhile func()) {
+	backup := filepath.Join(t.TempDir(), "backup")
+	c.Run("backup", backup)
+	c.Lab("destroy", ledgers(c)...)
+	fixture.FreeAsHealers(t, c, func(id stripe.ID, _ topology.SiteID, _ code.Position) bool { return id.Ledger() })
+	c.Lab("start", ledgers(c)...)
+	meanwhile()
+	time.Sleep(20 * time.Second)
+	_, err := fixture.LoadBackup(t, c, backup)
+	c.Must(err)
+}
+
+func TestABackupsSmallObjectsArePacked(t *testing.T) {
+	labtest.Simulate(t, fixture.SmallSites+" --pack-after 20s", func(t *testing.T, c *labtest.Cluster) {
+		objects := fixture.PutEach(t, c, "tile", 64)
+		copied := c.Healed().CopiedBytes
+		fallBackOnABackup(t, c, func() {})
+		time.Sleep(2 * time.Minute)
+		if left := c.Status().CopiedBytes; 2*left >= copied {
+			t.Errorf("%d of %d bytes are still whole copies", left, copied)
+		}
+		for _, o := range objects {
+			c.Must(c.Clients[0].Get(t.Context(), o))
+		}
+	})
+}
+
+func TestALimitOutlivesTheMapAndTheLogInABackup(t *testing.T) {
+	bug.Known(t, "loaded_backup_drops_limits")
+	labtest.Simulate(t, fixture.SmallSites, func(t *testing.T, c *labtest.Cluster) {
+		fixture.PutEach(t, c, "tile", 1)
+		c.Run("repair", "limit", "50MB")
+		fallBackOnABackup(t, c, func() { fixture.EraseMembers(c, "") })
+		time.Sleep(time.Minute)
+		if site := c.Status().Sites[0]; site.RepairLimit != 50e6 {
+			t.Errorf("site a reports: %t, with a limit of %d", site.Reachable, site.RepairLimit)
+		}
+	})
+}

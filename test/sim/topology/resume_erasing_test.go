@@ -1,0 +1,20 @@
+package topology_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/regrow-archive/regrow/test/fixture"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+func TestErasingIsResumedByTheNewestTopology(t *testing.T) {
+	labtest.Simulate(t, fixture.TinySites+" --node-capacity 1GB", func(t *testing.T, c *labtest.Cluster) {
+		older := fixture.CopyOperatorsFolder(t, c)()
+		was := older.Cluster().Edition.Version
+		c.Must(applyToSimulated(t, c, func(text string) string { return strings.ReplaceAll(text, "capacity: 1GB", "capacity: 2GB") }))
+		if _, err := older.ResumeErasing(t.Context(), ""); err != nil || older.Cluster().Edition.Version == was {
+			t.Errorf("it went by version %d: %v", was, err)
+		}
+	})
+}
