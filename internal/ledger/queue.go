@@ -59,7 +59,6 @@ type queue struct {
 	calls, bytes int // admitted and not answered
 	batches      uint64
 	lastTaken    time.Time
-	lastStable   time.Time // when the last batch to be applied was taken. A majority has vouched for this log since
 }
 
 func newQueue() *queue { return &queue{work: newSignal()} }
@@ -68,12 +67,6 @@ func (q *queue) size() int {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	return q.calls
-}
-
-func (q *queue) sinceStable() time.Duration {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	return time.Since(q.lastStable)
 }
 
 func (q *queue) admit(c *call) error {
@@ -148,7 +141,6 @@ func (q *queue) applied(e consensus.Entry, results []kv.Result) {
 			for i, c := range b.calls {
 				q.answer(c, results[i])
 			}
-			q.lastStable = b.taken
 			q.release(nil, func(waiting *barrier) bool { return waiting.batch <= b.number })
 		default:
 			return false

@@ -25,7 +25,7 @@ const (
 	condemnedFile = "condemned"
 	loadingFolder = "loading"
 
-	// trustAfter is how long the ledgers get to recover from each other. See also confirmHistory.
+	// trustAfter is how long the ledgers get to recover from each other. Nothing is lost if it is cut short.
 	trustAfter  = 2 * time.Second
 	rejoinEvery = 500 * time.Millisecond
 )

@@ -64,4 +64,6 @@
 //  10. Polls. A ledger has every entry that was stable before its poll, once a majority of stable voters have answered that, and the
 //     ends of their logs are stable in its own. One of them had vouched for each such entry. A recovering ledger's answer does not count.
 //     This rule changes no log, and is not in the model. The package's random histories check it.
+//  11. Reaffirming. A majority that lose their disks and call Machine.Trust forget what was stable. A ledger knows that they
+//     had not gone on without its stable entries when a poll began, once the answers alone make those stable by rule 4.
 package consensus
