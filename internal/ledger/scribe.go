@@ -39,6 +39,7 @@ type scribe struct {
 	recent   [keptPositions]consensus.Position // by index
 	changed  uint64                            // the last entry that an answer may depend on
 	stored   consensus.Position                // the next segment goes on from here
+	landed   uint64                            // the end of the segment that is being confirmed, or zero
 	archived consensus.Position                // no fork can lose it: see package archive
 	advanced chan struct{}                     // is closed when that moves, or a deposit is safe
 	stalled  time.Time                         // since when it has been short of changed, and has not moved
@@ -140,10 +141,26 @@ func (s *scribe) advance(to consensus.Position) {
 	}
 }
 
+// adds says whether a segment would reach beyond the one that is being confirmed.
+func (s *scribe) adds(end consensus.Position) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return end.Index > s.landed
+}
+
+// confirms notes that a segment is on the nodes, until it is done.
+func (s *scribe) confirms(end consensus.Position) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.landed = end.Index
+}
+
 // done takes the outcome of this ledger's segment.
 func (s *scribe) done(after, end consensus.Position, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.landed = 0
+	s.work.raise()
 	if s.failure = err; err != nil && s.archived.Index >= end.Index {
 		s.failure = nil
 	} else if err == nil && after.Epoch == end.Epoch {
@@ -212,10 +229,10 @@ func (s *scribe) next() (after consensus.Position, through uint64, due bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	working, offering := s.lower()
-	pending, stalled := max(s.changed, s.wanted) > s.archived.Index, time.Since(s.stalled)
+	pending, stalled := max(s.changed, s.wanted) > max(s.archived.Index, s.landed), time.Since(s.stalled)
 	switch {
 	case s.applied.Index <= s.stored.Index:
-	case s.applied.Index-s.stored.Index > idleEntries*uint64(1+working):
+	case s.applied.Index-max(s.stored.Index, s.landed) > idleEntries*uint64(1+working):
 		due = offering == 0 || stalled > takeOverAfter
 	case s.waiting > 0 && stalled > takeOverAfter, s.offers() && offering == 0, s.failure != nil:
 		due = pending
