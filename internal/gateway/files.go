@@ -39,21 +39,21 @@ func (g *Gateway) serveFiles(background *object.Archive) {
 		content, err := g.archive.ReadFile(ctx, q)
 		return &protocol.FileContent{Payload: wire.Payload{Chunks: [][]byte{content}}}, err
 	})
-	protocol.ListFiles.Handle(g.server, func(ctx context.Context, _ *wire.Empty) (*protocol.Long[stripe.Files], error) {
-		files, err := g.listFiles(ctx)
+	protocol.ListFiles.Handle(g.server, func(ctx context.Context, q *protocol.FilesPage) (*protocol.Long[stripe.Files], error) {
+		files, err := g.listFiles(ctx, *q)
 		if err != nil {
 			return nil, err
 		}
 		return protocol.LongOf(files)
 	})
-	protocol.SiteFiles.Handle(g.server, func(ctx context.Context, _ *wire.Empty) (*protocol.Long[protocol.FilesOfSite], error) {
+	protocol.SiteFiles.Handle(g.server, func(ctx context.Context, q *protocol.FilesPage) (*protocol.Long[protocol.FilesOfSite], error) {
 		m, err := g.latestMap(ctx)
 		if err != nil {
 			return nil, err
 		} else if !m.Founded() {
 			return nil, errMapEmpty
 		}
-		return protocol.LongOf(g.siteFiles(ctx, m))
+		return protocol.LongOf(g.siteFiles(ctx, m, *q))
 	})
 	protocol.DeleteFiles.Handle(g.server, g.deleteFiles)
 }
@@ -78,36 +78,27 @@ func layoutOf(m *clustermap.Snapshot) census.Layout {
 	return census.Layout{Volumes: m.Volumes, Next: m.NextVolume, Disks: backup.DisksOf(m)}
 }
 
-func (g *Gateway) siteFiles(ctx context.Context, m *clustermap.Snapshot) protocol.FilesOfSite {
+func (g *Gateway) siteFiles(ctx context.Context, m *clustermap.Snapshot, q protocol.FilesPage) protocol.FilesOfSite {
 	ask := func(ctx context.Context, n *topology.Process, after protocol.FilesAfter) (*protocol.FilesOfNode, error) {
 		return protocol.NodeFiles.Call(ctx, g.client, wire.Control, n, &after)
 	}
-	return census.SiteFiles(ctx, g.Cluster().Sites[g.Self.Site], layoutOf(m), ask)
+	site := g.Cluster().Sites[g.Self.Site]
+	return census.SiteFiles(ctx, site, layoutOf(m), census.AskFiles(ask).For(q, site))
 }
 
 // listFiles does not wait for the sites that fail their probes, unless it must.
-func (g *Gateway) listFiles(ctx context.Context) (files stripe.Files, _ error) {
+func (g *Gateway) listFiles(ctx context.Context, q protocol.FilesPage) (files stripe.Files, _ error) {
 	m, err := g.latestMap(ctx)
 	if err != nil {
 		return files, err
 	} else if !m.Founded() {
 		return stripe.Files{NewCluster: true}, g.checkEmpty(ctx, m)
 	}
-	ctx, cancel := context.WithTimeout(ctx, siteListLimit)
-	defer cancel()
-	c, said := g.Cluster(), make(map[topology.SiteID]protocol.FilesOfSite)
-	var mu sync.Mutex
-	var asking sync.WaitGroup
-	for _, site := range c.Sites {
-		asking.Go(func() {
-			if answer, err := g.askForFiles(ctx, site, m); err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				said[site.ID] = answer
-			}
-		})
-	}
-	asking.Wait()
+	c := g.Cluster()
+	said, through := census.Page(q, func(q protocol.FilesPage) map[topology.SiteID]protocol.FilesOfSite {
+		return g.filesOfSites(ctx, c, m, q)
+	})
+	files.Through = through
 	files.All, err = census.Files(c, layoutOf(m), said, g.relay.Health().Sites())
 	if errors.As(err, &files.Erased) {
 		return files, nil
@@ -117,13 +108,32 @@ func (g *Gateway) listFiles(ctx context.Context) (files stripe.Files, _ error) {
 	return files, err
 }
 
-func (g *Gateway) askForFiles(ctx context.Context, site *topology.Site, m *clustermap.Snapshot) (protocol.FilesOfSite, error) {
+func (g *Gateway) filesOfSites(ctx context.Context, c *topology.Cluster, m *clustermap.Snapshot, q protocol.FilesPage) map[topology.SiteID]protocol.FilesOfSite {
+	ctx, cancel := context.WithTimeout(ctx, siteListLimit)
+	defer cancel()
+	said := make(map[topology.SiteID]protocol.FilesOfSite)
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for _, site := range c.Sites {
+		asking.Go(func() {
+			if answer, err := g.askForFiles(ctx, site, m, q); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				said[site.ID] = answer
+			}
+		})
+	}
+	asking.Wait()
+	return said
+}
+
+func (g *Gateway) askForFiles(ctx context.Context, site *topology.Site, m *clustermap.Snapshot, q protocol.FilesPage) (protocol.FilesOfSite, error) {
 	if site.ID == g.Self.Site {
-		return g.siteFiles(ctx, m), nil
+		return g.siteFiles(ctx, m, q), nil
 	}
 	answering := slices.DeleteFunc(slices.Clone(site.Gateways), func(p *topology.Process) bool { return !g.relay.Answers(p.Name) })
 	return failover.Hedged(ctx, answering, nextGateway, func(ctx context.Context, p *topology.Process) (protocol.FilesOfSite, error) {
-		answer, err := protocol.SiteFiles.Call(ctx, g.client, wire.Control, p, new(wire.Empty))
+		answer, err := protocol.SiteFiles.Call(ctx, g.client, wire.Control, p, &q)
 		if err != nil {
 			return protocol.FilesOfSite{}, err
 		}

@@ -69,3 +69,35 @@ func TestChangesAreRefusedBeforeTheLogOutgrowsItsList(t *testing.T) {
 		v.verify(m)
 	})
 }
+
+// No ledger's own log reaches back to these segments, so it takes two checkpoints to be rid of them, and those need segments.
+func TestALogThatIsFarTooLongToBeMergedIsPruned(t *testing.T) {
+	simulateVault(t, func(t *testing.T, v *vault) {
+		m, crowd, noise := v.machines[0], make(map[stripe.Blob]ledgertest.Stored), make([]byte, 10<<10)
+		v.halt(v.machines...)
+		for _, m := range v.machines {
+			m.config.LogBytes = 64 << 10
+		}
+		v.start(v.machines...)
+		for i := range 10 {
+			rand.NewChaCha8([32]byte{byte(i)}).Read(noise)
+			v.mustWrite(m, string(noise))
+		}
+		eventually(t, "the log was trimmed", func() bool { return m.ledger().log.Trimmed() > 1 })
+		v.halt(v.machines...)
+		for i := range uint32(320_000) {
+			name := stripe.Blob{0: stripe.FirstLedgerByte + 1, 8: 1}
+			binary.BigEndian.PutUint32(name[9:], i)
+			crowd[name] = ledgertest.Stored{}
+		}
+		v.storage.Add(crowd)
+		v.start(v.machines...)
+		time.Sleep(4*tidyEvery + 10*time.Second)
+		if _, err := v.write(m, "v"); err != nil || len(v.storage.Files()) > 100 {
+			t.Fatalf("%d files are left, and a write gives %v", len(v.storage.Files()), err)
+		}
+		v.destroy(v.machines...)
+		v.start(v.machines...)
+		v.verify(m)
+	})
+}

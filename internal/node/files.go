@@ -2,8 +2,10 @@ package node
 
 import (
 	"context"
+	"slices"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/node/store"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
@@ -21,15 +23,18 @@ func (n *node) files(_ context.Context, after *protocol.FilesAfter) (*protocol.F
 	return &page, nil
 }
 
-func pageOfFiles(held Inventory, after protocol.FilesAfter, room int) (page protocol.FilesOfNode, _ error) {
+func pageOfFiles(held Inventory, after protocol.FilesAfter, room int) (page protocol.FilesOfNode, err error) {
+	if page.Cut, err = cutOfFiles(held, after.Range, min(after.CutAt, room)); err != nil || page.Cut != (stripe.ID{}) {
+		return page, err
+	}
 	for _, s := range held.Slots() {
-		from := stripe.ID{stripe.FirstLedgerByte}
+		rest := after.Range
 		if s.Slot.Compare(after.Slot) < 0 {
 			continue
-		} else if s.Slot == after.Slot && after.File.Compare(from) > 0 {
-			from = after.File
+		} else if s.Slot == after.Slot && after.File.Compare(rest.After) > 0 {
+			rest.After = after.File
 		}
-		entries, _, err := held.ListArrivals(s.Slot, from, room)
+		entries, err := filesIn(held, s.Slot, rest, room)
 		if err != nil {
 			return page, err
 		} else if len(entries) > 0 {
@@ -41,4 +46,33 @@ func pageOfFiles(held Inventory, after protocol.FilesAfter, room int) (page prot
 		}
 	}
 	return page, nil
+}
+
+// cutOfFiles gives the id up to which a range has so many files, or zero if it has no more than that.
+func cutOfFiles(held Inventory, r protocol.FileRange, most int) (cut stripe.ID, _ error) {
+	if most <= 0 {
+		return cut, nil
+	}
+	var first []stripe.Entry
+	for _, s := range held.Slots() {
+		entries, err := filesIn(held, s.Slot, r, most+1)
+		if err != nil {
+			return cut, err
+		}
+		if first = append(first, entries...); len(first) > most {
+			slices.SortFunc(first, func(a, b stripe.Entry) int { return a.ID.Compare(b.ID) })
+			first, cut = first[:most], first[most-1].ID
+			r.Through = cut
+		}
+	}
+	return cut, nil
+}
+
+func filesIn(held Inventory, slot volume.Slot, r protocol.FileRange, most int) ([]stripe.Entry, error) {
+	from := stripe.ID{stripe.FirstLedgerByte}
+	if r.After.Compare(from) > 0 {
+		from = r.After
+	}
+	entries, _, err := held.ListArrivals(slot, from, most)
+	return slices.DeleteFunc(entries, func(e stripe.Entry) bool { return !r.Has(e.ID) }), err
 }

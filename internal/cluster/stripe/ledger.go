@@ -37,6 +37,8 @@ type Files struct {
 	NewCluster bool
 	// Erased is set if a volume that takes the log has lost so many disks that files may be gone without a trace.
 	Erased *Erasure `cbor:",omitempty"`
+	// Through is where this page ends, if another follows.
+	Through ID `cbor:",omitzero"`
 }
 
 // Erasure is the loss of some volumes' disks, whose nodes run on others.

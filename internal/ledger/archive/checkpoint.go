@@ -39,7 +39,7 @@ func (c checkpoint) pieces() (all []piece) {
 	return all
 }
 
-// Checkpoint stores a copy of a store. It reads all of the store, but sends only the pieces that the last checkpoint lacks.
+// Checkpoint stores a copy of a store. It reads all of the store, but sends only the pieces that the checkpoint which it replaces lacks.
 // scratch is a folder for it alone, which it removes, on the store's file system.
 //
 // One may run at a time. A checkpoint vouches for its position. So it is completed only after safe, which must wait until that cannot be lost.
@@ -54,6 +54,9 @@ func (a *Archive) Checkpoint(
 func (a *Archive) Bequeath(ctx context.Context, store *kv.Store, fs vfs.FS, scratch string) error {
 	return a.putCheckpoint(ctx, store, fs, scratch, func(context.Context, consensus.Position) error { return nil }, false)
 }
+
+// Checkpointing says that one is under way.
+func (a *Archive) Checkpointing() bool { return a.checkpointing.Load() }
 
 func (a *Archive) putCheckpoint(
 	ctx context.Context, store *kv.Store, fs vfs.FS, scratch string, safe func(context.Context, consensus.Position) error, complete bool,
@@ -76,7 +79,7 @@ func (a *Archive) putCheckpoint(
 		return err
 	}
 	files = a.audit.discount(files)
-	c, stored := checkpoint{Files: make([]storeFile, len(names)), At: at}, a.reusable(ctx, files)
+	c, stored := checkpoint{Files: make([]storeFile, len(names)), At: at}, a.reusable(ctx, files, at.Index)
 	maps.Copy(stored, a.leftover.begin(files))
 	defer func() { err = errors.Join(err, a.delete(ctx, a.leftover.end(files, err == nil))) }()
 	if files.erased != nil && complete {
@@ -101,15 +104,25 @@ func (a *Archive) putCheckpoint(
 	return a.put(ctx, a.newName(checkpointKind, markOf(at), 0), c)
 }
 
-// reusable gives the pieces of the last checkpoint that are as good as new ones. Any other may be about to be pruned.
-func (a *Archive) reusable(ctx context.Context, files listing) map[consensus.Hash]piece {
-	all := those(files.checkpoints, isWhole)
-	var last checkpoint
-	good, pieces := files.goodPieces(), make(map[consensus.Hash]piece)
-	if len(all) == 0 || a.get(ctx, all[len(all)-1], &last) != nil {
-		return pieces // one that cannot be read is all the more reason for another
+// reusable gives the pieces that are as good as new ones, of the checkpoint whose place one at an index will take. Any older may
+// be about to be pruned. The one that stays beside it shares nothing with it, or one lost piece would spoil both.
+func (a *Archive) reusable(ctx context.Context, files listing, index uint64) map[consensus.Hash]piece {
+	kept, good, pieces := files.keptCheckpoints(), files.goodPieces(), make(map[consensus.Hash]piece)
+	staying := those(kept, func(f file) bool { return f.index() != index })
+	var replaced []piece
+	for _, f := range kept {
+		var c checkpoint
+		if a.get(ctx, f, &c) != nil {
+			return pieces // one that cannot be read is all the more reason for another
+		} else if len(staying) == 0 || f != staying[len(staying)-1] {
+			replaced = c.pieces()
+			continue
+		}
+		for _, p := range c.pieces() {
+			delete(good, p.Name)
+		}
 	}
-	for _, p := range last.pieces() {
+	for _, p := range replaced {
 		if good[p.Name] != nil {
 			pieces[p.MAC] = p
 		}

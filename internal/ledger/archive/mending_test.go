@@ -180,3 +180,48 @@ func TestDeletesThatFailUnseenAreNoticed(t *testing.T) {
 		}
 	}
 }
+
+// checkpointsOfOneTable stores some between which most of the store stays the same, and prunes the log behind them.
+func (w *world) checkpointsOfOneTable(count int) {
+	noise := make([]byte, 1<<20)
+	rand.NewChaCha8([32]byte{}).Read(noise)
+	w.commit(kv.Command{Txn: ledgertest.Txn(ledgertest.Put("k", string(noise)))})
+	for range count {
+		w.commit()
+		w.segment(len(w.entries)-1, len(w.entries)-1)
+		must(w.t, w.checkpoint())
+		w.mustTidy()
+	}
+}
+
+func TestNoLostPieceSpoilsBothCheckpoints(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 28)
+	w.checkpointsOfOneTable(3)
+	sound := w.Files()
+	for _, n := range w.named(pieceKind) {
+		w.SetFiles(sound)
+		w.lose(n)
+		if err := w.restore(); err != nil {
+			t.Errorf("without %v: %v", name(n), err)
+		}
+	}
+}
+
+func TestACheckpointIsDueIfTheLastTwoShareAPiece(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 29)
+	w.checkpointsOfOneTable(1)
+	var c checkpoint
+	files, err := w.list(t.Context())
+	must(t, errors.Join(err, w.get(t.Context(), files.checkpoints[0], &c)))
+	w.grow(1)
+	c.At = w.store.Applied().Position
+	must(t, w.put(t.Context(), w.newName(checkpointKind, markOf(c.At), 0), c))
+	shared := w.mustTidy()
+	w.grow(1)
+	must(t, w.checkpoint())
+	if apart := w.mustTidy(); !shared || apart {
+		t.Errorf("one is due: %v, and after that: %v", shared, apart)
+	}
+}

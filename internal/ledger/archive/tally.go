@@ -7,8 +7,8 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 
-// A list has room for a million files. Ledgers do not see each other's until they list them. With these bounds, five
-// that cannot do so stay well below that.
+// A ledger holds the whole list in memory, and a restore reads the files one by one. Ledgers do not see each other's until
+// they list them. With these bounds, five that cannot do so stay below a million.
 const (
 	mostFiles    = 300_000
 	mostUnlisted = 100_000
@@ -35,7 +35,7 @@ func (t *tally) recount(files []stripe.File, addedBefore int64) {
 
 func (t *tally) unlisted() int64 { return t.added.Load() - t.counted.Load() }
 
-// Room is how many more files may be stored, before a list could fail to show them all. It may be negative.
+// Room is how many more files may be stored at full speed. It may be negative.
 func (a *Archive) Room() int64 {
 	return min(mostFiles-a.tally.listed.Load(), mostUnlisted) - a.tally.unlisted()
 }

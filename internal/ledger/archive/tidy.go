@@ -52,7 +52,8 @@ func (a *Archive) Tidy(ctx context.Context, log Log, safe, storeBytes uint64) (c
 	if reached < min(through, log.Trimmed()) {
 		gapErr = fmt.Errorf("%w after entry %d, until the next checkpoint is stored", ErrGap, reached)
 	}
-	due := !sound || reached < through || bytes >= min(max(storeBytes/2, leastLogBytes), mostLogBytes)
+	crowded := a.Room() <= 0 && slices.ContainsFunc(files.segments, func(f file) bool { return f.Whole && f.last() <= log.Trimmed() }) // and no merge helps
+	due := !sound || crowded || reached < through || bytes >= min(max(storeBytes/2, leastLogBytes), mostLogBytes)
 	return due, errors.Join(gapErr, mergeErr, pruneErr)
 }
 
@@ -171,14 +172,16 @@ func (l listing) keptCheckpoints() []file {
 	return kept[max(0, len(kept)-keptCheckpoints):]
 }
 
-// prune deletes all but the last two checkpoints, their pieces, and the segments since the older. sound is false if the
-// newer cannot be used.
+// prune deletes all but the last two checkpoints, their pieces, and the segments since the older. sound is false if
+// either cannot be used, or both need one piece.
 func (a *Archive) prune(ctx context.Context, files listing, safe uint64) (sound bool, _ error) {
 	kept := files.keptCheckpoints()
 	used, listed := make(map[name]bool), byName(those(files.pieces, isSure))
+	sound = true
 	for i, f := range slices.Backward(kept) {
 		var c checkpoint
 		err := a.get(ctx, f, &c)
+		sound = sound && !slices.ContainsFunc(c.pieces(), func(p piece) bool { return used[p.Name] })
 		for _, p := range c.pieces() {
 			if used[p.Name] = true; listed[p.Name] == nil {
 				err = fmt.Errorf("%v lacks %v", f, p.Name)
@@ -194,9 +197,9 @@ func (a *Archive) prune(ctx context.Context, files listing, safe uint64) (sound 
 	}
 	older := kept[0].index()
 	if err := a.delete(ctx, those(files.checkpoints, func(f file) bool { return f.index() < older })); err != nil {
-		return true, err
+		return sound, err
 	}
-	return true, a.delete(ctx, slices.Concat(
+	return sound, a.delete(ctx, slices.Concat(
 		those(files.segments, func(f file) bool { return f.last() <= min(older, safe) }),
 		// A later piece may belong to a checkpoint that is under way.
 		those(files.pieces, func(f file) bool { return f.index() < older && !used[f.name] }),

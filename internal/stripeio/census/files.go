@@ -27,7 +27,7 @@ type fileKey struct {
 	entry  stripe.Entry
 }
 
-// mostPages bound what a node can make a gateway hold. The cluster's whole list must fit one message, which has room for little more.
+// mostPages bound what a node can make a gateway hold. A page of the cluster's list must fit one message, which has room for little more.
 const mostPages = 10
 
 // AskFiles gets a page of a node's list.
@@ -45,7 +45,7 @@ func (ask AskFiles) all(ctx context.Context, n *topology.Process) (list protocol
 		} else if i > 0 && page.Disk != list.Disk {
 			return list, errors.New("its disk was replaced meanwhile")
 		}
-		list = protocol.FilesOfNode{Slots: append(list.Slots, page.Slots...), Disk: page.Disk, More: page.More}
+		list = protocol.FilesOfNode{Slots: append(list.Slots, page.Slots...), Disk: page.Disk, More: page.More, Cut: page.Cut}
 		if !page.More || len(page.Slots) == 0 {
 			break
 		}
@@ -67,6 +67,9 @@ func SiteFiles(ctx context.Context, site *topology.Site, m Layout, ask AskFiles)
 		answer, err := ask.all(ctx, n)
 		mu.Lock()
 		defer mu.Unlock()
+		if answer.Cut != noCut && (said.Cut == noCut || answer.Cut.Compare(said.Cut) < 0) {
+			said.Cut = answer.Cut
+		}
 		if disk, known := m.Disks[n.ID]; err != nil || answer.More {
 			said.Silent = append(said.Silent, n.ID)
 		} else if known && disk != answer.Disk {
@@ -86,6 +89,9 @@ func SiteFiles(ctx context.Context, site *topology.Site, m Layout, ask AskFiles)
 			}
 		}
 	})
+	if said.Cut != noCut {
+		return protocol.FilesOfSite{Cut: said.Cut}
+	}
 	for k, by := range held {
 		said.Held = append(said.Held, protocol.HeldFile{Volume: k.volume, Entry: k.entry, By: by})
 	}

@@ -41,7 +41,7 @@ func withMetadata(t *testing.T, c *labtest.Cluster, f func(recovery.Cluster) err
 func files(t *testing.T, c *labtest.Cluster) (byKind map[byte][]stripe.File, bytes int) {
 	byKind = make(map[byte][]stripe.File)
 	withMetadata(t, c, func(cluster recovery.Cluster) error {
-		answer, err := protocol.ListFiles.Call(t.Context(), cluster.Via(0), wire.Bulk, cluster.File.Sites[0].Gateways[0], new(wire.Empty))
+		answer, err := protocol.ListFiles.Call(t.Context(), cluster.Via(0), wire.Bulk, cluster.File.Sites[0].Gateways[0], new(protocol.FilesPage))
 		if err != nil {
 			return err
 		}

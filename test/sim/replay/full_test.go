@@ -1,0 +1,33 @@
+package replay_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+// Each delete stores a segment in the room that full disks keep, and these free nothing.
+func TestAFullArchiveGoesOnMergingItsLog(t *testing.T) {
+	labtest.Simulate(t, tiny+" --node-capacity 8MiB --reclaim-after 1h", func(t *testing.T, c *labtest.Cluster) {
+		for _, size := range []int64{2e6, 100e3} {
+			c.Clients.PutAll(t.Context(), c.Fresh(60*size, load.Sizes{Large: size}), labtest.Batch)
+		}
+		c.Await("it is full", func(s *report.Status) bool { return s.WritesRefused != "" })
+		for round := range 2 {
+			for i := range 20 {
+				c.Must(c.Clients[0].Delete(t.Context(), fmt.Sprint("absent-", round, i)))
+			}
+			time.Sleep(65 * time.Second)
+			if all, _ := files(t, c); len(all[segment]) > 10 {
+				t.Fatalf("%d segments are left, and %d merged ones", len(all[segment]), len(all[merged]))
+			}
+		}
+		if c.Status().WritesRefused == "" {
+			t.Error("it is no longer full")
+		}
+	})
+}
