@@ -105,11 +105,16 @@ func Kinds(c *topology.Cluster) []Kind {
 
 // ForLog gives the health for the few bytes that let deletes go on. Full nodes keep room for those, unless they are spent.
 // A site that has too few others counts as out, so that three will do.
-func (h *Health) ForLog() *Health {
+func (h *Health) ForLog() *Health { return h.despiteFull(spent) }
+
+// ForMerges is ForLog for a merged segment, which goes even where other segments no longer fit.
+func (h *Health) ForMerges() *Health { return h.despiteFull(broken) }
+
+func (h *Health) despiteFull(unless trouble) *Health {
 	other := h.For(LogKind(h.cluster))
 	other.trouble = make(map[topology.NodeID]trouble, len(h.trouble))
 	for n, t := range h.trouble {
-		if t&spent == 0 {
+		if t&unless == 0 {
 			t &^= full
 		}
 		other.trouble[n] = t

@@ -1,6 +1,7 @@
 package stripe
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -13,6 +14,12 @@ const FirstLedgerByte = 0xf0
 // Ledger says whether the stripe is a file of the ledgers. No record refers to one, and only a ledger has it freed.
 // It has a reserved number, so nodes keep room for it, and it counts as no client's data.
 func (id ID) Ledger() bool { return id[0] >= FirstLedgerByte && id.Reserved() }
+
+// Merged says that such a stripe is stored so that others can be freed, which take more room. So it may use a disk's very last.
+func (id ID) Merged() bool { return id[0] == FirstLedgerByte+1 && id.Reserved() }
+
+// ErrMergeTooLong asks for a shorter one.
+var ErrMergeTooLong = errors.New("the archive is too full for a merged segment of this length")
 
 // File is such a stripe, as a census has found it.
 type File struct {

@@ -11,7 +11,7 @@ import (
 
 // AwaitRoom is nil once there is a volume for the ledgers' log. A change that lasts needs room as a client's data does.
 func (a *Archive) AwaitRoom(ctx context.Context, lasts bool) error {
-	writable := a.forLog
+	writable := a.forLog(false)
 	if lasts && errors.Is(a.Sites.Health().Refusal(), stripe.ErrNoSpace) {
 		writable = a.Writable
 	}
@@ -20,10 +20,16 @@ func (a *Archive) AwaitRoom(ctx context.Context, lasts bool) error {
 }
 
 // forLog is Writable, but uses full disks, or three sites, if it must. Nodes keep room for the ledgers' log, so that deletes go on.
-func (a *Archive) forLog(kind placement.Kind) ([]*volume.Volume, error) {
-	volumes, err := a.Writable(kind)
-	if snapshot := a.Map.Snapshot(); err != nil && snapshot.Refusal() == nil {
+// They keep the last of it for merged segments, which give the rest back.
+func (a *Archive) forLog(merged bool) func(placement.Kind) ([]*volume.Volume, error) {
+	return func(kind placement.Kind) ([]*volume.Volume, error) {
+		volumes, err := a.Writable(kind)
+		snapshot := a.Map.Snapshot()
+		if err == nil || snapshot.Refusal() != nil {
+			return volumes, err
+		} else if merged {
+			return a.Sites.Health().ForMerges().Writable(snapshot.Volumes)
+		}
 		return a.Sites.Health().ForLog().Writable(snapshot.Volumes)
 	}
-	return volumes, err
 }

@@ -119,7 +119,7 @@ type kind uint8
 
 const (
 	segmentKind kind = iota
-	mergedKind
+	mergedKind       // as stripe.ID.Merged knows
 	checkpointKind
 	pieceKind
 )
@@ -164,9 +164,6 @@ func (n name) kind() kind    { return kind(n[0] - stripe.FirstLedgerByte) }
 func (n name) index() uint64 { return binary.BigEndian.Uint64(n[:]) << 8 >> 16 }
 func (n name) mark() mark    { return mark{n.index(), [3]byte(n[9:])} }
 func (n name) last() uint64  { return n.index() + uint64(binary.BigEndian.Uint16(n[7:])) }
-
-// Replaces says that a file is stored so that others can be deleted, which take more room.
-func Replaces(file stripe.Blob) bool { return name(file).kind() == mergedKind }
 
 func (n name) String() string {
 	return fmt.Sprintf("%s %x (at entry %d)", kindNames[n.kind()], n[:], n.index())

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 )
 
@@ -154,7 +155,11 @@ func (a *Archive) putMerged(ctx context.Context, log Log, from, through uint64) 
 	if err != nil {
 		return 0, err
 	}
-	return from + uint64(len(s.Entries)), a.putSegment(ctx, mergedKind, s)
+	for ; ; s.Entries = s.Entries[:len(s.Entries)/2] {
+		if err := a.putSegment(ctx, mergedKind, s); !errors.Is(err, stripe.ErrMergeTooLong) || len(s.Entries) == 1 {
+			return from + uint64(len(s.Entries)), err
+		}
+	}
 }
 
 // read gives as many of the entries between two indexes as suit one segment.

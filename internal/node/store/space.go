@@ -15,14 +15,27 @@ import (
 type limit struct {
 	percent int64 // of the capacity
 	margins int64 // how many margins of the real disk must stay free
+	reserve bool  // whether the reserve file is given up for it
 }
 
 var (
 	clientLimit     = limit{percent: placement.ClientPercent, margins: 2}
 	repairLimit     = limit{percent: placement.RepairPercent, margins: 1}
-	verdictLimit    = limit{percent: 99} // so that deletes go on
+	verdictLimit    = limit{percent: 99, reserve: true}  // so that deletes go on
+	mergeLimit      = limit{percent: 100, reserve: true} // so that their room comes back
 	compactionLimit = limit{percent: 100}
 )
+
+// limitFor is that of a gateway's write.
+func limitFor(frags ...Fragment) limit {
+	switch {
+	case len(frags) != 1 || !frags[0].Stripe.Reserved():
+		return clientLimit
+	case frags[0].Stripe.Merged():
+		return mergeLimit
+	}
+	return verdictLimit
+}
 
 const (
 	// The index is charged for rather than measured, so that a write is refused before the index has
@@ -109,7 +122,7 @@ func (s *Store) promise(size int64, l limit) (release func(), err error) {
 	if err := cmp.Or(s.writable(), s.Unreadable()); err != nil {
 		return nil, err
 	}
-	if sp := s.space(); l == verdictLimit && size+verdictSlack > sp.free && size <= sp.with(s.reserve.Load()).room(l) {
+	if sp := s.space(); l.reserve && size+verdictSlack > sp.free && size <= sp.with(s.reserve.Load()).room(l) {
 		s.spendReserve(size + verdictSlack - sp.free)
 	}
 	sp := s.space()
