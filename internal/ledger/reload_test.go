@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 	"github.com/regrow-archive/regrow/internal/ledger/lsm"
@@ -27,5 +28,45 @@ func TestADamagedLedgerReloadsWithNoRoomForTwoStores(t *testing.T) {
 		must(t, errors.Join(l.store.Verify(t.Context()), l.Close()))
 		v.start(m)
 		v.verify(m)
+	})
+}
+
+func TestAllLedgersReloadWithNoRoomForTwoStores(t *testing.T) {
+	simulateVault(t, func(t *testing.T, v *vault) {
+		v.checkpointed()
+		v.halt(v.machines...)
+		for _, m := range v.machines {
+			must(t, condemn(m.config))
+			disk := ledgertest.NewSmallDisk(m.config.FS, 0)
+			disk.Size.Store(disk.Used() + 200<<10)
+			m.config.FS = disk
+		}
+		v.start(v.machines...)
+		time.Sleep(10 * time.Second) // for dozens of tries
+		for _, m := range v.machines {
+			if m.running.Load() == nil {
+				t.Fatalf("ledger %v has not started", m.config.Self)
+			}
+		}
+		v.verify(v.machines...)
+	})
+}
+
+func TestALedgerWithNoRoomKeepsItsFolderWhileTheArchiveCannotBeRead(t *testing.T) {
+	simulateVault(t, func(t *testing.T, v *vault) {
+		m := v.machines[3]
+		v.checkpointed()
+		v.mustWrite(m, "v")
+		v.halt(v.machines...)
+		segments := v.segments()
+		v.lose(segments[:len(segments)-1]...)
+		must(t, condemn(m.config))
+		disk := ledgertest.NewSmallDisk(m.config.FS, 0)
+		used := disk.Used()
+		disk.Size.Store(used + 200<<10)
+		m.config.FS = disk
+		if _, err := Start(t.Context(), m.config); !lsm.Full(err) || disk.Used() != used {
+			t.Errorf("it has %d of its %d bytes, and gives %v", disk.Used(), used, err)
+		}
 	})
 }

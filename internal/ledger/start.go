@@ -138,7 +138,8 @@ func replace(ctx context.Context, c Config, survey *archive.Survey) error {
 		func() error { return survey.Load(ctx, c.FS, beside.path(StoreFolder), c.Log) },
 		func() error { return catchUpLoaded(ctx, beside, survey) },
 	)
-	if errors.Is(err, syscall.ENOSPC) && othersServe(ctx, c) { // then they are no last copy, and the next try needs their room
+	if errors.Is(err, syscall.ENOSPC) && (othersServe(ctx, c) || survey.Rehearse(ctx) == nil) {
+		// Then they are no last copy, and the next try needs their room.
 		err = errors.Join(err, c.FS.RemoveAll(beside.Dir), discard(c))
 	}
 	if err != nil {

@@ -33,7 +33,7 @@ type Conn struct {
 	router *router
 	log    *router // of the ledgers' log group, if the client is theirs. It only examines, and so probes nothing
 
-	lastTrial atomic.Pointer[trial]
+	lastTrial atomic.Pointer[time.Time] // when ledgers last took one
 }
 
 // Dial is Connect for a caller that only uses the keys.

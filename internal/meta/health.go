@@ -22,10 +22,9 @@ import (
 )
 
 const (
-	trialLimit         = 5 * time.Second // longer than an election
-	lateTrial          = 500 * time.Millisecond
-	restAfterLateTrial = time.Minute
-	trialKey           = "trial"
+	trialLimit = 5 * time.Second // longer than an election
+	trialLasts = time.Minute
+	trialKey   = "trial"
 )
 
 // Ready is nil while the group has a leader and has raised no alarm. It goes by the probes that choose a
@@ -174,11 +173,11 @@ func askAll(ctx context.Context, endpoints []*endpoint) (states []*pb.StatusResp
 	return states, headers
 }
 
-// try spares busy nodes. On ledgers a write costs a segment, and so a sync on a dozen disks. If that was late, then clients
-// or repair need those disks. So for a while a read will do, unless the ledger says that it cannot commit or archive.
+// try spares the nodes. On ledgers a write costs a segment, and so a sync and some room on a dozen disks. A ledger
+// tries every second whether it can commit, and says if that or a segment has failed. So for a while after one write a read will do.
 func (c *Conn) try(ctx context.Context) error {
 	began, last := time.Now(), c.lastTrial.Load()
-	if last != nil && last.late && began.Sub(last.began) < restAfterLateTrial && c.router.archives() {
+	if last != nil && began.Sub(*last) < trialLasts && c.router.archives() && !c.Crowded() {
 		if _, err := c.Get(access.Unarchived(ctx), trialKey); err == nil {
 			return nil
 		}
@@ -187,15 +186,8 @@ func (c *Conn) try(ctx context.Context) error {
 		c.lastTrial.Store(nil)
 		return err
 	}
-	// The first after a start or an outage is late for other reasons.
-	c.lastTrial.Store(&trial{began, last != nil && time.Since(began) > lateTrial})
+	c.lastTrial.Store(&began)
 	return nil
-}
-
-// trial is a write that ledgers have taken.
-type trial struct {
-	began time.Time
-	late  bool
 }
 
 // tryWrite sends a put under a condition that never holds. It passes the quota, the alarms and a quorum's logs

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
 	"github.com/regrow-archive/regrow/internal/ledger/lsm"
 )
@@ -66,6 +67,25 @@ func (s *Survey) Load(ctx context.Context, fs vfs.FS, dir string, log *slog.Logg
 		return failures
 	}
 	return l.load(ctx, checkpoint{})
+}
+
+// Rehearse reads all that Load and Replay would, and keeps none of it. It is for a ledger that has no room for them yet.
+func (s *Survey) Rehearse(ctx context.Context) error {
+	var c checkpoint
+	if usable := those(those(s.files.checkpoints, isSure), s.mayLeadOn); len(usable) > 0 {
+		if err := s.archive.get(ctx, usable[len(usable)-1], &c); err != nil {
+			return err
+		}
+	}
+	l := loader{Archive: s.archive, pieces: byName(s.files.pieces)}
+	err := each(ctx, c.pieces(), func(ctx context.Context, _ int, p piece) error {
+		_, err := l.getPiece(ctx, p.Name)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return s.Replay(ctx, c.At, func([]consensus.Entry) error { return nil })
 }
 
 // byName gives the copies of each file, the surest first.

@@ -1,9 +1,14 @@
 package catalog
 
 import (
+	"iter"
+	"maps"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 
 // forgottenVersions is more than a bucket can have gone through, so that no gateway's copy from then passes for a later one.
@@ -28,6 +33,37 @@ func HoldBack(rows func(prefix string) ([]*mvccpb.KeyValue, error), now time.Tim
 		}
 	}
 	return puts, nil
+}
+
+// Outdated gives the keys to delete in such a group, since the lost changes may have made them harmful:
+//
+//   - The vacancies of a pack that was under way. Its commits may have had the originals erased, and those would release it too.
+//   - The parts of open uploads that are gone. A completion would acknowledge an object that cannot be read.
+func Outdated(rows func(prefix string) iter.Seq[*mvccpb.KeyValue], gone func([]stripe.Extent) map[stripe.Extent]bool) (keys [][]byte) {
+	parts := make(map[stripe.Extent][]byte)
+	for upload := range rows(uploadSpace) {
+		u, _, _ := decodeUpload(upload)
+		if u == nil { // so it cannot be completed
+			continue
+		}
+		for row := range rows(u.parts().from) {
+			p, _ := decodePart(row)
+			for _, e := range p.Extents {
+				parts[e] = row.Key
+			}
+		}
+	}
+	for e, isGone := range gone(slices.Collect(maps.Keys(parts))) {
+		if isGone {
+			keys = append(keys, parts[e])
+		}
+	}
+	for row := range rows(vacancySpace) {
+		if v, _ := decode[vacancy](row.Value); v.Ahead {
+			keys = append(keys, row.Key)
+		}
+	}
+	return keys
 }
 
 func heldKey(row *keyValue) (string, error) {

@@ -19,6 +19,7 @@ import (
 type vacancy struct {
 	Since  int64  `cbor:"1,keyasint"` // Unix milliseconds
 	Length uint32 `cbor:"2,keyasint"`
+	Ahead  bool   `cbor:"3,keyasint,omitempty"` // of the run's write, whose commit was still to come
 }
 
 func vacanciesIn(id stripe.ID) span { return under(vacancySpace + string(id[:])) }
@@ -27,8 +28,8 @@ func vacancyKey(e stripe.Extent) string {
 	return string(binary.BigEndian.AppendUint32([]byte(vacanciesIn(e.Stripe).from), e.Offset))
 }
 
-func (c *Catalog) vacate(e stripe.Extent) clientv3.Op {
-	return clientv3.OpPut(vacancyKey(e), encode(vacancy{c.now().UnixMilli(), e.Length}))
+func (c *Catalog) vacate(e stripe.Extent, ahead bool) clientv3.Op {
+	return clientv3.OpPut(vacancyKey(e), encode(vacancy{c.now().UnixMilli(), e.Length, ahead}))
 }
 
 // occupy gives what the commit of some extents must do beside its other operations. No key may be written twice.
@@ -50,7 +51,7 @@ func (c *Catalog) giveUp(g *group, bucket string, extents []stripe.Extent) (ops 
 	var r logRecord
 	for _, e := range extents {
 		if e.Sharers > 1 {
-			ops, r.Vacated = append(ops, c.vacate(e), c.requeue(bucket, e)), append(r.Vacated, e)
+			ops, r.Vacated = append(ops, c.vacate(e, false), c.requeue(bucket, e)), append(r.Vacated, e)
 		} else {
 			r.Refs = append(r.Refs, e.Ref())
 		}
@@ -88,7 +89,7 @@ func (c *Catalog) Vacate(ctx context.Context, runs []stripe.Extent, wait time.Du
 		var t txn
 		for _, e := range some { // a commit whose outcome is unknown may have applied
 			committed := clientv3.Compare(clientv3.Value(refKey(e)), "!=", cancelled)
-			t.then = append(t.then, clientv3.OpTxn([]clientv3.Cmp{committed}, nil, []clientv3.Op{c.vacate(e)}))
+			t.then = append(t.then, clientv3.OpTxn([]clientv3.Cmp{committed}, nil, []clientv3.Op{c.vacate(e, wait > 0)}))
 		}
 		if _, err := c.groups[b.Group()].write(ctx, t); err != nil {
 			return err

@@ -5,7 +5,9 @@ import (
 	"slices"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/stripeio/census"
 )
 
 // follow has a record list the latest copy of each of its writes that is gone. Packing and recoding have the original erased,
@@ -19,7 +21,7 @@ func (s *salvage) follow(ctx context.Context, e catalog.Entry, writes []*write) 
 		copies := slices.DeleteFunc(slices.Clone(writes), func(w *write) bool {
 			return w.label.Origin == nil || !w.copies(e, own) || w.listedBy(e)
 		})
-		if len(copies) == 0 || !slices.ContainsFunc(own.Extents, func(x stripe.Extent) bool { return s.gone(ctx, x) }) {
+		if len(copies) == 0 || !slices.ContainsFunc(own.Extents, func(x stripe.Extent) bool { return s.gone(ctx, s.volumes[x.Volume], s.nodes, x.Stripe) }) {
 			continue
 		}
 		copied, followed := slices.MaxFunc(copies, (*write).compare).extents, s.DryRun
@@ -36,20 +38,19 @@ func (s *salvage) follow(ctx context.Context, e catalog.Entry, writes []*write) 
 	return nil
 }
 
-// gone says that an extent's stripe is not whole, whatever the nodes that do not answer may have.
-func (s *salvage) gone(ctx context.Context, x stripe.Extent) bool {
-	v := s.volumes[x.Volume]
+// gone says that a stripe is not whole, whatever the nodes that do not answer may have.
+func (c Cluster) gone(ctx context.Context, v *volume.Volume, nodes census.Census, id stripe.ID) bool {
 	if v == nil {
 		return true
 	}
-	page := s.listPage(ctx, v, s.answering(v, s.nodes), justBefore(x.Stripe), &s.group)
+	page := c.listPage(ctx, v, c.answering(v, nodes), justBefore(id), new(id.Blob().Group()))
 	found := source{volume: v, reached: page.Reached}
 	for _, listed := range page.Stripes {
-		if listed.ID == x.Stripe {
+		if listed.ID == id {
 			found.has = found.has.Union(listed.Has)
 		}
 	}
-	return page.Through.Compare(x.Stripe) >= 0 && !found.whole() && !found.hidden()
+	return page.Through.Compare(id) >= 0 && !found.whole() && !found.hidden()
 }
 
 func justBefore(id stripe.ID) stripe.ID {

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"log/slog"
 	"os"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -15,6 +17,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/ledger/archive"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
@@ -22,6 +25,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/meta"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/stripeio/census"
 )
 
 var errNothingLeft = errors.New("nothing of the catalog is left from before that. If you have a backup, run `regrow migrate FILE --accept-loss`")
@@ -107,21 +111,27 @@ func (c Cluster) Supersede(ctx context.Context, survey *archive.Survey, store *k
 	if err != nil {
 		return err
 	}
-	var puts []kv.Command
+	commands, err := c.outdated(ctx, store, m.Volumes)
+	if err != nil {
+		return err
+	}
 	now := c.clock(ctx).Now()
 	for g := range stripe.Group(len(c.File.Groups) - 1) {
 		namespace := meta.LedgerNamespace(g)
-		rows, err := catalog.HoldBack(func(prefix string) ([]*mvccpb.KeyValue, error) { return rowsUnder(store, namespace, prefix) }, now)
+		rows, err := catalog.HoldBack(func(prefix string) (rows []*mvccpb.KeyValue, err error) {
+			rows = slices.Collect(rowsUnder(store, namespace, prefix, &err))
+			return rows, err
+		}, now)
 		if err != nil {
 			return err
 		}
 		for _, r := range rows {
 			put := &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: append([]byte(namespace), r.Key...), Value: r.Value}}
-			puts = append(puts, kv.Command{Txn: &pb.TxnRequest{Success: []*pb.RequestOp{{Request: put}}}})
+			commands = append(commands, kv.Command{Txn: &pb.TxnRequest{Success: []*pb.RequestOp{{Request: put}}}})
 		}
 	}
 	at := survey.Successor()
-	if err := store.Leap(consensus.Prefix{Position: at, Members: consensus.Members{Index: at.Index, Voters: nodes.Voters(c.File)}}, puts...); err != nil {
+	if err := store.Leap(consensus.Prefix{Position: at, Members: consensus.Members{Index: at.Index, Voters: nodes.Voters(c.File)}}, commands...); err != nil {
 		return err
 	}
 	a, err := c.Archive()
@@ -142,20 +152,50 @@ func (c Cluster) Supersede(ctx context.Context, survey *archive.Survey, store *k
 	return clustermap.ForgetLoss(ctx, c.Map, m) // the checkpoint has it on record
 }
 
-// rowsUnder gives them without the namespace.
-func rowsUnder(store *kv.Store, namespace, prefix string) (rows []*mvccpb.KeyValue, _ error) {
-	q := &pb.RangeRequest{Key: []byte(namespace + prefix), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(namespace + prefix)), Limit: 100}
-	for {
-		answer, err := store.Read(&pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: q}}}})
-		if err != nil {
-			return nil, err
+// outdated gives the deletes of catalog.Outdated.
+func (c Cluster) outdated(ctx context.Context, store *kv.Store, volumes map[volume.ID]*volume.Volume) (deletes []kv.Command, err error) {
+	nodes := census.Take(ctx, c.File.Sites, c.Via)
+	gone := func(extents []stripe.Extent) map[stripe.Extent]bool {
+		var mu sync.Mutex
+		found := make(map[stripe.Extent]bool)
+		_ = inParallel(ctx, "", func(string, int, int) {}, volumesAtOnce, extents, func(ctx context.Context, x stripe.Extent) error { // which only ctx ends
+			isGone := c.gone(ctx, volumes[x.Volume], nodes, x.Stripe)
+			mu.Lock()
+			defer mu.Unlock()
+			found[x] = isGone
+			return nil
+		})
+		return found
+	}
+	for g := range stripe.Group(len(c.File.Groups) - 1) {
+		namespace := meta.LedgerNamespace(g)
+		rows := func(prefix string) iter.Seq[*mvccpb.KeyValue] { return rowsUnder(store, namespace, prefix, &err) }
+		for _, key := range catalog.Outdated(rows, gone) {
+			op := &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: append([]byte(namespace), key...)}}
+			deletes = append(deletes, kv.Command{Txn: &pb.TxnRequest{Success: []*pb.RequestOp{{Request: op}}}})
 		}
-		page := answer.Responses[0].GetResponseRange()
-		for _, r := range page.Kvs {
-			rows, q.Key = append(rows, &mvccpb.KeyValue{Key: r.Key[len(namespace):], Value: r.Value}), append(slices.Clone(r.Key), 0)
-		}
-		if !page.More {
-			return rows, nil
+	}
+	return deletes, errors.Join(err, ctx.Err())
+}
+
+// rowsUnder gives them without the namespace. If it stops short, it sets the failure.
+func rowsUnder(store *kv.Store, namespace, prefix string, failure *error) iter.Seq[*mvccpb.KeyValue] {
+	return func(yield func(*mvccpb.KeyValue) bool) {
+		q := &pb.RangeRequest{Key: []byte(namespace + prefix), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(namespace + prefix)), Limit: 100}
+		for more := true; more; {
+			answer, err := store.Read(&pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: q}}}})
+			if err != nil {
+				*failure = err
+				return
+			}
+			page := answer.Responses[0].GetResponseRange()
+			for _, r := range page.Kvs {
+				q.Key = append(slices.Clone(r.Key), 0)
+				if !yield(&mvccpb.KeyValue{Key: r.Key[len(namespace):], Value: r.Value}) {
+					return
+				}
+			}
+			more = page.More
 		}
 	}
 }

@@ -4,13 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
 func TestAskingForTheStatusStoresNothing(t *testing.T) {
-	bug.Known(t, "status_stores_segments")
 	labtest.Simulate(t, fixture.TinySites, func(t *testing.T, c *labtest.Cluster) {
 		const calls = 20
 		gainedIn := func(second func()) float64 {
