@@ -30,7 +30,9 @@ const (
 func (g *Gateway) serveFiles(background *object.Archive) {
 	protocol.PutFile.HandleApart(g.server, filesMemory, func(ctx context.Context, q *protocol.PutFileRequest) (*wire.Empty, error) {
 		to := background
-		if q.Urgent {
+		if q.Trial {
+			return new(wire.Empty), g.archive.AwaitRoom(ctx, false)
+		} else if q.Urgent {
 			to = g.archive
 		}
 		return new(wire.Empty), to.WriteFile(ctx, q)

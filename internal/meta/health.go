@@ -174,11 +174,14 @@ func askAll(ctx context.Context, endpoints []*endpoint) (states []*pb.StatusResp
 }
 
 // try spares the nodes. On ledgers a write costs a segment, and so a sync and some room on a dozen disks. A ledger
-// tries every second whether it can commit, and says if that or a segment has failed. So for a while after one write a read will do.
+// tries every second whether it can commit, and says if that or a segment has failed. So for a while after one write a read
+// will do, for which it asks a gateway whether that could store one.
 func (c *Conn) try(ctx context.Context) error {
 	began, last := time.Now(), c.lastTrial.Load()
 	if last != nil && began.Sub(*last) < trialLasts && c.router.archives() && !c.Crowded() {
-		if _, err := c.Get(access.Unarchived(ctx), trialKey); err == nil {
+		brief, cancel := context.WithTimeout(ctx, trialLimit/5) // the write gets the rest
+		defer cancel()
+		if _, err := c.Get(access.AsTrial(brief), trialKey); err == nil {
 			return nil
 		}
 	}

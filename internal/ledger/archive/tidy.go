@@ -116,6 +116,16 @@ func (a *Archive) merge(ctx context.Context, log Log, files listing, through uin
 	for _, f := range those(files.segments, isLong) {
 		covered = append(covered, span{f.index(), f.last()})
 	}
+	// On full disks the next long segment needs the room of those that the last has replaced.
+	short := those(files.segments, func(f file) bool { return !isLong(f) && f.last() <= through })
+	var undeleted error
+	sweep := func() {
+		covered = joined(covered)
+		needless := func(f file) bool { return slices.ContainsFunc(covered, func(s span) bool { return s.covers(f) }) }
+		undeleted = cmp.Or(undeleted, a.delete(ctx, those(short, needless)))
+		short = slices.DeleteFunc(short, needless)
+	}
+	sweep()
 	kept := files.keptCheckpoints()
 	for _, lacking := range (span{files.mergeFrom(log.Trimmed(), through), through}).without(covered) {
 		if len(kept) == keptCheckpoints && lacking.last <= kept[0].index() {
@@ -124,15 +134,11 @@ func (a *Archive) merge(ctx context.Context, log Log, files listing, through uin
 		for from, next := lacking.after, uint64(0); from < lacking.last && err == nil; from = next {
 			if next, err = a.putMerged(ctx, log, from, lacking.last); err == nil {
 				covered = append(covered, span{from, next})
+				sweep()
 			}
 		}
 	}
-	covered = joined(covered)
-	needless := those(files.segments, func(f file) bool {
-		covers := func(s span) bool { return s.covers(f) }
-		return !isLong(f) && f.last() <= through && slices.ContainsFunc(covered, covers)
-	})
-	return errors.Join(err, a.delete(ctx, needless))
+	return errors.Join(err, undeleted)
 }
 
 // mergeFrom is where the whole segments begin, or where they should, if a ledger's log reaches back that far.

@@ -50,6 +50,8 @@ type server struct {
 	etcd   *meta.Conn // the group that orders the log
 	peers  *peers
 	*vitals
+
+	tryArchive func(context.Context) error
 }
 
 // IDOf names a ledger in the log.

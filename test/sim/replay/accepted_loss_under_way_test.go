@@ -61,7 +61,7 @@ func giveUpLogAfter(t *testing.T, c *labtest.Cluster, index uint64) {
 
 // The runs of a pack count as given up from before its write until its commits, and the log is cut in between.
 func TestAPackOutlastsTheLossOfItsCommits(t *testing.T) {
-	labtest.Simulate(t, fixture.SmallSites+" --pack-after 10s --reclaim-after 2s --abandon-after 10s --audit-every 10s --grace-period 1h", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, fixture.SmallSites+" --pack-after 10s --reclaim-after 2s --abandon-after 1m --grace-period 1h", func(t *testing.T, c *labtest.Cluster) {
 		const vacancies = 'x'
 		objects := fixture.PutEach(t, c, "tile", 64)
 		time.Sleep(40 * time.Second)

@@ -1,0 +1,19 @@
+package access
+
+import (
+	"context"
+
+	"google.golang.org/grpc/metadata"
+)
+
+const trialHeader = "regrow-trial"
+
+// AsTrial has a ledger fail a read unless a gateway would take its next segment.
+func AsTrial(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(Unarchived(ctx), trialHeader, "")
+}
+
+// IsTrial says that a caller has used AsTrial.
+func IsTrial(ctx context.Context) bool {
+	return len(metadata.ValueFromIncomingContext(ctx, trialHeader)) > 0
+}
