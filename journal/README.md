@@ -581,7 +581,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [latin1-command-is-not-logged](bug-latin1-command-is-not-logged.md) | fixed | A command with an argument that was not UTF-8 was not logged. |
 | [early-verdicts](bug-early-verdicts.md) | fixed | A cluster of 0.1.0 that is upgraded in its first 10 s stores verdicts that its healers take for unreferenced data. |
 | [diskless-node-is-forgotten](bug-diskless-node-is-forgotten.md) | fixed | A node that ran without its disk was forgotten as a former holder, so its copies later raised a false warning. |
-| [status-stores-segments](bug-status-stores-segments.md) | open | Each call of the status stores a segment of the log. |
+| [status-stores-segments](bug-status-stores-segments.md) | fixed | Each call of the status stored a segment of the log. |
 | [cache-status-lags](bug-cache-status-lags.md) | open | `cache status` shows 0 B just after a fetch. |
 | [plan-ignores-the-variable](bug-plan-ignores-the-variable.md) | fixed | `regrow plan` ignored `REGROW_CLUSTER`, and planned the built-in example. |
 
@@ -614,7 +614,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [ledger-panics-without-files](bug-ledger-panics-without-files.md) | fixed | A ledger panicked or hung when its disk refused a write. |
 | [ledger-keeps-a-bad-sector](bug-ledger-keeps-a-bad-sector.md) | fixed | A ledger with a bad sector stayed in service. |
 | [ledger-fills-its-disk-and-never-starts](bug-ledger-fills-its-disk-and-never-starts.md) | fixed | A ledger that reloaded filled its own disk, and never started. |
-| [damaged-ledgers-have-no-room-to-reload](bug-damaged-ledgers-have-no-room-to-reload.md) | open | Most ledgers are damaged at once, and have no room to reload. |
+| [damaged-ledgers-have-no-room-to-reload](bug-damaged-ledgers-have-no-room-to-reload.md) | fixed | Most ledgers were damaged at once, and had no room to reload. |
 | [leaderless-log-group-stops-reads](bug-leaderless-log-group-stops-reads.md) | fixed | Reads stopped while the log's etcd group had no leader. |
 | [apply-before-the-last-is-heard](bug-apply-before-the-last-is-heard.md) | fixed | A second `apply` could count on processes that had yet to hear of the first. |
 | [nine-nodes-close-catalog](bug-nine-nodes-close-catalog.md) | fixed | After a power cut that nine nodes did not survive, no ledger started. |
@@ -628,6 +628,10 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [interrupted-loss-search-undoes-deletes](bug-interrupted-loss-search-undoes-deletes.md) | fixed | A `restore --accept-loss` that was broken off forgot its loss, and a search then undid deletes. |
 | [accepted-loss-with-the-map-revives-keys](bug-accepted-loss-with-the-map-revives-keys.md) | fixed | If the map was lost with the end of the log, `--accept-loss` let revoked keys work. |
 | [accepted-loss-loses-packed-objects](bug-accepted-loss-loses-packed-objects.md) | fixed | Objects that were packed in the lost end of the log stayed unreadable. |
+| [suspended-ledger-acknowledges-lost-history](bug-suspended-ledger-acknowledges-lost-history.md) | fixed | A ledger whose clock stood still could acknowledge a lost history. |
+| [full-archive-cannot-merge-its-log](bug-full-archive-cannot-merge-its-log.md) | fixed | A full archive could not merge its log, so its deletes ended. |
+| [checkpoints-share-pieces](bug-checkpoints-share-pieces.md) | fixed | One lost piece spoiled both checkpoints. |
+| [ledgers-refuse-too-late](bug-ledgers-refuse-too-late.md) | open | Overloaded ledgers refuse too late. |
 | [log-outgrows-its-list](bug-log-outgrows-its-list.md) | fixed | The log could outgrow its list, while writes were still acknowledged. |
 | [failing-checkpoints-pile-up](bug-failing-checkpoints-pile-up.md) | fixed | A ledger whose checkpoints kept failing kept the job, and piled pieces up. |
 | [segment-name-used-twice](bug-segment-name-used-twice.md) | fixed | Tries of one segment could give one name to two files. |

@@ -5,14 +5,19 @@
 - **How it showed:** by computing. In a test with 300,000 files in memory, ledgers acknowledged every write.
 - **Found by:** reading; it was a known issue.
 - **Cause:** ledgers only warned.
-- **Fix:** each ledger counts the files of its last list, and its own tries since. At 300,000 in all, or 100,000 of its own that it has not managed to list, it stores only one segment in 30 s, and so refuses nearly all changes. After 20,000 more it stores none. Five ledgers then leave at most 800,000.
+- **Fix:** each ledger counts the files of its last list, and its own tries since. At 300,000 in all, or 100,000 of its own that it has not managed to list, it stores only one segment in 30 s, and so refuses nearly all changes. After 20,000 more it stores only those that a checkpoint waits for. Five ledgers then leave at most 800,000.
 - **Why a trickle:** a checkpoint waits for a segment, and so do the deletes that make room on full disks. A plain stop would keep the log from being tidied.
 - **Why no shared count:** each ledger can list for itself, so nothing new crosses between them. Files that only one site lists are not counted, or a node could stop all writes.
 - **Test:** `TestChangesAreRefusedBeforeTheLogOutgrowsItsList`.
 - **Cost:** changes get 503 after about three busy hours without tidying, or after one in which no list succeeds.
 
+## A log that is too long already
+
+- **The list has pages,** which are ranges of ids. A node with over 25,000 files names a place to cut. The gateway takes the second earliest of the sites' places, so no one site chooses it. After a page of under 100 files the ledger asks for all the rest.
+- **Checkpoints are due** while the log is crowded with segments that the ledger's own log is too short to merge. The stop above had also kept those from being completed.
+- **Tests:** `TestALogOfOverAMillionFilesIsListed`, `TestNodesThatCutWronglyNeitherHideFilesNorProlongAList` and `TestALogThatIsFarTooLongToBeMergedIsPruned`.
+- **Cost:** each page of a long list asks the nodes twice. A short list is as before.
+
 ## Left
 
-The list is still not paged, so a cluster that 0.2.0 has already taken past a million files stays as it is. No list of 800,000 has been tried on real nodes. A ledger that restarts while no list succeeds counts from zero.
-
-Pages in the order of names would be safe beside tidying: segments come before the merged ones that replace them, and those before checkpoints. The hard part is where to cut, since a lying node must not choose that.
+Pages have been tried only in one process, with made-up inventories. A ledger holds the whole list in memory, and pages end at 20 million files. A ledger that restarts while no list succeeds counts from zero.

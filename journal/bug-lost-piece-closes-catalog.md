@@ -18,7 +18,5 @@
 
 ## Left
 
-- Both kept checkpoints share their unchanged pieces, so one lost piece spoils both. A running ledger mends that. With none left there is no state before the gap, and only a backup helps. Sharing nothing would double the checkpoints' room and traffic.
 - A checkpoint from `bequeath` vouches for a position on no majority's word. That could undo changes only if the stuck ledgers, within that minute, went on from old disks without hearing its writer.
 - If the log's end was erased, one or two sound ledgers cannot know that they have all of it. They store what they have within a minute, and the operator accepts the rest.
-- An upload that was open before the gap is open again, although its parts may have been freed.
