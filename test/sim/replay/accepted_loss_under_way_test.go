@@ -62,10 +62,10 @@ func giveUpLogAfter(t *testing.T, c *labtest.Cluster, index uint64) {
 // The runs of a pack count as given up from before its write until its commits, and the log is cut in between.
 func TestAPackOutlastsTheLossOfItsCommits(t *testing.T) {
 	labtest.Simulate(t, fixture.SmallSites+" --pack-after 10s --reclaim-after 2s --abandon-after 1m --grace-period 1h", func(t *testing.T, c *labtest.Cluster) {
-		const vacancies = 'x'
+		const releases = 'l'
 		objects := fixture.PutEach(t, c, "tile", 64)
 		time.Sleep(40 * time.Second)
-		giveUpLogAfter(t, c, firstEntryWith(t, c, vacancies, 1))
+		giveUpLogAfter(t, c, firstEntryWith(t, c, releases, 1))
 		time.Sleep(30 * time.Second) // for the healers, who must leave it alone
 		if r := fixture.RestoreMetadata(c, "--lost-objects"); r.Mended == 0 || r.SetAside > 0 {
 			t.Errorf("the search gives %+v", r)
