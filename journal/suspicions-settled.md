@@ -19,6 +19,8 @@ Each item names a suspicion by its id, and the run that tried it or the code tha
 - **A slow PUT commits after `key revoke`; a copy that fails late is logged as a success:** both shown by tests, and fixed: [the first](bug-write-outlasts-its-key.md), [the second](bug-late-failure-logged-as-success.md).
 - **H1, H2 with K31, H6, H10:** each was shown by a test in one process, not on real processes, and is fixed: [H1](bug-reload-erases-the-last-log.md), [H2 and K31](bug-failing-checkpoints-pile-up.md), [H6](bug-segment-name-used-twice.md), [H10](bug-failed-frees-of-log-pass.md).
 - **H5, and H7 with K75:** each was shown by a test in one process, and is fixed: [H5](bug-checkpoints-share-pieces.md), [H7](bug-suspended-ledger-acknowledges-lost-history.md).
+- **K18's etcd member** (it goes back unseen, while both other holders of its last entries are down): on real members the group lost about 50 acknowledged writes in each of two runs. It [cannot tell](etcd-guard.md) that from an honest restart.
+  But in one run of a lab whose two groups were both treated so, no answer was wrong. The map was fenced, all 40 objects were read, and `regrow restore` brought writes back. The entry's other two cases were not tried.
 - **K27:** shown by a test of the queue, and [open](bug-ledgers-refuse-too-late.md). **K32** has since been [fixed](bug-status-stores-segments.md).
 - **K10:** one holder on its own disk [now vouches for the log](bug-nine-nodes-close-catalog.md).
 - **H3** (repair acts on an unarchived delete): a unit test showed it, and it is [fixed](bug-repair-trusts-unarchived-delete.md).
