@@ -246,7 +246,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [restore-forgets-pauses-and-maintenance](bug-restore-forgets-pauses-and-maintenance.md) | fixed | A restore of the map silently ended `repair pause`, `jobs pause` and all maintenance, so a stopped rack was rebuilt. |
 | [thin-pack-is-never-repacked](bug-thin-pack-is-never-repacked.md) | fixed | With one delete in each `pack_after`, a pack took 18 times its live data, where 2.14 is promised. |
 | [open-uploads-stop-a-bucket](bug-open-uploads-stop-a-bucket.md) | fixed | Any key that may write could open so many uploads that no gateway could add them up in time, and the bucket's writes failed. |
-| [unused-parts-keep-their-room](bug-unused-parts-keep-their-room.md) | open | A part that is replaced or left out keeps its room while another part of its stripe is in use. |
+| [unused-parts-keep-their-room](bug-unused-parts-keep-their-room.md) | fixed | A replaced part kept its room while another part of its stripe was in use. |
 | [self-copy-undoes-writes](bug-self-copy-undoes-writes.md) | fixed | A copy of an object onto itself, which is how tools change metadata, could undo an overwrite or a delete that was acknowledged while it ran. |
 | [restore-stale-topology](bug-restore-stale-topology.md) | fixed | A restore run from a `pki` folder that predated some nodes never asked them, deleted the records of their objects, and exited 0. |
 | [restore-no-guard-for-merges](bug-restore-no-guard-for-merges.md) | fixed | With two sites' nodes on empty folders, a merge deleted the record of every object and exited 0. |
@@ -385,6 +385,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [search-gives-key-to-replaced-bytes](bug-search-gives-key-to-replaced-bytes.md) | fixed | The search gave a key to replaced bytes while the later write was out of reach. |
 | [killed-search-leaves-object-without-parts](bug-killed-search-leaves-object-without-parts.md) | fixed | Pruning and a kill could leave a large object that was found without its references. |
 | [neighbours-delete-sets-object-aside](bug-neighbours-delete-sets-object-aside.md) | open | In a cluster that deletes steadily, most lost objects come back under other names. |
+| [long-stall-looks-like-loss](bug-long-stall-looks-like-loss.md) | open | The status calls objects unreadable whose nodes are only frozen. |
 | [lost-object-in-a-pack-is-unnamed](bug-lost-object-in-a-pack-is-unnamed.md) | open | The status names a lost object only once no other is left in its stripe. |
 | [backup-loses-packed-objects](bug-backup-loses-packed-objects.md) | fixed | After `migrate FILE`, objects that were packed since the backup could not be read. |
 | [migrate-takes-foreign-backup](bug-migrate-takes-foreign-backup.md) | fixed | `migrate FILE` loaded the backup of an earlier cluster of the same name. |
@@ -439,7 +440,11 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [write-once-pieces-unwarned](bug-write-once-pieces-unwarned.md) | fixed | A gateway's certificate could take a write-once object's key away, and have all its stripes but the last erased with no warning. |
 | [junk-passes-the-check](bug-junk-passes-the-check.md) | fixed | Junk that a hostile node had stored with a manifest to match passed `regrow check --read`. |
 | [write-once-replaced-unwarned](bug-write-once-replaced-unwarned.md) | fixed | A gateway's certificate could point a write-once key at other bytes. The true ones went after the grace period, with no warning. |
-| [healer-stops-writes](bug-healer-stops-writes.md) | **open** | A healer's certificate can make any site's writes fail. It can no longer fence the map, or hide its rollback. |
+| [healer-stops-writes](bug-healer-stops-writes.md) | fixed | A healer's certificate could stop any site's writes, by the fence, by tombstones or by spoiling volumes. |
+| [healer-calls-its-site-full](bug-healer-calls-its-site-full.md) | **open** | A healer that calls its site full has every site refuse writes. |
+| [new-sites-confirm-old-map](bug-new-sites-confirm-old-map.md) | fixed | Two new sites could confirm a cluster map that had gone back. |
+| [restore-keeps-forged-shape](bug-restore-keeps-forged-shape.md) | fixed | A restore of the map kept a volume's forged code. |
+| [old-folder-signs-old-topology](bug-old-folder-signs-old-topology.md) | fixed | With no healer and a restored map, an old copy of `pki` went on from its own topology. |
 | [bug-relays-slow-reads](bug-relays-slow-reads.md) | Relays on nearly full links slowed the median read by up to a half. |
 | [bug-full-log-group-stops-reads](bug-full-log-group-stops-reads.md) | Reads failed too while the etcd group that orders the log was full. |
 | [missed-deletes-look-lost](bug-missed-deletes-look-lost.md) | fixed | If most holders were replaced in three sites while objects were deleted, a new leader named those as lost, and the erasing stopped. |
@@ -455,9 +460,10 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [only-server-vetoes-removal](bug-only-server-vetoes-removal.md) | fixed | A thief who had a site's only healer or gateway could keep it from being removed, by forging the map's stamp. |
 | [trailer-drops-presigned-pins](bug-trailer-drops-presigned-pins.md) | fixed | An unsigned header turned off the checksum and metadata that a presigned URL had pinned. |
 | [comma-widens-a-key](bug-comma-widens-a-key.md) | fixed | A comma in a grant's prefix silently made a second grant. |
-| [healer-takes-a-share](bug-healer-takes-a-share.md) | open | A stolen healer's certificate can erase a share of other sites' volumes. |
-| [write-once-is-only-sampled](bug-write-once-is-only-sampled.md) | open | Write-once data can be erased with no warning among much garbage. |
-| [drain-keeps-junk](bug-drain-keeps-junk.md) | open | A drain keeps a hostile node's junk in the place of a true fragment. |
+| [healer-takes-a-share](bug-healer-takes-a-share.md) | fixed | A stolen healer's certificate could erase a share of other sites' volumes. |
+| [write-once-is-only-sampled](bug-write-once-is-only-sampled.md) | fixed | Write-once data could be erased with no warning among much garbage. |
+| [last-copy-in-a-site-is-believed](bug-last-copy-in-a-site-is-believed.md) | open | Repair believes the last whole copy in a site, even if it is a hostile node's junk. |
+| [drain-keeps-junk](bug-drain-keeps-junk.md) | fixed | A drain kept a hostile node's junk in the place of a true fragment. |
 | [new-root-key-drops-macs](bug-new-root-key-drops-macs.md) | fixed | Data without usable MACs could be read wrong beside a hostile node. |
 | [one-key-fills-the-catalog](bug-one-key-fills-the-catalog.md) | open | One S3 key can fill the catalog for everybody. |
 | [continue-before-the-signature](bug-continue-before-the-signature.md) | open | A gateway asks for a body before it checks the signature. |
@@ -534,7 +540,9 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [steady-download-is-cut](bug-steady-download-is-cut.md) | fixed | A download that was read steadily at up to 50 kB/s, 15 times the least pace, was cut after its first 4 MB. |
 | [check-misses-split](bug-check-misses-split.md) | fixed | With the sites split two and two, `regrow check` found nothing wrong while nobody could read. |
 | [little-used-gateway-fails-unseen](bug-little-used-gateway-fails-unseen.md) | fixed | Under a light load the status was healthy while gateways that reached no etcd member failed every request. |
-| [move-waits-for-an-absent-site](bug-move-waits-for-an-absent-site.md) | open | The move of a site stands still while another site is out. |
+| [move-waits-for-an-absent-site](bug-move-waits-for-an-absent-site.md) | fixed | The move of a site stood still while another site was out. |
+| [new-leader-forgets-waits](bug-new-leader-forgets-waits.md) | fixed | A new leader forgot how long a site had been out, and that racks were returning. |
+| [one-segment-stops-compaction](bug-one-segment-stops-compaction.md) | fixed | One file that could not be opened stopped a node's compaction. |
 | [writes-fail-until-a-fault-is-noticed](bug-writes-fail-until-a-fault-is-noticed.md) | open | Writes stop for many seconds under faults within the tolerances. |
 | [conditional-upload-is-refused](bug-conditional-upload-is-refused.md) | open | minio-go's conditional multipart upload gets 501. |
 | [long-copy-never-ends](bug-long-copy-never-ends.md) | open | A long copy never ends for a client that gets no early 200. |
@@ -602,9 +610,11 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [tags-hide-overload](bug-tags-hide-overload.md) | fixed | Reads that waited for their tags kept a gateway from seeing the start of an overload. |
 | [open-slots-crowd-a-node](bug-open-slots-crowd-a-node.md) | fixed | After a bulk delete, one node could take over twice its share of the writes. |
 | [refused-part-returns](bug-refused-part-returns.md) | fixed | A part that had been refused replaced the acknowledged one in a restore. |
+| [put-outlives-its-stripe](bug-put-outlives-its-stripe.md) | fixed | A long PUT was acknowledged after one of its stripes was lost. |
 | [quantities-as-typed](bug-quantities-as-typed.md) | fixed | A decimal comma multiplied a size by ten, and other slips in flags and in the cluster file were misread without a word. |
 | [check-reads-page-cache](bug-check-reads-page-cache.md) | fixed | The scrub and `regrow check --read` passed rot on the disk while the page cache had the sound bytes. |
 | [console-states-the-unknown](bug-console-states-the-unknown.md) | fixed | The console showed zeros and an old verdict as facts, hid cut links, and billed repair at the mean price of all links. |
+| [no-packing-while-a-site-is-out](bug-no-packing-while-a-site-is-out.md) | open | Small objects can fill the disks while a site is out. |
 | [node-away-while-healers-change](bug-node-away-while-healers-change.md) | fixed | A process that was away while its healers were replaced never rejoined. |
 | [stale-ledger-takes-the-votes-back](bug-stale-ledger-takes-the-votes-back.md) | fixed | A ledger on an old topology gave the votes back to removed ledgers. |
 | [stale-ledger-closes-the-catalog](bug-stale-ledger-closes-the-catalog.md) | fixed | With a stale ledger, a third replacement closed the catalog. |
@@ -642,3 +652,5 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [pruning-rests-with-work-left](bug-pruning-rests-with-work-left.md) | fixed | Pruning rested for ten minutes with work left. |
 | [setting-half-applied](bug-setting-half-applied.md) | fixed | An interrupted change of a bucket's settings was listed, and did not hold. |
 | [resume-is-undone-after-restore](bug-resume-is-undone-after-restore.md) | fixed | A setting that was lifted just after a restore came back. |
+| [change-lands-after-revoke](bug-change-lands-after-revoke.md) | fixed | A revoked key's changes landed when a link returned. |
+| [deletes-by-id-starve-a-put](bug-deletes-by-id-starve-a-put.md) | fixed | Deletes by id starved a PUT of the same key. |

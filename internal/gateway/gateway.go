@@ -34,6 +34,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/gateway/recode"
 	"github.com/regrow-archive/regrow/internal/gateway/relay"
 	"github.com/regrow-archive/regrow/internal/gateway/s3"
+	"github.com/regrow-archive/regrow/internal/gateway/underway"
 	"github.com/regrow-archive/regrow/internal/jobs"
 	"github.com/regrow-archive/regrow/internal/logbook"
 	"github.com/regrow-archive/regrow/internal/meta"
@@ -72,6 +73,8 @@ type Gateway struct {
 	watcher      *fence.Watcher
 	relay        *relay.Relay
 	archive      *object.Archive
+	writes       underway.Writes
+	opener       *opener
 	diskCache    *diskcache.Cache // nil if there is none
 	recoder      *recode.Recoder
 	patrol       *check.Patrol
@@ -92,7 +95,7 @@ func New(c Config) *Gateway {
 	c.Wall.Serve(g.server)
 	protocol.AnswerLatest(g.server, c.Cluster)
 	g.clock = clock.New(clock.Config{Cluster: c.Cluster, Self: c.Self, Wall: c.Wall, Read: clock.OverWire(g.client)})
-	g.S3.Catalog = c.S3.Catalog.WithClock(g.clock)
+	g.S3.Catalog = c.S3.Catalog.WithClock(g.clock).WithStranded(g.stranded)
 	g.watcher = fence.NewWatcher(fence.Config{
 		Cluster: c.Cluster, Site: c.Self.Site, Ask: census.Ask(g.client, c.Map.Cluster), Map: c.Map,
 		Now: g.clock.AtLeast, Log: c.Log, Standby: true, Seed: c.Seed.For("fence"),
@@ -112,12 +115,15 @@ func New(c Config) *Gateway {
 		Refusing: func() float32 { return g.S3.Gate.State().Refusing }, Silenced: g.S3.Gate.Stalled,
 		Requests: g.S3.Counter.Requests, Failing: g.failing, Seed: c.Seed.For("relay"),
 	}, g.server)
+	g.opener = g.newOpener()
 	g.disputes = dispute.NewQueue()
 	g.diskCache = g.newDiskCache()
 	archiveFor := func(class pace.Class) *object.Archive {
 		return object.New(object.Config{
 			Cluster: c.Cluster, Map: c.Map, Sites: g.relay, Registry: g.S3.Catalog, Class: class, Dispute: g.disputes.Add, Log: c.Log,
 			Secret: pki.MACSecret(c.S3.RootAccess, c.S3.RootSecret), Discard: g.discard, Disk: g.diskCache, Seed: c.Seed.For("archive", class),
+			Writes: &g.writes, OpenDetours: g.opener.wantDetours,
+			Lacking: g.newLacking(),
 		})
 	}
 	g.archive = archiveFor(pace.Foreground)
@@ -143,6 +149,8 @@ func New(c Config) *Gateway {
 	protocol.Blocks.Handle(g.server, g.archive.ServeBlocks)
 	protocol.Announce.Handle(g.server, g.archive.ServeAnnouncement)
 	protocol.Pack.HandleApart(g.server, m.Packs, g.archive.ServePack) // the packer has made room for each
+	protocol.Wanted.Handle(g.server, g.serveWanted)
+	protocol.Examine.Handle(g.server, g.doomed.Examine)
 	protocol.Status.Handle(g.server, g.status)
 	protocol.Reach.Handle(g.server, g.serveReach)
 	protocol.SiteStatusOf.Handle(g.server, g.serveSiteStatus)
@@ -211,6 +219,7 @@ func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
 	wg.Go(func() { g.S3.Catalog.Watch(rest) })
 	wg.Go(func() { g.watcher.Run(rest) })
 	wg.Go(func() { g.found(rest) })
+	wg.Go(func() { g.opener.run(rest) })
 	wg.Go(func() { g.clock.Run(rest) })
 	wg.Go(func() { g.bill.Run(rest) })
 	wg.Go(func() { g.relay.Run(rest) })
