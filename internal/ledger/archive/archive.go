@@ -119,7 +119,7 @@ type kind uint8
 
 const (
 	segmentKind kind = iota
-	mergedKind
+	mergedKind       // as stripe.ID.Merged knows
 	checkpointKind
 	pieceKind
 )

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 )
 
@@ -52,7 +53,8 @@ func (a *Archive) Tidy(ctx context.Context, log Log, safe, storeBytes uint64) (c
 	if reached < min(through, log.Trimmed()) {
 		gapErr = fmt.Errorf("%w after entry %d, until the next checkpoint is stored", ErrGap, reached)
 	}
-	due := !sound || reached < through || bytes >= min(max(storeBytes/2, leastLogBytes), mostLogBytes)
+	crowded := a.Room() <= 0 && slices.ContainsFunc(files.segments, func(f file) bool { return f.Whole && f.last() <= log.Trimmed() }) // and no merge helps
+	due := !sound || crowded || reached < through || bytes >= min(max(storeBytes/2, leastLogBytes), mostLogBytes)
 	return due, errors.Join(gapErr, mergeErr, pruneErr)
 }
 
@@ -114,6 +116,16 @@ func (a *Archive) merge(ctx context.Context, log Log, files listing, through uin
 	for _, f := range those(files.segments, isLong) {
 		covered = append(covered, span{f.index(), f.last()})
 	}
+	// On full disks the next long segment needs the room of those that the last has replaced.
+	short := those(files.segments, func(f file) bool { return !isLong(f) && f.last() <= through })
+	var undeleted error
+	sweep := func() {
+		covered = joined(covered)
+		needless := func(f file) bool { return slices.ContainsFunc(covered, func(s span) bool { return s.covers(f) }) }
+		undeleted = cmp.Or(undeleted, a.delete(ctx, those(short, needless)))
+		short = slices.DeleteFunc(short, needless)
+	}
+	sweep()
 	kept := files.keptCheckpoints()
 	for _, lacking := range (span{files.mergeFrom(log.Trimmed(), through), through}).without(covered) {
 		if len(kept) == keptCheckpoints && lacking.last <= kept[0].index() {
@@ -122,15 +134,11 @@ func (a *Archive) merge(ctx context.Context, log Log, files listing, through uin
 		for from, next := lacking.after, uint64(0); from < lacking.last && err == nil; from = next {
 			if next, err = a.putMerged(ctx, log, from, lacking.last); err == nil {
 				covered = append(covered, span{from, next})
+				sweep()
 			}
 		}
 	}
-	covered = joined(covered)
-	needless := those(files.segments, func(f file) bool {
-		covers := func(s span) bool { return s.covers(f) }
-		return !isLong(f) && f.last() <= through && slices.ContainsFunc(covered, covers)
-	})
-	return errors.Join(err, a.delete(ctx, needless))
+	return errors.Join(err, undeleted)
 }
 
 // mergeFrom is where the whole segments begin, or where they should, if a ledger's log reaches back that far.
@@ -153,7 +161,11 @@ func (a *Archive) putMerged(ctx context.Context, log Log, from, through uint64) 
 	if err != nil {
 		return 0, err
 	}
-	return from + uint64(len(s.Entries)), a.putSegment(ctx, mergedKind, s)
+	for ; ; s.Entries = s.Entries[:len(s.Entries)/2] {
+		if err := a.putSegment(ctx, mergedKind, s); !errors.Is(err, stripe.ErrMergeTooLong) || len(s.Entries) == 1 {
+			return from + uint64(len(s.Entries)), err
+		}
+	}
 }
 
 // read gives as many of the entries between two indexes as suit one segment.
@@ -171,14 +183,16 @@ func (l listing) keptCheckpoints() []file {
 	return kept[max(0, len(kept)-keptCheckpoints):]
 }
 
-// prune deletes all but the last two checkpoints, their pieces, and the segments since the older. sound is false if the
-// newer cannot be used.
+// prune deletes all but the last two checkpoints, their pieces, and the segments since the older. sound is false if
+// either cannot be used, or both need one piece.
 func (a *Archive) prune(ctx context.Context, files listing, safe uint64) (sound bool, _ error) {
 	kept := files.keptCheckpoints()
 	used, listed := make(map[name]bool), byName(those(files.pieces, isSure))
+	sound = true
 	for i, f := range slices.Backward(kept) {
 		var c checkpoint
 		err := a.get(ctx, f, &c)
+		sound = sound && !slices.ContainsFunc(c.pieces(), func(p piece) bool { return used[p.Name] })
 		for _, p := range c.pieces() {
 			if used[p.Name] = true; listed[p.Name] == nil {
 				err = fmt.Errorf("%v lacks %v", f, p.Name)
@@ -194,9 +208,9 @@ func (a *Archive) prune(ctx context.Context, files listing, safe uint64) (sound 
 	}
 	older := kept[0].index()
 	if err := a.delete(ctx, those(files.checkpoints, func(f file) bool { return f.index() < older })); err != nil {
-		return true, err
+		return sound, err
 	}
-	return true, a.delete(ctx, slices.Concat(
+	return sound, a.delete(ctx, slices.Concat(
 		those(files.segments, func(f file) bool { return f.last() <= min(older, safe) }),
 		// A later piece may belong to a checkpoint that is under way.
 		those(files.pieces, func(f file) bool { return f.index() < older && !used[f.name] }),
