@@ -143,3 +143,24 @@ func TestAHealerOpensNoVolume(t *testing.T) {
 		})
 	})
 }
+
+func TestNoDetourLeavesOutASecondSite(t *testing.T) {
+	labtest.Simulate(t, fixture.TinySites, func(t *testing.T, c *labtest.Cluster) {
+		c.Lab("kill", append(labtest.Names(c.Processes("healer", "")), "d-gateway1")...)
+		usurp(t, c, func(ctx context.Context, u usurper) {
+			var client sync.WaitGroup
+			defer client.Wait()
+			client.Go(func() { _ = c.At("b")[0].Put(ctx, load.Object{Key: "k", Size: 2000}) })
+			for range 150 {
+				time.Sleep(100 * time.Millisecond)
+				for _, v := range u.Snapshot().Volumes {
+					if len(v.Sites) < topology.LeastSites {
+						t.Fatalf("volume %d lies in the sites %v", v.ID, v.Sites)
+					} else if v.Open() {
+						u.change(ctx, v, func(v *volume.Volume) *volume.Volume { return v.Seal(0, nil) })
+					}
+				}
+			}
+		})
+	})
+}
