@@ -95,7 +95,7 @@ func New(c Config) *Gateway {
 	c.Wall.Serve(g.server)
 	protocol.AnswerLatest(g.server, c.Cluster)
 	g.clock = clock.New(clock.Config{Cluster: c.Cluster, Self: c.Self, Wall: c.Wall, Read: clock.OverWire(g.client)})
-	g.S3.Catalog = c.S3.Catalog.WithClock(g.clock)
+	g.S3.Catalog = c.S3.Catalog.WithClock(g.clock).WithStranded(g.stranded)
 	g.watcher = fence.NewWatcher(fence.Config{
 		Cluster: c.Cluster, Site: c.Self.Site, Ask: census.Ask(g.client, c.Map.Cluster), Map: c.Map,
 		Now: g.clock.AtLeast, Log: c.Log, Standby: true, Seed: c.Seed.For("fence"),
@@ -123,6 +123,7 @@ func New(c Config) *Gateway {
 			Cluster: c.Cluster, Map: c.Map, Sites: g.relay, Registry: g.S3.Catalog, Class: class, Dispute: g.disputes.Add, Log: c.Log,
 			Secret: pki.MACSecret(c.S3.RootAccess, c.S3.RootSecret), Discard: g.discard, Disk: g.diskCache, Seed: c.Seed.For("archive", class),
 			Writes: &g.writes, OpenDetours: g.opener.wantDetours,
+			Lacking: g.newLacking(),
 		})
 	}
 	g.archive = archiveFor(pace.Foreground)
@@ -149,6 +150,7 @@ func New(c Config) *Gateway {
 	protocol.Announce.Handle(g.server, g.archive.ServeAnnouncement)
 	protocol.Pack.HandleApart(g.server, m.Packs, g.archive.ServePack) // the packer has made room for each
 	protocol.Wanted.Handle(g.server, g.serveWanted)
+	protocol.Examine.Handle(g.server, g.doomed.Examine)
 	protocol.Status.Handle(g.server, g.status)
 	protocol.Reach.Handle(g.server, g.serveReach)
 	protocol.SiteStatusOf.Handle(g.server, g.serveSiteStatus)

@@ -45,6 +45,13 @@ type CallOff struct {
 	Taker  topology.SiteID
 }
 
+// Agree does the same with volume.Volume.Agree.
+type Agree struct {
+	Call   Call
+	Volume volume.ID
+	To     volume.Epoch
+}
+
 // List seals the volume's nodes at Epoch, and takes one page of the union of their lists. Listed answers it.
 type List struct {
 	Call     Call
@@ -56,6 +63,7 @@ type List struct {
 	Sites    []topology.SiteID // the other sites to ask
 	Unasked  code.Set          // the positions that those are to leave out
 	Thorough bool              // wait for every node, and leave no stripe out
+	Recorded *volume.Volume    // for a takeover whose donor is to be asked too: the volume as the map has it
 }
 
 // ListSurplus takes one page of the stripes that one node has in a slot and another lacks. It seals neither. SurplusListed answers it.
@@ -139,6 +147,7 @@ type Log struct {
 func (Seal) isCommand()        {}
 func (Take) isCommand()        {}
 func (CallOff) isCommand()     {}
+func (Agree) isCommand()       {}
 func (List) isCommand()        {}
 func (ListSurplus) isCommand() {}
 func (Sift) isCommand()        {}

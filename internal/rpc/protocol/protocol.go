@@ -73,6 +73,7 @@ var (
 	Compare     = endpoint[CompareRequest, CompareAnswer]("compare", healer, farHealer).For(bill.Repair)
 	Probe       = endpoint[wire.Empty, placement.View]("probe", gateway, healer, farHealer)
 	Inspect     = endpoint[InspectRequest, Inspection]("inspect", gateway, admin, healer, farHealer).For(bill.Checks)
+	Examine     = endpoint[QuarantinedStripe, Examination]("examine", healer, farHealer).For(bill.Checks)
 	Time        = endpoint[wire.Empty, int64]("time", gateway, healer, farHealer, admin) // by its own clock, in Unix milliseconds
 	PollGateway = endpoint[GatewayPoll, GatewayState]("poll-gateway", healer)
 	LogCommand  = endpoint[logbook.Entry, wire.Empty]("log-command", admin)
@@ -99,6 +100,8 @@ var (
 
 	// Kept is answered by a leader, with those of the stripes that its site has in most positions, on whichever nodes.
 	Kept = endpoint[KeptRequest, []stripe.ID]("kept", healer, farHealer)
+	// VouchOf has a leader put a Vouch to one of its site's nodes. No gateway passes it on, since a stolen one could answer for junk.
+	VouchOf = endpoint[VouchOfRequest, map[stripe.ID]Fingerprint]("vouch-of", healer, farHealer)
 	// Sizes is answered by a leader, with the bytes in one slot of each of its volumes in which the given site has no share.
 	Sizes = endpoint[topology.SiteID, map[volume.ID]int64]("sizes", healer, farHealer)
 
@@ -271,6 +274,12 @@ type VouchRequest struct {
 	Slot    volume.Slot
 	Epoch   volume.Epoch
 	Stripes []stripe.ID
+}
+
+// VouchOfRequest is a VouchRequest for a node of another site.
+type VouchOfRequest struct {
+	Node  topology.NodeID
+	Vouch VouchRequest
 }
 
 // Fingerprint is the SHA-256 of a fragment's manifest and bytes. Unlike a stripe.Digest, it cannot be forged.
