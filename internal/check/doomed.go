@@ -96,7 +96,7 @@ func (d *Doomed) Report(ctx context.Context, sites []*protocol.SiteReport, s *re
 		}
 		manyLost = manyLost || len(r.Lost) >= protocol.MostQuarantinedReported
 		wg.Go(func() {
-			whole := d.objectsAmong(ctx, d.runs(ctx, r.Lost))
+			whole := d.withoutTwins(ctx, d.objectsAmong(ctx, d.runs(ctx, r.Lost)))
 			suspected := d.runs(ctx, r.Suspected) // apart, so that harmless ones cannot crowd them out
 			odd, differing := d.unexplained(ctx, list{site, true}, suspected)
 			sampled := d.runs(ctx, r.Reprieved)
