@@ -27,6 +27,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/gateway/admission"
 	"github.com/regrow-archive/regrow/internal/gateway/diskcache"
 	"github.com/regrow-archive/regrow/internal/gateway/memory"
+	"github.com/regrow-archive/regrow/internal/gateway/underway"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/stripeio/gather"
@@ -66,9 +67,12 @@ type Config struct {
 	Dispute  func(*volume.Volume, stripe.ID) // is told of a stripe that was right only without fragments that look good
 	Discard  func(*volume.Volume, stripe.ID) // if it is not nil, has the room of an attempt freed that a full node refused
 	Disk     *diskcache.Cache                // for clients' reads, if it is not nil
+	Writes   *underway.Writes                // optional
 	Seed     random.Seed
 	Log      *slog.Logger
 
+	// OpenDetours has volumes opened that each leave out one of some sites, and does not wait. If it is nil, no detour is taken.
+	OpenDetours func(placement.Kind, []topology.SiteID)
 	// Lacking, if it is not nil, asks the holders of some stripes, and gives those that say that they do not have theirs.
 	Lacking func(context.Context, []stripe.Extent) map[stripe.ID]code.Set
 }
@@ -93,11 +97,12 @@ type Archive struct {
 	smallPeerReads, largePeerReads *buffer.Budget
 	impatience                     health.Budget
 
-	mu       sync.Mutex
-	choices  [2]choices // by kind
-	rotation [2]placement.Rotation
-	full     bool      // the archive was, when a write last looked
-	roomBy   time.Time // when the room that failed attempts hold should be seen to be back
+	mu         sync.Mutex
+	choices    [2]choices // by kind
+	rotation   [2]placement.Rotation
+	lastDetour detour
+	full       bool      // the archive was, when a write last looked
+	roomBy     time.Time // when the room that failed attempts hold should be seen to be back
 }
 
 // choices are the writable volumes, with what they were worked out from.
