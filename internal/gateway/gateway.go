@@ -106,7 +106,7 @@ func New(c Config) *Gateway {
 			}
 		})
 	}
-	g.S3.Counter, g.S3.Rations = new(s3.Counter), new(s3.Rations)
+	g.S3.Counter, g.S3.Rations = new(s3.Counter), s3.LoadRations(c.Cluster(), c.Dir, c.Log)
 	g.relay = relay.New(relay.Config{
 		Cluster: c.Cluster, Site: c.Self.Site, Name: c.Self.Name, Client: g.client, Map: c.Map, Log: c.Log,
 		Refusing: func() float32 { return g.S3.Gate.State().Refusing }, Silenced: g.S3.Gate.Stalled,
@@ -213,6 +213,7 @@ func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
 	wg.Go(func() { g.found(rest) })
 	wg.Go(func() { g.clock.Run(rest) })
 	wg.Go(func() { g.bill.Run(rest) })
+	wg.Go(func() { g.S3.Rations.Run(rest) })
 	wg.Go(func() { g.relay.Run(rest) })
 	if g.diskCache != nil {
 		wg.Go(func() { g.diskCache.Run(rest) })

@@ -76,6 +76,17 @@ func noteLedger(g *report.Group, name string, state *pb.StatusResponse, header m
 	}
 }
 
+// Filling says whether the ledgers are 80% full, as the one in use told the last probe.
+func (c *Conn) Filling() bool {
+	c.router.mu.Lock()
+	defer c.router.mu.Unlock()
+	return c.router.current != nil && c.router.current.filling
+}
+
+func filling(state *pb.StatusResponse) bool {
+	return state.DbSizeQuota > 0 && state.DbSizeInUse >= state.DbSizeQuota/10*8
+}
+
 // DialLedger makes an idle connection to one ledger's catalog port.
 func DialLedger(latest func() *topology.Cluster, from topology.SiteID, id *pki.Identity, name string) (*grpc.ClientConn, error) {
 	dial := func(ctx context.Context, _ string) (net.Conn, error) {

@@ -59,6 +59,7 @@ type endpoint struct {
 	problem error
 	alarm   error     // with which it would refuse a write
 	crowded bool      // past its soft limit
+	filling bool      // near it, or past
 	heard   time.Time // when it last answered a probe
 	garbled time.Time // when it last gave a bad checksum
 	writes  scope     // ends when the writes sent to it are given up
@@ -201,6 +202,7 @@ func (r *router) ask(ctx context.Context, e *endpoint, tardy bool) (health, erro
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	e.alarm, e.crowded, e.notArchiving = alarmOf(state), crowded(state), access.NotArchiving(header)
+	e.filling = filling(state)
 	return h, nil
 }
 

@@ -198,6 +198,12 @@ func (p *Process) gateway(ctx context.Context) error {
 	}
 	defer groups.Close()
 	objects.RequireRoom(func(g stripe.Group) bool { return groups[1+g].Crowded() })
+	objects.ShareRoom(func() (scarcity int64) {
+		if c := p.Cluster(); groups[1].Filling() { // all of the catalog's groups are in the same ledgers
+			return c.DiskBytes() / max(c.Ledgers.Capacity, 1)
+		}
+		return 1
+	})
 	face := s3.Options{Catalog: objects, Region: p.Cluster().Region, Observe: p.Metrics.S3(), Log: p.Log}
 	if face.RootAccess, face.RootSecret, err = pki.RootKey(p.PKI); err != nil {
 		return err

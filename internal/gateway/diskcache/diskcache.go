@@ -63,6 +63,7 @@ type Cache struct {
 	crowded atomic.Bool              // the file system is nearly full, so the files may not grow
 
 	used, written, damaged, failed, late atomic.Int64
+	sample                               [sampledSets]atomic.Int64 // the slots that the first sets should have taken
 
 	mu       sync.Mutex
 	counts   *popularity.Counts
@@ -168,6 +169,7 @@ func (c *Cache) Hold(ctx context.Context, b Blocks, period time.Duration) (kept 
 
 func (c *Cache) put(ctx context.Context, b Blocks, until minute) (kept []bool) {
 	return c.eachChunk(ctx, b, writing, func(call *call, s *set, chunk []int) error {
+		before := s.taken()
 		c.mu.Lock()
 		seats := s.admit(b, chunk, terms{worth: c.counts.Worth, now: minuteOf(time.Now()), until: until, grow: !c.crowded.Load()})
 		c.mu.Unlock()
@@ -182,6 +184,7 @@ func (c *Cache) put(ctx context.Context, b Blocks, until minute) (kept []bool) {
 		if err := s.save(); err != nil {
 			return err
 		}
+		c.grown(s.index, s.taken()-before)
 		call.unlessOver(func() {
 			for _, seat := range seats {
 				call.done[seat.block] = true
@@ -215,7 +218,7 @@ func (c *Cache) writeRun(call *call, s *set, run []seat) error {
 // Report tells how the cache has fared since the gateway started.
 func (c *Cache) Report() report.DiskCache {
 	r := report.DiskCache{
-		Bytes: c.Size, UsedBytes: c.used.Load(), WrittenBytes: c.written.Load(),
+		Bytes: c.Size, UsedBytes: min(c.used.Load(), c.sets*int64(c.ways)*slotBytes), WrittenBytes: c.written.Load(),
 		DamagedBlocks: c.damaged.Load(), Errors: c.failed.Load(), Late: c.late.Load(),
 	}
 	c.mu.Lock()

@@ -149,6 +149,16 @@ func sound(page []byte, number int64) bool {
 	return binary.BigEndian.Uint64(page) == xxh3.HashSeed(page[sumBytes:], uint64(number))
 }
 
+// taken counts the slots that are not empty.
+func (s *set) taken() (slots int64) {
+	for _, t := range s.tags {
+		if t != (tag{}) {
+			slots++
+		}
+	}
+	return slots
+}
+
 func (s *set) slotAt(slot int) int64 { return s.offset + int64(directoryBytes+slot*slotBytes) }
 
 // seat is the slot of one of a call's blocks.

@@ -75,22 +75,33 @@ func (c *Cache) measure(ctx context.Context) error {
 	if space, err := c.FS.GetDiskUsage(c.Dir); err == nil {
 		c.crowded.Store(space.AvailBytes < min(space.TotalBytes/20, mostLeftFree))
 	}
-	sampled, taken := min(c.sets, sampledSets), int64(0)
+	sampled, taken, surprised := min(c.sets, sampledSets), int64(0), false
 	for index := range sampled {
+		var found int64
+		expected := c.sample[index].Load()
 		err := c.withSet(ctx, index, reading, func(s *set) error {
-			for _, t := range s.tags {
-				if t != (tag{}) {
-					taken++
-				}
-			}
+			found, expected = s.taken(), c.sample[index].Load()
 			return nil
 		})
 		if err != nil {
 			return err
 		}
+		c.sample[index].Add(found - expected)
+		taken, surprised = taken+found, surprised || found != expected
 	}
-	c.used.Store(taken * slotBytes * c.sets / sampled)
+	// What put has counted is exact, unless there was something before this start, or the disk has lost something since.
+	if surprised {
+		c.used.Store(taken * slotBytes * c.sets / sampled)
+	}
 	return nil
+}
+
+// grown counts a set's newly taken slots. It needs the set's lock.
+func (c *Cache) grown(index, slots int64) {
+	c.used.Add(slots * slotBytes)
+	if index < sampledSets {
+		c.sample[index].Add(slots)
+	}
 }
 
 func (c *Cache) sync() (err error) {

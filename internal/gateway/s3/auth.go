@@ -90,7 +90,7 @@ func (s *server) authenticate(r *request) (err error) {
 	}
 	if form.body {
 		r.body.wire = &wire{
-			stream: r.http.RequestBodyStream(), conn: r.http.Conn(), pace: pace{timeout: s.timeout},
+			stream: r.stream, conn: r.http.Conn(), pace: pace{timeout: s.timeout},
 			left: length, framed: framed, signed: payloadHash == "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER", seats: s.stallSeats,
 		}
 		utils.ContextKeyBodyReader.Set(r.fiber, r.body.wire)
@@ -239,10 +239,17 @@ func (r *request) openBody(presigned bool, payloadHash string) (err error) {
 // adoptQueryHeaders moves the x-amz headers that a presigned URL carries in its query to where they belong.
 func (r *request) adoptQueryHeaders() {
 	for name, value := range r.http.QueryArgs().All() {
-		if lower := strings.ToLower(string(name)); strings.HasPrefix(lower, "x-amz-") && !presignParameters[lower] {
+		if lower := strings.ToLower(string(name)); strings.HasPrefix(lower, "x-amz-") && !presignParameters[lower] && !r.isPlaceholder(lower, string(value)) {
 			r.http.Request.Header.SetBytesKV(name, value)
 		}
 	}
+}
+
+// isPlaceholder knows the checksum that the JavaScript SDK puts in a URL by itself. It signs before there is a body, and so gives that of none.
+func (r *request) isPlaceholder(name, value string) bool {
+	chosenBySDK := r.query("x-amz-sdk-checksum-algorithm") == "CRC32"
+	ofNothing := name == "x-amz-checksum-crc32" && value == "AAAAAA=="
+	return chosenBySDK && ofNothing && r.hasBody()
 }
 
 var presignParameters = map[string]bool{

@@ -2,32 +2,56 @@ package s3
 
 import (
 	"io"
-	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
-
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 )
 
-// The client waits half as long for an answer as the copy takes, and tries twice.
+// The client times out twice while the source is being read. Its third try finds the work done.
 func TestALongCopyEndsForAClientThatGetsNoEarlyAnswer(t *testing.T) {
-	bug.Known(t, "long_copy_never_ends")
-	const patience = 2 * keepAliveEvery
-	f := start(t)
-	f.want(200, "PUT", "/k", []byte("scene"))
-	f.archive.onRead.Store(new(func(r io.Reader) (io.Reader, error) {
-		time.Sleep(2 * patience)
-		return r, nil
-	}))
-	client := &http.Client{Transport: &http.Transport{ResponseHeaderTimeout: patience}}
-	for range 2 {
-		answer, err := client.Do(f.request("PUT", "/copy", nil, "X-Amz-Copy-Source", bucket+"/k", "User-Agent", "GDAL/3.10.0"))
-		if err == nil {
-			f.read(answer, nil)
-			break
-		}
-		t.Log(err)
+	for name, c := range map[string]struct {
+		source string // by the third try
+		reads  int32
+	}{"the same source": {"scene", 1}, "a new source": {"later", 2}} {
+		t.Run(name, func(t *testing.T) {
+			ended := make(chan struct{}, 3)
+			f := start(t, func(o *Options) {
+				o.Observe = func(op string, _ int, _ time.Duration) {
+					if op == "CopyObject" {
+						ended <- struct{}{}
+					}
+				}
+			})
+			f.want(200, "PUT", "/k", []byte("scene"))
+			var reads atomic.Int32
+			arrive := make(chan struct{})
+			f.archive.onRead.Store(new(func(r io.Reader) (io.Reader, error) {
+				reads.Add(1)
+				select {
+				case <-arrive:
+				case <-time.After(retryWithin):
+				}
+				return r, nil
+			}))
+			headers := []string{"X-Amz-Copy-Source", bucket + "/k", "User-Agent", "GDAL/3.10.0"}
+			for range 2 {
+				client := f.dial(f.request("PUT", "/copy", nil, headers...))
+				f.eventually("the source is being read", func() bool { return reads.Load() > 0 })
+				time.Sleep(keepAliveEvery)
+				client.Close()
+				<-ended
+			}
+			close(arrive)
+			time.Sleep(keepAliveEvery)
+			f.want(404, "HEAD", "/copy", nil) // nothing is committed for a client that has gone
+			if c.source != "scene" {
+				f.want(200, "PUT", "/k", []byte(c.source))
+			}
+			f.want(200, "PUT", "/copy", nil, headers...)
+			if reads.Load() != c.reads {
+				t.Errorf("the source was read %d times", reads.Load())
+			}
+			f.holds("/copy", []byte(c.source))
+		})
 	}
-	time.Sleep(2 * patience)
-	f.want(200, "HEAD", "/copy", nil)
 }

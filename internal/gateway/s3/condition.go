@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"net/http"
 	"strings"
 	"time"
@@ -86,6 +87,35 @@ func (r *request) condition() (catalog.Condition, error) {
 		return c, notImplemented("changes on condition of a list of tags")
 	case r.hasHeader("If-Match") && c.IfMatch == "":
 		return c, errPrecondition // no object has an empty tag
+	}
+	return c, nil
+}
+
+// longestTag is more than any ETag has.
+const longestTag = 64
+
+// keptCondition gives what an upload's record must keep of a condition at its start. minio-go does not repeat it at the completion.
+func (s *server) keptCondition(c catalog.Condition) (catalog.TagCondition, error) {
+	kept := catalog.TagCondition{Absent: c.IfAbsent, Not: c.IfNot[:min(len(c.IfNot), longestTag)], Match: c.IfMatch}
+	switch {
+	case c.Basis != catalog.Basis{}:
+		return kept, notImplemented("conditions on versions at the start of an upload")
+	case kept != catalog.TagCondition{} && s.OldLedgers != nil && s.OldLedgers(): // a gateway of 0.2.0 would complete it regardless
+		return kept, notImplemented("conditions at the start of an upload until the cluster's upgrade is finished")
+	}
+	return kept, nil
+}
+
+// withKept gives the condition that holds if both a completion's own and its upload's do.
+func withKept(c catalog.Condition, kept catalog.TagCondition) (catalog.Condition, error) {
+	c.IfAbsent, c.IfNot = c.IfAbsent || kept.Absent, cmp.Or(c.IfNot, kept.Not)
+	switch {
+	case kept.Not != "" && kept.Not != c.IfNot:
+		return c, notImplemented("changes on condition of a list of tags")
+	case c.IfMatch == "" || c.IfMatch == "*":
+		c.IfMatch = cmp.Or(kept.Match, c.IfMatch)
+	case kept.Match != "" && !listsTag(kept.Match, c.IfMatch):
+		return c, errPrecondition
 	}
 	return c, nil
 }

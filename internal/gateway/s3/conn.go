@@ -100,6 +100,7 @@ type listener struct {
 	net.Listener
 	ctx           context.Context
 	timeout, idle time.Duration
+	crowd         *crowd
 }
 
 // Accept waits out a shortage of descriptors or memory, at which fasthttp would stop serving.
@@ -113,7 +114,11 @@ func (l listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	ctx, gone := context.WithCancelCause(l.ctx)
-	return &clientConn{Conn: c, ctx: ctx, gone: gone, out: outflow{timeout: l.timeout}, unused: l.idle - l.timeout}, nil
+	conn := &clientConn{Conn: c, ctx: ctx, gone: gone, crowd: l.crowd, out: outflow{timeout: l.timeout}, unused: l.idle - l.timeout}
+	if displaced := l.crowd.join(conn); displaced != nil {
+		displaced.cut()
+	}
+	return conn, nil
 }
 
 func isShortage(err error) bool {
@@ -126,6 +131,7 @@ type clientConn struct {
 	net.Conn
 	ctx    context.Context // ends when the client has gone
 	gone   context.CancelCauseFunc
+	crowd  *crowd
 	out    outflow
 	unread atomic.Bool // the client may still be sending a body that we refused
 
@@ -150,7 +156,11 @@ func noteState(conn net.Conn, state fasthttp.ConnState) {
 		return
 	}
 	headOf(conn).expecting = state == fasthttp.StateIdle
-	if c := underlying(conn); c.unused > 0 {
+	c := underlying(conn)
+	if state == fasthttp.StateIdle {
+		c.crowd.rest(c)
+	}
+	if c.unused > 0 {
 		c.unused = 0
 		c.SetReadDeadline(time.Now().Add(c.out.timeout))
 	}
@@ -261,7 +271,14 @@ func (c *clientConn) Write(b []byte) (int, error) {
 	}
 }
 
+// cut ends the connection at once, with no answer. Anyone may call it.
+func (c *clientConn) cut() {
+	c.gone(errClientGone)
+	c.Conn.Close()
+}
+
 func (c *clientConn) Close() error {
+	defer c.crowd.leave(c)
 	c.gone(errClientGone)
 	if half, ok := c.Conn.(interface{ CloseWrite() error }); ok && c.unread.Swap(false) {
 		if half.CloseWrite() == nil && c.SetReadDeadline(time.Now().Add(linger)) == nil {

@@ -98,6 +98,10 @@ func writeError(answer *fasthttp.Response, e s3err.S3Error, requestID string) {
 
 // refuseUnparsed answers a request that never reached handle.
 func refuseUnparsed(c *fasthttp.RequestCtx, err error) {
+	if headOf(c.Conn()).resume(nil, err) {
+		underlying(c.Conn()).unread.Store(true)
+		return
+	}
 	if _, bare := err.(net.Error); bare && len(c.Request.Header.RawHeaders()) == 0 {
 		// Not a byte came: fasthttp wraps the error once one has. A client that opened the connection
 		// for later would take an error for its first request's answer.

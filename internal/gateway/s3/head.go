@@ -21,6 +21,8 @@ type headConn struct {
 	ready     []byte
 
 	size, dropped int // bytes of the head's lines so far
+
+	asked *expectedBody // while fasthttp asks for it
 }
 
 func (c *headConn) Read(b []byte) (int, error) {

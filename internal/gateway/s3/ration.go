@@ -21,13 +21,16 @@ const (
 	mostRations = 4096
 )
 
-// Rations are those of the keys at one gateway. The zero value is ready for use.
+// Rations are those of the keys at one gateway. The zero value is ready for use, but is not saved.
 type Rations struct {
 	mu    sync.Mutex
 	byKey *lru.Cache[string, *rate.Limiter]
 	of    *topology.Cluster // for which the rest was worked out
 	bytes float64           // of one node's copies
 	lasts time.Duration     // in which it is renewed
+
+	file    rationFile
+	unsaved float64 // bytes
 }
 
 // take says whether a key has room for a change of so many bytes, and if so counts it.
@@ -37,26 +40,34 @@ func (r *Rations) take(c *topology.Cluster, key string, bytes int) bool {
 	if r.of != c {
 		r.fit(c)
 	}
+	if !r.left(key).AllowN(time.Now(), bytes) {
+		return false
+	}
+	r.unsaved += float64(bytes)
+	if r.unsaved >= unsavedShare*r.bytes {
+		r.file.saveSoon()
+	}
+	return true
+}
+
+func (r *Rations) left(key string) *rate.Limiter {
 	left, known := r.byKey.Get(key)
 	if !known {
 		left = rate.NewLimiter(rate.Limit(r.bytes/r.lasts.Seconds()), int(r.bytes))
 		r.byKey.Add(key, left)
 	}
-	return left.AllowN(time.Now(), bytes)
+	return left
 }
 
 // fit resizes all rations for a new topology. What has been used stays so.
 func (r *Rations) fit(c *topology.Cluster) {
-	var capacity, gateways int64
+	gateways := 0
 	for _, site := range c.Sites {
-		gateways += int64(len(site.Gateways))
-		for _, n := range site.Nodes {
-			capacity += n.Capacity
-		}
+		gateways += len(site.Gateways)
 	}
 	copies := c.Shape(placement.FullWidth(c)).Copies()
 	r.of, r.lasts = c, 2*(c.Timing.AuditEvery+c.Timing.AbandonAfter)
-	r.bytes = rationShare * float64(capacity) / float64(gateways) / float64(copies.Sites*copies.Width())
+	r.bytes = rationShare * float64(c.DiskBytes()) / float64(gateways) / float64(copies.Sites*copies.Width())
 	if r.byKey == nil {
 		r.byKey, _ = lru.New[string, *rate.Limiter](mostRations) // fails only for a size below 1
 	}

@@ -52,6 +52,7 @@ type request struct {
 	op          string
 	bucket, key string
 	caller      *catalog.AccessKey
+	stream      io.Reader // under body
 	body        payload
 	ticket      *admission.Ticket
 	releaseXML  func() // nil unless it holds memory for its parsed body
@@ -62,9 +63,18 @@ type request struct {
 	batch       []logbook.Entry // the Key, VersionID, Status and Result of each
 }
 
-func (s *server) handle(c *fasthttp.RequestCtx) {
+func newRequest(c *fasthttp.RequestCtx, stream io.Reader) *request {
 	conn := underlying(c.Conn())
-	r := &request{http: c, response: &c.Response, conn: conn, ctx: conn.ctx, op: unrouted, body: payload{err: io.EOF}}
+	return &request{http: c, stream: stream, response: &c.Response, conn: conn, ctx: conn.ctx, op: unrouted, body: payload{err: io.EOF}}
+}
+
+func (s *server) handle(c *fasthttp.RequestCtx) {
+	if stream := c.RequestBodyStream(); !headOf(c.Conn()).resume(stream, nil) {
+		s.exchange(newRequest(c, stream))
+	}
+}
+
+func (s *server) exchange(r *request) {
 	if r.mayBeKeptAlive() {
 		s.serveKeptAlive(r)
 	} else {
@@ -159,6 +169,7 @@ func (s *server) answer(r *request) (err error) {
 	if err := s.authenticate(r); err != nil {
 		return err
 	}
+	r.conn.crowd.use(r.conn, r.who)
 	r.joinLines()
 	op, err := route(r)
 	if err != nil {

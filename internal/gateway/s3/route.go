@@ -111,4 +111,4 @@ func route(r *request) (*operation, error) {
 }
 
 // conditional are the changes that honour If-Match and If-None-Match.
-var conditional = []string{"PutObject", "CopyObject", "CompleteMultipartUpload", "DeleteObject"}
+var conditional = []string{"PutObject", "CopyObject", "CreateMultipartUpload", "CompleteMultipartUpload", "DeleteObject"}

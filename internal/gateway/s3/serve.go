@@ -12,7 +12,7 @@
 //   - A whole object is neither sent to its end nor copied unless its bytes have the MD5 that the catalog has, or its CRC if they are authenticated.
 //   - A read that fails after its first byte breaks the connection.
 //   - An answer says 200 before its outcome is known only to a client that then looks for a failure in its body.
-//   - A request is admitted or refused before it reads its body or takes memory, and ends when its client has gone.
+//   - A request is admitted or refused before it asks for its body or takes memory, and ends when its client has gone.
 //   - No change is sent to the catalog once its client's close has arrived.
 //   - Every request is recorded before its client hears the outcome, and never with its query, which may hold a signature.
 //
@@ -70,7 +70,7 @@ type Options struct {
 	// LogRoom is set if the catalog keeps its log on the nodes, and is nil once that can be stored. A change that adds
 	// something gets stripe.ErrNoSpace from a full archive, whose last room is for deletes.
 	LogRoom func(_ context.Context, adds bool) error
-	// OldLedgers, if set, says whether any ledger may still be of 0.2.0.
+	// OldLedgers, if set, says whether any ledger, or other process, may still be of 0.2.0.
 	OldLedgers func() bool
 
 	Gate      *admission.Gate
@@ -114,6 +114,7 @@ type server struct {
 	stallSeats         *semaphore.Weighted // for uploads
 	slowAnswers        *semaphore.Weighted // in bytes
 	xmlText, xmlParsed *admission.Share
+	left               leftTransfers
 	complaints         rate.Sometimes
 }
 
@@ -126,7 +127,8 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 	o.timeout, o.idle = cmp.Or(o.timeout, clientTimeout), cmp.Or(o.idle, idleTimeout)
 	work, abandon := context.WithCancel(context.WithoutCancel(ctx))
 	defer abandon()
-	l = listener{l, work, o.timeout, o.idle}
+	connections := min(maxConnections, dialing.Descriptors()/2)
+	l = listener{l, work, o.timeout, o.idle, newCrowd(connections)}
 	if o.CertFile != "" {
 		pair, err := pki.LoadKeyPair(o.CertFile, o.KeyFile)
 		if err != nil {
@@ -152,8 +154,9 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 	http := &fasthttp.Server{
 		Name:                         "regrow",
 		Handler:                      s.handle,
+		ExpectHandler:                s.expect,
 		ErrorHandler:                 refuseUnparsed,
-		Concurrency:                  min(maxConnections, dialing.Descriptors()/2),
+		Concurrency:                  2 * connections, // the request of one that was cut takes a moment to end
 		ReadBufferSize:               maxHeaderBytes,
 		WriteBufferSize:              maxHeaderBytes,
 		ReadTimeout:                  o.timeout, // for the headers; a body has its pace

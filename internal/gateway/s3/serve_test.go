@@ -43,24 +43,36 @@ func TestHealthAndObservation(t *testing.T) {
 	}
 }
 
-func TestClientsLeaveHalfOfTheDescriptorsForCallsToNodes(t *testing.T) {
-	const limit = 400
+func startWithDescriptors(t *testing.T, limit uint64) *fixture {
 	var was syscall.Rlimit
 	if err := errors.Join(syscall.Getrlimit(syscall.RLIMIT_NOFILE, &was), syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: limit, Max: was.Max})); err != nil {
 		t.Fatal(err)
 	}
-	restore := func() { syscall.Setrlimit(syscall.RLIMIT_NOFILE, &was) }
-	defer restore()
+	defer syscall.Setrlimit(syscall.RLIMIT_NOFILE, &was) // the clients are in this process too
 	f := start(t)
 	f.want(404, "GET", "/k", nil)
-	restore() // the clients are in this process too
-	served := 0
+	return f
+}
+
+func TestClientsLeaveHalfOfTheDescriptorsForCallsToNodes(t *testing.T) {
+	const limit = 400
+	f := startWithDescriptors(t, limit)
+	answers := func(c net.Conn) bool {
+		fmt.Fprintf(c, "GET /livez HTTP/1.1\r\nHost: %s\r\n\r\n", f.addr)
+		answer, err := http.ReadResponse(bufio.NewReader(c), nil)
+		return err == nil && f.read(answer, nil).StatusCode == http.StatusOK
+	}
+	var opened []net.Conn
 	for range limit * 3 / 4 {
 		c, err := net.Dial("tcp", f.addr)
 		f.must(err)
 		defer c.Close()
-		fmt.Fprintf(c, "GET /livez HTTP/1.1\r\nHost: %s\r\n\r\n", f.addr)
-		if answer, err := http.ReadResponse(bufio.NewReader(c), nil); err == nil && answer.StatusCode == http.StatusOK {
+		answers(c)
+		opened = append(opened, c)
+	}
+	served := 0
+	for _, c := range opened {
+		if answers(c) {
 			served++
 		}
 	}

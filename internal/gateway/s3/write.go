@@ -31,12 +31,30 @@ const (
 type stored struct {
 	size     int64
 	md5      [md5.Size]byte
+	crc      catalog.CRC
 	checksum catalog.Checksum
 	extents  []stripe.Extent
 }
 
-// store writes a body to the archive and publishes it, or leaves nothing behind.
-func (s *server) store(ctx context.Context, label stripe.Label, body *checked, size int64, publish func(stored) error) error {
+// draft is the outcome of a write to the archive. It must be published or given up, even after an error.
+type draft struct {
+	stored
+	label   stripe.Label
+	written stripe.Written
+	err     error
+}
+
+// content is the bytes of an object or a part: a request's body, or a copy's source.
+type content struct {
+	size  int64
+	write func(stripe.Label) draft
+}
+
+func (s *server) contentOf(ctx context.Context, body *checked, size int64) content {
+	return content{size, func(label stripe.Label) draft { return s.write(ctx, label, body, size) }}
+}
+
+func (s *server) write(ctx context.Context, label stripe.Label, body *checked, size int64) draft {
 	label.Sum = body.algorithm
 	w, err := s.Archive.Write(ctx, s.Catalog.Group(label.Bucket, label.Key), label, body, size)
 	sum, checksum := body.finish()
@@ -44,22 +62,26 @@ func (s *server) store(ctx context.Context, label stripe.Label, body *checked, s
 	for _, e := range w.Extents {
 		written += int64(e.Length)
 	}
-	switch {
-	case err != nil:
-	case body.err != io.EOF || written != size:
+	if err == nil && (body.err != io.EOF || written != size) {
 		err = fmt.Errorf("the archive took %d of %d bytes, and left the body at %w", written, size, body.err)
-	case ctx.Err() != nil:
-		err = ctx.Err()
-	default:
-		err = publish(stored{size, sum, checksum, w.Extents})
 	}
-	if err == nil || len(w.Extents) == 0 {
+	return draft{stored{size, sum, body.crc, checksum, w.Extents}, label, w, err}
+}
+
+// store writes content to the archive and publishes it, or leaves nothing behind.
+func (s *server) store(ctx context.Context, label stripe.Label, c content, publish func(stored) error) error {
+	d := c.write(label)
+	err := cmp.Or(d.err, ctx.Err())
+	if err == nil {
+		err = publish(d.stored)
+	}
+	if err == nil || len(d.extents) == 0 {
 		return err
 	}
 	if ctx.Err() != nil && !inDoubt(err) && !isRefusal(err) {
 		err = ctx.Err()
 	}
-	return s.giveUp(label, w, err)
+	return s.giveUp(d.label, d.written, err)
 }
 
 // giveUp releases a write that has failed and may be whole, and gives the error for its client. A restore may take such a write
@@ -100,33 +122,16 @@ func isRefusal(err error) bool {
 		told.Code == "SlowDown" || errors.Is(err, context.Canceled) && !inDoubt(err)
 }
 
-// checkQuota refuses only by a quota that a quorum confirms. The one given is from this site's member, which may be cut off.
-func (s *server) checkQuota(r *request, fits func(_ context.Context, bucket string, quota, bytes int64) error, quota, bytes int64) error {
-	refusal := fits(r.ctx, r.bucket, quota, bytes)
-	if !errors.Is(refusal, catalog.ErrQuota) {
-		return refusal
-	}
-	b, err := s.Catalog.Bucket(r.ctx, r.bucket)
-	if err != nil {
-		return err
-	} else if b.Settings.Quota == quota {
-		return refusal
-	}
-	return fits(r.ctx, r.bucket, b.Settings.Quota, bytes)
-}
-
 // storeObject makes a body the new version of the request's key.
-func (s *server) storeObject(r *request, h catalog.Headers, a *catalog.Admission, body *checked, size int64) (
-	*catalog.Object, error,
-) {
-	if err := s.checkQuota(r, s.Catalog.Fits, a.Quota, size); err != nil {
+func (s *server) storeObject(r *request, h catalog.Headers, a *catalog.Admission, c content) (*catalog.Object, error) {
+	if err := s.checkRoom(r, a.Quota, c.size); err != nil {
 		return nil, err
 	}
 	o := &catalog.Object{Key: r.key, Headers: h}
 	label := stripe.Label{Bucket: r.bucket, Key: r.key, Meta: h.Encode(), Life: a.Life, IfMatch: a.Condition.Matches()}
-	return o, s.store(r.ctx, label, body, size, func(b stored) error {
+	return o, s.store(r.ctx, label, c, func(b stored) error {
 		o.Size, o.MD5, o.Checksum, o.Extents = b.size, b.md5, b.checksum, b.extents
-		o.CRC = body.crc
+		o.CRC = b.crc
 		commit := func() error { return a.Commit(r.commit, o) }
 		if o.Size == 0 {
 			return s.storeTrace(r.ctx, label, o, nil, commit)
@@ -145,7 +150,7 @@ func (s *server) storeTrace(
 		return err
 	}
 	label.Part = catalog.TracePart
-	return s.store(ctx, label, body, int64(len(trace)), func(b stored) error {
+	return s.store(ctx, label, s.contentOf(ctx, body, int64(len(trace))), func(b stored) error {
 		o.Trace = b.extents
 		return publish()
 	})
@@ -180,7 +185,7 @@ func (s *server) putObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	o, err := s.storeObject(r, headers, admission, body, r.body.size)
+	o, err := s.storeObject(r, headers, admission, s.contentOf(r.ctx, body, r.body.size))
 	if err != nil {
 		return err
 	}
@@ -269,26 +274,6 @@ func (r *request) source() (objectName, error) {
 	return objectName{bucket, key, version}, checkVersion(version)
 }
 
-// openSource starts to read what a copy copies: all of the object, or a range such as "bytes=0-99".
-func (s *server) openSource(r *request, from objectName, byteRange, newVersion string) (*download, error) {
-	conditions := r.preconditions("X-Amz-Copy-Source-")
-	found, err := s.open(r.ctx, from, r.sizing(func(o *catalog.Object) (span, error) {
-		if conditions.check(o, from.version) != nil {
-			return span{}, errPrecondition
-		}
-		return copySpan(o.Size, byteRange)
-	}), func(o *catalog.Object) {
-		r.set(sourceVersionHeader, o.VersionID)
-		r.keepAlive(newVersion)
-	})
-	if _, marker := errors.AsType[*catalog.MarkerError](err); marker && from.version != "" {
-		return nil, refusal(http.StatusBadRequest, "InvalidRequest", "A delete marker cannot be copied.")
-	} else if err != nil {
-		return nil, err
-	}
-	return s.download(r.ctx, from.bucket, found), nil
-}
-
 type copyResult struct {
 	ETag, LastModified string
 	Checksum           *element
@@ -341,17 +326,16 @@ func (s *server) copiesInPlace(r *request, from objectName) (bool, error) {
 	return err == nil && versionOf(newest) == catalog.NullVersion, err
 }
 
-// copyOnce gives ErrReplaced if a copy onto its own key would undo a change that was made meanwhile.
+// copyOnce gives ErrReplaced if a copy onto its own key would undo a change that was made meanwhile, or its source has just been replaced.
 func (s *server) copyOnce(r *request, from objectName, keepHeaders bool, checksum claim) (*catalog.Object, error) {
 	headers, admission, err := s.admit(r)
 	if err != nil {
 		return nil, err
 	}
-	original, err := s.openSource(r, from, "", admission.VersionID)
+	original, err := s.findOriginal(r, from, "", admission.VersionID)
 	if err != nil {
 		return nil, err
 	}
-	defer original.Close()
 	if inPlace, err := s.copiesInPlace(r, from); err != nil {
 		return nil, err
 	} else if inPlace {
@@ -361,9 +345,5 @@ func (s *server) copyOnce(r *request, from objectName, keepHeaders bool, checksu
 		headers = original.object.Headers
 	}
 	checksum.algorithm = cmp.Or(checksum.algorithm, original.object.Checksum.Algorithm)
-	body, err := newChecked(original, checksum)
-	if err != nil {
-		return nil, err
-	}
-	return s.storeObject(r, headers, admission, body, original.rest.length)
+	return s.storeObject(r, headers, admission, s.copyOf(r, original, checksum))
 }

@@ -87,6 +87,7 @@ type Catalog struct {
 	reclaimAfter time.Duration               // see WithReclaimAfter
 	awaitClock   func(context.Context) error // nil if now is the machine's
 	full         func(stripe.Group) bool     // optional
+	scarcity     func() int64                // optional
 }
 
 // New returns the catalog kept in these groups. Each KV must be a client.KV, and their number and order must never change.

@@ -177,12 +177,13 @@ func decodePart(kv *keyValue) (Part, error) {
 }
 
 type uploadRecord struct {
-	Born     uint64   `cbor:"1,keyasint"` // of its bucket: the upload does not outlive it
-	Started  int64    `cbor:"2,keyasint"`
-	Headers  Headers  `cbor:"3,keyasint,omitempty"`
-	Checksum Checksum `cbor:"4,keyasint,omitempty"`
-	Starter  string   `cbor:"5,keyasint,omitempty"`
-	Life     int64    `cbor:"20,keyasint,omitempty"` // its bucket's Created. Not in one of 0.1.0
+	Born     uint64       `cbor:"1,keyasint"` // of its bucket: the upload does not outlive it
+	Started  int64        `cbor:"2,keyasint"`
+	Headers  Headers      `cbor:"3,keyasint,omitempty"`
+	Checksum Checksum     `cbor:"4,keyasint,omitempty"`
+	Starter  string       `cbor:"5,keyasint,omitempty"`
+	Life     int64        `cbor:"20,keyasint,omitempty"` // its bucket's Created. Not in one of 0.1.0
+	If       TagCondition `cbor:"21,keyasint,omitzero"`
 }
 
 // reference names the owner of the stripes that one commit brought.

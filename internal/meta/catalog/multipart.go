@@ -22,7 +22,7 @@ func (u *Upload) key() string { return uploadKey(u.Bucket, u.Key, u.ID) }
 func (u *Upload) parts() span { return under(partSpace + u.ID) }
 
 func encodeUpload(u *Upload, born uint64) string {
-	return encode(uploadRecord{born, u.Started.UnixMilli(), u.Headers, u.Checksum, u.Starter, u.Life})
+	return encode(uploadRecord{born, u.Started.UnixMilli(), u.Headers, u.Checksum, u.Starter, u.Life, u.If})
 }
 
 // decodeUpload also says which life of its bucket the upload belongs to.
@@ -37,7 +37,7 @@ func decodeUpload(kv *keyValue) (u *Upload, born uint64, err error) {
 	r, err := decode[uploadRecord](kv.Value)
 	return &Upload{
 		Bucket: string(rest[width:keyStart]), Key: string(rest[keyStart:keyEnd]), ID: string(rest[keyEnd+1:]),
-		Started: fromMillis(r.Started), Headers: r.Headers, Checksum: r.Checksum, Starter: r.Starter, Life: r.Life,
+		Started: fromMillis(r.Started), Headers: r.Headers, Checksum: r.Checksum, Starter: r.Starter, Life: r.Life, If: r.If,
 	}, r.Born, err
 }
 

@@ -89,11 +89,11 @@ func (g *group) measure(ctx context.Context, how consistency, bucket string, int
 	return err
 }
 
-// openParts counts a bucket's open uploads, and adds up their bytes.
-func (g *group) openParts(ctx context.Context, since int64, bucket string) (uploads int, bytes int64, _ error) {
+// openParts counts a bucket's open uploads, and adds up their parts.
+func (g *group) openParts(ctx context.Context, since int64, bucket string) (uploads int, parts Usage, _ error) {
 	seen, err := g.readSince(ctx, since, one(copySpace+bucket))
 	if err != nil {
-		return 0, 0, err
+		return 0, parts, err
 	}
 	b, _ := decodeBucket(seen.first(0))
 	var accounts []span
@@ -104,16 +104,16 @@ func (g *group) openParts(ctx context.Context, since int64, bucket string) (uplo
 		return nil
 	})
 	if err != nil {
-		return 0, 0, err
+		return 0, parts, err
 	}
 	for some := range slices.Chunk(accounts, maxOps-maxGuards) {
 		if seen, err = g.totals().readSince(ctx, since, some...); err != nil {
-			return 0, 0, err
+			return 0, parts, err
 		}
 		for i := range some {
 			u, _ := usageIn(seen.first(i))
-			bytes += u.Bytes
+			parts = parts.plus(u)
 		}
 	}
-	return len(accounts), bytes, nil
+	return len(accounts), parts, nil
 }

@@ -104,16 +104,24 @@ type Condition struct {
 // Matches says that the change needs something to be there, so that a restore must not take a free key for its own.
 func (cond Condition) Matches() bool { return cond.IfMatch != "" || cond.Basis != Basis{} }
 
+// TagCondition is the part of a Condition that an upload can keep.
+type TagCondition struct {
+	Absent bool   `cbor:"1,keyasint,omitempty"`
+	Not    string `cbor:"2,keyasint,omitempty"`
+	Match  string `cbor:"3,keyasint,omitempty"`
+}
+
 // Upload is a multipart upload in progress.
 type Upload struct {
 	Bucket, Key string
 	ID          string // a key's uploads sort by age
 	Started     time.Time
 	Headers     Headers
-	Checksum    Checksum // the algorithm and kind asked for, with no value
-	Starter     string   // the access key that began it, if that is AddOnly
-	Quota       int64    // on reads: the bucket's, for Fits
-	Life        int64    // the bucket's Created, for the labels
+	Checksum    Checksum     // the algorithm and kind asked for, with no value
+	If          TagCondition // from its start, for its completion
+	Starter     string       // the access key that began it, if that is AddOnly
+	Quota       int64        // on reads: the bucket's, for Fits
+	Life        int64        // the bucket's Created, for the labels
 }
 
 // Part is one uploaded part.

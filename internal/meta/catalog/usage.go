@@ -23,7 +23,7 @@ type usageRecord struct {
 	Objects int64
 	Bytes   int64
 	Uploads int   // that are open
-	Parts   int64 // their bytes
+	Parts   Usage // of those
 }
 
 func (u Usage) plus(v Usage) Usage { return Usage{u.Objects + v.Objects, u.Bytes + v.Bytes} }
@@ -87,6 +87,22 @@ func (c *Catalog) FitsUpload(ctx context.Context, bucket string, quota, more int
 	})
 }
 
+// FitsRecords is Fits for some more records. Objects, versions, markers, uploads and parts have
+// one each, however small they are. That sum is apart from the sum of sizes, so large objects never meet it.
+func (c *Catalog) FitsRecords(ctx context.Context, bucket string, quota, more int64) error {
+	return c.fits(ctx, bucket, quota, func(s *survey) error {
+		var records int64
+		for _, u := range s.groups {
+			records += u.Objects + int64(u.Uploads) + u.Parts.Objects
+		}
+		if each := c.recordCost(); records+more > 1+quota/each {
+			return fmt.Errorf("%w: it has %d objects, versions, uploads and parts, and may have one for each %s of %s",
+				ErrQuota, records, units.Bytes(each), units.Bytes(quota))
+		}
+		return nil
+	})
+}
+
 func (c *Catalog) fits(ctx context.Context, bucket string, quota int64, judge func(*survey) error) error {
 	if quota == 0 {
 		return nil
@@ -101,7 +117,7 @@ func (c *Catalog) fits(ctx context.Context, bucket string, quota int64, judge fu
 func (s *survey) fits(quota, bytes int64, withParts bool) error {
 	var used, parts int64
 	for _, u := range s.groups {
-		used, parts = used+u.Bytes, parts+u.Parts
+		used, parts = used+u.Bytes, parts+u.Parts.Bytes
 	}
 	switch {
 	case bytes > quota-used:

@@ -67,6 +67,8 @@ func (s *replacement) delete(ctx context.Context, id string, b bucketRecord, see
 	}
 	t, err := s.to(ctx, nil, b, seen)
 	switch full := s.c.Room(s.bucket, s.key); {
+	case err == nil && full == nil && b.Versioning != Unversioned && seen.first(seenRecord) == nil:
+		err = s.c.FitsRecords(ctx, s.bucket, b.Settings.Quota, 1) // the objects bound only the markers that hide one
 	case err != nil || full == nil:
 	case b.Versioning != Unversioned:
 		err = full // a marker frees nothing

@@ -9,7 +9,6 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -26,7 +25,6 @@ func underQuota(t *testing.T, c *labtest.Cluster, quota int64) *load.Client {
 }
 
 func TestAQuotaBoundsWhatEmptyObjectsTakeOfTheCatalog(t *testing.T) {
-	bug.Known(t, "one_key_fills_the_catalog")
 	labtest.Simulate(t, fixture.TinySites, func(t *testing.T, c *labtest.Cluster) {
 		const quota, objects, nameBytes = 1000, 100, 1000
 		client := underQuota(t, c, quota)
@@ -44,7 +42,6 @@ func TestAQuotaBoundsWhatEmptyObjectsTakeOfTheCatalog(t *testing.T) {
 }
 
 func TestAGatewaysRestartRenewsNoRation(t *testing.T) {
-	bug.Known(t, "one_key_fills_the_catalog")
 	labtest.Simulate(t, fixture.TinySites+" --rtt 0 --node-capacity 4MB", func(t *testing.T, c *labtest.Cluster) {
 		client := underQuota(t, c, 1e6)
 		defer client.Close()

@@ -6,13 +6,11 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/ops/admin"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
 func TestTheCachesStatusCountsWhatWasJustFetched(t *testing.T) {
-	bug.Known(t, "cache_status_lags")
 	labtest.Simulate(t, fixture.TinySites+" --disk-cache 8MB", func(t *testing.T, c *labtest.Cluster) {
 		c.Must(c.At("b")[0].Put(t.Context(), load.Object{Key: "job", Size: 4e6}))
 		operator, err := c.Admin()
