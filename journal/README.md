@@ -374,7 +374,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [slow-site-fails-writes](bug-slow-site-fails-writes.md) | fixed | On ledgers, writes failed with 503 while all of one site's nodes answered 5 s late. |
 | [wrong-archive-key](bug-wrong-archive-key.md) | fixed | One ledger with a wrong archive key could make the whole log on the nodes unreadable. |
 | [healer-fences-ledgers](bug-healer-fences-ledgers.md) | fixed | A healer's certificate could close the ledgers' catalog for good. |
-| [dying-gateways-raise-the-bill](bug-dying-gateways-raise-the-bill.md) | **open** | Gateways that keep dying make a site's rebuild send more between sites than promise 5 allows. |
+| [dying-gateways-raise-the-bill](bug-dying-gateways-raise-the-bill.md) | fixed | Gateways that kept dying made a site's rebuild dearer than promise 5 allows. |
+| [gateway-refuses-then-hangs](bug-gateway-refuses-then-hangs.md) | fixed | Repair waited for a gateway that refused a poll and then hung. |
 | [restarting-targets-raise-the-bill](bug-restarting-targets-raise-the-bill.md) | fixed | Nodes that restarted in a site that was rebuilt had some stripes cross twice. |
 | [restore-drops-end-of-log](bug-restore-drops-end-of-log.md) | fixed | With twelve disks not mounted, a restore left out the log's end, and undid acknowledged changes. |
 | [restore-stops-for-dead-data](bug-restore-stops-for-dead-data.md) | fixed | A restore demanded `--accept-loss` within the tolerances, for a dead stripe or for nodes that held nothing. |
@@ -459,8 +460,9 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [write-once-is-only-sampled](bug-write-once-is-only-sampled.md) | open | Write-once data can be erased with no warning among much garbage. |
 | [drain-keeps-junk](bug-drain-keeps-junk.md) | open | A drain keeps a hostile node's junk in the place of a true fragment. |
 | [new-root-key-drops-macs](bug-new-root-key-drops-macs.md) | open | Replacing the first S3 key takes the MACs from all stored data. |
-| [one-key-fills-the-catalog](bug-one-key-fills-the-catalog.md) | open | One S3 key can fill the catalog for everybody. |
-| [continue-before-the-signature](bug-continue-before-the-signature.md) | open | A gateway asks for a body before it checks the signature. |
+| [one-key-fills-the-catalog](bug-one-key-fills-the-catalog.md) | fixed | One S3 key could fill the catalog for everybody. |
+| [continue-before-the-signature](bug-continue-before-the-signature.md) | fixed | A gateway asked for a body before it checked the signature. |
+| [strangers-use-up-connections](bug-strangers-use-up-connections.md) | fixed | Anyone could use up a gateway's connections. |
 
 ## Serving, healing and the status
 
@@ -536,8 +538,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [little-used-gateway-fails-unseen](bug-little-used-gateway-fails-unseen.md) | fixed | Under a light load the status was healthy while gateways that reached no etcd member failed every request. |
 | [move-waits-for-an-absent-site](bug-move-waits-for-an-absent-site.md) | open | The move of a site stands still while another site is out. |
 | [writes-fail-until-a-fault-is-noticed](bug-writes-fail-until-a-fault-is-noticed.md) | open | Writes stop for many seconds under faults within the tolerances. |
-| [conditional-upload-is-refused](bug-conditional-upload-is-refused.md) | open | minio-go's conditional multipart upload gets 501. |
-| [long-copy-never-ends](bug-long-copy-never-ends.md) | open | A long copy never ends for a client that gets no early 200. |
+| [conditional-upload-is-refused](bug-conditional-upload-is-refused.md) | fixed | minio-go's conditional upload and the JavaScript SDK's presigned PUT were refused. |
+| [long-copy-never-ends](bug-long-copy-never-ends.md) | fixed | A long copy never ended for a client that gets no early 200. |
 | [slow-clock-starves-a-writer](bug-slow-clock-starves-a-writer.md) | fixed | A gateway whose clock was a little behind could not write a hot key. |
 
 ## Traffic, space, quotas, logs and warnings
@@ -582,7 +584,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [early-verdicts](bug-early-verdicts.md) | fixed | A cluster of 0.1.0 that is upgraded in its first 10 s stores verdicts that its healers take for unreferenced data. |
 | [diskless-node-is-forgotten](bug-diskless-node-is-forgotten.md) | fixed | A node that ran without its disk was forgotten as a former holder, so its copies later raised a false warning. |
 | [status-stores-segments](bug-status-stores-segments.md) | open | Each call of the status stores a segment of the log. |
-| [cache-status-lags](bug-cache-status-lags.md) | open | `cache status` shows 0 B just after a fetch. |
+| [cache-status-lags](bug-cache-status-lags.md) | fixed | `cache status` showed 0 B just after a fetch. |
 | [plan-ignores-the-variable](bug-plan-ignores-the-variable.md) | fixed | `regrow plan` ignored `REGROW_CLUSTER`, and planned the built-in example. |
 
 ## Tests that failed at random

@@ -10,5 +10,5 @@
 - **Tried to break it:** A second tester read the change, and saw the test fail without it. It was not tried on real processes.
 - **Cost:** A key that has used up its ration gets `SlowDown` for CreateBucket, if the name has a quota.
 
-**Empty objects** were looked at too, and are left as they are. A quota is defined as a sum of sizes, so to refuse one that fits would be a false 403, and a least size for each would not help: 400 million objects fill the largest catalog, and at 4 KiB
+**Empty objects** were looked at too, and [fixed later](bug-one-key-fills-the-catalog.md). At the time they were left, for these reasons. A quota is defined as a sum of sizes, so to refuse one that fits would be a false 403, and a least size for each would not help: 400 million objects fill the largest catalog, and at 4 KiB
 each they fit in a quota of 2 TB. Only a limit on the number of objects would, which regrow does not offer. The ration bounds how fast a key adds them, and [a group stops at 90%](../docs/metadata.md#damage-and-limits), where the key can still be revoked and its objects deleted.

@@ -14,4 +14,4 @@ Found by: a tester of the S3 clients, with minio-go 7 and aws-sdk-go 1. Each sho
 - **Tests:** `TestAPlusInACopysSourceIsASpace`, `TestASignedTrailerMayEndInOneMoreLineFeed`, `TestAttributesComeWithoutAnETagHeader` and `TestAPresignedURLMaySignItsBodysHash` in internal/gateway/s3.
 - **Tried to break it:** A second tester sent a real gateway 400 signed trailers, split at the line feed, with bodies of line feeds, wrong checksums, and cut or padded ends. Each was stored exactly or refused, and no sound one was refused. 19 variations of a presigned URL that pins a hash, such as an expired one, another body or another key, were all refused. The plus and the `ETag` were only read. The tests of the trailer and the plus fail without their fixes, and that of the URL fails if its signature is not compared.
 - **Cost:** A client that leaves a plus in a copy's source unencoded must now write `%2B`, as for S3.
-- **Left as they are:** A presigned URL of the JavaScript SDK carries, by default, the checksum of an empty body. We verify every checksum, so [S3](../docs/s3.md) names the setting. minio-go sends a conditional upload's `If-None-Match` at its start too, and gets 501.
+- **Left then, and [fixed since](bug-conditional-upload-is-refused.md):** A presigned URL of the JavaScript SDK carries, by default, the checksum of an empty body. We verify every checksum, so [S3](../docs/s3.md) names the setting. minio-go sends a conditional upload's `If-None-Match` at its start too, and gets 501.

@@ -25,7 +25,9 @@ Each item names a suspicion by its id, and the run that tried it or the code tha
 - **K15's race within a second:** shown by a test, and [fixed](bug-late-try-on-a-hot-key.md).
 - **A hot key with `If-Match: *` gets 503:** shown on real processes, and [fixed](bug-hot-key-conditions-starve.md).
 - **K29:** bounded by [a limit on open uploads](bug-open-uploads-stop-a-bucket.md).
-- **K47, in part:** a new topology did renew every ration, and no longer does (`TestANewTopologyRenewsNoRation`). A restart still does, and a quota still does not count objects.
+- **K47, in part:** a new topology did renew every ration, and no longer does (`TestANewTopologyRenewsNoRation`). The rest is [fixed](bug-one-key-fills-the-catalog.md) too.
+- **K35** (repair waits for TCP to notice a lost gateway): a refusal and then a hang is shown by a script, and [fixed](bug-gateway-refuses-then-hangs.md). The stop is logged, as that script shows.
+  A machine cannot restart between two polls, which are under a second apart: the next one times out, and `lostByGateway` ends the batches.
 - **K61, in part:** S3's guide to conditional deletes also gives 404 if the key is gone. A condition at an upload's start still gets 501: to ignore it would be unsafe for a client that does not repeat it at the completion, and to keep it needs a new field.
 - **A damaged ledger has no room to reload:** it showed, and is fixed while the other ledgers serve (`TestADamagedLedgerReloadsWithNoRoomForTwoStores`).
 - **K59, in part:** [a second `apply` no longer counts on a process that has yet to hear of the first](bug-apply-before-the-last-is-heard.md). A move that ends within an `apply`'s last round trip, and the table of what needs a restart, were not tried.

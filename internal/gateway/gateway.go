@@ -1,6 +1,6 @@
 // Package gateway is the role that faces clients and other sites. It puts S3 in front of the catalog
 // and the archive, runs the site's relay, and gathers the cluster's status. The gateways also share
-// the background jobs, which jobs.go lists. It stores only its logbook.
+// the background jobs, which jobs.go lists. It stores only its logbook and some counts.
 package gateway
 
 import (
@@ -108,7 +108,7 @@ func New(c Config) *Gateway {
 	}
 	g.S3.Counter, g.S3.Rations = new(s3.Counter), s3.LoadRations(c.Cluster(), c.Dir, c.Log)
 	g.relay = relay.New(relay.Config{
-		Cluster: c.Cluster, Site: c.Self.Site, Name: c.Self.Name, Client: g.client, Map: c.Map, Log: c.Log,
+		Cluster: c.Cluster, Site: c.Self.Site, Name: c.Self.Name, Dir: c.Dir, Client: g.client, Map: c.Map, Log: c.Log,
 		Refusing: func() float32 { return g.S3.Gate.State().Refusing }, Silenced: g.S3.Gate.Stalled,
 		Requests: g.S3.Counter.Requests, Failing: g.failing, Seed: c.Seed.For("relay"),
 	}, g.server)

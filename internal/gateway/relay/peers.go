@@ -41,6 +41,7 @@ func (r *Relay) Run(ctx context.Context) {
 	defer wg.Wait()
 	started, settle := time.Now(), sync.OnceFunc(func() { close(r.settled) })
 	wg.Go(func() { pace.Every(ctx, time.Second, func() { r.checkReach(ctx) }) })
+	wg.Go(func() { r.keepUntold(ctx) })
 	for ctx.Err() == nil {
 		m, changed := r.Map.Get()
 		r.mu.Lock()

@@ -35,7 +35,7 @@ type model struct {
 	nodes       map[topology.NodeID]*modelNode // of other sites, only their answers and boots count
 	removed     map[topology.NodeID]string
 	views       map[topology.SiteID]placement.View
-	gatewayHung bool
+	gateway     string        // whether it answers, hangs or refuses
 	dead        map[byte]bool // in the catalog
 	unreadable  map[byte]bool // at all of a volume's holders
 	unreached   map[byte]bool // these fail, and no helper says that it lacks them
@@ -192,8 +192,8 @@ func (m *model) poll() {
 		m.step(e)
 	}
 	e := core.GatewayPolled{Gateway: "gateway0", Observation: health.Observation{Answered: true}, Views: maps.Clone(m.views)}
-	if m.gatewayHung {
-		e = core.GatewayPolled{Gateway: "gateway0", TimedOut: true}
+	if m.gateway == "hangs" || m.gateway == "refuses" {
+		e = core.GatewayPolled{Gateway: "gateway0", TimedOut: m.gateway == "hangs"}
 	}
 	m.step(e)
 }

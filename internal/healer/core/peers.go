@@ -49,6 +49,7 @@ type gateway struct {
 	views map[topology.SiteID]placement.View
 
 	// After it has let a poll time out: the last call that it may have lost, and when that is given up.
+	timedOut    bool // the last one too
 	mayHaveLost Call
 	giveUp      time.Time
 }
@@ -162,13 +163,15 @@ func (e GatewayPolled) applyTo(c *Core) {
 	g.Observe(c.now, e.Observation, c.deadAfter())
 	c.stale = c.stale || !c.history.begun || !maps.EqualFunc(g.views, e.Views, placement.View.Equal)
 	g.views = e.Views
-	switch {
-	case g.Missed() && !missed:
+	if g.Missed() && !missed {
 		c.warn("a gateway does not answer", "gateway", g.name)
+	}
+	hung := g.timedOut
+	g.timedOut = g.Missed() && e.TimedOut
+	switch {
+	case g.timedOut && !hung:
 		// Any batch may have calls there, since a worker that loses a helper changes its plan by itself.
-		if e.TimedOut {
-			g.mayHaveLost, g.giveUp = c.lastCall, c.now.Add(c.tuning.GatewayHang-e.Took)
-		}
+		g.mayHaveLost, g.giveUp = c.lastCall, c.now.Add(c.tuning.GatewayHang-e.Took)
 	case missed && !g.Missed() && c.now.Before(g.giveUp):
 		g.giveUp = c.now.Add(c.tuning.GatewayDrain)
 	}

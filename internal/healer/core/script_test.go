@@ -217,7 +217,7 @@ func (m *model) do(t *testing.T, verb string, args []string) {
 	case "cut":
 		delete(m.views, m.Cluster.Site(args[0]).ID)
 	case "gateway":
-		m.gatewayHung = args[0] == "hangs"
+		m.gateway = args[0]
 	case "budget": // bytes a second
 		m.LinkBudget = int64(number(0))
 		m.publish()
