@@ -8,7 +8,7 @@
 - **Fix:** The healer tells a batch's worker the budget of its link. The worker takes its pieces in steps of 0.1 s of that, at least 64 KiB, and at most 16 for a stripe (stripeio/gather/steps.go).
   Each step is planned and finished by itself, and the worker keeps the result. So a death loses one step of each batch, whether the gateway was the sender, the relay or the receiver.
   A gateway also keeps in a file what it has sent since the last poll, and reports that when it is back (gateway/relay/untold.go).
-- **Measured,** once, in virtual time: 2.07 with a death every 3 s. The status shows 1.9% less than the meter, which also counts the questions, the framing and TLS. The [bill](../docs/bill.md) has those.
+- **Measured,** with a death every 3 to 4 s: 2.07 and 2.06 in virtual time, and 2.05 in one run of real processes. Each time the status showed 1.9% less than the meter, which also counts the questions, the framing and TLS. The [bill](../docs/bill.md) has those.
 - **Tests:** `TestGatewaysThatKeepRestartingCostASitesRebuildFewBytes` and `TestGatewaysThatKeepRestartingCostOtherRebuildsFewBytesToo` in test/sim/traffic, and `TestStepsMakeWhatOneRunWould`.
   The two tests of relays that allowed 1.1 times the plan now allow 1.05.
 - **Cost:** On a slow link, up to 16 calls and seeks for a stripe in the place of one, and about 1% more bytes. Nothing changes on a link with no cap, or one that carries a batch in 0.1 s.

@@ -10,6 +10,7 @@
   A bucket then has the same share of both, and the last tenth before the limit is left for the others. A delete that hides an object always goes on.
   A gateway saves the rations in its folder each time that a hundredth of one has been used, and when it stops.
 - **Tests:** `TestAQuotaBoundsWhatEmptyObjectsTakeOfTheCatalog` and `TestAGatewaysRestartRenewsNoRation` in test/sim/overload; `TestAQuotaCountsEveryKindOfRecord` and `TestABucketHasOnlyItsShareOfANearlyFullCatalog` in internal/meta/catalog.
+- **Tried:** In one simulated cluster whose catalog was being filled, a bucket with a quota got 403 for its share while another bucket still took objects.
 - **Cost:** A bucket whose objects average under 1 KiB gets 403 before their sizes reach its quota. Between 80% and 90% of the catalog, so does one of many small objects.
 - **Limits:** A bucket without a quota may fill the catalog, as it may the disks. A record with the longest name and headers takes several KiB, so such a bucket can have several times its share.
   Exact sizes would need another total in the ledgers' store. A gateway that loses its disk begins with full rations.

@@ -3,7 +3,7 @@
 **Fixed.** Connections that never signed a request kept their places, so whoever reached the S3 port could shut every client out. So could one key.
 
 - **How it showed:** With more unsigned connections open than the gateway keeps, a new client with a key got 503.
-- **Found by:** the [security review](security-review.md), by reading.
+- **Found by:** reading the code, and then a test.
 - **Cause:** At its limit, the HTTP server refused the newest connection, before it could show a key.
 - **Fix:** The newcomer is taken, and whoever has the most loses one: the longest idle, or else the oldest request's (gateway/s3/crowd.go). A public bucket's readers count as one key.
   Connections that have shown no key count together, and eight times over, so they can take at most a ninth from one key.
