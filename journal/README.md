@@ -459,13 +459,10 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [healer-takes-a-share](bug-healer-takes-a-share.md) | open | A stolen healer's certificate can erase a share of other sites' volumes. |
 | [write-once-is-only-sampled](bug-write-once-is-only-sampled.md) | open | Write-once data can be erased with no warning among much garbage. |
 | [drain-keeps-junk](bug-drain-keeps-junk.md) | open | A drain keeps a hostile node's junk in the place of a true fragment. |
-| [new-root-key-drops-macs](bug-new-root-key-drops-macs.md) | open | Replacing the first S3 key takes the MACs from all stored data. |
 | [one-key-fills-the-catalog](bug-one-key-fills-the-catalog.md) | fixed | One S3 key could fill the catalog for everybody. |
 | [continue-before-the-signature](bug-continue-before-the-signature.md) | fixed | A gateway asked for a body before it checked the signature. |
 | [strangers-use-up-connections](bug-strangers-use-up-connections.md) | fixed | Anyone could use up a gateway's connections. |
 | [new-root-key-drops-macs](bug-new-root-key-drops-macs.md) | fixed | Data without usable MACs could be read wrong beside a hostile node. |
-| [one-key-fills-the-catalog](bug-one-key-fills-the-catalog.md) | open | One S3 key can fill the catalog for everybody. |
-| [continue-before-the-signature](bug-continue-before-the-signature.md) | open | A gateway asks for a body before it checks the signature. |
 
 ## Serving, healing and the status
 

@@ -44,12 +44,12 @@ func (r *Relay) paced(ctx context.Context, to topology.SiteID, size int, forRela
 	}
 }
 
-// AwaitSettled keeps a gateway that has just started from sending. Until it has read the map it knows no budget, and
+// AwaitSettled keeps a gateway that has just started, or woken, from sending. Until it has read the map it knows no budget, and
 // until the others have probed it they own its links.
 func (r *Relay) AwaitSettled(ctx context.Context) error {
 	select {
 	case <-r.settled:
-		return nil
+		return pace.Sleep(ctx, r.waking.wait(time.Now()))
 	case <-ctx.Done():
 		return ctx.Err()
 	}

@@ -43,6 +43,7 @@ func (r *Relay) Run(ctx context.Context) {
 	wg.Go(func() { pace.Every(ctx, time.Second, func() { r.checkReach(ctx) }) })
 	wg.Go(func() { r.keepUntold(ctx) })
 	for ctx.Err() == nil {
+		r.waking.note(time.Now())
 		m, changed := r.Map.Get()
 		r.mu.Lock()
 		for _, site := range r.Cluster().Sites {
@@ -65,7 +66,7 @@ func (r *Relay) Run(ctx context.Context) {
 		r.mu.Unlock()
 		r.probeNodes(ctx, started)
 		r.refresh()
-		if m.Revision != 0 && time.Since(started) >= 2*probeEvery {
+		if m.Revision != 0 && time.Since(started) >= settleTime {
 			settle()
 		}
 		r.recent.expire(r.Cluster().Timing.DeadAfter)

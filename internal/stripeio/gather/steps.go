@@ -12,8 +12,8 @@ import (
 
 const (
 	stepTime  = 100 * time.Millisecond
-	leastStep = 64 << 10 // or the calls would cost more than 1% of their answers
-	mostSteps = 16       // for one cut, since each costs its helpers a seek, and a round trip
+	leastStep = 32 << 10 // or the calls would cost more than the deaths
+	mostSteps = 32       // for one cut, since each costs its helpers a seek, and a round trip
 )
 
 // StepFor gives the step for a link of so many bytes a second. It is zero for one with no cap.
