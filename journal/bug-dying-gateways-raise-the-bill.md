@@ -8,9 +8,10 @@
 - **Fix:** The healer tells a batch's worker the budget of its link. The worker takes its pieces in steps of 0.1 s of that, at least 32 KiB, and at most 32 for a stripe (stripeio/gather/steps.go).
   Each step is planned and finished by itself, and the worker keeps the result. So a death loses one step of each batch, whether the gateway was the sender, the relay or the receiver.
   A gateway also keeps in a file what it has sent since the last poll, and reports that when it is back (gateway/relay/untold.go).
-- **Measured,** with a death every 3 to 4 s: 2.07 and 2.06 in virtual time, and 2.05 in one run of real processes. Each time the status showed 1.9% less than the meter, which also counts the questions, the framing and TLS. The [bill](../docs/bill.md) has those.
+- **Measured,** with a death every 3 to 4 s: 2.06 in virtual time, and 2.07 to 2.08 with other sizes of stripe, or if the rebuilt site's own gateways die. The status showed 2.2% less than the meter, which also counts the questions, the framing and TLS. The [bill](../docs/bill.md) has those.
+- **A first try** had steps of 64 KiB, and 16 for a stripe. That gave 2.05 in one run of real processes, but up to 2.122 in virtual time when the rebuilt site's gateways died.
 - **Tests:** `TestGatewaysThatKeepRestartingCostASitesRebuildFewBytes` and `TestGatewaysThatKeepRestartingCostOtherRebuildsFewBytesToo` in test/sim/traffic, and `TestStepsMakeWhatOneRunWould`.
   The two tests of relays that allowed 1.1 times the plan now allow 1.05.
 - **Cost:** On a slow link, up to 32 calls and seeks for a stripe in the place of one, and about 1% more bytes. Nothing changes on a link with no cap, or one that carries a batch in 0.1 s.
   Two messages have a new field, so steps begin once the upgrade is finished.
-- **What no fix can reach:** The bytes on the wire at a death are lost. A gateway that never returns, or whose machine loses power, takes up to half a second of counts with it.
+- **What no fix can reach:** The bytes on the wire at a death are lost, so deaths that come often enough pass any bound. Here each costs about 0.2 MB. A gateway that never returns, or whose machine loses power, takes up to half a second of counts with it.

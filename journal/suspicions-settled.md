@@ -26,6 +26,8 @@ Each item names a suspicion by its id, and the run that tried it or the code tha
 - **A hot key with `If-Match: *` gets 503:** shown on real processes, and [fixed](bug-hot-key-conditions-starve.md).
 - **K29:** bounded by [a limit on open uploads](bug-open-uploads-stop-a-bucket.md).
 - **K47, in part:** a new topology did renew every ration, and no longer does (`TestANewTopologyRenewsNoRation`). The rest is [fixed](bug-one-key-fills-the-catalog.md) too.
+- **K64** (a link's budget after a pause): shown on real processes, and [fixed](bug-woken-gateway-passes-budget.md). The CORS rules were [fixed before](bug-cut-site-keeps-cors.md).
+  That a link carries no repair until its hung owner misses a probe is by design, in `Relay.spend`: a quicker stand-in would pass the budget whenever an owner is merely late.
 - **K35** (repair waits for TCP to notice a lost gateway): a refusal and then a hang is shown by a script, and [fixed](bug-gateway-refuses-then-hangs.md). The stop is logged, as that script shows.
   A machine cannot restart between two polls, which are under a second apart: the next one times out, and `lostByGateway` ends the batches.
 - **K61, in part:** S3's guide to conditional deletes also gives 404 if the key is gone. A condition at an upload's start still gets 501: to ignore it would be unsafe for a client that does not repeat it at the completion, and to keep it needs a new field.
