@@ -51,17 +51,22 @@ func start(t *testing.T) *world {
 	t.Parallel()
 	w := &world{T: t, etcd: metatest.Start(t), cluster: new(topology.Cluster), held: map[*topology.Process]lineage.Token{}}
 	w.group = New(w.etcd, "state/", "log/")
-	for s := range topology.SiteID(3) {
+	_, err := w.etcd.Put(t.Context(), founded, "")
+	w.must(err)
+	w.addSites(3)
+	return w
+}
+
+func (w *world) addSites(n int) {
+	for range n {
+		s := topology.SiteID(len(w.cluster.Sites))
 		site := &topology.Site{ID: s, Name: fmt.Sprint(s)}
 		for n := range 3 {
 			site.Nodes = append(site.Nodes, &topology.Process{ID: topology.NodeIDOf(fmt.Sprint(s, n))})
 		}
 		w.cluster.Sites = append(w.cluster.Sites, site)
 	}
-	_, err := w.etcd.Put(t.Context(), founded, "")
-	w.must(err)
 	w.restart()
-	return w
 }
 
 // restart makes new watchers, which remember nothing.
@@ -254,5 +259,30 @@ func TestATokenOfTheFutureIsNotConfirmed(t *testing.T) {
 	w.step(0, 1, 2, 0, 1, 2)
 	if confirmed := w.read().Confirmed(3); confirmed.Seq == 0 || confirmed.Time().After(time.Now()) {
 		t.Errorf("token %d of %v is confirmed", confirmed.Seq, confirmed.Time())
+	}
+}
+
+func TestNewSitesConfirmNoMapByThemselves(t *testing.T) {
+	w := start(t)
+	w.loseAToken(0, 1, 2)
+	w.addSites(2)
+	w.step(3, 4)
+	w.mint()
+	w.step(3, 4, 3, 4)
+	if h := w.read(); h.Confirmed(5) == h.Head {
+		t.Error("they have confirmed a map that has gone back")
+	}
+}
+
+func TestANewSiteSecondsAnOldOne(t *testing.T) {
+	w := start(t)
+	w.mint()
+	w.step(0, 1, 2)
+	w.addSites(1)
+	w.step(3)
+	w.mint()
+	w.step(0, 3)
+	if h := w.read(); h.Confirmed(4) != h.Head {
+		t.Error("the map is not confirmed")
 	}
 }

@@ -89,6 +89,9 @@ func (all *Result) take(t Task, slices []slice, run func(Task) Result) {
 		all.Errs[s.of], all.Lacks[s.of] = got.Errs[at], all.Lacks[s.of].Union(got.Lacks[at])
 		if all.Manifests[s.of] == nil {
 			all.Manifests[s.of], all.Givers[s.of] = got.Manifests[at], got.Givers[at]
+			if giver, lone := got.lone[at]; lone {
+				all.lone[s.of] = giver
+			}
 		}
 		if out := t.Out[s.of]; s.size() < len(out) {
 			made := buffer.Rows(some.Out[at], s.rows)
