@@ -88,6 +88,7 @@ type Catalog struct {
 	reclaimAfter time.Duration               // see WithReclaimAfter
 	awaitClock   func(context.Context) error // nil if now is the machine's
 	full         func(stripe.Group) bool     // optional
+	scarcity     func() int64                // optional
 
 	stranded func([]stripe.Extent) map[stripe.ID]bool // optional: see WithStranded
 }
