@@ -594,8 +594,6 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [early-verdicts](bug-early-verdicts.md) | fixed | A cluster of 0.1.0 that is upgraded in its first 10 s stores verdicts that its healers take for unreferenced data. |
 | [diskless-node-is-forgotten](bug-diskless-node-is-forgotten.md) | fixed | A node that ran without its disk was forgotten as a former holder, so its copies later raised a false warning. |
 | [status-stores-segments](bug-status-stores-segments.md) | fixed | Each call of the status stored a segment of the log. |
-| [cache-status-lags](bug-cache-status-lags.md) | open | `cache status` shows 0 B just after a fetch. |
-| [status-stores-segments](bug-status-stores-segments.md) | open | Each call of the status stores a segment of the log. |
 | [cache-status-lags](bug-cache-status-lags.md) | fixed | `cache status` showed 0 B just after a fetch. |
 | [plan-ignores-the-variable](bug-plan-ignores-the-variable.md) | fixed | `regrow plan` ignored `REGROW_CLUSTER`, and planned the built-in example. |
 
