@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/bill"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
@@ -46,7 +47,11 @@ func TestThreeSiteWritesAreRecodedToFour(t *testing.T) {
 		var readings []labtest.Reading
 		s := c.Await("nothing on three sites", func(s *report.Status) bool {
 			if readings = append(readings, fixture.RepairReading(c)); time.Since(joined) < 6*fixture.DeadAfter && fixture.RepairSent(s) > 0 {
-				t.Fatalf("recoding began %s after the site was back", time.Since(joined))
+				// The examination of write-once garbage shares repair's budget, and here has a byte's stripe to compare.
+				billed := billedByCause(t, c)
+				if sent := fixture.RepairSent(s); billed[bill.Recoding] > 0 || sent > min(billed[bill.Checks], 1000) {
+					t.Fatalf("recoding began %s after the site was back: %d bytes count as repair, and the bill has %v", time.Since(joined), sent, billed)
+				}
 			}
 			return s.Healthy && s.ThreeSiteBytes == 0
 		})
@@ -76,6 +81,19 @@ func TestThreeSiteWritesAreRecodedToFour(t *testing.T) {
 		c.Lab("destroy", c.Nodes(c.Sites[0])[0], c.Nodes(c.Sites[2])[0])
 		c.Verify(c.At(c.Sites[0], c.Sites[2], out))
 	})
+}
+
+func billedByCause(t *testing.T, c *labtest.Cluster) map[bill.Cause]int64 {
+	operator, err := c.Admin()
+	c.Must(err)
+	defer operator.Close()
+	statement, err := operator.Bill(t.Context(), 0)
+	c.Must(err)
+	billed := make(map[bill.Cause]int64)
+	for _, item := range statement.Causes {
+		billed[bill.Cause(item.Name)] = item.Bytes
+	}
+	return billed
 }
 
 func heads(t *testing.T, c *labtest.Cluster, objects []load.Object) map[string]string {
