@@ -20,4 +20,4 @@
 
 ## Left
 
-Pages have been tried only in one process, with made-up inventories. A ledger holds the whole list in memory, and pages end at 20 million files. A ledger that restarts while no list succeeds counts from zero.
+Pages have not been tried on real processes. Three simulations of a restore passed in a build that cuts after 8 files. A ledger holds the whole list in memory, and pages end at 20 million files. A ledger that restarts while no list succeeds counts from zero.
