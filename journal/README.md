@@ -363,6 +363,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [unread-write-once-stripe](bug-unread-write-once-stripe.md) | fixed | If the label of a write-once stripe that was about to be erased could not be read, the status counted the stripe and raised no warning. |
 | [restore-wrong-third-site](bug-restore-wrong-third-site.md) | fixed | If the map was restored while a site was silent, a volume of three sites that no backup knew could be given to the fourth, which then rebuilt a third of it over the links. |
 | [earlier-part-returns](bug-earlier-part-returns.md) | fixed | If a part was sent again through a gateway whose clock was a little behind, a restore gave the open upload the earlier one, and its completion got `InvalidPart`. |
+| [twins-are-called-lost](bug-twins-are-called-lost.md) | fixed | After an accepted loss, the status called live write-once objects lost. |
 | [two-histories](bug-two-histories.md) | fixed | If a group went back and took changes before that was noticed, a restore could undo those in favour of earlier ones that had been lost. |
 | [one-token-revives-a-key](bug-one-token-revives-a-key.md) | fixed | A node or a healer that had been taken over could make an S3 key that was revoked since the backup work again after a restore. |
 | [forged-token-revives-a-key](bug-forged-token-revives-a-key.md) | fixed | A thief with a healer's certificate who kept forging tokens could make a revoked S3 key work again after a restore. |
@@ -374,7 +375,9 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [slow-site-fails-writes](bug-slow-site-fails-writes.md) | fixed | On ledgers, writes failed with 503 while all of one site's nodes answered 5 s late. |
 | [wrong-archive-key](bug-wrong-archive-key.md) | fixed | One ledger with a wrong archive key could make the whole log on the nodes unreadable. |
 | [healer-fences-ledgers](bug-healer-fences-ledgers.md) | fixed | A healer's certificate could close the ledgers' catalog for good. |
-| [dying-gateways-raise-the-bill](bug-dying-gateways-raise-the-bill.md) | **open** | Gateways that keep dying make a site's rebuild send more between sites than promise 5 allows. |
+| [dying-gateways-raise-the-bill](bug-dying-gateways-raise-the-bill.md) | fixed | Gateways that kept dying made a site's rebuild dearer than promise 5 allows. |
+| [woken-gateway-passes-budget](bug-woken-gateway-passes-budget.md) | fixed | A gateway that woke from a pause passed its links' budget. |
+| [gateway-refuses-then-hangs](bug-gateway-refuses-then-hangs.md) | fixed | Repair waited for a gateway that refused a poll and then hung. |
 | [restarting-targets-raise-the-bill](bug-restarting-targets-raise-the-bill.md) | fixed | Nodes that restarted in a site that was rebuilt had some stripes cross twice. |
 | [restore-drops-end-of-log](bug-restore-drops-end-of-log.md) | fixed | With twelve disks not mounted, a restore left out the log's end, and undid acknowledged changes. |
 | [restore-stops-for-dead-data](bug-restore-stops-for-dead-data.md) | fixed | A restore demanded `--accept-loss` within the tolerances, for a dead stripe or for nodes that held nothing. |
@@ -460,13 +463,14 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [only-server-vetoes-removal](bug-only-server-vetoes-removal.md) | fixed | A thief who had a site's only healer or gateway could keep it from being removed, by forging the map's stamp. |
 | [trailer-drops-presigned-pins](bug-trailer-drops-presigned-pins.md) | fixed | An unsigned header turned off the checksum and metadata that a presigned URL had pinned. |
 | [comma-widens-a-key](bug-comma-widens-a-key.md) | fixed | A comma in a grant's prefix silently made a second grant. |
+| [one-key-fills-the-catalog](bug-one-key-fills-the-catalog.md) | fixed | One S3 key could fill the catalog for everybody. |
+| [continue-before-the-signature](bug-continue-before-the-signature.md) | fixed | A gateway asked for a body before it checked the signature. |
+| [strangers-use-up-connections](bug-strangers-use-up-connections.md) | fixed | Anyone could use up a gateway's connections. |
 | [healer-takes-a-share](bug-healer-takes-a-share.md) | fixed | A stolen healer's certificate could erase a share of other sites' volumes. |
 | [write-once-is-only-sampled](bug-write-once-is-only-sampled.md) | fixed | Write-once data could be erased with no warning among much garbage. |
 | [last-copy-in-a-site-is-believed](bug-last-copy-in-a-site-is-believed.md) | open | Repair believes the last whole copy in a site, even if it is a hostile node's junk. |
 | [drain-keeps-junk](bug-drain-keeps-junk.md) | fixed | A drain kept a hostile node's junk in the place of a true fragment. |
 | [new-root-key-drops-macs](bug-new-root-key-drops-macs.md) | fixed | Data without usable MACs could be read wrong beside a hostile node. |
-| [one-key-fills-the-catalog](bug-one-key-fills-the-catalog.md) | open | One S3 key can fill the catalog for everybody. |
-| [continue-before-the-signature](bug-continue-before-the-signature.md) | open | A gateway asks for a body before it checks the signature. |
 
 ## Serving, healing and the status
 
@@ -544,8 +548,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [new-leader-forgets-waits](bug-new-leader-forgets-waits.md) | fixed | A new leader forgot how long a site had been out, and that racks were returning. |
 | [one-segment-stops-compaction](bug-one-segment-stops-compaction.md) | fixed | One file that could not be opened stopped a node's compaction. |
 | [writes-fail-until-a-fault-is-noticed](bug-writes-fail-until-a-fault-is-noticed.md) | open | Writes stop for many seconds under faults within the tolerances. |
-| [conditional-upload-is-refused](bug-conditional-upload-is-refused.md) | open | minio-go's conditional multipart upload gets 501. |
-| [long-copy-never-ends](bug-long-copy-never-ends.md) | open | A long copy never ends for a client that gets no early 200. |
+| [conditional-upload-is-refused](bug-conditional-upload-is-refused.md) | fixed | minio-go's conditional upload and the JavaScript SDK's presigned PUT were refused. |
+| [long-copy-never-ends](bug-long-copy-never-ends.md) | fixed | A long copy never ended for a client that gets no early 200. |
 | [slow-clock-starves-a-writer](bug-slow-clock-starves-a-writer.md) | fixed | A gateway whose clock was a little behind could not write a hot key. |
 
 ## Traffic, space, quotas, logs and warnings
@@ -590,7 +594,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [early-verdicts](bug-early-verdicts.md) | fixed | A cluster of 0.1.0 that is upgraded in its first 10 s stores verdicts that its healers take for unreferenced data. |
 | [diskless-node-is-forgotten](bug-diskless-node-is-forgotten.md) | fixed | A node that ran without its disk was forgotten as a former holder, so its copies later raised a false warning. |
 | [status-stores-segments](bug-status-stores-segments.md) | fixed | Each call of the status stored a segment of the log. |
-| [cache-status-lags](bug-cache-status-lags.md) | open | `cache status` shows 0 B just after a fetch. |
+| [cache-status-lags](bug-cache-status-lags.md) | fixed | `cache status` showed 0 B just after a fetch. |
 | [plan-ignores-the-variable](bug-plan-ignores-the-variable.md) | fixed | `regrow plan` ignored `REGROW_CLUSTER`, and planned the built-in example. |
 
 ## Tests that failed at random
@@ -654,3 +658,6 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [resume-is-undone-after-restore](bug-resume-is-undone-after-restore.md) | fixed | A setting that was lifted just after a restore came back. |
 | [change-lands-after-revoke](bug-change-lands-after-revoke.md) | fixed | A revoked key's changes landed when a link returned. |
 | [deletes-by-id-starve-a-put](bug-deletes-by-id-starve-a-put.md) | fixed | Deletes by id starved a PUT of the same key. |
+| [loaded-backup-is-never-packed](bug-loaded-backup-is-never-packed.md) | fixed | A backup's small objects were never packed. |
+| [loaded-backup-drops-limits](bug-loaded-backup-drops-limits.md) | open | A loaded backup does not bring back limits and pauses. |
+| [resume-erasing-misses-new-site](bug-resume-erasing-misses-new-site.md) | fixed | `reclaim resume` from an older folder did not know a new site. |
