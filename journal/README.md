@@ -363,6 +363,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [unread-write-once-stripe](bug-unread-write-once-stripe.md) | fixed | If the label of a write-once stripe that was about to be erased could not be read, the status counted the stripe and raised no warning. |
 | [restore-wrong-third-site](bug-restore-wrong-third-site.md) | fixed | If the map was restored while a site was silent, a volume of three sites that no backup knew could be given to the fourth, which then rebuilt a third of it over the links. |
 | [earlier-part-returns](bug-earlier-part-returns.md) | fixed | If a part was sent again through a gateway whose clock was a little behind, a restore gave the open upload the earlier one, and its completion got `InvalidPart`. |
+| [twins-are-called-lost](bug-twins-are-called-lost.md) | fixed | After an accepted loss, the status called live write-once objects lost. |
 | [two-histories](bug-two-histories.md) | fixed | If a group went back and took changes before that was noticed, a restore could undo those in favour of earlier ones that had been lost. |
 | [one-token-revives-a-key](bug-one-token-revives-a-key.md) | fixed | A node or a healer that had been taken over could make an S3 key that was revoked since the backup work again after a restore. |
 | [forged-token-revives-a-key](bug-forged-token-revives-a-key.md) | fixed | A thief with a healer's certificate who kept forging tokens could make a revoked S3 key work again after a restore. |
@@ -592,8 +593,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [latin1-command-is-not-logged](bug-latin1-command-is-not-logged.md) | fixed | A command with an argument that was not UTF-8 was not logged. |
 | [early-verdicts](bug-early-verdicts.md) | fixed | A cluster of 0.1.0 that is upgraded in its first 10 s stores verdicts that its healers take for unreferenced data. |
 | [diskless-node-is-forgotten](bug-diskless-node-is-forgotten.md) | fixed | A node that ran without its disk was forgotten as a former holder, so its copies later raised a false warning. |
-| [status-stores-segments](bug-status-stores-segments.md) | open | Each call of the status stores a segment of the log. |
 | [cache-status-lags](bug-cache-status-lags.md) | fixed | `cache status` showed 0 B just after a fetch. |
+| [status-stores-segments](bug-status-stores-segments.md) | fixed | Each call of the status stored a segment of the log. |
 | [plan-ignores-the-variable](bug-plan-ignores-the-variable.md) | fixed | `regrow plan` ignored `REGROW_CLUSTER`, and planned the built-in example. |
 
 ## Tests that failed at random
@@ -627,7 +628,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [ledger-panics-without-files](bug-ledger-panics-without-files.md) | fixed | A ledger panicked or hung when its disk refused a write. |
 | [ledger-keeps-a-bad-sector](bug-ledger-keeps-a-bad-sector.md) | fixed | A ledger with a bad sector stayed in service. |
 | [ledger-fills-its-disk-and-never-starts](bug-ledger-fills-its-disk-and-never-starts.md) | fixed | A ledger that reloaded filled its own disk, and never started. |
-| [damaged-ledgers-have-no-room-to-reload](bug-damaged-ledgers-have-no-room-to-reload.md) | open | Most ledgers are damaged at once, and have no room to reload. |
+| [damaged-ledgers-have-no-room-to-reload](bug-damaged-ledgers-have-no-room-to-reload.md) | fixed | Most ledgers were damaged at once, and had no room to reload. |
 | [leaderless-log-group-stops-reads](bug-leaderless-log-group-stops-reads.md) | fixed | Reads stopped while the log's etcd group had no leader. |
 | [apply-before-the-last-is-heard](bug-apply-before-the-last-is-heard.md) | fixed | A second `apply` could count on processes that had yet to hear of the first. |
 | [nine-nodes-close-catalog](bug-nine-nodes-close-catalog.md) | fixed | After a power cut that nine nodes did not survive, no ledger started. |
@@ -641,6 +642,10 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [interrupted-loss-search-undoes-deletes](bug-interrupted-loss-search-undoes-deletes.md) | fixed | A `restore --accept-loss` that was broken off forgot its loss, and a search then undid deletes. |
 | [accepted-loss-with-the-map-revives-keys](bug-accepted-loss-with-the-map-revives-keys.md) | fixed | If the map was lost with the end of the log, `--accept-loss` let revoked keys work. |
 | [accepted-loss-loses-packed-objects](bug-accepted-loss-loses-packed-objects.md) | fixed | Objects that were packed in the lost end of the log stayed unreadable. |
+| [suspended-ledger-acknowledges-lost-history](bug-suspended-ledger-acknowledges-lost-history.md) | fixed | A ledger whose clock stood still could acknowledge a lost history. |
+| [full-archive-cannot-merge-its-log](bug-full-archive-cannot-merge-its-log.md) | fixed | A full archive could not merge its log, so its deletes ended. |
+| [checkpoints-share-pieces](bug-checkpoints-share-pieces.md) | fixed | One lost piece spoiled both checkpoints. |
+| [ledgers-refuse-too-late](bug-ledgers-refuse-too-late.md) | open | Overloaded ledgers refuse too late. |
 | [log-outgrows-its-list](bug-log-outgrows-its-list.md) | fixed | The log could outgrow its list, while writes were still acknowledged. |
 | [failing-checkpoints-pile-up](bug-failing-checkpoints-pile-up.md) | fixed | A ledger whose checkpoints kept failing kept the job, and piled pieces up. |
 | [segment-name-used-twice](bug-segment-name-used-twice.md) | fixed | Tries of one segment could give one name to two files. |
@@ -653,3 +658,6 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [resume-is-undone-after-restore](bug-resume-is-undone-after-restore.md) | fixed | A setting that was lifted just after a restore came back. |
 | [change-lands-after-revoke](bug-change-lands-after-revoke.md) | fixed | A revoked key's changes landed when a link returned. |
 | [deletes-by-id-starve-a-put](bug-deletes-by-id-starve-a-put.md) | fixed | Deletes by id starved a PUT of the same key. |
+| [loaded-backup-is-never-packed](bug-loaded-backup-is-never-packed.md) | fixed | A backup's small objects were never packed. |
+| [loaded-backup-drops-limits](bug-loaded-backup-drops-limits.md) | open | A loaded backup does not bring back limits and pauses. |
+| [resume-erasing-misses-new-site](bug-resume-erasing-misses-new-site.md) | fixed | `reclaim resume` from an older folder did not know a new site. |

@@ -51,6 +51,8 @@ type server struct {
 	peers   *peers
 	burials *burials
 	*vitals
+
+	tryArchive func(context.Context) error
 }
 
 // IDOf names a ledger in the log.
