@@ -595,8 +595,6 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [diskless-node-is-forgotten](bug-diskless-node-is-forgotten.md) | fixed | A node that ran without its disk was forgotten as a former holder, so its copies later raised a false warning. |
 | [status-stores-segments](bug-status-stores-segments.md) | fixed | Each call of the status stored a segment of the log. |
 | [cache-status-lags](bug-cache-status-lags.md) | fixed | `cache status` showed 0 B just after a fetch. |
-| [cache-status-lags](bug-cache-status-lags.md) | fixed | `cache status` showed 0 B just after a fetch. |
-| [status-stores-segments](bug-status-stores-segments.md) | fixed | Each call of the status stored a segment of the log. |
 | [plan-ignores-the-variable](bug-plan-ignores-the-variable.md) | fixed | `regrow plan` ignored `REGROW_CLUSTER`, and planned the built-in example. |
 
 ## Tests that failed at random
