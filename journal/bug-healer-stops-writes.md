@@ -30,7 +30,8 @@ The catalog has no fence and no tokens, so reads go on in any case (`TestNeither
 - **A tombstone alone keeps no intact stripe from repair.** It did, and so a healer could let an object decay whose record was lost.
 - **Weighed and dropped:** to have a gateway check on the nodes that a stripe is torn. A healer can tear any stripe in its own site.
 - **Failed attempt:** to refuse every tombstone that adds no stripe. Healers extend the log with an empty one, so some repairs never ended. That one now has its own rule.
-- **Cost:** a batch of tombstones takes one more round trip, to every gateway. A hung gateway delays one for 1.2 s, and is then not asked for 30 s, in which its writes are unprotected. So are recoding and packing from 3 s after their last stripe, and all writes until `regrow upgrade finish`. Repair may rebuild a deleted stripe in the second before it is freed.
+- **How it was attacked:** on real processes, a client that kept its connection held up erasing and repair for 3 minutes, since a request's context lasted as long as that. Each write now has its own (`TestAWritesContextEndsWithItsRequest`).
+- **Cost:** a batch of tombstones takes one more round trip, to every gateway. A hung gateway delays one for 1.2 s, and is then not asked for 30 s, in which its writes are unprotected. So are a copy that can outlast its request, during its commit, recoding and packing from 3 s after their last stripe, and all writes until `regrow upgrade finish`. Repair may rebuild a deleted stripe in the second before it is freed.
 - **Tests:** the four in `healer_burials_test.go`, and `TestAHealerKeepsNoLostObjectFromAnotherSitesRepair`. Each fails without the fix.
 - **Changed test:** `forgeAMoveAfterALoss` in test/sim/gc relied on repair to skip a buried stripe. It now takes the fragments away again.
 

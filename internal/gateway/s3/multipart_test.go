@@ -277,3 +277,23 @@ func TestAPartWithAStrayCopyIsAcknowledgedOrInDoubt(t *testing.T) {
 		t.Errorf("got %s", r.code)
 	}
 }
+
+// telling is an Archive that gives out each write's context.
+type telling struct {
+	Archive
+	contexts chan context.Context
+}
+
+func (a telling) Write(ctx context.Context, g stripe.Group, l stripe.Label, body io.Reader, size int64) (stripe.Written, error) {
+	a.contexts <- ctx
+	return a.Archive.Write(ctx, g, l, body, size)
+}
+
+func TestAWritesContextEndsWithItsRequest(t *testing.T) {
+	contexts := make(chan context.Context, 1)
+	f := start(t, func(o *Options) { o.Archive = telling{o.Archive, contexts} })
+	f.want(200, "PUT", "/k?partNumber=1&uploadId="+f.beginUpload(root, "k"), []byte("part"))
+	if (<-contexts).Err() == nil {
+		t.Error("the write still counts as under way")
+	}
+}

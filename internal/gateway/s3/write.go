@@ -42,6 +42,7 @@ type draft struct {
 	label   stripe.Label
 	written stripe.Written
 	err     error
+	done    context.CancelFunc // ends the write's context, if it had one
 }
 
 // content is the bytes of an object or a part: a request's body, or a copy's source.
@@ -56,7 +57,9 @@ func (s *server) contentOf(ctx context.Context, body *checked, size int64) conte
 
 func (s *server) write(ctx context.Context, label stripe.Label, body *checked, size int64) draft {
 	label.Sum = body.algorithm
-	w, err := s.Archive.Write(ctx, s.Catalog.Group(label.Bucket, label.Key), label, body, size)
+	// The stripes cannot be buried until this ends, and ctx may last as long as the client's connection.
+	writing, done := context.WithCancel(ctx)
+	w, err := s.Archive.Write(writing, s.Catalog.Group(label.Bucket, label.Key), label, body, size)
 	sum, checksum := body.finish()
 	var written int64
 	for _, e := range w.Extents {
@@ -65,12 +68,15 @@ func (s *server) write(ctx context.Context, label stripe.Label, body *checked, s
 	if err == nil && (body.err != io.EOF || written != size) {
 		err = fmt.Errorf("the archive took %d of %d bytes, and left the body at %w", written, size, body.err)
 	}
-	return draft{stored{size, sum, body.crc, checksum, w.Extents}, label, w, err}
+	return draft{stored{size, sum, body.crc, checksum, w.Extents}, label, w, err, done}
 }
 
 // store writes content to the archive and publishes it, or leaves nothing behind.
 func (s *server) store(ctx context.Context, label stripe.Label, c content, publish func(stored) error) error {
 	d := c.write(label)
+	if d.done != nil {
+		defer d.done()
+	}
 	err := cmp.Or(d.err, ctx.Err())
 	if err == nil {
 		err = publish(d.stored)
