@@ -15,3 +15,5 @@
 - **A design that was dropped:** to begin the period once a stripe has been in a sample. Someone who reads the status daily would still see only 256 a day.
 
 Changed tests: in `TestAWriteOnceStripeIsFreedOnlyAfterItsReprieve`, `TestAReprieveEndsWhenItsStripeIsAliveAgainButNotWhenErasingFails` and `TestReprievesOutliveARestartUnlessTheyWereRevokedOrTheFileIsBad`, the stripe is now found harmless first.
+
+`TestThreeSiteWritesAreRecodedToFour` took any byte on repair's budget for the start of recoding, and so failed on 169 bytes of this examination. With the examination switched off it saw none. It now demands that the bill has no byte for recoding, and allows up to 1,000 that the bill counts as checks.

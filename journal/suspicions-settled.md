@@ -40,10 +40,6 @@ Each item names a suspicion by its id, and the run that tried it or the code tha
 - **K61, in part:** S3's guide to conditional deletes also gives 404 if the key is gone. A condition at an upload's start still gets 501: to ignore it would be unsafe for a client that does not repeat it at the completion, and to keep it needs a new field.
 - **A damaged ledger has no room to reload:** it showed, and is fixed while the other ledgers serve (`TestADamagedLedgerReloadsWithNoRoomForTwoStores`).
 - **K59, in part:** [a second `apply` no longer counts on a process that has yet to hear of the first](bug-apply-before-the-last-is-heard.md). A move that ends within an `apply`'s last round trip, and the table of what needs a restart, were not tried.
-- **K42, K46 with K16, K47:** each is shown by a test in one process, and open: [K42](bug-write-once-is-only-sampled.md), [K46 and K16](bug-new-root-key-drops-macs.md), [K47](bug-one-key-fills-the-catalog.md).
-- **K23, K32, K33, K48, K61, K62:** one part of each is shown likewise, and open: [K23](bug-cache-status-lags.md), [K32](bug-status-stores-segments.md), [K33](bug-writes-fail-until-a-fault-is-noticed.md), [K48](bug-continue-before-the-signature.md), [K61](bug-conditional-upload-is-refused.md), [K62](bug-long-copy-never-ends.md). K22 is [fixed](bug-plan-ignores-the-variable.md).
-- **K3, K45, K47:** each is shown by a test in one process, and open: [K3](bug-healer-takes-a-share.md), [K45](bug-drain-keeps-junk.md), [K47](bug-one-key-fills-the-catalog.md).
-- **K23, K25, K32, K33, K48, K61, K62:** one part of each is shown likewise, and open: [K23](bug-cache-status-lags.md), [K25](bug-move-waits-for-an-absent-site.md), [K32](bug-status-stores-segments.md), [K33](bug-writes-fail-until-a-fault-is-noticed.md), [K48](bug-continue-before-the-signature.md), [K61](bug-conditional-upload-is-refused.md), [K62](bug-long-copy-never-ends.md). K22 is [fixed](bug-plan-ignores-the-variable.md).
 - **K66** (erasing does not go on after `reclaim resume`): [tried on real processes](attacks-on-0-2-1.md#on-020), also site by site with restarts. Erasing went on. The stripes of the two runs that raised it were never matched, so it is not explained.
 - **K38** (a later key shares the band of 0.1.1's data, and a site is out): `TestAReadGetsTheRightBytesPastAForger` excused that failure, and now demands the bytes. [Fixed with K16](bug-new-root-key-drops-macs.md).
 - **K60:** `apply` did omit the warnings, and is [fixed](bug-apply-omits-machine-warnings.md). A machine inside one rack has no more of a volume than that rack, which `Racks.Exposed` judges; where the racks are too few anyway, nothing warns of a crowded machine. A machine with several addresses counts as several by `Process.Machine`, and the cluster file has no way to say otherwise.
@@ -62,3 +58,5 @@ Each item names a suspicion by its id, and the run that tried it or the code tha
 - **K63** (space that never comes back): the part keys do go, as `TestThePartsOfALargeObjectGoAlthoughItsReplacementWasNeverLogged` shows. A failed attempt in a write-once bucket goes after the grace period, as docs/reclaim.md says.
 - **K30** (small objects fill the disks while a site is out): shown in a simulation, and [open](bug-no-packing-while-a-site-is-out.md).
 - **K21** (false alarms): the long stall is shown in a simulation, and [open](bug-long-stall-looks-like-loss.md). The aborted upload's warning [cannot be avoided](bug-write-once-pieces-unwarned.md). That of a site which was away for over a day is true by `keepLog`, is in docs/reclaim.md, and was not run.
+- **K3, K23, K25, K32, K42, K45, K47, K48, K61, K62:** each was shown by a test in one process. Their entries say what is fixed and what is left: [K3](bug-healer-takes-a-share.md), [K23](bug-cache-status-lags.md), [K25](bug-move-waits-for-an-absent-site.md), [K32](bug-status-stores-segments.md), [K42](bug-write-once-is-only-sampled.md), [K45](bug-drain-keeps-junk.md), [K47](bug-one-key-fills-the-catalog.md), [K48](bug-continue-before-the-signature.md), [K61](bug-conditional-upload-is-refused.md), [K62](bug-long-copy-never-ends.md).
+- **K33:** shown in a simulation, and [open](bug-writes-fail-until-a-fault-is-noticed.md).
