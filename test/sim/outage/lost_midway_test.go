@@ -29,6 +29,7 @@ func TestAPutIsNotAcknowledgedIfAStripeOfItWasLostMeanwhile(t *testing.T) {
 		_, err := io.CopyN(feed, content, o.Size-1000)
 		c.Must(err)
 		c.Await("its first stripe is stored", func(s *report.Status) bool { return s.StoredBytes > 10<<20 })
+		time.Sleep(2 * time.Second) // for the fragments that are still on the links, or they would outlive the loss
 		nodes := labtest.Names(c.Processes("node", ""))
 		c.Lab("destroy", nodes...)
 		c.Lab("start", nodes...)
