@@ -662,3 +662,4 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [loaded-backup-drops-limits](bug-loaded-backup-drops-limits.md) | open | A loaded backup does not bring back limits and pauses. |
 | [resume-erasing-misses-new-site](bug-resume-erasing-misses-new-site.md) | fixed | `reclaim resume` from an older folder did not know a new site. |
 | [planted-junk-outlives-a-drain](bug-planted-junk-outlives-a-drain.md) | open | Junk that a gateway has planted takes a drained fragment's place. |
+| [gateways-dying-everywhere-pass-the-bound](bug-gateways-dying-everywhere-pass-the-bound.md) | open | Gateways that keep dying in every site still pass promise 5's bound. |

@@ -12,3 +12,5 @@
 - **What a node can still do:** spoil the fragments that it holds itself. It is also believed while no other holder in its site answers with the stripe. Stripes of 0.1.0 [have no proofs](bug-old-stripes-have-no-proofs.md), so junk can match their true manifests.
 
 To compare all bytes before a former holder drops its slot would read both disks again, and do nothing for a repair. It was not built.
+
+`TestThreeSiteWritesAreRecodedToFour` demanded exactly two bytes on the disks for each moved. It now allows the witness's byte of each stripe too, which were 7 beside 5 MB.

@@ -1,6 +1,6 @@
 # Gateways that kept dying made a site's rebuild dearer than promise 5 allows
 
-**Fixed.** What was on its way through a gateway when it died was sent again, and the status missed some of it. No data was at risk.
+**Fixed.** What was on its way through a gateway when it died was sent again, and the status missed some of it. No data was at risk. [A part is left](bug-gateways-dying-everywhere-pass-the-bound.md).
 
 - **How it showed:** For 60 MB and a plan of 2.0, the meter read 2.02 with no fault, and 2.38 with a death every 3 s. The bound is 2.12. The status showed 3.2% less than the meter.
 - **Found by:** a test of the relays by someone who wrote none of them. [The check of the promises](promise-checks.md) has its figures.

@@ -17,3 +17,5 @@
 Changed tests: in `TestAWriteOnceStripeIsFreedOnlyAfterItsReprieve`, `TestAReprieveEndsWhenItsStripeIsAliveAgainButNotWhenErasingFails` and `TestReprievesOutliveARestartUnlessTheyWereRevokedOrTheFileIsBad`, the stripe is now found harmless first.
 
 `TestThreeSiteWritesAreRecodedToFour` took any byte on repair's budget for the start of recoding, and so failed on 169 bytes of this examination. With the examination switched off it saw none. It now demands that the bill has no byte for recoding, and allows up to 1,000 that the bill counts as checks.
+
+In that test, recoding 192 MB of write-once data had sent 413 MB between sites by its end, and now 912 MB. The comparisons were billed as metadata, and now are billed as checks, which the test also demands.

@@ -13,6 +13,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/cluster/bill"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
@@ -133,7 +134,7 @@ func (d *duplicates) oneOfEachSite() (round []pair) {
 }
 
 func (d *duplicates) settle(ctx context.Context, p pair) {
-	limited, cancel := context.WithTimeout(ctx, compareLimit)
+	limited, cancel := context.WithTimeout(bill.To(ctx, bill.Account{Cause: bill.Checks}), compareLimit)
 	defer cancel()
 	found, err := d.compare(limited, p)
 	last, _ := d.found.Get(p.Extent)

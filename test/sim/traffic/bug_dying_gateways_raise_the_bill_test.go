@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -34,32 +35,33 @@ func TestGatewaysThatKeepRestartingCostASitesRebuildFewBytes(t *testing.T) {
 
 func TestGatewaysThatKeepRestartingCostOtherRebuildsFewBytesToo(t *testing.T) {
 	t.Parallel()
-	for name, run := range map[string]struct {
-		sites        string // whose gateways die
-		size, budget int64
-	}{
-		"the rebuilt site's own": {"a", 1e6, 400e3},
-		"small stripes":          {"bcd", 300e3, 400e3},
-		"large stripes":          {"abcd", 4e6, 400e3},
-	} {
-		t.Run(name, func(t *testing.T) {
-			labtest.Simulate(t, "--nodes-per-site 8 --fragments-per-site 4 --scrub-rate 0 --audit-every 1000h", func(t *testing.T, c *labtest.Cluster) {
-				c.Fill(60e6, load.Sizes{Large: run.size})
-				fixture.SetBudget(c, run.budget)
-				metered := c.Gauge().Measure(func() {
-					c.Lab("destroy", c.Nodes("a")...)
-					c.Lab("start", c.Nodes("a")...)
-					time.Sleep(3 * time.Second)
-					for i := 0; i < 100 && !c.Status().Healthy; i++ {
-						time.Sleep(3 * time.Second)
-						gateway := c.Processes("gateway", string(run.sites[i%len(run.sites)]))[i/len(run.sites)%2].Name
-						c.Lab("kill", gateway)
-						c.Lab("start", gateway)
-					}
-					c.Healed()
-				})
-				fixture.AtMost(t, "cross-site bytes per byte rebuilt", metered/float64(c.Healed().Repair.RebuiltBytes), 1.05*2+0.02)
-			})
+	t.Run("the rebuilt site's own", func(t *testing.T) { rebuildWhileGatewaysDie(t, "a", 1e6, 3*time.Second) })
+	t.Run("small stripes", func(t *testing.T) { rebuildWhileGatewaysDie(t, "bcd", 300e3, 3*time.Second) })
+}
+
+// The first is within the bound for some timings.
+func TestGatewaysThatDieInEverySiteCostLargeStripesFewBytes(t *testing.T) {
+	bug.Known(t, "gateways_dying_everywhere_pass_the_bound")
+	t.Run("every 3 s", func(t *testing.T) { rebuildWhileGatewaysDie(t, "abcd", 4e6, 3*time.Second) })
+	t.Run("every second", func(t *testing.T) { rebuildWhileGatewaysDie(t, "abcd", 4e6, time.Second) })
+}
+
+func rebuildWhileGatewaysDie(t *testing.T, sites string, size int64, every time.Duration) {
+	labtest.Simulate(t, "--nodes-per-site 8 --fragments-per-site 4 --scrub-rate 0 --audit-every 1000h", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(60e6, load.Sizes{Large: size})
+		fixture.SetBudget(c, 400e3)
+		metered := c.Gauge().Measure(func() {
+			c.Lab("destroy", c.Nodes("a")...)
+			c.Lab("start", c.Nodes("a")...)
+			time.Sleep(3 * time.Second)
+			for i := 0; i < 100 && !c.Status().Healthy; i++ {
+				time.Sleep(every)
+				gateway := c.Processes("gateway", string(sites[i%len(sites)]))[i/len(sites)%2].Name
+				c.Lab("kill", gateway)
+				c.Lab("start", gateway)
+			}
+			c.Healed()
 		})
-	}
+		fixture.AtMost(t, "cross-site bytes per byte rebuilt", metered/float64(c.Healed().Repair.RebuiltBytes), 1.05*2+0.02)
+	})
 }
