@@ -375,7 +375,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [slow-site-fails-writes](bug-slow-site-fails-writes.md) | fixed | On ledgers, writes failed with 503 while all of one site's nodes answered 5 s late. |
 | [wrong-archive-key](bug-wrong-archive-key.md) | fixed | One ledger with a wrong archive key could make the whole log on the nodes unreadable. |
 | [healer-fences-ledgers](bug-healer-fences-ledgers.md) | fixed | A healer's certificate could close the ledgers' catalog for good. |
-| [dying-gateways-raise-the-bill](bug-dying-gateways-raise-the-bill.md) | fixed | Gateways that kept dying made a site's rebuild dearer than promise 5 allows. |
+| [dying-gateways-raise-the-bill](bug-dying-gateways-raise-the-bill.md) | open | Gateways that kept dying made a site's rebuild dearer than promise 5 allows. |
 | [woken-gateway-passes-budget](bug-woken-gateway-passes-budget.md) | fixed | A gateway that woke from a pause passed its links' budget. |
 | [gateway-refuses-then-hangs](bug-gateway-refuses-then-hangs.md) | fixed | Repair waited for a gateway that refused a poll and then hung. |
 | [restarting-targets-raise-the-bill](bug-restarting-targets-raise-the-bill.md) | fixed | Nodes that restarted in a site that was rebuilt had some stripes cross twice. |
@@ -662,4 +662,3 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [loaded-backup-drops-limits](bug-loaded-backup-drops-limits.md) | open | A loaded backup does not bring back limits and pauses. |
 | [resume-erasing-misses-new-site](bug-resume-erasing-misses-new-site.md) | fixed | `reclaim resume` from an older folder did not know a new site. |
 | [planted-junk-outlives-a-drain](bug-planted-junk-outlives-a-drain.md) | open | Junk that a gateway has planted takes a drained fragment's place. |
-| [gateways-dying-everywhere-pass-the-bound](bug-gateways-dying-everywhere-pass-the-bound.md) | open | Gateways that keep dying in every site still pass promise 5's bound. |
