@@ -644,6 +644,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [accepted-loss-loses-packed-objects](bug-accepted-loss-loses-packed-objects.md) | fixed | Objects that were packed in the lost end of the log stayed unreadable. |
 | [suspended-ledger-acknowledges-lost-history](bug-suspended-ledger-acknowledges-lost-history.md) | fixed | A ledger whose clock stood still could acknowledge a lost history. |
 | [full-archive-cannot-merge-its-log](bug-full-archive-cannot-merge-its-log.md) | fixed | A full archive could not merge its log, so its deletes ended. |
+| [log-fills-a-full-archive](bug-log-fills-a-full-archive.md) | open | The log of deletes can fill a full archive, which then refuses them. |
 | [checkpoints-share-pieces](bug-checkpoints-share-pieces.md) | fixed | One lost piece spoiled both checkpoints. |
 | [ledgers-refuse-too-late](bug-ledgers-refuse-too-late.md) | open | Overloaded ledgers refuse too late. |
 | [log-outgrows-its-list](bug-log-outgrows-its-list.md) | fixed | The log could outgrow its list, while writes were still acknowledged. |

@@ -1,0 +1,47 @@
+package replay_test
+
+import (
+	"crypto/rand"
+	"encoding/base64"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/internal/testbed/bug"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+// Deletes of absent keys free nothing, like those of packed objects. Long names make their log outgrow the room that full disks keep.
+func TestDeletesGoOnWhenTheirLogOutgrowsAFullArchivesRoom(t *testing.T) {
+	bug.Known(t, "log_fills_a_full_archive")
+	labtest.Simulate(t, tiny+" --node-capacity 8MiB --rtt 2ms --reclaim-after 1s", func(t *testing.T, c *labtest.Cluster) {
+		var stored []load.Object
+		for _, size := range []int64{2e6, 100e3} {
+			stored = append(stored, c.Clients.PutAll(t.Context(), c.Fresh(60*size, load.Sizes{Large: size}), labtest.Batch).Acknowledged()...)
+		}
+		c.Await("it is full", func(s *report.Status) bool { return s.WritesRefused != "" })
+		batch, name := make([]load.Object, 32), make([]byte, 720)
+		refusal := func() error { return c.Clients.DeleteAll(t.Context(), batch, labtest.Batch).Err() }
+		for done := 0; done < 2000; done += len(batch) {
+			for i := range batch {
+				rand.Read(name)
+				batch[i].Key = base64.URLEncoding.EncodeToString(name)
+			}
+			if refusal() == nil {
+				continue
+			}
+			time.Sleep(130 * time.Second) // two rounds of merges and checkpoints
+			if err := c.Clients[0].Delete(t.Context(), batch[0].Key); err != nil {
+				t.Errorf("after %d deletes, the next keeps getting %d", done, load.StatusOf(err))
+				break
+			}
+		}
+		if _, err := c.Clients[0].List(t.Context(), ""); err != nil {
+			t.Errorf("a listing fails: %v", err)
+		}
+		if err := c.Clients[0].Delete(t.Context(), stored[0].Key); err != nil {
+			t.Errorf("a large object cannot be deleted: %v", err)
+		}
+	})
+}
