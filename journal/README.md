@@ -546,6 +546,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [little-used-gateway-fails-unseen](bug-little-used-gateway-fails-unseen.md) | fixed | Under a light load the status was healthy while gateways that reached no etcd member failed every request. |
 | [move-waits-for-an-absent-site](bug-move-waits-for-an-absent-site.md) | fixed | The move of a site stood still while another site was out. |
 | [new-leader-forgets-waits](bug-new-leader-forgets-waits.md) | fixed | A new leader forgot how long a site had been out, and that racks were returning. |
+| [shutdown-counts-as-site-out](bug-shutdown-counts-as-site-out.md) | fixed | A shutdown of the whole cluster counted towards the wait for a site that was out. |
+| [confirming-waits-for-silent-site](bug-confirming-waits-for-silent-site.md) | fixed | Reads of data without usable MACs stood still for 14 s when another site was cut off. |
 | [one-segment-stops-compaction](bug-one-segment-stops-compaction.md) | fixed | One file that could not be opened stopped a node's compaction. |
 | [writes-fail-until-a-fault-is-noticed](bug-writes-fail-until-a-fault-is-noticed.md) | open | Writes stop for many seconds under faults within the tolerances. |
 | [conditional-upload-is-refused](bug-conditional-upload-is-refused.md) | fixed | minio-go's conditional upload and the JavaScript SDK's presigned PUT were refused. |

@@ -119,7 +119,12 @@ func (a *Archive) byMadeMACs(made []byte) method {
 
 // confirmed leaves out whole sites, since a node can have put junk on its neighbours when it helped to repair them.
 // Blocks that are a Whole by themselves need no second read.
+// The MD5 is there to fall back on, so a read that leaves some helpers out does not wait for others that are down.
 func (a *Archive) confirmed(ctx context.Context, v *volume.Volume, b blocks, d gather.Distrust) (decoded, error) {
+	if !d.Without.Empty() {
+		d.IfDown = v.Everywhere()
+	}
+	wasDown, _ := a.Sites.Health().Trouble(v)
 	got, err := a.checked(ctx, v, b, d)
 	if err != nil {
 		return got, err
@@ -129,14 +134,13 @@ func (a *Archive) confirmed(ctx context.Context, v *volume.Volume, b blocks, d g
 		b.Framing.Feed(hash, got.data)
 		return got, verdict(hash)
 	}
-	down, _ := a.Sites.Health().Trouble(v)
 	helpers := got.asked
+	ifDown := v.Everywhere().Minus(helpers.Intersect(wasDown)) // those were a last resort that worked, so they may be back
 	for _, site := range v.Sites {
 		if v.Positions(site).Intersect(helpers).Empty() {
 			continue
 		}
-		without := d.Without.Union(v.Positions(site)).Union(down.Minus(helpers))
-		again, err := a.checked(ctx, v, b, gather.Distrust{Examine: d.Examine, Without: without})
+		again, err := a.checked(ctx, v, b, gather.Distrust{Examine: d.Examine, Without: d.Without.Union(v.Positions(site)), IfDown: ifDown})
 		if errors.Is(err, code.ErrUndecodable) {
 			err = errUnconfirmed
 		} else if err == nil && !bytes.Equal(again.data, got.data) {

@@ -12,20 +12,26 @@ import (
 type Waits struct {
 	OutSince      map[topology.SiteID]int64 `cbor:"1,keyasint,omitempty"`
 	ExpectedUntil map[topology.NodeID]int64 `cbor:"2,keyasint,omitempty"` // see outage
+	// WatchedUntil is when the leader would have saved OutSince again. From then until the next leader nobody was there to see a site
+	// return, as in a shutdown of the whole cluster, so that time does not count.
+	WatchedUntil int64 `cbor:"3,keyasint,omitempty"`
 }
 
 // Equal says whether both have the same waits.
 func (w Waits) Equal(other Waits) bool {
-	return maps.Equal(w.OutSince, other.OutSince) && maps.Equal(w.ExpectedUntil, other.ExpectedUntil)
+	return maps.Equal(w.OutSince, other.OutSince) && maps.Equal(w.ExpectedUntil, other.ExpectedUntil) && w.WatchedUntil == other.WatchedUntil
 }
 
 // Waits gives those that are running.
 func (c *Core) Waits() Waits {
-	w := Waits{make(map[topology.SiteID]int64), make(map[topology.NodeID]int64)}
+	w := Waits{OutSince: make(map[topology.SiteID]int64), ExpectedUntil: make(map[topology.NodeID]int64)}
 	for _, known := range []map[topology.SiteID]time.Time{c.outSince, c.wasOut} {
 		for site, since := range known {
 			w.OutSince[site] = since.UnixMilli()
 		}
+	}
+	if len(w.OutSince) > 0 {
+		w.WatchedUntil = c.now.Truncate(c.deadAfter()).Add(c.deadAfter()).UnixMilli()
 	}
 	for id, o := range c.outages {
 		if c.now.Before(o.expectedUntil) {
@@ -37,8 +43,9 @@ func (c *Core) Waits() Waits {
 
 func (w Waits) applyTo(c *Core) {
 	c.wasOut, c.stale = make(map[topology.SiteID]time.Time), true
+	unwatched := max(0, c.now.UnixMilli()-w.WatchedUntil)
 	for site, ms := range w.OutSince {
-		c.wasOut[site] = c.now.Add(min(0, time.UnixMilli(ms).Sub(c.now)))
+		c.wasOut[site] = c.now.Add(min(0, time.UnixMilli(ms+unwatched).Sub(c.now)))
 	}
 	c.noteReturns()
 	for id, ms := range w.ExpectedUntil {

@@ -34,15 +34,22 @@ func (plan Planner) Sparing(helpers code.Set) Planner {
 	return func(s code.Situation) (*code.Plan, error) { return plan.AvoidSlow(s, helpers, pace.Repair) }
 }
 
-// Distrust is how a task is repeated after its output turned out wrong.
+// Distrust is how a task is repeated after its output turned out wrong, or to confirm it.
 type Distrust struct {
 	Examine bool     // each helper first tests its fragment against its digest
 	Without code.Set // helpers that are left out
+	IfDown  code.Set // helpers that get no second chance once the task's DownByNow, which must be set, names them
 }
 
 // Apply gives the task to run.
 func (d Distrust) Apply(t Task) Task {
 	t.Batch.Check, t.Unusable = d.Examine, t.Unusable.Union(d.Without)
+	if plan, down := t.Plan, t.DownByNow; !d.IfDown.Empty() {
+		t.Plan = func(s code.Situation) (*code.Plan, error) {
+			s.Unusable = s.Unusable.Union(d.IfDown.Intersect(down()))
+			return plan(s)
+		}
+	}
 	return t
 }
 
