@@ -20,6 +20,22 @@ The record of requests covered P2 to P5, P11 to P22, P24, P27, P30, P40, P58, P6
 | the log on the nodes, and recovery | Three faults of `--accept-loss`: [an interrupted run](bug-interrupted-loss-search-undoes-deletes.md), [a lost map too](bug-accepted-loss-with-the-map-revives-keys.md), and [packed objects](bug-accepted-loss-loses-packed-objects.md) | Ten of the log's twelve holders dead, with empty ledgers, and with no map. All twelve erased, when the ledgers stay closed and `restore` refuses. `--lost-objects` in an upgraded cluster, idle and under load, which then lost a site, two nodes and all metadata. |
 | voters, ledgers' disks, tokens and tiny stripes | [A reload that fills its disk](bug-ledger-fills-its-disk-and-never-starts.md), and [no tokens without gateways](bug-map-goes-back-while-no-gateway-runs.md) | Random limits on files and full disks on all ledgers, with 23,234 keys kept. An upgrade from 0.2.0 and back, beside erased nodes and replaced ledgers, with 7,028 right answers. Five processes away while their peers were replaced, with two PUTs refused. One healer in all. An erased site with stripes of 1 to 5,000 bytes. |
 
+## On the code with those fixes
+
+| part | found | held |
+|---|---|---|
+| clients' requests, checked against the promises | [half a setting](bug-setting-half-applied.md), [changes after a revocation](bug-change-lands-after-revoke.md), [a starved PUT](bug-deletes-by-id-starve-a-put.md) | 33,275 requests on hot keys beside 58 faults, 14 of them the loss of all ledgers. The outside check's `again`, `access` and `cached`. Wrong clocks and real clients were not tried. |
+| the core | [deletes in a full archive](bug-full-archive-cannot-merge-its-log.md), [a lost site's wait](bug-new-leader-forgets-waits.md) | 8,960 requests while a sixth site joined and one drained, beside old and empty disks: none wrong, and 28 failed in rounds that killed a gateway. Read-only helpers with bad sectors. Ten silent nodes. A blackout with a site erased. |
+| the operator's tools | [a resume undone](bug-resume-is-undone-after-restore.md), a backup's [packing](bug-loaded-backup-is-never-packed.md) and [limits](bug-loaded-backup-drops-limits.md), [a false alarm](bug-twins-are-called-lost.md), [an unknown site](bug-resume-erasing-misses-new-site.md) | The outside check's `upgrade` from 0.2.0, with seed 30308. An accepted loss, both ways. A rollback of the map in four mixes of releases. The bill, at 72.8 MB for 72.9 on the meter. |
+
+## On the later fixes
+
+| fixes | found | held |
+|---|---|---|
+| the healer's rights, revocation, and deletes by id | A kept connection [held up erasing and repair](bug-healer-stops-writes.md) | A rolling upgrade with erased nodes, and 3,661 right answers. Six mixes of faults, with no detour. Five sites with forced detours and two restores. |
+| MACs, unused parts, takeovers and junk | [Reads of old data waited for a silent site](bug-confirming-waits-for-silent-site.md), and by reading [a shutdown that counts as an outage](bug-shutdown-counts-as-site-out.md) | About 5,600 requests, with a new first key and a site and two nodes out, with parts moving, and with a drain beside an absent site. No hostile process was tried. |
+| the log on the nodes, and the S3 front | [The log still fills a full archive](bug-log-fills-a-full-archive.md) | An upgrade with ledgers paused and erased, and 4,900 requests with no wrong answer. 294 kinds of conditional upload. 1,200 requests with `100 Continue`. Retried copies. The paged list, the limit on connections and the quota of records were not tried. |
+
 ## Leads that nobody has followed
 
 - On eight sites, 341 MB of shares moved for 235 MB stored, much of it before a site could count as lost. Shares seemed to move back and forth during deletes.
@@ -31,5 +47,14 @@ The record of requests covered P2 to P5, P11 to P22, P24, P27, P30, P40, P58, P6
 - On 0.2.0, 9 of 16 versioned writes got 503 behind a slow ledger, and a batch of 1,000 deletes of one versioned key had 400 errors.
 - A removed gateway's log may leave a search with no gap to show for it.
 - A packer of 0.2.0 may drop a record's note that its key has shown another version. Dates in a listing of versions may tie at .999.
-- A copy of the settings may put back a drain that was cancelled just after a restore.
-- Never run: read-only helpers with bad sectors, uploads of 10,000 parts, wrong clocks, the bill against the meter, and a rollback of the map between two releases.
+- A checkpoint uses pieces of the one that it replaces. Another ledger's checkpoint could have those pruned meanwhile.
+- One stripe that may not be buried, or a spent ration of tombstones, stops a site's erasing until that has passed.
+- New healers get `PermissionDenied` from etcd members of 0.2.0 during an upgrade. Erasing was not measured then.
+- After a restore with a rack dead, gateways opened detours with no attack.
+- One PUT got 503 for a compacted revision during an upgrade. A retried copy got 503 when it took over one older than `abandon_after`.
+- Moving parts in a write-once bucket raised `conflicting-write-once` for a while, twice. The examination has no MD5 to go by for data without usable MACs.
+- A key that may only read some of a bucket can set its CORS rules. One with `--write b --read b/` deleted the bucket.
+- A repeated completion, an `undelete` with nothing to do and `bucket public` may not stop a late change. A batch of deletes may answer 404 after deleting some keys.
+- No pause, budget or maintenance holds between a restore of the map and the ledgers' opening.
+- A lost site has no problem of its own in the status's JSON.
+- Never run: uploads of 10,000 parts, and wrong clocks.

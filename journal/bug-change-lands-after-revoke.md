@@ -7,3 +7,4 @@
 - **Fix:** a revocation first writes a row in every group, and each change requires that its key has none. The key's own record would not do: only the first group has it.
 - **Test:** `TestAChangeOnItsWayEndsWithItsAccessKey` in meta/catalog.
 - **Cost:** one more comparison in each change. A revocation that is broken off may leave a key that can only read, until it is repeated.
+- **How it was attacked:** another tester ran the case for three rounds, and all 108 objects stayed intact.

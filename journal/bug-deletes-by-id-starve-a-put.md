@@ -7,3 +7,4 @@
 - **Fix:** it keeps to the rounds as every other change does, also when it finds nothing.
 - **Test:** `TestDeletesByIDStarveNoWriter` in meta/catalog.
 - **Cost:** a delete of a hot key's newest or null version may wait for up to 2 s.
+- **How it was attacked:** another tester ran the case, and all 55 PUTs succeeded within 0.7 s. One delete took 5.9 s on a crowded machine, so it can wait for several rounds.
