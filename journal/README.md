@@ -206,6 +206,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | entry | what was looked at |
 |---|---|
 | [attacks-on-0-2-1](attacks-on-0-2-1.md) | What was tried against 0.2.0 and against its fixes, what held, and the leads that are left. |
+| [cost-of-0-2-1](cost-of-0-2-1.md) | Small PUTs take one more round trip, and a short heal was about a fifth slower. |
 | [suspicions-settled](suspicions-settled.md) | Each suspicion, with the run that tried it or the code that rules it out. |
 | [what-erases](what-erases.md) | Every place that erases, releases or overwrites, and the evidence that it acts on. |
 | [restore-suspicions](restore-suspicions.md) | Faults of the restore that were suspected from reading, and what became of each. |
