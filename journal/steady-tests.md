@@ -57,3 +57,10 @@ The machine had 32 cores, and load averages of 200 to 1,000.
 ## A wrong guess
 
 The S3 tests with slow nodes were given a patient catalog too. They then ran for ten minutes without ending: some of them wait for that patience to run out. That was taken back.
+
+## Two failures at a shutdown
+
+Both came in one full run, of code that had just passed another.
+
+- **`TestAStallIsNotTakenForOverload` stopped the virtual clock.** A ledger stopped its port twice at once. One call waited for the handlers under gRPC's mutex, and the other blocked on that. It now stops the port once.
+- **In `TestAMemberThatStartsHasItsLastKeyConfirmed`, the leading member had not exited a minute after its signal.** The others had a new leader, which it never logged. No stacks were kept. Eight groups whose members were stopped in turn for 100 s, without the race detector, did not repeat it. The cause is unknown.

@@ -34,10 +34,15 @@ func (s *server) serveCatalog(ctx context.Context, l net.Listener) error {
 	etcdapi.Register(port, showing{s.ledger})
 	pb.RegisterMaintenanceServer(port, probed{server: s})
 	port.RegisterService(&peerService, s)
-	defer port.Stop()
-	defer context.AfterFunc(ctx, port.Stop)()
-	if err := port.Serve(l); ctx.Err() == nil {
-		return err
+	defer port.Stop() // only here: it waits for the handlers under a mutex, on which a second Stop would block
+	served := make(chan error, 1)
+	go func() { served <- port.Serve(l) }()
+	select {
+	case <-ctx.Done():
+	case err := <-served:
+		if ctx.Err() == nil {
+			return err
+		}
 	}
 	return nil
 }
