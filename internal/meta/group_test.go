@@ -263,8 +263,16 @@ func (g *group) signal(s syscall.Signal, members ...int) {
 func (g *group) end(s syscall.Signal, members ...int) {
 	g.signal(s, members...)
 	for _, i := range members {
-		if p := g.processes[i]; p != nil {
-			g.await(fmt.Sprintf("member %d exits", i), p.gone)
+		p := g.processes[i]
+		if p == nil {
+			continue
+		}
+		select {
+		case <-p.exited:
+		case <-time.After(deadline):
+			p.Signal(syscall.SIGQUIT) // so that its log shows where it hangs
+			g.await("it has printed its stacks", p.gone)
+			g.t.Fatalf("gave up waiting until member %d exits", i)
 		}
 	}
 }
