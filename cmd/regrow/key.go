@@ -105,12 +105,17 @@ func (c *keyCreateCmd) grants() (map[string]catalog.Access, error) {
 				return nil, fmt.Errorf("%q cannot name a bucket; use 3 to 63 of a-z, 0-9, '.' and '-', or '*' alone for all", bucket)
 			case strings.HasSuffix(prefix, "*"):
 				return nil, fmt.Errorf("a prefix is not a pattern; write %s", strings.TrimRight(name, "*"))
-			case prefix == "":
-				name = bucket
 			}
 			if !grants[name].Allows(access) {
 				grants[name] = access
 			}
+		}
+	}
+	for name, access := range maps.Clone(grants) {
+		// Beside a grant on the bucket, that on an empty prefix is the longer, and decides.
+		if bucket, _, _ := strings.Cut(name, "/"); name == bucket+"/" && grants[bucket] == catalog.NoAccess {
+			grants[bucket] = access
+			delete(grants, name)
 		}
 	}
 	if len(grants) == 0 {

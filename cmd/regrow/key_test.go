@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
 func TestACommaInAPrefixNeverWidensAKey(t *testing.T) {
@@ -26,6 +28,16 @@ func TestACommaInAPrefixNeverWidensAKey(t *testing.T) {
 		}
 		if grants, err := c.grants(); !slices.Equal(slices.Sorted(maps.Keys(grants)), want) || (err != nil) != (want == nil) {
 			t.Errorf("%s gives %v, %v", flags, grants, err)
+		}
+	}
+}
+
+func TestAGrantWithAnEmptyPrefixIsLongerThanItsBuckets(t *testing.T) {
+	for _, c := range []keyCreateCmd{
+		{Write: []string{"photos"}, Read: []string{"photos/"}}, {Write: []string{"photos"}, Add: []string{"photos/"}},
+	} {
+		if grants, err := c.grants(); err != nil || (&catalog.AccessKey{Grants: grants}).Access("photos", "k") == catalog.ReadWrite {
+			t.Errorf("%+v gives %v, %v", c, grants, err)
 		}
 	}
 }

@@ -15,6 +15,9 @@ import (
 const maxCORSBytes = 4 << 10
 
 func (s *server) putCORS(r *request) error {
+	if !r.ownsBucket() {
+		return errNotOwner
+	}
 	claim, err := r.claim()
 	if err != nil {
 		return err
@@ -36,6 +39,9 @@ func (s *server) putCORS(r *request) error {
 }
 
 func (s *server) deleteCORS(r *request) error {
+	if !r.ownsBucket() {
+		return errNotOwner
+	}
 	if err := s.Catalog.Configure(r.commit, r.bucket, func(b *catalog.Settings) { b.CORS = "" }); err != nil {
 		return err
 	}

@@ -145,7 +145,6 @@ func (s *server) deleteObjects(r *request) error {
 		Code, Message         string `xml:",omitempty"`
 	}
 	var result struct{ Deleted, Error []outcome }
-	var gone error
 	r.keepAlive("")
 	done, errs := s.deleteAll(r, batch.Object)
 	for i, err := range errs {
@@ -154,9 +153,6 @@ func (s *server) deleteObjects(r *request) error {
 			o.DeleteMarker, o.DeleteMarkerVersionId = true, done[i].VersionID
 		}
 		logged := logbook.Entry{Key: batch.Object[i].Key, VersionID: o.VersionID, Status: http.StatusOK, Result: succeeded}
-		if errors.Is(err, catalog.ErrNoSuchBucket) {
-			gone = err
-		}
 		switch {
 		case err != nil:
 			told := translate(err).BaseError()
@@ -168,10 +164,22 @@ func (s *server) deleteObjects(r *request) error {
 		}
 		r.batch = append(r.batch, logged)
 	}
-	if gone != nil {
-		return gone
+	if err := refusalOfBatch(errs); err != nil {
+		return err
 	}
 	return r.writeXML("DeleteResult", result)
+}
+
+// refusalOfBatch is given each key's outcome. A refusal says that nothing has changed, and a bucket can go once the batch has emptied it.
+func refusalOfBatch(outcomes []error) (gone error) {
+	for _, err := range outcomes {
+		if err == nil || inDoubt(err) {
+			return nil
+		} else if errors.Is(err, catalog.ErrNoSuchBucket) {
+			gone = err
+		}
+	}
+	return gone
 }
 
 // deleteAll deletes each key by itself. Once the catalog has failed to answer, it does not wait for it again.

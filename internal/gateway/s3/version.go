@@ -20,7 +20,7 @@ const (
 var (
 	errVersionID = invalidArgument("That is not a version id. ListObjectVersions gives those that a key has.")
 	errNotOwner  = refusal(http.StatusForbidden, "AccessDenied",
-		"Only a key that may write all of the bucket can erase a version, change the bucket's versioning or delete the bucket.")
+		"Only a key that may write all of the bucket can erase a version, change the bucket's versioning or CORS rules, or delete the bucket.")
 )
 
 // objectName is one version of a key: the current one, if version is empty.
@@ -152,6 +152,9 @@ func (v listedVersion) MarshalXML(e *xml.Encoder, start xml.StartElement) error 
 	}
 	entry := newObjectEntry(v.key, v.Object, theOwner)
 	entry.LastModified = v.Listed.UTC().Format(xmlMillis)
+	if v.Listed.UnixMicro()%1000 != 0 {
+		entry.LastModified = v.Listed.UTC().Format(xmlMicros)
+	}
 	if !v.DeleteMarker {
 		return e.EncodeElement(struct {
 			objectEntry

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"bytes"
+	"encoding/xml"
 	"fmt"
 	"io"
 	"net/url"
@@ -357,5 +358,19 @@ func TestThePublicSeesOnlyWhatIsCurrent(t *testing.T) {
 	gone := f.send(r)
 	if f.says(gone, markerHeader, "", versionHeader, ""); gone.code != "NoSuchKey" || bytes.Contains(gone.body, []byte("marker")) {
 		t.Errorf("a deleted object gives %s", gone.body)
+	}
+}
+
+func TestAKeyThatMayNotWritePartOfABucketCannotChangeItsCORSRules(t *testing.T) {
+	f := start(t)
+	f.answers(f.key(map[string]catalog.Access{bucket: write, bucket + "/raw/": read}), 403, "PUT ?cors", "DELETE ?cors")
+}
+
+func TestAListedDateHasMicrosecondsOnlyIfItNeedsThem(t *testing.T) {
+	for micros, want := range map[int64]string{0: ":00.000Z<", 999_000: ":00.999Z<", 999_010: ":00.999010Z<"} {
+		text, err := xml.Marshal(listedVersion{Object: &catalog.Object{Listed: time.UnixMicro(micros)}})
+		if err != nil || !strings.Contains(string(text), want) {
+			t.Errorf("got %s, %v, want %s", text, err, want)
+		}
 	}
 }

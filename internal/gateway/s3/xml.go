@@ -84,4 +84,7 @@ func (r *request) writeXML(root string, document any) error {
 // xmlTime keeps whole seconds only, so that listings agree with Last-Modified.
 func xmlTime(t time.Time) string { return t.UTC().Truncate(time.Second).Format(xmlMillis) }
 
-const xmlMillis = "2006-01-02T15:04:05.000Z"
+const (
+	xmlMillis = "2006-01-02T15:04:05.000Z"
+	xmlMicros = "2006-01-02T15:04:05.000000Z"
+)

@@ -213,7 +213,7 @@ func (c *Catalog) ConfirmBucket(ctx context.Context, name string) error {
 	defer cancel()
 	for {
 		b, err := c.readBucket(ctx, name)
-		if err == nil && b.Unconfirmed {
+		if err == nil {
 			b, err = c.advance(ctx, name, b, func(b *bucketRecord) { b.Unconfirmed = false })
 		}
 		if err == nil {

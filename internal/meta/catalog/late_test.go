@@ -48,6 +48,12 @@ func (w *world) visible(u *Upload) []any {
 	return []any{*b, len(keys), versions.Entries, parts, ended}
 }
 
+func (w *world) current() *Object {
+	o, err := w.Lookup(ctx, bucket, key)
+	w.must(err)
+	return o
+}
+
 func (w *world) crowded() *Catalog {
 	c := w.gateway((*call).send)
 	c.RequireRoom(func(stripe.Group) bool { return true })
@@ -95,6 +101,8 @@ func TestAChangeThatWasGivenUpUndoesNoLaterOne(t *testing.T) {
 		return nil
 	}
 	part := func(context.Context, *Catalog) error { w.part(u, 1, 1); return nil }
+	reaffirm := func(ctx context.Context, c *Catalog) error { return c.Reaffirm(ctx, bucket, w.current()) }
+	eraseCurrent := func(ctx context.Context, c *Catalog) error { return erase(w.current().id())(ctx, c) }
 	abort := func(ctx context.Context, c *Catalog) error { return c.Abort(ctx, u) }
 
 	etcd := ledgertest.Start(t)
@@ -110,6 +118,10 @@ func TestAChangeThatWasGivenUpUndoesNoLaterOne(t *testing.T) {
 		"null put over a version, erase":   {steps(versioning(Enabled), put, versioning(Suspended)), put, erase(NullVersion)},
 		"put, put and erase":               {versioning(Enabled), put, putAndErase},
 		"put over a marker, put and erase": {steps(versioning(Enabled), erase("")), put, putAndErase},
+		"put, reaffirm":                    {put, put, reaffirm},
+		"delete, reaffirm":                 {put, erase(""), reaffirm},
+		"marker, reaffirm":                 {steps(versioning(Enabled), put), erase(""), reaffirm},
+		"erase, reaffirm":                  {steps(versioning(Enabled), put), eraseCurrent, reaffirm},
 		"abort, part":                      {steps(), abort, part},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -180,6 +192,28 @@ func TestAChangeCommitsOnlyOnItsBasis(t *testing.T) {
 				}
 				w.want(err, want)
 			})
+		}
+	}
+}
+
+func TestADeleteOfABucketThatWasGivenUpUndoesNoLaterCommand(t *testing.T) {
+	t.Parallel()
+	for name, command := range map[string]func(*Catalog, context.Context, string) error{
+		"public": (*Catalog).Publish, "confirm": (*Catalog).ConfirmBucket,
+	} {
+		w := start(t, 1)
+		b, err := w.readBucket(ctx, bucket)
+		w.must(err)
+		b, err = w.advance(ctx, bucket, b, func(b *bucketRecord) { b.State = closing })
+		w.must(err)
+		land := w.giveUp(func(ctx context.Context, c *Catalog) error { // the delete's last step
+			_, err := c.advance(ctx, bucket, b, func(b *bucketRecord) { b.State = absent })
+			return err
+		})
+		w.must(command(w.Catalog, ctx, bucket))
+		land()
+		if _, err := w.Bucket(ctx, bucket); err != nil {
+			t.Errorf("after %s: %v", name, err)
 		}
 	}
 }

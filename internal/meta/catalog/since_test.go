@@ -73,3 +73,21 @@ func TestAVersionIsNotTakenForTheOneThatWasWrittenWithIt(t *testing.T) {
 		t.Errorf("the guess is %+v, the current version %+v, and the null one %+v", guess, current, moved)
 	}
 }
+
+func TestNoTwoVersionsAreListedWithOneDateAtTheEndOfASecond(t *testing.T) {
+	t.Parallel()
+	w := startVersioned(t, 1)
+	second := time.Now().Truncate(time.Second)
+	for _, ms := range []time.Duration{998, 999, 400, 999, 1000} {
+		o := w.object(key, "", 1)
+		o.Modified = second.Add(ms * time.Millisecond)
+		w.must(w.Commit(ctx, bucket, o, Condition{}))
+	}
+	page, err := w.ListVersions(ctx, bucket, Query{Limit: maxPage})
+	w.must(err)
+	for i, o := range page.Entries[1:] {
+		if newer := page.Entries[i]; !o.Listed.Before(newer.Listed) || o.Listed.Unix() != o.Modified.Unix() {
+			t.Errorf("a version of %v is listed with %v, and the next with %v", o.Modified, o.Listed, newer.Listed)
+		}
+	}
+}

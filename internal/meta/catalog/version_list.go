@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 )
 
@@ -45,7 +46,11 @@ func dateInOrder(versions []*Object) {
 	for _, o := range slices.Backward(versions) {
 		o.Listed = o.Modified
 		if older != nil && older.Key == o.Key && older.Listed.Unix() == o.Listed.Unix() && !older.Listed.Before(o.Listed) {
-			o.Listed = fromMillis(min(older.Listed.UnixMilli()+1, o.Listed.Unix()*1000+999))
+			step := time.Millisecond
+			if older.Listed.Add(step).Unix() != o.Listed.Unix() { // a version must keep the second that a HEAD gives
+				step = time.Microsecond
+			}
+			o.Listed = older.Listed.Add(step)
 		}
 		older = o
 	}

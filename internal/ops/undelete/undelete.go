@@ -96,6 +96,11 @@ func (j *Job) Run(ctx context.Context, c *catalog.Catalog) error {
 	if err := j.checkBucket(ctx, c); err != nil {
 		return err
 	}
+	if !j.DryRun { // or a change that was given up earlier could still land on a key that is reported as unchanged
+		if err := c.ReaffirmBucket(ctx, j.Bucket); err != nil {
+			return err
+		}
+	}
 	q, h := catalog.Query{Prefix: j.Prefix, After: j.after, Limit: cmp.Or(j.pageSize, versionsPerPage)}, new(history)
 	for {
 		page, err := c.ListVersions(ctx, j.Bucket, q)

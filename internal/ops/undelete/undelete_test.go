@@ -58,9 +58,13 @@ type fixture struct {
 	*catalog.Catalog
 }
 
-func start(t *testing.T) fixture {
-	f := fixture{t, catalog.New([]*clientv3.Client{ledgertest.Start(t)})}
-	f.SetPatience(5 * time.Minute) // a busy machine must fail no change
+const patience = 5 * time.Minute // a busy machine must fail no change
+
+func start(t *testing.T) fixture { return startOn(t, ledgertest.Start(t)) }
+
+func startOn(t *testing.T, ledger *clientv3.Client) fixture {
+	f := fixture{t, catalog.New([]*clientv3.Client{ledger})}
+	f.SetPatience(patience)
 	f.must(f.Format(t.Context()))
 	f.must(f.CreateBucket(t.Context(), bucket, false))
 	return f
