@@ -40,6 +40,7 @@ type Sites interface {
 	Gatherer() *gather.Gatherer
 	Spread(ctx context.Context, v *volume.Volume, site topology.SiteID, manifest, fragments []byte,
 		class pace.Class, extraWait time.Duration) ([]protocol.Outcome, error)
+	Unanswering(context.Context, topology.SiteID, []topology.NodeID) bool
 	Owner(of []byte) *topology.Process
 	AnnouncePart(context.Context, *topology.Process, *protocol.Announcement) error
 	PassPart(context.Context, *topology.Process, *protocol.PackRequest) (stripe.Extent, error)

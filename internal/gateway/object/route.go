@@ -28,14 +28,31 @@ var (
 	errNoDetour = fmt.Errorf("%w: every volume is closed as soon as it is opened", stripe.ErrNoPlacement)
 )
 
+// unanswered is the error of an attempt for which some nodes of a site gave no answer.
+type unanswered struct {
+	site topology.SiteID
+	error
+}
+
+func (u unanswered) Unwrap() error { return u.error }
+
+// silence is a stripe's last attempts that went unanswered, all in one site.
+type silence struct {
+	site    topology.SiteID
+	since   time.Time
+	volumes []*volume.Volume
+	total   bool // in the last, none of the site's nodes answered its gateway
+}
+
 // route gives one stripe the usual volumes, and a detour round one site once those have let it down. See placement.Health.Without.
 type route struct {
 	*Archive
-	usual     func(placement.Kind) ([]*volume.Volume, error)
-	mayDetour bool
+	usual func(placement.Kind) ([]*volume.Volume, error)
+	file  bool
 
 	refused  []*volume.Volume
-	seals    int               // among those
+	seals    int // among those
+	silence  silence
 	since    time.Time         // of its first obstacle that a healer can have made
 	diverted time.Time         // when it began to look for a detour
 	cleared  []topology.SiteID // had no part in a volume that refused it
@@ -48,10 +65,14 @@ type detour struct {
 	round topology.SiteID // that has worked
 }
 
-// route takes no detour for recoding and packing, which would gain nothing by it. The ledgers' files cannot wait as those can.
 func (a *Archive) route(usual func(placement.Kind) ([]*volume.Volume, error), file bool) *route {
+	return &route{Archive: a, usual: usual, file: file}
+}
+
+// mayDetour is false for recoding and packing, which would gain nothing by it. The ledgers' files cannot wait as those can.
+func (a *Archive) mayDetour(file bool) bool {
 	possible := a.OpenDetours != nil && !clustermap.HealersOpen(a.Cluster())
-	return &route{Archive: a, usual: usual, mayDetour: possible && (file || a.Class == pace.Foreground)}
+	return possible && (file || a.Class == pace.Foreground)
 }
 
 func (r *route) writable(kind placement.Kind) ([]*volume.Volume, error) {
@@ -61,16 +82,24 @@ func (r *route) writable(kind placement.Kind) ([]*volume.Volume, error) {
 		return volumes, nil
 	}
 	m, health := r.Map.Snapshot(), r.Sites.Health().For(kind)
-	if !r.mayDetour || m.Refusal() != nil || health.Refusal() != nil {
+	if !r.mayDetour(r.file) || m.Refusal() != nil || health.Refusal() != nil {
 		return volumes, err
 	}
 	r.mu.Lock()
 	last := r.lastDetour
 	r.mu.Unlock()
-	if !r.obstructed(err != nil, time.Since(last.at) < detourMemory) {
+	var suspects []topology.SiteID
+	switch lately := time.Since(last.at) < detourMemory; {
+	case r.silence.unnoticed(volumes, lately && last.round == r.silence.site) && health.Without(r.silence.site) != nil:
+		suspects = []topology.SiteID{r.silence.site}
+	case r.obstructed(err != nil, lately):
+		suspects = r.suspects(health, last.round)
+	default:
 		return volumes, err
 	}
-	suspects := r.suspects(health, last.round)
+	if r.diverted.IsZero() {
+		r.diverted = time.Now()
+	}
 	for _, site := range suspects {
 		if open, err := health.Without(site).Writable(m.Volumes); err == nil {
 			if open[0].Full {
@@ -99,13 +128,16 @@ func (r *route) obstructed(closed, lately bool) bool {
 	}
 	overdue := (closed || r.seals > 1) && time.Since(r.since) > detourAfter
 	again := (closed || r.seals > 0) && lately
-	if !overdue && !again && len(r.refused) < maxAttempts/2 {
+	return overdue || again || len(r.refused) >= maxAttempts/2
+}
+
+// unnoticed says that the site's healer will not help, most likely because it reaches nodes that the gateway does not.
+// It is told the usual volumes, and whether another stripe has lately gone round that site.
+func (s silence) unnoticed(usual []*volume.Volume, lately bool) bool {
+	if len(s.volumes) == 0 || !slices.Contains(usual, s.volumes[len(s.volumes)-1]) {
 		return false
 	}
-	if r.diverted.IsZero() {
-		r.diverted = time.Now()
-	}
-	return true
+	return s.total || lately || outdated(usual, s.volumes) && time.Since(s.since) > healersNews
 }
 
 // suspects are the sites that may be to blame and that a write can do without, the likeliest first.
@@ -134,6 +166,12 @@ func (r *route) note(v *volume.Volume, err error) {
 	r.refused = append(r.refused, v)
 	if errors.Is(err, errSealed) {
 		r.seals++
+	}
+	if u, is := errors.AsType[unanswered](err); is {
+		if r.silence.volumes == nil || r.silence.site != u.site {
+			r.silence = silence{site: u.site, since: time.Now()}
+		}
+		r.silence.volumes, r.silence.total = append(r.silence.volumes, v), errors.Is(u, errHeldUp)
 	}
 	for _, s := range r.Cluster().Sites {
 		if v.Index(s.ID) < 0 {

@@ -67,6 +67,7 @@ var doors = []door{
 	opensFor(Hints, gateway),
 	opensFor(Fold, gateway, node),
 	opensFor(Missed, gateway),
+	opensFor(Unanswering, gateway),
 	opensFor(Reach, gateway),
 	opensFor(SiteStatusOf, gateway),
 	opensFor(Blocks, gateway),

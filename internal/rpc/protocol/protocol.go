@@ -66,7 +66,8 @@ var (
 	Hints       = endpoint[Span, []byte]("hints", gateway).For(bill.Repair) // answers with a short hash of each stripe's id
 	Fold        = endpoint[FoldRequest, Folds]("fold", gateway, node).For(bill.Repair)
 	Spend       = endpoint[SpendRequest, wire.Empty]("spend", gateway)
-	Missed      = endpoint[wire.Empty, []string]("missed", gateway) // answers with those gateways of the caller's site that fail its probes
+	Missed      = endpoint[wire.Empty, []string]("missed", gateway)         // answers with those gateways of the caller's site that fail its probes
+	Unanswering = endpoint[[]topology.NodeID, bool]("unanswering", gateway) // whether none of these nodes answers the gateway
 	Blocks      = endpoint[BlocksRequest, Framed]("blocks", gateway)
 	Announce    = endpoint[Announcement, wire.Empty]("announce", gateway)
 	Pack        = endpoint[PackRequest, Packed]("pack", gateway)

@@ -1,0 +1,64 @@
+package object
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+)
+
+const askHoldoutAfter, askHoldoutEvery = 750 * time.Millisecond, 200 * time.Millisecond
+
+var errHeldUp = errors.New("was given up, since none of its nodes in one site answers the gateway there")
+
+// holdout watches an attempt for the last of its sites. One that is only busy is worth waiting for, and only its gateway can tell.
+type holdout struct {
+	stop func()
+
+	mu      sync.Mutex
+	awaited []topology.SiteID
+}
+
+// watchHoldout gives a context that ends if that site's nodes do not answer, and the stripe can go round it.
+func (a *Archive) watchHoldout(ctx context.Context, b *blob, v *volume.Volume) (context.Context, *holdout) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	h := &holdout{awaited: slices.Clone(v.Sites)}
+	timer := time.AfterFunc(askHoldoutAfter, func() {
+		for ; a.mayDetour(b.verdict()) && ctx.Err() == nil; pace.Sleep(ctx, askHoldoutEvery) {
+			site, alone := h.last()
+			if !alone || !a.Sites.Unanswering(ctx, site, nodesAt(v, v.Positions(site))) {
+				continue
+			}
+			if a.Sites.Health().For(placement.KindOf(v.Shape)).Without(site) != nil {
+				cancel(unanswered{site, fmt.Errorf("volume %d %w", v.ID, errHeldUp)})
+			}
+		}
+	})
+	h.stop = func() {
+		timer.Stop()
+		cancel(nil)
+	}
+	return ctx, h
+}
+
+func (h *holdout) answered(site topology.SiteID) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.awaited = slices.DeleteFunc(h.awaited, func(s topology.SiteID) bool { return s == site })
+}
+
+func (h *holdout) last() (_ topology.SiteID, alone bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if len(h.awaited) != 1 {
+		return 0, false
+	}
+	return h.awaited[0], true
+}
