@@ -21,6 +21,8 @@ const (
 	detourWait = 3 * time.Second
 	// detourMemory is for how long after one detour the next is taken at the first obstacle.
 	detourMemory = time.Minute
+	// silenceMemory is for how long other stripes follow one that has gone round a silent site, before one tries it again.
+	silenceMemory = 5 * time.Second
 )
 
 var (
@@ -61,8 +63,9 @@ type route struct {
 
 // detour is the last one that a gateway has taken.
 type detour struct {
-	at    time.Time
-	round topology.SiteID // that has worked
+	at     time.Time
+	round  topology.SiteID // that has worked
+	silent time.Time       // when that site was last found so, if that was the reason
 }
 
 func (a *Archive) route(usual func(placement.Kind) ([]*volume.Volume, error), file bool) *route {
@@ -78,18 +81,21 @@ func (a *Archive) mayDetour(file bool) bool {
 func (r *route) writable(kind placement.Kind) ([]*volume.Volume, error) {
 	r.round = nil
 	volumes, err := r.usual(kind)
-	if err == nil && len(r.refused) == 0 {
+	r.mu.Lock()
+	last := r.lastDetour
+	r.mu.Unlock()
+	follows := len(r.refused) == 0 && time.Since(last.silent) < silenceMemory
+	if err == nil && len(r.refused) == 0 && !follows {
 		return volumes, nil
 	}
 	m, health := r.Map.Snapshot(), r.Sites.Health().For(kind)
 	if !r.mayDetour(r.file) || m.Refusal() != nil || health.Refusal() != nil {
 		return volumes, err
 	}
-	r.mu.Lock()
-	last := r.lastDetour
-	r.mu.Unlock()
 	var suspects []topology.SiteID
 	switch lately := time.Since(last.at) < detourMemory; {
+	case follows && health.Reaches(last.round) && health.Without(last.round) != nil:
+		suspects = []topology.SiteID{last.round}
 	case r.silence.unnoticed(volumes, lately && last.round == r.silence.site) && health.Without(r.silence.site) != nil:
 		suspects = []topology.SiteID{r.silence.site}
 	case r.obstructed(err != nil, lately):
@@ -159,6 +165,11 @@ func (r *route) note(v *volume.Volume, err error) {
 		if r.round != nil {
 			r.mu.Lock()
 			defer r.mu.Unlock()
+			if r.silence.volumes != nil && r.silence.site == *r.round {
+				r.lastDetour.silent = time.Now()
+			} else if r.lastDetour.round != *r.round {
+				r.lastDetour.silent = time.Time{}
+			}
 			r.lastDetour.round = *r.round
 		}
 		return

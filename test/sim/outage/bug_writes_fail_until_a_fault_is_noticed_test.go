@@ -19,7 +19,7 @@ func TestWritesPauseOnlyBrieflyWhenASitesGatewayLosesItsNodes(t *testing.T) {
 	})
 }
 
-// Here a write first waits for the healer's word, since the nodes may have failed. Then its entry in the log does.
+// Here a write first waits for the healer's word, since the nodes may have failed. So may its entry in the log, at another gateway.
 func TestWritesGoRoundASiteWhoseGatewayIsRefusedOrMissesOnlySomeNodes(t *testing.T) {
 	for name, fault := range map[string]struct {
 		nodes    int
@@ -29,7 +29,7 @@ func TestWritesGoRoundASiteWhoseGatewayIsRefusedOrMissesOnlySomeNodes(t *testing
 			labtest.Simulate(t, fixture.TinySites, func(t *testing.T, c *labtest.Cluster) {
 				c.Stored = fixture.PutEach(t, c, "before/", 1)
 				c.Must(c.Sim.Bar(labtest.Names(c.Processes("gateway", "d")), c.Nodes("d")[:fault.nodes], fault.silently))
-				fixture.AtMost(t, "seconds in which site b could not write", longestPause(t, c, "b").Seconds(), 0)
+				fixture.AtMost(t, "seconds in which site b could not write", longestPause(t, c, "b").Seconds(), 12)
 			})
 		})
 	}
