@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/gateway/diskcache"
 	"github.com/regrow-archive/regrow/internal/gateway/memory"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
@@ -44,5 +45,12 @@ func (g *Gateway) prefetch(ctx context.Context, q *protocol.PrefetchRequest) (*p
 	if owner := g.relay.Owner(q.Extent.Stripe[:]); owner != nil && !passedOn {
 		return g.relay.Prefetch(ctx, owner, q)
 	}
-	return g.archive.Prefetch(ctx, q)
+	return g.archive.Prefetch(ctx, q, func() ([]stripe.Whole, error) {
+		o, err := g.S3.Catalog.Lookup(ctx, q.Bucket, q.Key)
+		if err != nil {
+			return nil, err
+		}
+		wholes, _, err := g.S3.Catalog.Wholes(ctx, q.Bucket, o, q.Offset, int64(q.Extent.Length))
+		return wholes, err
+	})
 }

@@ -25,8 +25,7 @@ func (a *Archive) needsWhole(e stripe.Extent, err error) bool {
 
 // byWhole is readFramed by way of the MD5.
 func (a *Archive) byWhole(ctx context.Context, v *volume.Volume, b blocks, w stripe.Whole) (data, memory []byte, err error) {
-	shared := bill.To(admission.Shared(ctx), bill.Of(ctx))
-	made, err := a.wholes.await(ctx, w, func() (madeMACs, error) { return a.verify(shared, w) })
+	made, err := a.makeMACs(ctx, w)
 	if err != nil {
 		return nil, nil, unreadable(b.Stripe, err)
 	}
@@ -35,6 +34,12 @@ func (a *Archive) byWhole(ctx context.Context, v *volume.Volume, b blocks, w str
 		return nil, nil, unreadable(b.Stripe, err)
 	}
 	return got.data, got.memory, nil
+}
+
+// makeMACs also keeps them for later reads.
+func (a *Archive) makeMACs(ctx context.Context, w stripe.Whole) (madeMACs, error) {
+	shared := bill.To(admission.Shared(ctx), bill.Of(ctx))
+	return a.wholes.await(ctx, w, func() (madeMACs, error) { return a.verify(shared, w) })
 }
 
 // verify gives the MACs of a Whole's true bytes.

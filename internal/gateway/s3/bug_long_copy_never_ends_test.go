@@ -55,3 +55,18 @@ func TestALongCopyEndsForAClientThatGetsNoEarlyAnswer(t *testing.T) {
 		})
 	}
 }
+
+// The catalog would refuse them as abandoned.
+func TestARetriedCopyTakesOverNoStripesThatHaveLainForTooLong(t *testing.T) {
+	const abandonAfter = time.Hour
+	left := &transfer{done: make(chan struct{})}
+	if !left.usable(abandonAfter) {
+		t.Error("one that goes on is of no use")
+	}
+	close(left.done)
+	for lain, want := range map[time.Duration]bool{0: true, abandonAfter: false} {
+		if left.ended = time.Now().Add(-lain); left.usable(abandonAfter) != want {
+			t.Errorf("after %v it is taken over: %v", lain, !want)
+		}
+	}
+}

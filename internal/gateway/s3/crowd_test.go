@@ -1,7 +1,9 @@
 package s3
 
 import (
+	"fmt"
 	"net"
+	"net/netip"
 	"testing"
 )
 
@@ -32,7 +34,7 @@ func TestConnectionsWithoutAKeyShutNobodyOut(t *testing.T) {
 func TestTheKeyWithTheMostConnectionsLosesAnIdleOneFirst(t *testing.T) {
 	w := newCrowd(4)
 	connect := func(key string) (c, displaced *clientConn) {
-		c = new(clientConn)
+		c = &clientConn{Conn: from{address: "192.0.2.1:1"}}
 		displaced = w.join(c)
 		w.use(c, key)
 		return c, displaced
@@ -53,5 +55,27 @@ func TestTheKeyWithTheMostConnectionsLosesAnIdleOneFirst(t *testing.T) {
 	w.leave(modest)
 	if _, displaced := connect("greedy"); displaced != nil {
 		t.Error("one was displaced although there was room")
+	}
+}
+
+// from is a connection that only has an address.
+type from struct {
+	net.Conn
+	address string
+}
+
+func (f from) RemoteAddr() net.Addr {
+	return net.TCPAddrFromAddrPort(netip.MustParseAddrPort(f.address))
+}
+
+func TestAFloodOfConnectionsDisplacesNoNewClientFromElsewhere(t *testing.T) {
+	for _, flood := range []string{"192.0.2.1:%d", "[2001:db8::%x]:1"} {
+		w, client := newCrowd(10), &clientConn{Conn: from{address: "192.0.2.2:1"}}
+		w.join(client)
+		for i := range 100 {
+			if w.join(&clientConn{Conn: from{address: fmt.Sprintf(flood, 1+i)}}) == client {
+				t.Errorf("connection %d from %s has displaced it", i, flood)
+			}
+		}
 	}
 }

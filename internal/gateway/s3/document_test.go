@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -63,4 +64,23 @@ func TestFewSlowReadersHoldLargeAnswers(t *testing.T) {
 			c.Close()
 		}
 	}
+}
+
+func TestNoListingIsMadeWhileTooManyAnswersAreUnsent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &server{Options: Options{SlowAnswers: keptBytes}}
+		var unsent []document
+		for len(unsent) < 10 && s.roomForListing() == nil {
+			unsent = append(unsent, s.newDocument(nil, make([]byte, keptBytes)))
+		}
+		if s.roomForListing() == nil {
+			t.Error("there is no limit")
+		}
+		for _, d := range unsent {
+			d.Close()
+		}
+		if err := s.roomForListing(); err != nil {
+			t.Errorf("once all are sent: %v", err)
+		}
+	})
 }

@@ -113,7 +113,7 @@ func start(t testing.TB, configure ...func(*Options)) *fixture {
 	f := &fixture{TB: t, addr: l.Addr().String(), archive: &memory{}}
 	healthy := func() error { return nil }
 	o := Options{
-		Cluster: func() *topology.Cluster { return new(topology.Cluster) },
+		Cluster: func() *topology.Cluster { return &topology.Cluster{Timing: topology.Timing{AbandonAfter: time.Hour}} },
 		Archive: f.archive, Region: region, RootAccess: root.AccessKeyID, RootSecret: root.SecretAccessKey,
 		Gate: admission.New(func() int { return maxConnections }), RoundTrip: func() time.Duration { return 0 },
 		SlowUploads: stallSeats, SlowDownloads: slowSeats, SlowAnswers: 1 << 30,

@@ -87,6 +87,9 @@ type page[T any] struct {
 func fetchPage[T any](s *server, r *request, limitParam string, q catalog.Query,
 	list func(context.Context, string, catalog.Query) (*catalog.Page[T], error),
 ) (p page[T], err error) {
+	if err := s.roomForListing(); err != nil {
+		return p, err
+	}
 	q.Prefix, q.Delimiter = r.query("prefix"), r.query("delimiter")
 	if q.Limit, err = r.count(limitParam, maxPage); err != nil {
 		return p, err

@@ -29,6 +29,7 @@ import (
 	"log"
 	"log/slog"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/gofiber/fiber/v3"
@@ -113,6 +114,7 @@ type server struct {
 	slowSeats          *semaphore.Weighted // for downloads
 	stallSeats         *semaphore.Weighted // for uploads
 	slowAnswers        *semaphore.Weighted // in bytes
+	unsent             atomic.Int64        // the bytes of all documents
 	xmlText, xmlParsed *admission.Share
 	left               leftTransfers
 	complaints         rate.Sometimes

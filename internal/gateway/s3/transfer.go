@@ -103,6 +103,7 @@ type transfer struct {
 	cancel context.CancelFunc
 	done   chan struct{}
 	result draft
+	ended  time.Time
 	expiry *time.Timer // while it waits for a retry
 }
 
@@ -111,9 +112,9 @@ func (s *server) startTransfer(ctx context.Context, o order) *transfer {
 	t := &transfer{order: o, began: time.Now(), cancel: cancel, done: make(chan struct{})}
 	go func() {
 		defer close(t.done)
-		defer cancel()
 		defer context.AfterFunc(s.ctx, cancel)()
 		t.result = s.move(ctx, o)
+		t.result.done, t.ended = cancel, time.Now() // until then no healer can bury its stripes
 	}()
 	return t
 }
@@ -124,17 +125,18 @@ func (t *transfer) stop() draft {
 	return t.result
 }
 
-func (t *transfer) failed() bool {
+// usable says that its stripes can yet be committed. Nothing renews a write that has ended.
+func (t *transfer) usable(abandonAfter time.Duration) bool {
 	select {
 	case <-t.done:
-		return t.result.err != nil
+		return t.result.err == nil && time.Since(t.ended) < abandonAfter/2
 	default:
-		return false
+		return true
 	}
 }
 
 func (s *server) moveAcrossTries(r *request, o order) draft {
-	t := s.left.take(r.who, func(t *transfer) bool { return t.same(o) && !t.failed() })
+	t := s.left.take(r.who, func(t *transfer) bool { return t.same(o) && t.usable(s.Cluster().Timing.AbandonAfter) })
 	if t == nil {
 		t = s.startTransfer(r.ctx, o)
 	}

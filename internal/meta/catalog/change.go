@@ -110,13 +110,19 @@ func (ch *change) recognise(ctx context.Context, receipt *keyValue) error {
 	err := ch.lookBack(ctx, receipt)
 	if errors.Is(err, ErrUnavailable) {
 		ch.postpone()
-		if len(ch.extents) > 0 {
+		if len(ch.extents) > 0 && !ch.isCurrent(ctx) {
 			return unknown(err)
 		}
 	} else if err != nil {
 		return err
 	}
 	return nil
+}
+
+// isCurrent says that the record is now as this change would have left it. That needs no history, which a ledger loses when it restarts.
+func (ch *change) isCurrent(ctx context.Context) bool {
+	seen, err := ch.group.read(ctx, linearizable, one(ch.record))
+	return err == nil && slices.Contains(ch.sent, string(seen.first(0).GetValue()))
 }
 
 func (ch *change) lookBack(ctx context.Context, receipt *keyValue) error {

@@ -229,3 +229,29 @@ func TestNoCopyOfAChangeIsSentOnceItIsNotWanted(t *testing.T) {
 		}
 	}
 }
+
+// A ledger that has just started has no earlier revisions.
+func TestACommitWhoseAnswerWasLostIsRecognisedWithoutHistory(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	var applied atomic.Bool
+	asked, end := context.WithCancel(ctx)
+	defer end()
+	var looks atomic.Int32
+	c := w.gateway(func(c *call) (*pb.TxnResponse, error) {
+		if c.Success[0].GetRequestRange().GetRevision() != 0 {
+			if looks.Add(1) > 1 { // it will not come back
+				end()
+			}
+			return nil, rpctypes.ErrGRPCCompacted
+		}
+		r, err := c.send()
+		if c.writes() && !applied.Swap(true) {
+			return nil, errLost
+		}
+		return r, err
+	})
+	if err := c.Commit(asked, bucket, w.object(key, "", 1), Condition{}); err != nil || looks.Load() != 1 {
+		t.Errorf("got %v after %d looks back", err, looks.Load())
+	}
+}

@@ -230,6 +230,8 @@ func (g *group) repeat(ctx context.Context, t txn) (_ *clientv3.TxnResponse, los
 				return nil, lost || awaited > 0, err
 			case errors.Is(err, rpctypes.ErrRequestTooLarge), errors.Is(err, rpctypes.ErrTooManyOps), errors.Is(err, kv.ErrTooBroad):
 				return nil, lost || awaited > 0, fmt.Errorf("%w: %v", ErrInvalid, err)
+			case errors.Is(err, rpctypes.ErrCompacted): // which is for good
+				return nil, lost || awaited > 0, fmt.Errorf("%w: group %d: %v", ErrUnavailable, g.id, err)
 			case errors.Is(err, rpctypes.ErrTooManyRequests): // which is refused before it is logged. To ask often would prolong it
 				backOff = min(2*backOff, late)
 				pace.Sleep(ctx, backOff-retryAfter)

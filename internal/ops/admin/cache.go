@@ -131,10 +131,10 @@ func (c *Client) prefetchPage(
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(prefetchesPerGateway * len(p.Sites) * len(p.Sites[0].Gateways))
 	for _, o := range objects {
-		for _, e := range o.Extents {
+		for _, q := range p.requests(o) {
 			for _, site := range p.Sites {
 				calls.Go(func() error {
-					got, err := c.prefetchExtent(ctx, site, &protocol.PrefetchRequest{Bucket: p.Bucket, Extent: e, Hold: p.Hold})
+					got, err := c.prefetchExtent(ctx, site, q)
 					if err != nil && hasChanged(ctx, records, o) { // so its stripes may have been freed
 						return nil
 					} else if err != nil {
@@ -151,6 +151,21 @@ func (c *Client) prefetchPage(
 	}
 	err = calls.Wait()
 	return sum, err
+}
+
+// requests leaves out the object's trace, which no download needs and no MD5 covers.
+func (p Prefetch) requests(o catalog.Stored) (all []*protocol.PrefetchRequest) {
+	var offset int64
+	for _, w := range o.Writes {
+		if w.Part == catalog.TracePart {
+			continue
+		}
+		for _, e := range w.Extents {
+			all = append(all, &protocol.PrefetchRequest{Bucket: p.Bucket, Extent: e, Hold: p.Hold, Key: o.Key, Offset: offset})
+			offset += int64(e.Length)
+		}
+	}
+	return all
 }
 
 func hasChanged(ctx context.Context, records *catalog.Catalog, o catalog.Stored) bool {

@@ -19,6 +19,10 @@ type PrefetchRequest struct {
 	Bucket string        `cbor:"1,keyasint,omitzero"`
 	Extent stripe.Extent `cbor:"2,keyasint,omitzero"`
 	Hold   time.Duration `cbor:"3,keyasint,omitzero"`
+
+	// These say where the extent belongs. One without usable MACs may have to be judged by that object's MD5.
+	Key    string `cbor:"4,keyasint,omitzero"`
+	Offset int64  `cbor:"5,keyasint,omitzero"`
 }
 
 // Prefetched divides the bytes that the site lacks. The JSON names are a public interface.
