@@ -14,7 +14,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
 
-const askHoldoutAfter, askHoldoutEvery = 750 * time.Millisecond, 200 * time.Millisecond
+const askHoldoutAfter, askHoldoutEvery = 500 * time.Millisecond, 200 * time.Millisecond
 
 var errHeldUp = errors.New("was given up, since none of its nodes in one site answers the gateway there")
 

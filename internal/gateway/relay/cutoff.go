@@ -49,7 +49,7 @@ func (r *Relay) checkReach(ctx context.Context) {
 	var gone []topology.NodeID
 	well = r.well()
 	for _, n := range well {
-		if silent[n.ID] && time.Since(r.answered[n.ID]) > reachLimit {
+		if silent[n.ID] && time.Since(r.wrote[n.ID]) > reachLimit {
 			gone = append(gone, n.ID)
 		}
 	}
@@ -83,11 +83,7 @@ func (r *Relay) silentAmong(ctx context.Context, nodes []*topology.Process) map[
 	errs := make([]error, len(nodes))
 	var wg sync.WaitGroup
 	for i, n := range nodes {
-		wg.Go(func() {
-			if _, errs[i] = protocol.ProbeNode.CallNode(ctx, r.Client, wire.Control, n.ID, new(wire.Empty)); errs[i] == nil {
-				r.noteAnswer(n.ID)
-			}
-		})
+		wg.Go(func() { _, errs[i] = protocol.ProbeNode.CallNode(ctx, r.Client, wire.Control, n.ID, new(wire.Empty)) })
 	}
 	wg.Wait()
 	silent := make(map[topology.NodeID]bool)
@@ -97,11 +93,11 @@ func (r *Relay) silentAmong(ctx context.Context, nodes []*topology.Process) map[
 	return silent
 }
 
-// noteAnswer takes in that a node has answered, however late.
-func (r *Relay) noteAnswer(node topology.NodeID) {
+// noteWritten takes in that a node has answered a write.
+func (r *Relay) noteWritten(node topology.NodeID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.answered[node] = time.Now()
+	r.wrote[node] = time.Now()
 }
 
 func (r *Relay) serveProbe(context.Context, *wire.Empty) (*placement.View, error) {

@@ -113,7 +113,7 @@ func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, shape code
 			firstEnded.CompareAndSwap(nil, new(time.Now()))
 			if err == nil {
 				outcomes[i] = *outcome
-				r.noteAnswer(q.Nodes[i])
+				r.noteWritten(q.Nodes[i])
 			} else if call.Err() != nil && ctx.Err() == nil {
 				outcomes[i] = protocol.Stalled
 			}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
@@ -16,7 +17,7 @@ import (
 // Unanswering says whether a gateway through which this one's writes enter a site gets no answer from any of some nodes there.
 func (r *Relay) Unanswering(ctx context.Context, site topology.SiteID, nodes []topology.NodeID) bool {
 	if site == r.Site {
-		return r.unanswering(nodes)
+		return r.unanswering(ctx, nodes)
 	}
 	ctx, cancel := context.WithTimeout(ctx, r.table.ProbeLimit(time.Now()))
 	defer cancel()
@@ -29,17 +30,36 @@ func (r *Relay) Unanswering(ctx context.Context, site topology.SiteID, nodes []t
 	})
 }
 
-func (r *Relay) serveUnanswering(_ context.Context, nodes *[]topology.NodeID) (*bool, error) {
-	return new(r.unanswering(*nodes)), nil
+func (r *Relay) serveUnanswering(ctx context.Context, nodes *[]topology.NodeID) (*bool, error) {
+	return new(r.unanswering(ctx, *nodes)), nil
 }
 
-// unanswering goes by the probes that waiting writes send. A node that is only slow fails those too, but answers something else.
-func (r *Relay) unanswering(nodes []topology.NodeID) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	now := time.Now()
-	return !slices.ContainsFunc(nodes, func(n topology.NodeID) bool {
-		waiting := r.table.Waiting(now, r.Cluster().NodeName(n))
-		return waiting < r.table.ProbeLimit(now) || now.Sub(r.answered[n]) < min(waiting, reachLimit)
-	})
+// unanswering is more patient than the healer, so that nodes which are all slow, and which it calls well, are still waited for.
+func (r *Relay) unanswering(ctx context.Context, nodes []topology.NodeID) bool {
+	all, shortest := r.Cluster().Sites[r.Site].Nodes, reachLimit
+	for _, n := range all {
+		if slices.Contains(nodes, n.ID) {
+			shortest = min(shortest, r.hail(ctx, n.ID))
+		}
+	}
+	if shortest >= lateAfter { // the next write will ask about other nodes, and should not have to wait as long again
+		for _, n := range all {
+			r.hail(ctx, n.ID)
+		}
+	}
+	return shortest >= 2*r.table.ProbeLimit(time.Now())
+}
+
+// hail says for how long a patient probe of a node has been waiting. If there is none, it sends one.
+func (r *Relay) hail(ctx context.Context, node topology.NodeID) time.Duration {
+	began, underWay := r.hailed.LoadOrStore(node, time.Now())
+	if !underWay {
+		go func() {
+			defer r.hailed.Delete(node)
+			ctx, cancel := pace.WithRunningLimit(context.WithoutCancel(ctx), reachLimit)
+			defer cancel()
+			protocol.ProbeNode.CallNode(ctx, r.Client, wire.Control, node, new(wire.Empty))
+		}()
+	}
+	return time.Since(began.(time.Time))
 }
