@@ -224,6 +224,9 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [a-read-change-is-undone](bug-a-read-change-is-undone.md) | fixed | A change that a client had read, but that was never acknowledged, was undone if every ledger was lost just then. |
 | [repair-trusts-unarchived-delete](bug-repair-trusts-unarchived-delete.md) | fixed | Repair skipped a stripe on the word of a delete that the loss of the ledgers could still undo. |
 | [late-suspend](bug-late-suspend.md) | fixed | A change of a bucket's settings that its client had given up could land after a later one that found nothing to change. |
+| [listed-dates-tie](bug-listed-dates-tie.md) | fixed | Versions were listed with one date at the end of a second. |
+| [batch-is-refused-after-deleting](bug-batch-is-refused-after-deleting.md) | fixed | A batch of deletes got 404 after it had deleted some keys. |
+| [late-change-outlasts-a-no-op](bug-late-change-outlasts-a-no-op.md) | fixed | A late change outlasted a request that found its work done. |
 | [private-lands-twice](bug-private-lands-twice.md) | fixed | One `regrow bucket private` could take effect twice, and so undo a later `regrow bucket public`. |
 | [late-put-after-erase](bug-late-put-after-erase.md) | fixed | In a bucket with versioning, a PUT whose client had gone could land after a later write and its erasure. |
 | [late-command-undoes-a-later-one](bug-late-command-undoes-a-later-one.md) | fixed | A pause, a limit, a budget, a drain, a window or a topology that had timed out could take effect after a later command that took it back. |
@@ -242,6 +245,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [late-try-on-a-hot-key](bug-late-try-on-a-hot-key.md) | fixed | On a key with several writers, a change whose client had gone could land on a later one of the same second. |
 | [hot-key-conditions-starve](bug-hot-key-conditions-starve.md) | fixed | With `If-Match: *`, writers of one key starved each other, and got 503 "the catalog cannot be reached" from a sound cluster. |
 | [limited-key-remakes-bucket](bug-limited-key-remakes-bucket.md) | fixed | A key with `--write b --read b/raw/` could delete the empty bucket and make it again, which ended uploads in `raw/` and its versioning. |
+| [limited-key-sets-cors](bug-limited-key-sets-cors.md) | fixed | A limited key could change a bucket's CORS rules. |
 | [pause-misses-new-site](bug-pause-misses-new-site.md) | fixed | `regrow repair pause` and `repair limit`, given for everywhere, did not hold in a site that was added later. |
 | [budget-misses-new-site](bug-budget-misses-new-site.md) | fixed | `regrow repair limit RATE --links` did not hold on the links of a site that was added later. |
 | [restore-forgets-pauses-and-maintenance](bug-restore-forgets-pauses-and-maintenance.md) | fixed | A restore of the map silently ended `repair pause`, `jobs pause` and all maintenance, so a stopped rack was rebuilt. |
@@ -553,6 +557,10 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [writes-fail-until-a-fault-is-noticed](bug-writes-fail-until-a-fault-is-noticed.md) | open | Writes stop for many seconds under faults within the tolerances. |
 | [conditional-upload-is-refused](bug-conditional-upload-is-refused.md) | fixed | minio-go's conditional upload and the JavaScript SDK's presigned PUT were refused. |
 | [long-copy-never-ends](bug-long-copy-never-ends.md) | fixed | A long copy never ended for a client that gets no early 200. |
+| [slow-site-delays-reads-without-macs](bug-slow-site-delays-reads-without-macs.md) | open | A slow site delays reads of data without usable MACs several times over. |
+| [copy-outlasts-all-tries](bug-copy-outlasts-all-tries.md) | open | A copy that outlasts all of a client's tries never ends. |
+| [needless-503s](bug-needless-503s.md) | fixed | A PUT or a retried copy got 503 for no good reason. |
+| [cache-fetch-needs-macs](bug-cache-fetch-needs-macs.md) | fixed | With a site out, data without usable MACs could not be fetched into the cache. |
 | [slow-clock-starves-a-writer](bug-slow-clock-starves-a-writer.md) | fixed | A gateway whose clock was a little behind could not write a hot key. |
 
 ## Traffic, space, quotas, logs and warnings

@@ -10,4 +10,5 @@
 - **Tests:** `TestAnIdleConnectionKeepsNoLargeAnswer` and `TestFewSlowReadersHoldLargeAnswers` in internal/gateway/s3.
 - **Run again:** On real processes 612 such listings left the gateway at 117 MiB, and 400 that were read slowly at 172 MiB.
 - **Tried to break it:** A second tester left 82 listings of 5 MB on idle connections of a real gateway, which then had 114 MiB, and 154 unread, with a peak of 329 MiB. Quick clients and those at 1 MB/s got whole answers, and later requests on a connection were right. Both tests fail without the fix.
-- **Cost:** While that room is full, a client that takes over 2 s for a listing loses its connection. The answers of the last 2 s are not counted, so a flood can still pass the setting.
+- **Cost:** While that room is full, a client that takes over 2 s for a listing loses its connection.
+- **A later fix:** The answers of the last 2 s were not counted. Listings now get `SlowDown` while all unsent answers take five times that room (`TestNoListingIsMadeWhileTooManyAnswersAreUnsent`).

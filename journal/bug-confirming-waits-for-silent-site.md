@@ -6,6 +6,6 @@
 - **Cause:** A confirming read leaves out one site, and so needs the silent one. It learnt who was down only before it began, and gave the silent site the long second chance that is meant for a read with no other way.
 - **Fix:** Such a read gives up on a helper at the first round in which it is known to be down, and the gateway goes by the MD5. So do its repeats in search of a forger. What counts as verified is unchanged.
   The slowest GET in that lab now takes 6 s, and 5.6 s with MACs.
-- **Cost:** A site that is down for only a moment may cause a whole object to be hashed, or `regrow cache fetch` of such data to fail.
+- **Cost:** A site that is down for only a moment may cause a whole object to be hashed.
 - **Not covered:** A site that is slow, and not down, still delays each confirming read.
 - **Test:** `TestNoReadWaitsForASiteThatIsDownToConfirmIt` in internal/gateway/object.

@@ -11,4 +11,4 @@
 - **Changed test:** Its client's two tries ended just before the copy could, so only a commit for a client that has gone would have passed it, and that is forbidden.
   It now has a third try, and demands that the source is read once, that nothing is committed before that try, and that a source which has been replaced is read again.
 - **Cost:** A copy that such a client really abandons uses the links for up to a minute more. A copy no longer begins to read before its lookup has ended, which adds up to a round trip between sites.
-- **Limit:** The client's tries must together outlast the copy, and reach the same gateway.
+- **Limit:** The client's tries must together [outlast the copy](bug-copy-outlasts-all-tries.md), and reach the same gateway.

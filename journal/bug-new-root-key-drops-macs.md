@@ -14,7 +14,7 @@
     Those reads run in turn, so a slow site delays each: with its racks 1 s late, a GET of 7 MB took 4.2 s, and 1.1 s before.
     In one run with a whole site 2 s late, such GETs took 20 to 72 s and 6 of 18 timed out. With MACs they took up to 16 s.
   - While a site is out, the first range of an object reads all of it, or all of its part if the object has over 256 extents. A gateway does eight of those at once. They go on if the client gives up, so that a later try succeeds.
-  - `regrow cache fetch` fails then, since it has no MD5.
+  - `regrow cache fetch` failed then, which is [fixed](bug-cache-fetch-needs-macs.md).
   - The memory for 0.1.1's tables of MACs is halved.
 - **Not covered:** A restore from fragments takes its MD5s from the bytes, and [believes a node that it cannot do without](bug-restore-believes-one-node.md).
 - **A design that was dropped:** to keep the earlier keys and go by their MACs. The MACs' key follows from the S3 key, so its thief and one node could forge all that was stored before the theft.

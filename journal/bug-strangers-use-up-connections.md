@@ -10,4 +10,5 @@
 - **Tests:** `TestConnectionsWithoutAKeyShutNobodyOut` and `TestTheKeyWithTheMostConnectionsLosesAnIdleOneFirst` in internal/gateway/s3.
 - **Changed test:** `TestClientsLeaveHalfOfTheDescriptorsForCallsToNodes` counted the connections that got one answer. All do now, so it counts those that still answer at its end, with the same limits.
 - **Cost:** A key that alone passes the limit has its oldest connection closed, where its newest got 503.
-- **Limit:** A flood that opens over a thousand connections before a new client has sent its first request still displaces it.
+- **A later fix:** A fast flood still displaced a new client before its first request. Among connections without a key, the address with the most now loses one (`TestAFloodOfConnectionsDisplacesNoNewClientFromElsewhere`).
+- **Limit:** Nothing tells a new client from a flood that shares its address, or has a thousand. That is for the firewall, as docs/security.md says.
