@@ -554,7 +554,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [shutdown-counts-as-site-out](bug-shutdown-counts-as-site-out.md) | fixed | A shutdown of the whole cluster counted towards the wait for a site that was out. |
 | [confirming-waits-for-silent-site](bug-confirming-waits-for-silent-site.md) | fixed | Reads of data without usable MACs stood still for 14 s when another site was cut off. |
 | [one-segment-stops-compaction](bug-one-segment-stops-compaction.md) | fixed | One file that could not be opened stopped a node's compaction. |
-| [writes-fail-until-a-fault-is-noticed](bug-writes-fail-until-a-fault-is-noticed.md) | open | Writes stop for many seconds under faults within the tolerances. |
+| [writes-fail-until-a-fault-is-noticed](bug-writes-fail-until-a-fault-is-noticed.md) | fixed | Writes stopped for many seconds when one site's gateways lost their nodes. |
+| [site-stalls-with-its-member](bug-site-stalls-with-its-member.md) | open | A site's writes can stall while its etcd member is not heard, or hangs. |
 | [conditional-upload-is-refused](bug-conditional-upload-is-refused.md) | fixed | minio-go's conditional upload and the JavaScript SDK's presigned PUT were refused. |
 | [long-copy-never-ends](bug-long-copy-never-ends.md) | fixed | A long copy never ended for a client that gets no early 200. |
 | [slow-site-delays-reads-without-macs](bug-slow-site-delays-reads-without-macs.md) | open | A slow site delays reads of data without usable MACs several times over. |

@@ -10,4 +10,4 @@
 - **Not covered:** a gateway that misses half of its site's nodes or fewer. Writes are then tried on other volumes, and may fail. Nothing is noticed until a client's request meets the fault.
 - **Test:** `TestWritesGoOnWhenASitesGatewaysCannotReachItsNodes` in test/halves_test.go.
 - **Tried to break it:** another tester, on real processes, who found that [slow nodes put their site out](bug-slow-nodes-put-sound-sites-out.md).
-- **Cost:** one probe a second to each node while several fail a gateway's calls and the healer has not said so. Writes may still fail for the first 15 s, or 25 s if the connections are dropped with no answer.
+- **Cost:** one probe a second to each node while several fail a gateway's calls and the healer has not said so. Writes may still fail for the first 15 s, or 25 s if the connections are dropped with no answer. That, and the case of fewer nodes, were [mended later](bug-writes-fail-until-a-fault-is-noticed.md).

@@ -59,7 +59,7 @@ Each item names a suspicion by its id, and the run that tried it or the code tha
 - **K30** (small objects fill the disks while a site is out): shown in a simulation, and [open](bug-no-packing-while-a-site-is-out.md).
 - **K21** (false alarms): the long stall is shown in a simulation, and [open](bug-long-stall-looks-like-loss.md). The aborted upload's warning [cannot be avoided](bug-write-once-pieces-unwarned.md). That of a site which was away for over a day is true by `keepLog`, is in docs/reclaim.md, and was not run.
 - **K3, K23, K25, K32, K42, K45, K47, K48, K61, K62:** each was shown by a test in one process. Their entries say what is fixed and what is left: [K3](bug-healer-takes-a-share.md), [K23](bug-cache-status-lags.md), [K25](bug-move-waits-for-an-absent-site.md), [K32](bug-status-stores-segments.md), [K42](bug-write-once-is-only-sampled.md), [K45](bug-drain-keeps-junk.md), [K47](bug-one-key-fills-the-catalog.md), [K48](bug-continue-before-the-signature.md), [K61](bug-conditional-upload-is-refused.md), [K62](bug-long-copy-never-ends.md).
-- **K33:** shown in a simulation, and [fixed](bug-writes-fail-until-a-fault-is-noticed.md).
+- **K33:** shown in a simulation, and [fixed](bug-writes-fail-until-a-fault-is-noticed.md), but for [a site's own etcd member](bug-site-stalls-with-its-member.md).
 - **A repeated completion, an idle `undelete` and `bucket public`; a batch's 404; dates that tie; a limited key's CORS:** each was shown by a test in one process, and is fixed: [the first three](bug-late-change-outlasts-a-no-op.md), [the batch](bug-batch-is-refused-after-deleting.md), [the dates](bug-listed-dates-tie.md), [the key](bug-limited-key-sets-cors.md). So are [two needless 503s](bug-needless-503s.md).
 - **A packer of 0.2.0 drops a record's note of another version:** true, since that release does not know `OtherUntil`. It leaves the record as 0.2.0 would have made it, and only during an upgrade, when the old gateways ignore the note anyway. It was not run.
 - **Moving parts raises `conflicting-write-once`:** only if a replaced part had other bytes, which are then erased. That is what the warning is for. `TestMovingWriteOncePartsWarnsOnlyIfOtherBytesAreErased` runs both cases.

@@ -1,10 +1,14 @@
 package s3
 
 import (
+	"context"
+	"errors"
 	"io"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 
 // The client times out twice while the source is being read. Its third try finds the work done.
@@ -69,4 +73,25 @@ func TestARetriedCopyTakesOverNoStripesThatHaveLainForTooLong(t *testing.T) {
 			t.Errorf("after %v it is taken over: %v", lain, !want)
 		}
 	}
+}
+
+// onceUnprotected is an Archive that says when a healer could bury a write's stripes.
+type onceUnprotected struct {
+	Archive
+	then func(key string)
+}
+
+func (a onceUnprotected) Write(ctx context.Context, g stripe.Group, l stripe.Label, body io.Reader, size int64) (stripe.Written, error) {
+	context.AfterFunc(ctx, func() { a.then(l.Key) })
+	return a.Archive.Write(ctx, g, l, body, size)
+}
+
+func TestACopyThatCanOutlastItsRequestIsProtectedUntilItHasCommitted(t *testing.T) {
+	lookups := make(chan error, 2)
+	f := start(t, func(o *Options) {
+		o.Archive = onceUnprotected{o.Archive, func(key string) { lookups <- second(o.Catalog.Lookup(t.Context(), bucket, key)) }}
+	})
+	f.want(200, "PUT", "/k", []byte("scene"))
+	f.want(200, "PUT", "/copy", nil, "X-Amz-Copy-Source", bucket+"/k")
+	f.must(errors.Join(<-lookups, <-lookups))
 }
