@@ -26,6 +26,7 @@ type tidying struct {
 	err        atomic.Pointer[error]
 	checkpoint atomic.Pointer[failure] // the last one's, while another is due
 	askers     askers
+	bequeathed atomic.Pointer[uint64] // its stable entry, when a bequest was last completed
 }
 
 type failure struct {
@@ -60,7 +61,7 @@ func (l *Ledger) tidy(ctx context.Context, checkpointDue signal) error {
 			rounds = 2 // the second prunes behind the checkpoint that the first may ask for
 		}
 		serves := closed(l.ready) && l.Connected()
-		if !serves && 2*(1+len(stuckPeers)) > len(l.consensus.Load().Members.Voters) {
+		if !serves && l.isMajorityWith(stuckPeers) {
 			if err := l.bequeath(ctx); damaged(err) {
 				return err
 			} else if err != nil && ctx.Err() == nil {

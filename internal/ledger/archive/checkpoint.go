@@ -50,9 +50,11 @@ func (a *Archive) Checkpoint(
 	return a.putCheckpoint(ctx, store, fs, scratch, safe, true)
 }
 
-// Bequeath is Checkpoint for a store that may lack the end of the log. So it ends no Doubt. Its position must be stored already.
-func (a *Archive) Bequeath(ctx context.Context, store *kv.Store, fs vfs.FS, scratch string) error {
-	return a.putCheckpoint(ctx, store, fs, scratch, func(context.Context, consensus.Position) error { return nil }, false)
+// Bequeath is Checkpoint for a store that may lack the end of the log. So it ends no Doubt.
+func (a *Archive) Bequeath(
+	ctx context.Context, store *kv.Store, fs vfs.FS, scratch string, safe func(context.Context, consensus.Position) error,
+) error {
+	return a.putCheckpoint(ctx, store, fs, scratch, safe, false)
 }
 
 // Checkpointing says that one is under way.

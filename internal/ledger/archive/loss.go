@@ -16,6 +16,9 @@ import (
 // Remedy is what a ledger says if it cannot start because of a Lost.
 const Remedy = "start most of the ledgers, or the nodes that had the log, on their own disks; if those are gone for good, run `regrow restore --accept-loss`"
 
+// Bequeathed is what a ledger says that has started all the same, once the archive has all that it can give.
+const Bequeathed = "it has stored all that it has for those that cannot start"
+
 // Lost says of an error that the archive lacks some of the log, or may.
 func Lost(err error) bool { return errors.Is(err, ErrGap) || errors.As(err, new(*stripe.Erasure)) }
 

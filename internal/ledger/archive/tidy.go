@@ -203,8 +203,9 @@ func (a *Archive) prune(ctx context.Context, files listing, safe uint64) (sound 
 			return false, fmt.Errorf("nothing is pruned until %d later checkpoints are whole: %w", i+1, err)
 		}
 	}
-	if len(kept) < keptCheckpoints {
-		return true, nil
+	// Two that were under way at once may both use a piece that another ledger is about to prune.
+	if len(kept) < keptCheckpoints || !sound {
+		return sound, nil
 	}
 	older := kept[0].index()
 	if err := a.delete(ctx, those(files.checkpoints, func(f file) bool { return f.index() < older })); err != nil {

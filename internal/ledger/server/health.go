@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/ledger/archive"
 	"github.com/regrow-archive/regrow/internal/meta/access"
 	"github.com/regrow-archive/regrow/internal/ops/metrics"
 )
@@ -127,6 +128,9 @@ func (p probed) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResp
 	state := &pb.StatusResponse{Leader: 1, IsLearner: unready != nil || !p.votes()}
 	if err := p.health(); err != nil {
 		state.Leader, state.Errors = 0, []string{err.Error()}
+		if p.ledger.Bequeathed() {
+			state.Errors[0] += "; " + archive.Bequeathed
+		}
 		// A read asks only the other ledgers, but would wait for any entry that they have and cannot make stable.
 		if now := p.ledger.Status(); err == errLogFull || err == errNoLog && now.Connected && now.End == now.Stable {
 			access.SayReadOnly(ctx)

@@ -10,12 +10,14 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/ledger/archive"
@@ -28,27 +30,50 @@ import (
 	"github.com/regrow-archive/regrow/internal/stripeio/census"
 )
 
-var errNothingLeft = errors.New("nothing of the catalog is left from before that. If you have a backup, run `regrow migrate FILE --accept-loss`")
+var (
+	errNothingLeft = errors.New("nothing of the catalog is left from before that. If you have a backup, run `regrow migrate FILE --accept-loss`")
+	errMayHaveMore = errors.New("nothing was given up, because a ledger may have more of the catalog, and has not stored it yet")
+)
 
-// LedgersStuck is nil if most of the ledgers run, and say that the archive lacks what they need. Then none can serve, and none
-// of those has a catalog to lose.
+// LedgersStuck is nil if most of the ledgers run and say that the archive lacks what they need, and if any other that runs
+// has stored all that it has. Then none can serve, and none of those has a catalog to lose.
 func (c Cluster) LedgersStuck(ctx context.Context) error {
 	g, err := c.Ledgers(ctx)
 	if err != nil {
 		return err
 	}
-	stuck := slices.DeleteFunc(g.Troubles, func(why string) bool { return !strings.Contains(why, archive.Remedy) })
-	if 2*len(stuck) <= g.Members {
+	stuck, unfinished := 0, ""
+	for _, why := range g.Troubles {
+		if strings.Contains(why, archive.Remedy) {
+			stuck++
+		} else if !strings.Contains(why, archive.Bequeathed) {
+			unfinished = why
+		}
+	}
+	if 2*stuck <= g.Members {
 		return fmt.Errorf("nothing was given up, because only %d of the %d ledgers say that they lack the catalog. Start them all, on empty folders if theirs are lost",
-			len(stuck), g.Members)
+			stuck, g.Members)
+	} else if unfinished != "" {
+		return fmt.Errorf("%w (%s). Run this again later, or stop that ledger to give up what it has", errMayHaveMore, unfinished)
 	}
 	return nil
+}
+
+// awaitBequests is LedgersStuck, but gives a ledger that has kept its disk the time to store a small catalog.
+func (c Cluster) awaitBequests(ctx context.Context, progress Progress) error {
+	for began := time.Now(); ; {
+		err := c.LedgersStuck(ctx)
+		if !errors.Is(err, errMayHaveMore) || time.Since(began) > 2*ledgersPatience || pace.Sleep(ctx, 4*askEvery) != nil {
+			return err
+		}
+		progress("waiting for a ledger to store its catalog", 0, 0)
+	}
 }
 
 // giveUpLostLog builds the catalog as it was before the first entry that is lost, and stores that as a checkpoint which
 // supersedes all else. Storing its list is the one step that counts, so it may be broken off and run again.
 func (c Cluster) giveUpLostLog(ctx context.Context, o Options, report *Report) (err error) {
-	if err := c.LedgersStuck(ctx); err != nil {
+	if err := c.awaitBequests(ctx, o.Progress); err != nil {
 		return err
 	}
 	survey, err := c.Survey(ctx) // again, since a ledger that has kept its disk stores what it has meanwhile

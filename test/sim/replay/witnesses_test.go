@@ -177,3 +177,18 @@ func TestLedgersThatKeptTheirDisksPutAnErasedEndOfTheLogBack(t *testing.T) {
 		}
 	})
 }
+
+// It has not stored its catalog yet when the restore's usual wait is over.
+func TestAcceptingTheLossWaitsForALedgerThatHasKeptItsDisk(t *testing.T) {
+	labtest.Simulate(t, roomy, func(t *testing.T, c *labtest.Cluster) {
+		deleted, _ := eraseTheEnd(t, c)
+		c.Lab("destroy", ledgers(c)[1:]...)
+		c.Lab("start", ledgers(c)[1:]...)
+		defer time.AfterFunc(30*time.Second, func() { c.Lab("start", ledgers(c)[0]) }).Stop()
+		fixture.RestoreMetadata(c, "--accept-loss")
+		c.Await("all five serve", fixture.MembersUp(5))
+		if keys, err := c.Clients[0].List(t.Context(), deleted.Key); err != nil || len(keys) > 0 {
+			t.Errorf("a delete that this ledger had is undone: %v, %v", keys, err)
+		}
+	})
+}
