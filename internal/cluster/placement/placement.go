@@ -105,13 +105,13 @@ func Kinds(c *topology.Cluster) []Kind {
 
 // ForLog gives the health for the few bytes that let deletes go on. Full nodes keep room for those, unless they are spent.
 // A site that has too few others counts as out, so that three will do.
-func (h *Health) ForLog() *Health { return h.despiteFull(spent) }
+func (h *Health) ForLog() *Health { return h.despiteFull(LogKind(h.cluster), spent) }
 
-// ForMerges is ForLog for a merged segment, which goes even where other segments no longer fit.
-func (h *Health) ForMerges() *Health { return h.despiteFull(broken) }
+// ForTidying is ForLog for the merged segments and checkpoints that give the log's room back. Each node says whether one fits.
+func (h *Health) ForTidying(k Kind) *Health { return h.despiteFull(k, broken) }
 
-func (h *Health) despiteFull(unless trouble) *Health {
-	other := h.For(LogKind(h.cluster))
+func (h *Health) despiteFull(k Kind, unless trouble) *Health {
+	other := h.For(k)
 	other.trouble = make(map[topology.NodeID]trouble, len(h.trouble))
 	for n, t := range h.trouble {
 		if t&unless == 0 {

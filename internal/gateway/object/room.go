@@ -20,15 +20,15 @@ func (a *Archive) AwaitRoom(ctx context.Context, lasts bool) error {
 }
 
 // forLog is Writable, but uses full disks, or three sites, if it must. Nodes keep room for the ledgers' log, so that deletes go on.
-// They keep the last of it for merged segments, which give the rest back.
-func (a *Archive) forLog(merged bool) func(placement.Kind) ([]*volume.Volume, error) {
+// Merged segments and checkpoints, which tidy it, give that room back.
+func (a *Archive) forLog(tidies bool) func(placement.Kind) ([]*volume.Volume, error) {
 	return func(kind placement.Kind) ([]*volume.Volume, error) {
 		volumes, err := a.Writable(kind)
 		snapshot := a.Map.Snapshot()
 		if err == nil || snapshot.Refusal() != nil {
 			return volumes, err
-		} else if merged {
-			return a.Sites.Health().ForMerges().Writable(snapshot.Volumes)
+		} else if tidies {
+			return a.Sites.Health().ForTidying(kind).Writable(snapshot.Volumes)
 		}
 		return a.Sites.Health().ForLog().Writable(snapshot.Volumes)
 	}

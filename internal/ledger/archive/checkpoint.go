@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
 )
@@ -76,6 +77,9 @@ func (a *Archive) putCheckpoint(
 	if err != nil {
 		return err
 	}
+	if err := safe(ctx, at); err != nil { // now too, since the pieces may leave no room for the segment that it takes
+		return err
+	}
 	names, err := fs.List(scratch)
 	if err != nil {
 		return err
@@ -97,13 +101,24 @@ func (a *Archive) putCheckpoint(
 		c.Files[i].Pieces, err = a.putPieces(ctx, in, at.Index, stored)
 		return err
 	})
-	if err == nil {
+	if errors.Is(err, stripe.ErrNoSpace) {
+		return errors.Join(err, a.giveRoomBack(ctx))
+	} else if err == nil {
 		err = safe(ctx, at)
 	}
 	if err != nil {
 		return err
 	}
 	return a.put(ctx, a.newName(checkpointKind, markOf(at), 0), c)
+}
+
+// giveRoomBack deletes the pieces of a checkpoint that does not fit, since the log needs their room more.
+func (a *Archive) giveRoomBack(ctx context.Context) error {
+	files, err := a.list(ctx)
+	if err != nil {
+		return err
+	}
+	return a.delete(ctx, a.leftover.abandon(files))
 }
 
 // reusable gives the pieces that are as good as new ones, of the checkpoint whose place one at an index will take. Any older may

@@ -37,6 +37,19 @@ func (o *leftover) use(p piece, isNew bool) {
 	}
 }
 
+// abandon gives the files of this try. The next uses none of them, and deletes any that are left.
+func (o *leftover) abandon(files listing) []file {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for n := range o.used {
+		o.used[n] = piece{Name: n} // which no content matches
+	}
+	return those(files.pieces, func(f file) bool {
+		_, used := o.used[f.name]
+		return used
+	})
+}
+
 // end gives the files that only the last try has needed.
 func (o *leftover) end(files listing, stored bool) []file {
 	o.mu.Lock()

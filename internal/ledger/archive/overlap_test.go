@@ -49,7 +49,13 @@ func TestPiecesThatArePrunedUnderACheckpointLoseNothing(t *testing.T) {
 					a, err := New(deletes, secret)
 					must(t, err)
 					if write(); slow > 0 {
-						return a.Checkpoint(ctx, w.store, w.fs, fmt.Sprint("scratch", slow), func(context.Context, consensus.Position) error { return overtake(slow - 1) })
+						before := len(w.Files())
+						return a.Checkpoint(ctx, w.store, w.fs, fmt.Sprint("scratch", slow), func(context.Context, consensus.Position) error {
+							if len(w.Files()) == before { // it has not stored its pieces yet
+								return nil
+							}
+							return overtake(slow - 1)
+						})
 					}
 					w.Add(itsFiles.Files())
 					if _, err = a.Tidy(ctx, w, w.store.Applied().Index, 0); err != nil || late {

@@ -13,13 +13,15 @@ import (
 
 // A limit is how far one kind of write may fill the store.
 type limit struct {
-	percent int64 // of the capacity
-	margins int64 // how many margins of the real disk must stay free
-	reserve bool  // whether the reserve file is given up for it
+	percent float64 // of the capacity
+	margins int64   // how many margins of the real disk must stay free
+	reserve bool    // whether the reserve file is given up for it
+	forLog  bool    // whether it leaves as much room as the ledgers' files have now
 }
 
 var (
-	clientLimit     = limit{percent: placement.ClientPercent, margins: 2}
+	clientLimit     = limit{percent: placement.ClientPercent, margins: 2, forLog: true}
+	checkpointLimit = limit{percent: 99.5, margins: 1} // which no log can take from it, and which leaves compaction some
 	repairLimit     = limit{percent: placement.RepairPercent, margins: 1}
 	verdictLimit    = limit{percent: 99, reserve: true}  // so that deletes go on
 	mergeLimit      = limit{percent: 100, reserve: true} // so that their room comes back
@@ -33,6 +35,8 @@ func limitFor(frags ...Fragment) limit {
 		return clientLimit
 	case frags[0].Stripe.Merged():
 		return mergeLimit
+	case frags[0].Stripe.Tidies():
+		return checkpointLimit
 	}
 	return verdictLimit
 }
@@ -91,19 +95,19 @@ func (s *Store) shortage(sp space) string {
 		return "its file system has no inodes left"
 	case errors.Is(s.writable(), syscall.EDQUOT):
 		return "its user has reached a quota of the file system"
-	case sp.free-clientLimit.margins*sp.margin <= usualWrite:
+	case sp.free-max(clientLimit.margins*sp.margin, sp.ledgers) <= usualWrite:
 		return "its file system has no space left"
 	}
 	return ""
 }
 
-type space struct{ used, capacity, free, margin int64 }
+type space struct{ used, capacity, free, margin, ledgers int64 }
 
 func (s *Store) space() space {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	used := fixedBytes + s.log.allocated() + indexBytesPerFragment*s.index.Load().tally.fragments()
-	return space{used: used + s.promised, capacity: s.capacity, free: s.free - s.promised, margin: s.margin}
+	return space{used: used + s.promised, capacity: s.capacity, free: s.free - s.promised, margin: s.margin, ledgers: s.index.Load().tally.ledgerBytes()}
 }
 
 // measureFree asks the file system how much room it has.
@@ -155,7 +159,11 @@ func (sp space) with(bytes int64) space {
 }
 
 func (sp space) room(l limit) int64 {
-	return max(0, min(sp.capacity/100*l.percent-sp.used, sp.free-l.margins*sp.margin))
+	room := min(int64(float64(sp.capacity/100)*l.percent)-sp.used, sp.free-l.margins*sp.margin)
+	if l.forLog { // the next checkpoint, and the log of deletes until then, grow with the catalog as those files do
+		room = min(room, min(sp.capacity-sp.used, sp.free)-sp.ledgers)
+	}
+	return max(0, room)
 }
 
 // fail refuses further writes until the janitor has seen the disk work.

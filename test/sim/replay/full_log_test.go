@@ -8,13 +8,11 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
 // Deletes of absent keys free nothing, like those of packed objects. Long names make their log outgrow the room that full disks keep.
 func TestDeletesGoOnWhenTheirLogOutgrowsAFullArchivesRoom(t *testing.T) {
-	bug.Known(t, "log_fills_a_full_archive")
 	labtest.Simulate(t, tiny+" --node-capacity 8MiB --rtt 2ms --reclaim-after 1s", func(t *testing.T, c *labtest.Cluster) {
 		var stored []load.Object
 		for _, size := range []int64{2e6, 100e3} {
