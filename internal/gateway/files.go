@@ -28,14 +28,15 @@ const (
 
 // serveFiles lets the ledgers keep their log and checkpoints on the nodes. background is for what no client waits for.
 func (g *Gateway) serveFiles(background *object.Archive) {
-	protocol.PutFile.HandleApart(g.server, filesMemory, func(ctx context.Context, q *protocol.PutFileRequest) (*wire.Empty, error) {
+	protocol.PutFile.HandleApart(g.server, filesMemory, func(ctx context.Context, q *protocol.PutFileRequest) (*protocol.FileStored, error) {
 		to := background
 		if q.Trial {
-			return new(wire.Empty), g.archive.AwaitRoom(ctx, false)
+			return new(protocol.FileStored), g.archive.AwaitRoom(ctx, false)
 		} else if q.Urgent {
 			to = g.archive
 		}
-		return new(wire.Empty), to.WriteFile(ctx, q)
+		failed, err := to.WriteFile(ctx, q)
+		return &protocol.FileStored{Failed: failed}, err
 	})
 	protocol.GetFile.Handle(g.server, func(ctx context.Context, q *protocol.GetFileRequest) (*protocol.FileContent, error) {
 		content, err := g.archive.ReadFile(ctx, q)

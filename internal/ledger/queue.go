@@ -5,13 +5,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
 )
 
 const (
-	// What may wait for an answer, in the queue or in the log. At 20,000 commits a second that is 0.4 s, well under the
-	// time after which the catalog sends a copy of a write. Copies would make an overload worse.
+	// What may wait for an answer, in the queue or in the log. A ledger that is slow admits fewer: see pace.Intake.
 	mostCalls     = 8192
 	mostCallBytes = 64 << 20
 
@@ -29,6 +29,7 @@ type call struct {
 	abandoned <-chan struct{}
 	result    chan kv.Result
 	queued    time.Time
+	ticket    pace.Ticket
 }
 
 // barrier is shared by the probes that began between two batches. The second releases it when it is applied, as does any later one.
@@ -52,31 +53,32 @@ type batch struct {
 type queue struct {
 	work signal
 
-	mu           sync.Mutex
-	waiting      []*call
-	barriers     []*barrier
-	proposed     []*batch
-	calls, bytes int // admitted and not answered
-	batches      uint64
-	lastTaken    time.Time
+	mu        sync.Mutex
+	waiting   []*call
+	barriers  []*barrier
+	proposed  []*batch
+	calls     pace.Intake // admitted and not answered
+	bytes     int         // of those
+	batches   uint64
+	lastTaken time.Time
 }
 
 func newQueue() *queue { return &queue{work: newSignal()} }
 
-func (q *queue) size() int {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	return q.calls
-}
+func (q *queue) size() int { return q.calls.Calls() }
 
 func (q *queue) admit(c *call) error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.calls >= mostCalls || q.bytes+len(c.command) > mostCallBytes {
+	if q.size() >= mostCalls || q.bytes+len(c.command) > mostCallBytes {
 		return ErrBusy
 	}
-	c.queued = time.Now()
-	q.waiting, q.calls, q.bytes = append(q.waiting, c), q.calls+1, q.bytes+len(c.command)
+	ticket, admitted := q.calls.Enter()
+	if !admitted {
+		return ErrBusy
+	}
+	c.queued, c.ticket = time.Now(), ticket
+	q.waiting, q.bytes = append(q.waiting, c), q.bytes+len(c.command)
 	q.work.raise()
 	return nil
 }
@@ -173,7 +175,8 @@ func (q *queue) expire(before time.Time) {
 }
 
 func (q *queue) answer(c *call, r kv.Result) {
-	q.calls, q.bytes = q.calls-1, q.bytes-len(c.command)
+	q.calls.Leave(c.ticket)
+	q.bytes -= len(c.command)
 	c.result <- r
 }
 

@@ -76,6 +76,8 @@ type Storage interface {
 	Put(ctx context.Context, name stripe.Blob, content []byte, urgent bool) error
 	// Deposit is an urgent Put that leaves out the nodes which are down. The file is listed as any other while that lasts.
 	Deposit(ctx context.Context, name stripe.Blob, content []byte) error
+	// Failed gives the attempts that came before a Put which has succeeded, each once. It may miss some.
+	Failed() []stripe.Ref
 	Get(context.Context, stripe.File) ([]byte, error)
 	// List gives at least every file whose Put has returned, and that was not deleted. If it cannot be sure, it fails.
 	List(context.Context) (stripe.Files, error)
@@ -283,6 +285,17 @@ func (a *Archive) delete(ctx context.Context, files []file) error {
 	}
 	a.audit.noteDeleted(refs)
 	return nil
+}
+
+// DeleteFailed deletes the storage's Failed attempts, if it has any and confirm succeeds.
+func (a *Archive) DeleteFailed(ctx context.Context, confirm func(context.Context) error) error {
+	refs := a.storage.Failed()
+	if len(refs) == 0 {
+		return nil
+	} else if err := confirm(ctx); err != nil {
+		return err
+	}
+	return a.storage.Delete(ctx, refs)
 }
 
 // each runs a few jobs at a time, until one fails.

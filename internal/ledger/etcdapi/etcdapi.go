@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
+	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
 )
 
@@ -32,6 +33,7 @@ type server struct {
 	pb.UnimplementedLeaseServer
 	pb.UnimplementedWatchServer
 	ledger Ledger
+	reads  pace.Intake
 }
 
 // Register adds the three services to a gRPC server.
@@ -71,7 +73,12 @@ func (s *server) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnRespon
 			return nil, err
 		}
 	}
+	ticket, admitted := s.reads.Enter()
+	if !admitted {
+		return nil, rpctypes.ErrGRPCRequestTooManyRequests
+	}
 	answer, shows, err := store.Show(request)
+	s.reads.Leave(ticket)
 	if err == nil && shows > 0 {
 		err = s.ledger.AwaitSafe(ctx, shows)
 	}

@@ -112,6 +112,9 @@ func (s *Storage) Deposit(ctx context.Context, name stripe.Blob, content []byte)
 	return s.Put(ctx, name, content, true)
 }
 
+// Failed is part of archive.Storage. This one makes one attempt.
+func (s *Storage) Failed() []stripe.Ref { return nil }
+
 // Get is part of archive.Storage.
 func (s *Storage) Get(ctx context.Context, f stripe.File) (content []byte, err error) {
 	err = s.call(ctx, false, func() error {

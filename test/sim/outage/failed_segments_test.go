@@ -5,14 +5,12 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
 // The ledgers' first segments after the blackout reach three sites, fail, and are stored again in a volume of those three.
 func TestASiteThatRestartsFetchesNoFailedSegment(t *testing.T) {
-	bug.Known(t, "failed_segments_cross_the_links")
 	labtest.Simulate(t, fixture.TinySites+" --in-memory --dead-after 1h", func(t *testing.T, c *labtest.Cluster) {
 		for _, site := range c.Sites[1:] {
 			c.Lab("pause", c.Nodes(site)...) // so that no refusal cuts the attempt short in the other sites

@@ -7,12 +7,10 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 )
 
 // The ledger is offered 2,400 calls a second, and applies 600.
 func TestASlowLedgerAdmitsNoMoreThanItCanAnswerInTime(t *testing.T) {
-	bug.Known(t, "ledgers_refuse_too_late")
 	var longest time.Duration
 	synctest.Test(t, func(*testing.T) {
 		q, command := newQueue(), make([]byte, batchBytes/120)

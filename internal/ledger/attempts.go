@@ -1,0 +1,18 @@
+package ledger
+
+import (
+	"context"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/base/pace"
+)
+
+// deleteFailedAttempts frees what is left of the tries before a file was stored. No healer can tell those from the log, so
+// repair would complete them across sites. Any that it misses go with the file itself.
+//
+// A survey that began before the file was stored could miss both it and them. So they wait until a majority has vouched for
+// this log since, after which none can go on from such a survey.
+func (l *Ledger) deleteFailedAttempts(ctx context.Context) error {
+	pace.Every(ctx, time.Second/2, func() { _ = l.config.Archive.DeleteFailed(ctx, l.confirmHistory) })
+	return nil
+}
