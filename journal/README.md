@@ -607,7 +607,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [open-stops-virtual-clock](bug-open-stops-virtual-clock.md) | fixed | A test of the store deadlocked in about one run of ten, and sat until the suite's limit. Real nodes were not affected. |
 | [read-waits-out-silent-nodes](bug-read-waits-out-silent-nodes.md) | fixed | A large read that met many silent nodes took up to a minute. |
 | [listed-stripe-is-erased](bug-listed-stripe-is-erased.md) | fixed | Repair asked other sites for a stripe that its own healer had erased while it was listed. |
-| [failed-segments-cross-the-links](bug-failed-segments-cross-the-links.md) | open | Repair completes failed attempts at the ledgers' files, also over the links. |
+| [failed-segments-cross-the-links](bug-failed-segments-cross-the-links.md) | fixed | Repair completed failed attempts at the ledgers' files, also over the links. |
 | [second-stall-is-overload](bug-second-stall-is-overload.md) | fixed | A stall within 10 s of another was taken for overload. |
 | [seed-gives-two-layouts](bug-seed-gives-two-layouts.md) | fixed | A simulation's seed did not fix where its volumes lay. |
 | [new-table-forgotten](bug-new-table-forgotten.md) | fixed | A race made a node read back a table that it had just written. That cost a few seeks, and failed a test now and then. |
@@ -647,9 +647,12 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [accepted-loss-loses-packed-objects](bug-accepted-loss-loses-packed-objects.md) | fixed | Objects that were packed in the lost end of the log stayed unreadable. |
 | [suspended-ledger-acknowledges-lost-history](bug-suspended-ledger-acknowledges-lost-history.md) | fixed | A ledger whose clock stood still could acknowledge a lost history. |
 | [full-archive-cannot-merge-its-log](bug-full-archive-cannot-merge-its-log.md) | fixed | A full archive could not merge its log, so its deletes ended. |
-| [log-fills-a-full-archive](bug-log-fills-a-full-archive.md) | open | The log of deletes can fill a full archive, which then refuses them. |
+| [log-fills-a-full-archive](bug-log-fills-a-full-archive.md) | fixed | The log of deletes could fill a full archive, which then refused them. |
+| [bequest-undoes-changes](bug-bequest-undoes-changes.md) | fixed | A last ledger's checkpoint could undo acknowledged changes. |
+| [accepted-loss-outruns-a-ledger](bug-accepted-loss-outruns-a-ledger.md) | fixed | `--accept-loss` gave up changes that a running ledger had. |
+| [overlapping-checkpoints-lose-a-piece](bug-overlapping-checkpoints-lose-a-piece.md) | fixed | Overlapping checkpoints could both lose a piece. |
 | [checkpoints-share-pieces](bug-checkpoints-share-pieces.md) | fixed | One lost piece spoiled both checkpoints. |
-| [ledgers-refuse-too-late](bug-ledgers-refuse-too-late.md) | open | Overloaded ledgers refuse too late. |
+| [ledgers-refuse-too-late](bug-ledgers-refuse-too-late.md) | fixed | Overloaded ledgers refused too late. |
 | [log-outgrows-its-list](bug-log-outgrows-its-list.md) | fixed | The log could outgrow its list, while writes were still acknowledged. |
 | [failing-checkpoints-pile-up](bug-failing-checkpoints-pile-up.md) | fixed | A ledger whose checkpoints kept failing kept the job, and piled pieces up. |
 | [segment-name-used-twice](bug-segment-name-used-twice.md) | fixed | Tries of one segment could give one name to two files. |

@@ -41,13 +41,13 @@ The record of requests covered P2 to P5, P11 to P22, P24, P27, P30, P40, P58, P6
 - On eight sites, 341 MB of shares moved for 235 MB stored, much of it before a site could count as lost. Shares seemed to move back and forth during deletes.
 - A full archive could not tidy its log. That was shown, and is [fixed](bug-full-archive-cannot-merge-its-log.md).
 - With a site out, a search reported 42 partial stripes "which will be freed". Every read was right.
-- `--accept-loss` waits about a minute, and may outrun a last ledger that is storing its catalog.
+- `--accept-loss` waits about a minute, and may outrun a last ledger that is storing its catalog. That was shown, and is [fixed](bug-accepted-loss-outruns-a-ledger.md).
 - Weak or flapping nodes beside maintenance may open volumes without end, as a drain did.
 - A site's two healers, on empty folders with old trust, once never rejoined 0.2.0 after all of the map's members had been replaced.
 - On 0.2.0, 9 of 16 versioned writes got 503 behind a slow ledger, and a batch of 1,000 deletes of one versioned key had 400 errors.
 - A removed gateway's log may leave a search with no gap to show for it.
 - A packer of 0.2.0 may drop a record's note that its key has shown another version. Dates in a listing of versions may tie at .999.
-- A checkpoint uses pieces of the one that it replaces. Another ledger's checkpoint could have those pruned meanwhile.
+- A checkpoint uses pieces of the one that it replaces. Another ledger's checkpoint could have those pruned meanwhile. That was shown, and is [fixed](bug-overlapping-checkpoints-lose-a-piece.md).
 - One stripe that may not be buried, or a spent ration of tombstones, stops a site's erasing until that has passed.
 - New healers get `PermissionDenied` from etcd members of 0.2.0 during an upgrade. Erasing was not measured then.
 - After a restore with a rack dead, gateways opened detours with no attack.

@@ -7,5 +7,4 @@
 - **Cause:** gateways refused merged segments as they do checkpoints, although a merge frees more than it takes.
 - **Fix:** a merged segment may use the last 1% of a disk, which other segments may not. There it may have half of that at most, so the ledger halves one that is refused. What each replaces is deleted before the next is stored.
 - **Test:** `TestAFullArchiveGoesOnMergingItsLog` uses the room up first. On real processes all of 7,000 deletes succeeded.
-- **Cost:** in a full archive merged segments are whole copies.
-- **Left:** checkpoints and packing still wait for room. So the merged log grows with each delete, until deletes have freed whole stripes. Tiny disks can use their room up within a minute, and then refuse deletes until the next merge. Once the merged log has all the room, [deletes end](bug-log-fills-a-full-archive.md).
+- **Left:** checkpoints still waited for room, and merged segments were whole copies. That has since been [fixed](bug-log-fills-a-full-archive.md).

@@ -18,5 +18,5 @@
 
 ## Left
 
-- A checkpoint from `bequeath` vouches for a position on no majority's word. That could undo changes only if the stuck ledgers, within that minute, went on from old disks without hearing its writer.
+- A checkpoint from `bequeath` vouched for a position on no majority's word, which has since been [fixed](bug-bequest-undoes-changes.md).
 - If the log's end was erased, one or two sound ledgers cannot know that they have all of it. They store what they have within a minute, and the operator accepts the rest.

@@ -21,7 +21,9 @@ Each item names a suspicion by its id, and the run that tried it or the code tha
 - **H5, and H7 with K75:** each was shown by a test in one process, and is fixed: [H5](bug-checkpoints-share-pieces.md), [H7](bug-suspended-ledger-acknowledges-lost-history.md).
 - **K18's etcd member** (it goes back unseen, while both other holders of its last entries are down): on real members the group lost about 50 acknowledged writes in each of two runs. It [cannot tell](etcd-guard.md) that from an honest restart.
   But in one run of a lab whose two groups were both treated so, no answer was wrong. The map was fenced, all 40 objects were read, and `regrow restore` brought writes back. The entry's other two cases were not tried.
-- **K27:** shown by a test of the queue, and [open](bug-ledgers-refuse-too-late.md). **K32** has since been [fixed](bug-status-stores-segments.md).
+- **K27:** shown by a test of the queue, and [fixed](bug-ledgers-refuse-too-late.md). **K32** has since been [fixed](bug-status-stores-segments.md).
+- **K39's etcd member** (it keeps 100,000 entries of any size): true, and 7 GB if one ledger takes 20,000 commits a second (computed, not run). The log's group now keeps 10,000 (`keptEntries`), so a member that lags is sent the database sooner. A ledger bounds its waiting changes by `mostCallBytes`.
+- **K40** (your own etcd lacks the guards for service): true by reading, and not run. They are in the built-in member, and docs/install.md now says so. The ledgers' consensus needs no sound etcd to be safe.
 - **K10:** one holder on its own disk [now vouches for the log](bug-nine-nodes-close-catalog.md).
 - **H3** (repair acts on an unarchived delete): a unit test showed it, and it is [fixed](bug-repair-trusts-unarchived-delete.md).
 - **K43** (a healer hides a rollback by putting tokens back): the model shows it, and [a healer now writes no token](bug-healer-stops-writes.md). Simulations showed the other two parts, a lost object kept from repair and volumes laid out by a healer. The same entry has their fixes.

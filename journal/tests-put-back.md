@@ -72,7 +72,7 @@ The reader wrote none of these. Each is compared with 0.2.0.
 
 | test | what it allows | why it stays |
 |---|---|---|
-| `TestAnUpgradeFailsNoRequestAndRepairsNothing`, `TestCertificatesAreRenewed…` | Repair of the log, also between sites. | An [open bug](bug-failed-segments-cross-the-links.md), with a marked test. The upgrade may now send only what the plans need and 20 kB, where it had 227 kB to spare. One run of each sent nothing, and that upgrade was from the real 0.2.0. |
+| `TestAnUpgradeFailsNoRequestAndRepairsNothing`, `TestCertificatesAreRenewed…` | Repair of the log, also between sites. | A [bug](bug-failed-segments-cross-the-links.md), since fixed unless the writer is restarted. The upgrade may now send only what the plans need and 20 kB, where it had 227 kB to spare. One run of each sent nothing, and that upgrade was from the real 0.2.0. |
 | `TestRollingRestartFailsNoCall` | Failed calls, after an election that nobody asked for. | A starved machine causes those. Its twin allows none, with elections of 10 s. |
 | The catalog's tests of starvation | A writer whose tries take over half a second each is tested only against members of its round. | Later rivals wait no longer than that, so they can starve it. In 0.2.0 it won by overtaking them, which was [a bug](bug-late-try-on-a-hot-key.md). |
 | `TestSpaceComesBack` | The log's bytes. | Each call for the status stores a segment of 10 kB. The log levels off, so no promise is broken. |
