@@ -75,7 +75,8 @@ func (s *Store) Usage() Usage {
 	case err == nil:
 		u.WriteRoom = sp.room(clientLimit)
 		u.Full = u.WriteRoom <= min(roomForWrites*s.refused.Load(), usualWrite)
-		u.Spent = u.Full && sp.with(s.reserve.Load()).room(verdictLimit) < usualVerdict
+		// Each try of a segment that does not fit here would leave copies on the other nodes, which nothing may delete yet.
+		u.Spent = u.Full && sp.with(s.reserve.Load()).room(verdictLimit) < max(usualVerdict, 2*s.refusedLog.Load())
 		if room := sp.room(repairLimit); room >= s.refusedRun.Load() {
 			u.Room = room
 		}
@@ -134,6 +135,8 @@ func (s *Store) promise(size int64, l limit) (release func(), err error) {
 		s.refused.Store(size)
 		if l == repairLimit {
 			s.refusedRun.Store(size)
+		} else if l == verdictLimit {
+			s.refusedLog.Store(size)
 		}
 		if size > sp.free-l.margins*sp.margin {
 			s.log.rollAll() // which gives back the room that was reserved ahead
@@ -147,6 +150,8 @@ func (s *Store) promise(size int64, l limit) (release func(), err error) {
 	}
 	if l == repairLimit {
 		s.refusedRun.Store(0)
+	} else if l == verdictLimit {
+		s.refusedLog.Store(0)
 	}
 	add(size)
 	return func() { add(-size) }, nil

@@ -148,6 +148,7 @@ type Store struct {
 	serial     atomic.Uint64
 	refused    atomic.Int64 // size of the last request that did not fit
 	refusedRun atomic.Int64 // and of the last such install
+	refusedLog atomic.Int64 // the size of the last segment of the ledgers' log, if it was refused
 	noInodes   atomic.Bool  // at the last Probe
 
 	reserving lock
