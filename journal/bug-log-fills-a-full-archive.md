@@ -9,7 +9,7 @@
   - A full archive stores checkpoints and merged segments, and codes them. A coded volume is opened for them if none is left.
   - Checkpoints may fill a disk to 99.5%, and segments only to 99%. One that does not fit is deleted at once.
   - A node keeps as much room from clients as the ledgers' files have on it, if that is more than its usual 3%.
-  - A node that has refused a segment is offered none until it has room for two such. Without that the first fix failed: tries of a long segment left copies in all the room that tidying gave back.
+  - A node that has refused a segment is offered none until that would fit. Without that the first fix failed: tries of a long segment left copies in all the room that tidying gave back.
 - **Tests:** `TestDeletesGoOnWhenTheirLogOutgrowsAFullArchivesRoom` in `test/sim/replay`, `TestACheckpointThatDoesNotFitGivesItsRoomBack` and `TestClientsLeaveAsMuchRoomAsTheLedgersFilesHave`. On real processes all 5,500 deletes of the first case succeeded.
 - **Cost:** where the ledgers' files have over 3% of a disk, it is full sooner. That lab refused large objects at 51%.
 - **Left:** tiny disks can use their room up within a minute, and then refuse deletes until the next round of tidying. An archive that an earlier release filled has only its fixed room.

@@ -76,7 +76,7 @@ func (s *Store) Usage() Usage {
 		u.WriteRoom = sp.room(clientLimit)
 		u.Full = u.WriteRoom <= min(roomForWrites*s.refused.Load(), usualWrite)
 		// Each try of a segment that does not fit here would leave copies on the other nodes, which nothing may delete yet.
-		u.Spent = u.Full && sp.with(s.reserve.Load()).room(verdictLimit) < max(usualVerdict, 2*s.refusedLog.Load())
+		u.Spent = u.Full && sp.with(s.reserve.Load()).room(verdictLimit) < usualVerdict+s.refusedLog.Load()
 		if room := sp.room(repairLimit); room >= s.refusedRun.Load() {
 			u.Room = room
 		}
