@@ -43,6 +43,10 @@ func (g *Gateway) newPatrol() *check.Patrol {
 	}
 }
 
+func (g *Gateway) accountant() check.Accountant {
+	return check.Accountant{Checker: &g.patrol.Checker, Records: g.Map.Records(), Labels: g.archive.Labels}
+}
+
 func (g *Gateway) ownNodes() check.Site {
 	return check.Site{
 		Have: func(ctx context.Context, id topology.NodeID, q *protocol.HaveRequest) (*protocol.Absent, error) {

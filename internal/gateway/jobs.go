@@ -34,6 +34,7 @@ func (g *Gateway) newJobs(background *object.Archive) *jobs.Runner {
 	}
 	fixed := func(r jobs.Rate) func() jobs.Rate { return func() jobs.Rate { return r } }
 	founded := func() bool { return g.Map.Snapshot().Founded() }
+	upgraded := func() bool { return founded() && !g.S3.OldLedgers() }
 	pruneRate := jobs.Rate{Least: retryPruneAfter, Most: pruneEvery, BetweenPasses: pruneEvery}
 	return &jobs.Runner{
 		Self: g.Self.Name, Answers: g.relay.Answers, Records: g.Map.Records(), Now: g.clock.Now, Log: g.Log,
@@ -43,6 +44,7 @@ func (g *Gateway) newJobs(background *object.Archive) *jobs.Runner {
 			g.packJob(background),
 			{Name: "prune", Shards: perSite(g.prune), Rate: fixed(pruneRate), Ready: founded},
 			{Name: "recode", Cause: bill.Recoding, Shards: g.recodeShards, Rate: g.recoder.Rate, Ready: g.recoder.Calm},
+			{Name: "references", Cause: bill.Checks, Shards: once(g.accountant().Step), Rate: g.accountant().Rate, Ready: upgraded},
 			{Name: "settings", Shards: once(g.mirrorSettings), Rate: fixed(jobs.Every(mirrorEvery)), Ready: founded},
 		},
 	}

@@ -40,6 +40,9 @@ func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*repor
 		naming, cancel := context.WithTimeout(ctx, reportLimit)
 		defer cancel()
 		g.doomed.Report(naming, sites.reports, s)
+		accounting, cancel := context.WithTimeout(ctx, reportLimit)
+		defer cancel()
+		g.accountant().Report(accounting, s)
 		return s
 	}
 	s := look(*q)

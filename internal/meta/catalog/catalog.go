@@ -30,6 +30,10 @@
 //	N turn hash          the round that the writers of a hot key are in
 //	N deleted hash       a cell: the date of the last delete of any key with this hash of two bytes
 //	N refused hash       a cell for the aborts, and for the writes that were stored and then refused
+//	N gone hash          a key's own mark: the date of its last delete, abort or refusal
+//	N crowded hash       a cell for the deletes of absent keys in a full catalog, which make no such mark
+//	N exact              the date since which no key's own mark is missing
+//	N accounted          nor is that of any key with a reference that has lost its owner
 //	N ended id           an access key that was revoked, and whose changes no longer apply
 //	N marks              the date since which the cells have every mark, if some were lost
 //	h lease              a Hold

@@ -34,6 +34,8 @@ const (
 	secondSpace  = groupSpace + "second"
 	cellSpace    = groupSpace + "deleted"
 	refusalSpace = groupSpace + "refused"
+	goneSpace    = groupSpace + "gone"
+	crowdedSpace = groupSpace + "crowded"
 	roundSpace   = groupSpace + "turn"
 	endedSpace   = groupSpace + "ended"
 
@@ -98,6 +100,17 @@ func cellOf(bucket, key string) string {
 // refusalCellOf is written when a write of this key is aborted or refused.
 func refusalCellOf(bucket, key string) string {
 	return refusalSpace + cellOf(bucket, key)[len(cellSpace):]
+}
+
+// markOf is a key's own mark. Two keys with one hash can only keep each other's lost objects from their keys.
+func markOf(bucket, key string) string {
+	const seed = 3
+	return string(binary.BigEndian.AppendUint64([]byte(goneSpace), xxh3.HashStringSeed(name(bucket, key), seed)))
+}
+
+// crowdedCellOf stands in for the mark when a full catalog has no room for that.
+func crowdedCellOf(bucket, key string) string {
+	return crowdedSpace + cellOf(bucket, key)[len(cellSpace):]
 }
 
 // roundOf is shared by the keys that share a cell, since each of those makes the others' tries fail.

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -15,12 +16,46 @@ import (
 //   - always, if ledgers have had it from the start;
 //   - since its migration from etcd, if it had one. 0.1.0 marked nothing, and 0.1.1 only deletes, until a restore;
 //   - since the date under marksSinceKey, if it was loaded from a backup, which has no cells, or has given up changes.
+//
+// Keys share the cells, so a later date there may be another key's. Each therefore also dates a mark of the key's own, which
+// 0.2.0 did not. Account removes those. That a key has none since a write is proof in two cases:
+//
+//   - The write began after the date under exactSinceKey, which is later than any mark that was removed or never made.
+//   - The write's reference is there, and accountedKey is. Each reference without an owner has then kept its key's mark.
 
-const marksSinceKey = groupSpace + "marks"
+const (
+	marksSinceKey = groupSpace + "marks"
+	exactSinceKey = groupSpace + "exact"
+	accountedKey  = groupSpace + "accounted"
+)
+
+// mark dates a cell, and another mark if the group has begun to keep those.
+func (c *Catalog) mark(cell, own string) clientv3.Op {
+	shared := c.markCell(cell)
+	return clientv3.OpTxn([]clientv3.Cmp{unchanged(exactSinceKey, nil)}, []clientv3.Op{shared}, []clientv3.Op{shared, c.markCell(own)})
+}
+
+func (c *Catalog) markDeleted(bucket, key string) clientv3.Op {
+	return c.mark(cellOf(bucket, key), markOf(bucket, key))
+}
+
+// markAbsent is for a delete that frees nothing, and so may add no row to a full catalog.
+func (c *Catalog) markAbsent(bucket, key string) clientv3.Op {
+	if c.Room(bucket, key) != nil {
+		return c.mark(cellOf(bucket, key), crowdedCellOf(bucket, key))
+	}
+	return c.markDeleted(bucket, key)
+}
+
+func (c *Catalog) markRefused(bucket, key string) clientv3.Op {
+	return c.mark(refusalCellOf(bucket, key), markOf(bucket, key))
+}
 
 // markCell dates a cell.
-func (c *Catalog) markCell(cell string) clientv3.Op {
-	date := timeKey("", c.now())
+func (c *Catalog) markCell(cell string) clientv3.Op { return raiseDate(cell, timeKey("", c.now())) }
+
+// raiseDate writes the row in any case, but never with an earlier date than it has.
+func raiseDate(cell, date string) clientv3.Op {
 	isLater := clientv3.Compare(clientv3.Value(cell), ">", date) // which fails if there is none
 	return clientv3.OpTxn([]clientv3.Cmp{isLater},
 		[]clientv3.Op{clientv3.OpPut(cell, "", clientv3.WithIgnoreValue())}, []clientv3.Op{clientv3.OpPut(cell, date)})
@@ -33,26 +68,56 @@ func markedSince(cell *keyValue, t time.Time) bool {
 
 // Refuse records that a write, which may have been stored in full, will never be committed.
 func (c *Catalog) Refuse(ctx context.Context, l stripe.Label) error {
-	return c.groupOf(l.Bucket, l.Key).writeAll(ctx, []clientv3.Op{c.markCell(refusalCellOf(l.Bucket, l.Key))})
+	return c.groupOf(l.Bucket, l.Key).writeAll(ctx, []clientv3.Op{c.markRefused(l.Bucket, l.Key)})
 }
 
 // unmarked gives the conditions under which the marks go on proving that no client was told that a found object is gone,
 // or nil if they do not prove it. It also gives the revision at which they did.
 func (g *group) unmarked(ctx context.Context, f *Found) (when []clientv3.Cmp, revision int64, _ error) {
-	deleted, refused := cellOf(f.Bucket, f.Key()), refusalCellOf(f.Bucket, f.Key())
-	seen, err := g.read(ctx, linearizable, one(deleted), one(refused), one(marksSinceKey), one(stampKey))
+	const stamp, marksSince, exactSince, accounted, ref, deleted, refused, own, crowded = 0, 1, 2, 3, 4, 5, 6, 7, 8
+	rows := []span{
+		stamp: one(stampKey), marksSince: one(marksSinceKey), exactSince: one(exactSinceKey), accounted: one(accountedKey),
+		ref: one(f.lastReference()), deleted: one(cellOf(f.Bucket, f.Key())), refused: one(refusalCellOf(f.Bucket, f.Key())),
+		own: one(markOf(f.Bucket, f.Key())), crowded: one(crowdedCellOf(f.Bucket, f.Key())),
+	}
+	seen, err := g.read(ctx, linearizable, rows...)
 	if err != nil {
 		return nil, 0, err
 	}
-	stored, since := f.Began, seen.first(2)
+	stored := f.Began
 	if f.Stored.After(stored) {
 		stored = f.Stored
 	}
-	undated := since == nil && seen.first(3).GetCreateRevision() == backupRevision
-	if f.BeforeLedgers || undated || markedSince(since, stored) || markedSince(seen.first(0), f.Began) || markedSince(seen.first(1), f.Began) {
+	undated := seen.first(marksSince) == nil && seen.first(stamp).GetCreateRevision() == backupRevision
+	if f.BeforeLedgers || undated || markedSince(seen.first(marksSince), stored) {
 		return nil, 0, nil
 	}
-	return []clientv3.Cmp{unchanged(deleted, seen.first(0)), unchanged(refused, seen.first(1))}, seen.revision, nil
+	earlier := func(row int) bool { return !markedSince(seen.first(row), f.Began) }
+	same := func(row int) clientv3.Cmp { return unchanged(rows[row].from, seen.first(row)) }
+	exact := seen.first(exactSince) != nil
+	complete := earlier(exactSince) || seen.first(accounted) != nil && f.committedBy(seen.first(ref))
+	byCells, byOwn := earlier(deleted) && earlier(refused), earlier(own) && earlier(crowded)
+	switch {
+	case exact && (byCells || complete && byOwn):
+		when = []clientv3.Cmp{same(own), same(crowded)}
+	case byCells:
+		when = []clientv3.Cmp{same(deleted), same(refused)}
+	}
+	return when, seen.revision, nil
+}
+
+// lastReference is the one that was written together with the object's record.
+func (f *Found) lastReference() string {
+	var first stripe.Extent
+	if extents := slices.Concat(f.Object.Trace, f.Object.Extents); len(extents) > 0 {
+		first = extents[0]
+	}
+	return refKey(first)
+}
+
+func (f *Found) committedBy(ref *keyValue) bool {
+	owner, err := decode[reference](ref.GetValue())
+	return err == nil && owner.Bucket == f.Bucket && owner.Key == f.Key()
 }
 
 // DistrustMarks records that some marks may have been lost before now.

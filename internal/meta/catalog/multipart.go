@@ -251,7 +251,7 @@ func (c *Catalog) Abort(ctx context.Context, u *Upload) error {
 			}
 			return txn{
 				when: []clientv3.Cmp{unchanged(u.key(), seen.first(0)), unwrittenSince(u.parts(), seen.revision)},
-				then: append(c.log(g, logRecord{Upload: u.ID}), clientv3.OpDelete(u.key()), c.markCell(refusalCellOf(u.Bucket, u.Key))),
+				then: append(c.log(g, logRecord{Upload: u.ID}), clientv3.OpDelete(u.key()), c.markRefused(u.Bucket, u.Key)),
 			}, nil
 		},
 	})

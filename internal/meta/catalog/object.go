@@ -269,7 +269,7 @@ func (s *replacement) replace(next *Object, b bucketRecord, seen snapshot) (t tx
 		next.succeed(old, seen)
 		t.then = g.putListed(key, encodeObject(next))
 	} else {
-		t.then = append(g.deleteListed(key), s.c.markCell(cellOf(s.bucket, s.key)))
+		t.then = append(g.deleteListed(key), s.c.markDeleted(s.bucket, s.key))
 	}
 	t.then = slices.Concat(t.then, markSecond(date), s.release(old))
 	return t, nil

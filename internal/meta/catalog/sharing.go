@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
-	"sync"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -164,39 +163,4 @@ func (c *Catalog) Vacated(ctx context.Context, runs []stripe.Extent) (map[stripe
 		}
 	}
 	return vacated, nil
-}
-
-// Unaccounted gives those of some stripes that objects still share, and that have a run which is neither an object's nor vacant.
-// Its record is lost, or its write is under way, or its gateway died before the commit.
-func (c *Catalog) Unaccounted(ctx context.Context, ids []stripe.ID) (short []stripe.ID, _ error) {
-	var mu sync.Mutex
-	_, err := c.eachBatch(ctx, ids, packsPerCall, func(ctx context.Context, g *group, b batch) error {
-		histories, revision, err := g.wholeHistories(ctx, 0, b.blobs)
-		for _, h := range histories {
-			var last stripe.Extent
-			accounted := make(map[string]bool)
-			for _, claim := range h.claims {
-				if len(claim.write) > 0 && claim.write[0].Sharers > 1 {
-					last, accounted[vacancyKey(claim.write[0])] = claim.write[0], true
-				}
-			}
-			if len(accounted) >= int(last.Sharers) || !slices.Contains(b.asked[h.blob], last.Stripe.Seq()) {
-				continue
-			}
-			seen, err := g.readSince(ctx, revision, vacanciesIn(last.Stripe))
-			if err != nil {
-				return err
-			}
-			for _, kv := range seen.all(0) {
-				accounted[string(kv.Key)] = true
-			}
-			if len(accounted) < int(last.Sharers) {
-				mu.Lock()
-				short = append(short, last.Stripe)
-				mu.Unlock()
-			}
-		}
-		return err
-	})
-	return short, err
 }

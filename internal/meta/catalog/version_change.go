@@ -60,7 +60,7 @@ func (s *replacement) onlyMark(ctx context.Context, seen snapshot, answer Deleti
 	if err := s.awaitTurn(ctx, seen); err != nil {
 		return err
 	}
-	return &nothingToDelete{s.keepToRound(txn{when: while, then: []clientv3.Op{s.c.markCell(cellOf(s.bucket, s.key))}}, seen), answer}
+	return &nothingToDelete{s.keepToRound(txn{when: while, then: []clientv3.Op{s.c.markAbsent(s.bucket, s.key)}}, seen), answer}
 }
 
 func (*nothingToDelete) Error() string { return "there is nothing to delete" }
@@ -253,7 +253,7 @@ func (s *replacement) removeVersion(ctx context.Context, id string, b bucketReco
 	s.version = o
 	key, all := o.recordKey(s.bucket), versionsOf(s.bucket, s.key)
 	t.when = append(asJudged, o.unchanged(s.bucket))
-	t.then = append(s.release(o), clientv3.OpDelete(key), clientv3.OpDelete(indexKey(s.bucket, s.key, id)), s.c.markCell(cellOf(s.bucket, s.key)))
+	t.then = append(s.release(o), clientv3.OpDelete(key), clientv3.OpDelete(indexKey(s.bucket, s.key, id)), s.c.markDeleted(s.bucket, s.key))
 	if id == NullVersion || key == string(h.newest.GetKey()) { // no write could undo the delete of another
 		if err := s.awaitTurn(ctx, seen); err != nil {
 			return t, err

@@ -7,13 +7,11 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
 func TestTheStatusNamesALostObjectWhosePackIsInUse(t *testing.T) {
-	bug.Known(t, "lost_object_in_a_pack_is_unnamed")
 	labtest.Simulate(t, racing+" --audit-every 10s", func(t *testing.T, c *labtest.Cluster) {
 		var lost []load.Object
 		unpacked(c, func() {
@@ -26,6 +24,26 @@ func TestTheStatusNamesALostObjectWhosePackIsInUse(t *testing.T) {
 		s := c.Await("the status", func(*report.Status) bool { return true })
 		if !slices.Equal(s.Check.Unreferenced, fixture.PathsOf(lost...)) {
 			t.Errorf("the status names %v as lost", s.Check.Unreferenced)
+		}
+	})
+}
+
+func TestAPackedObjectThatLostItsReferenceTooIsNamedUntilItIsBack(t *testing.T) {
+	labtest.Simulate(t, racing+" --audit-every 10s", func(t *testing.T, c *labtest.Cluster) {
+		var lost, others []load.Object
+		unpacked(c, func() {
+			lost = put(t, c, "lost", 1, 20e3, alone)
+			others = put(t, c, "other", 80, 20e3, together)
+		})
+		awaitOverhead(t, c, 1.7)
+		c.Must(c.Clients[0].Delete(t.Context(), others[0].Key))
+		fixture.LoseRecords(t, c, "lost", true)
+		c.Await("it alone is named", func(s *report.Status) bool { return slices.Equal(s.Check.Unreferenced, fixture.PathsOf(lost...)) })
+		time.Sleep(time.Minute) // a search leaves a recent write alone
+		c.Run("restore", "--lost-objects")
+		c.Must(c.Clients[0].Get(t.Context(), lost[0]))
+		if s := c.Status(); fixture.Warns(s, report.UnreferencedObjects) {
+			t.Errorf("the status still names %v", s.Check.Unreferenced)
 		}
 	})
 }
