@@ -55,6 +55,7 @@ func (c *checkCmd) Run(ctx context.Context) error {
 		fmt.Fprintf(w, "Checked %s: %d unreadable, and %d degraded, of which %d out of reach and %d in danger.\n",
 			units.Plural(r.Checked, "object"), len(r.Unreadable), len(r.Degraded), len(r.Unreachable), len(r.InDanger))
 		printNames(w, "Unreadable", r.Unreadable)
+		printNames(w, "Of those, not lost if dead nodes return with their disks", r.OnDeadNodes)
 		printNames(w, "Out of reach, but not known to be lost", r.Unreachable)
 		printNames(w, "In danger", r.InDanger)
 		printNames(w, "Degraded, with margin to spare", slices.DeleteFunc(slices.Clone(r.Degraded), func(name string) bool {

@@ -21,6 +21,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/control/clock"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/release"
 )
 
 // Source is the cluster that a backup is taken of.
@@ -62,6 +63,11 @@ func Take(ctx context.Context, c Source, path string, progress func(objects int)
 	h.Map, h.Disks = m.Saved(), DisksOf(m)
 	if h.Buckets, err = c.Catalog.Buckets(ctx); err != nil {
 		return nil, err
+	}
+	if c.File.Edition.ClusterFormat() >= release.SecondFormat {
+		if h.Settings, err = c.Catalog.MapSettings(ctx); err != nil {
+			return nil, err
+		}
 	}
 	keys, err := c.Catalog.AccessKeys(ctx)
 	if err == nil {

@@ -50,6 +50,7 @@ type Header struct {
 	Sections []int64  // where each group's begins, and where the last ends
 
 	EncryptedKeys []byte `cbor:",omitempty"` // AES-256-GCM of the S3 keys' CBOR, with the nonce in front
+	Settings      []byte `cbor:",omitempty"` // the catalog's copy of what operators have set in the Map
 }
 
 // Item has one of its first three fields set.

@@ -10,7 +10,7 @@
 //     version of the object, and a quorum of the map still had the same holders. Deletes, overwrites, recoding and
 //     repair all change one of those before anything is erased, so they raise no alarm.
 //   - An object is unreadable only by what nodes said that they lack, by nodes that their healer has found dead,
-//     and by fragments whose manifest most of the stripe's positions contradict.
+//     and by fragments whose manifest most of the stripe's positions contradict. For the status, a dead node must also have been removed.
 //   - Nothing here writes data. Only a check that reads has any discarded: rot, and what loses a dispute.
 package check
 
@@ -184,6 +184,8 @@ type Result struct {
 	Degraded    []string `json:"degraded"`    // not lost, but with a fragment missing or on a node that does not answer
 	InDanger    []string `json:"in_danger"`   // those of the degraded that have a margin of one or less
 	Unreachable []string `json:"unreachable"` // those of the degraded that cannot be read until absent nodes answer
+
+	OnDeadNodes []string `json:"on_dead_nodes,omitempty"` // those of the unreadable that are not lost if dead nodes return with their disks
 }
 
 // Run examines every object of a walk, and adds what is unreadable or in danger to the register. It has forged fragments mended.
@@ -200,7 +202,10 @@ func (c *Checker) Run(ctx context.Context, w catalog.Walk, depth protocol.Depth,
 		}
 		grades := make(map[catalog.Name]Grade)
 		for _, f := range found {
-			grades[f.Name] = f.Grade
+			grades[f.Name] = min(f.Grade, f.Seen.proven(f.Stored, f.Seen.silent))
+			if grades[f.Name] < f.Grade {
+				result.OnDeadNodes = append(result.OnDeadNodes, f.String())
+			}
 			switch f.Grade {
 			case Unreadable:
 				result.Unreadable = append(result.Unreadable, f.String())
@@ -218,6 +223,7 @@ func (c *Checker) Run(ctx context.Context, w catalog.Walk, depth protocol.Depth,
 		result.Checked, done = result.Checked+int64(len(objects)), end
 	}
 	slices.Sort(result.Unreadable)
+	slices.Sort(result.OnDeadNodes)
 	slices.Sort(result.Degraded)
 	slices.Sort(result.InDanger)
 	slices.Sort(result.Unreachable)

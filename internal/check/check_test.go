@@ -227,7 +227,17 @@ func TestSilenceCountsOnlyWhenTheNodesAreKnownToBeDown(t *testing.T) {
 	w.silent = three
 	w.step(p, 0)
 	w.down, w.dead = three, three
+	w.advance(p)
+	if s := w.status(); s.Healthy || len(s.Check.Unreachable) != 1 || len(s.Check.Unreadable) > 0 {
+		t.Errorf("with nodes that may be only frozen: healthy %v, with %+v", s.Healthy, s.Check)
+	}
+	for position := range three.All() { // as if they had been removed
+		w.volume.Nodes[position] += 1000
+	}
 	w.step(p, 1)
+	for position := range three.All() {
+		w.volume.Nodes[position] -= 1000
+	}
 	w.down, w.dead = code.Set{}, code.Set{}
 	w.step(p, 1)
 	w.silent = code.Set{}
@@ -365,4 +375,21 @@ func TestAWriteOnceStripeThatCannotBeReadIsNotErasedInSilence(t *testing.T) {
 			now = now.Add(unreadFor)
 		}
 	}
+}
+
+func TestWhatDeadFormerHoldersMayHaveIsNotCalledLost(t *testing.T) {
+	w := start(t)
+	w.put("k")
+	w.lacks = func(topology.NodeID, stripe.ID) bool { return true }
+	w.dead = code.SetOf(0)
+	for position := range w.volume.Everywhere().All() {
+		w.volume.Former = append(w.volume.Former, volume.Former{Node: w.volume.Nodes[0], Position: position})
+	}
+	r, err := w.Run(t.Context(), catalog.Walk{}, protocol.InIndex, w.register, func(int64) {})
+	w.must(err)
+	if s := w.status(); len(s.Check.Unreachable) != 1 || len(r.OnDeadNodes) != 1 {
+		t.Errorf("the status has %+v, and the check %+v", s.Check, r)
+	}
+	w.dead = code.Set{}
+	w.step(w.patrol(), 1)
 }

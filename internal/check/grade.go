@@ -53,7 +53,7 @@ type Sighting struct {
 	Volumes map[volume.ID]*volume.Volume
 	protocol.Inspection
 
-	dead func(topology.NodeID) bool
+	dead, removed func(topology.NodeID) bool // the first includes the second
 
 	outvoted  map[stripe.ID]code.Set // have a fragment, but not the one that most holders describe; also in Lacking
 	undecided map[stripe.ID]bool     // the holders differ on the manifest, and none has a majority
@@ -62,7 +62,8 @@ type Sighting struct {
 func newSighting(m *clustermap.Snapshot, c *topology.Cluster) *Sighting {
 	return &Sighting{
 		Volumes: m.Volumes, Inspection: protocol.Inspection{Silent: map[volume.ID]code.Set{}, Lacking: map[stripe.ID]code.Set{}},
-		dead: func(n topology.NodeID) bool { return m.Nodes[n].Dead || c.Node(n) == nil },
+		dead:    func(n topology.NodeID) bool { return m.Nodes[n].Dead || c.Node(n) == nil },
+		removed: func(n topology.NodeID) bool { return c.Node(n) == nil },
 	}
 }
 
@@ -92,8 +93,31 @@ func (s *Sighting) grade(o catalog.Stored, away func(*volume.Volume) code.Set) G
 	return grade
 }
 
+// proven is grade for the status, whose advice for an unreadable object is to give it up. A dead node may be only frozen, and then
+// has its fragments even if repair has moved its slots. So it counts as lost only once an operator has removed it.
+func (s *Sighting) proven(o catalog.Stored, away func(*volume.Volume) code.Set) Grade {
+	gone := func(v *volume.Volume, id stripe.ID) code.Set {
+		lost := s.Lacking[id].Union(away(v).Intersect(v.Where(s.removed)))
+		for _, former := range v.Former {
+			if s.dead(former.Node) && !s.removed(former.Node) {
+				lost = lost.Minus(code.SetOf(former.Position))
+			}
+		}
+		return lost
+	}
+	grade := s.grade(o, away)
+	if grade == Unreadable && s.gradeBy(o, gone) != Unreadable {
+		return Unreachable
+	}
+	return grade
+}
+
 // gradeWithout counts as lost what nodes said that they lack, and the positions that are away.
-func (s *Sighting) gradeWithout(o catalog.Stored, away func(*volume.Volume) code.Set) (worst Grade) {
+func (s *Sighting) gradeWithout(o catalog.Stored, away func(*volume.Volume) code.Set) Grade {
+	return s.gradeBy(o, func(v *volume.Volume, id stripe.ID) code.Set { return s.Lacking[id].Union(away(v)) })
+}
+
+func (s *Sighting) gradeBy(o catalog.Stored, lost func(*volume.Volume, stripe.ID) code.Set) (worst Grade) {
 	if o.Corrupt {
 		return Unreadable
 	}
@@ -102,7 +126,7 @@ func (s *Sighting) gradeWithout(o catalog.Stored, away func(*volume.Volume) code
 		if v == nil {
 			return Unreadable
 		}
-		worst = max(worst, gradeExtent(v.Code(), e, s.Lacking[e.Stripe].Union(away(v))))
+		worst = max(worst, gradeExtent(v.Code(), e, lost(v, e.Stripe)))
 		if worst == Unreadable {
 			break
 		}

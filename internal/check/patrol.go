@@ -126,7 +126,7 @@ func (p *Patrol) regrade(ctx context.Context, objects []catalog.Stored, grades m
 		grades[o.Name] = Whole
 	}
 	for _, f := range found {
-		sure := f.Seen.grade(f.Stored, func(v *volume.Volume) code.Set { return f.Seen.silent(v).Intersect(p.Down(v)) })
+		sure := f.Seen.proven(f.Stored, func(v *volume.Volume) code.Set { return f.Seen.silent(v).Intersect(p.Down(v)) })
 		atWorst := f.Seen.gradeWithout(f.Stored, f.Seen.silent)
 		grades[f.Name] = min(max(before[f.Name], sure), atWorst)
 		if sure == Unreadable && before[f.Name] != Unreadable {

@@ -98,8 +98,9 @@ func (r Register) Report(ctx context.Context, s *report.Status) error {
 	if names := s.Check.Unreachable; len(names) > 0 {
 		s.Add(report.Problem{
 			Kind: report.Unreachable, Severity: report.Error,
-			Text:   "These objects are not known to be lost, but too many of their nodes do not answer: " + quote(names),
-			Action: "Bring back the nodes and sites that are out of reach, or lighten their load. Leave the objects as they are.",
+			Text: "These objects are not known to be lost, but too many of their nodes do not answer: " + quote(names),
+			Action: "Bring back the nodes and sites that are out of reach, or lighten their load. Leave the objects as they are. " +
+				"Replace or remove any node whose disk is gone for good, and the status then says what is lost.",
 		})
 	}
 	if names := s.Check.InDanger; len(names) > 0 {

@@ -34,7 +34,8 @@ func (g *Gateway) newJobs(background *object.Archive) *jobs.Runner {
 	}
 	fixed := func(r jobs.Rate) func() jobs.Rate { return func() jobs.Rate { return r } }
 	founded := func() bool { return g.Map.Snapshot().Founded() }
-	upgraded := func() bool { return founded() && !g.S3.OldLedgers() }
+	calm := func() bool { return g.recoder.Calm() && !g.Map.Snapshot().Unsettled }
+	upgraded := func() bool { return g.settled() && !g.S3.OldLedgers() }
 	pruneRate := jobs.Rate{Least: retryPruneAfter, Most: pruneEvery, BetweenPasses: pruneEvery}
 	return &jobs.Runner{
 		Self: g.Self.Name, Answers: g.relay.Answers, Records: g.Map.Records(), Now: g.clock.Now, Log: g.Log,
@@ -42,12 +43,18 @@ func (g *Gateway) newJobs(background *object.Archive) *jobs.Runner {
 			{Name: "certificates", Shards: perSite(g.certificates.Step), Rate: fixed(certwatch.Rate)},
 			{Name: check.JobName, Cause: bill.Checks, Shards: perSite(g.patrol.Step), Rate: fixed(check.Rate), Ready: founded},
 			g.packJob(background),
-			{Name: "prune", Shards: perSite(g.prune), Rate: fixed(pruneRate), Ready: founded},
-			{Name: "recode", Cause: bill.Recoding, Shards: g.recodeShards, Rate: g.recoder.Rate, Ready: g.recoder.Calm},
+			{Name: "prune", Shards: perSite(g.prune), Rate: fixed(pruneRate), Ready: g.settled},
+			{Name: "recode", Cause: bill.Recoding, Shards: g.recodeShards, Rate: g.recoder.Rate, Ready: calm},
 			{Name: "references", Cause: bill.Checks, Shards: once(g.accountant().Step), Rate: g.accountant().Rate, Ready: upgraded},
 			{Name: "settings", Shards: once(g.mirrorSettings), Rate: fixed(jobs.Every(mirrorEvery)), Ready: founded},
 		},
 	}
+}
+
+// settled says that the map is there, with the operators' pauses and budgets.
+func (g *Gateway) settled() bool {
+	m := g.Map.Snapshot()
+	return m.Founded() && !m.Unsettled
 }
 
 // runJobs first waits for the cluster's time, and to know which gateways answer. Until then this one would own every shard.

@@ -8,7 +8,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/jobs"
 )
 
-// packJob waits while a site is out, since its packs would have to be recoded.
+// packJob waits while nothing can be written. It also gives the recoder its packer.
 func (g *Gateway) packJob(archive recode.Packs) jobs.Job {
 	p := &recode.Packer{
 		Catalog: g.S3.Catalog, Archive: archive, Timing: g.recoder.Timing, Now: g.clock.Now, Log: g.Log,
@@ -18,13 +18,14 @@ func (g *Gateway) packJob(archive recode.Packs) jobs.Job {
 			return v != nil && v.Shape.Whole()
 		},
 	}
+	g.recoder.MovePacksWith(p)
 	shards := func() []jobs.Shard {
 		if c := g.Cluster(); c.PackUpTo > 0 {
 			return p.Shards(len(c.Groups)-1, jobs.Gateways(c.ActiveSites()...))
 		}
 		return nil
 	}
-	ready := func() bool { return g.Map.Snapshot().Founded() && g.recoder.SitesIn() }
+	ready := func() bool { return g.settled() && g.relay.Health().Refusal() == nil }
 	return jobs.Job{Name: "pack", Cause: bill.Packing, Shards: shards, Rate: p.Rate, Ready: ready}
 }
 

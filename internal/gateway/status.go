@@ -35,7 +35,7 @@ func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*repor
 			s.Add(groupProblems(group, sites)...)
 		}
 		s.JudgeUnheard()
-		addHalfSites(s, sites)
+		addSitesOut(s, sites)
 		g.addRecords(ctx, s)
 		naming, cancel := context.WithTimeout(ctx, reportLimit)
 		defer cancel()
@@ -95,8 +95,8 @@ func groupProblems(group report.Group, sites *survey) []report.Problem {
 	return problems
 }
 
-// addHalfSites names the sites that have lost their gateways or their healers, but not both.
-func addHalfSites(s *report.Status, sites *survey) {
+// addSitesOut names the sites that have lost their gateways, their healers, or both.
+func addSitesOut(s *report.Status, sites *survey) {
 	for _, site := range s.Sites {
 		switch reached := sites.reached(sites.cluster.Site(site.Name).ID); {
 		case site.Reachable && (site.Gateways == 0 || !reached):
@@ -110,6 +110,12 @@ func addHalfSites(s *report.Status, sites *survey) {
 				Kind: "no-healer", Severity: report.Warning, Subject: site.Name,
 				Text:   fmt.Sprintf("No healer leads site %s, so nothing is repaired or freed there and it counts as out.", site.Name),
 				Action: "Start one with `regrow healer`. A standby takes over by itself within seconds.",
+			})
+		case !site.Reachable && !reached:
+			s.Add(report.Problem{
+				Kind: "site-out", Severity: report.Warning, Subject: site.Name,
+				Text:   fmt.Sprintf("No gateway or healer of site %s can be reached, so it counts as out.", site.Name),
+				Action: "Check its power, and its links to the other sites. If it is gone for good, move it with `regrow apply`.",
 			})
 		}
 	}
@@ -295,8 +301,8 @@ func countLost(s *report.Status, reports []*protocol.SiteReport) {
 			Kind: "lost-stripes", Severity: report.Error,
 			Text: fmt.Sprintf("Too few fragments are left to rebuild some stripes: %d, the first in volume %d. Repair has gone on without them.",
 				s.LostStripes, slices.Min(slices.Collect(maps.Keys(lost)))),
-			Action: "Start any node that still has its old disk, and repair will use it. `regrow check` names the objects: " +
-				"otherwise upload them again or delete them.",
+			Action: "Start any node that still has its old disk, and repair will use it. `regrow check` names the objects. " +
+				"Give one up only when the status calls it unreadable.",
 		})
 	}
 }

@@ -19,7 +19,7 @@ const (
 type Check struct {
 	Unreadable   []string `json:"unreadable"`
 	InDanger     []string `json:"in_danger"`
-	Unreachable  []string `json:"unreachable"`        // for want of nodes that do not answer, but are not dead
+	Unreachable  []string `json:"unreachable"`        // for want of nodes that do not answer, and may still have their disks
 	Unreferenced []string `json:"unreferenced"`       // on the nodes but not in the catalog, and so to be erased
 	WriteOnce    []string `json:"erasing_write_once"` // of which some stripe is to be erased
 	Passes       []Pass   `json:"passes"`

@@ -43,7 +43,7 @@ func (a *Archive) uploadsFor(size int) *admission.Share {
 	return a.uploads
 }
 
-// copiesUpTo is lower while a site is out. Nothing is packed then, and large copies would fill the disks.
+// copiesUpTo is lower while a site is out. Packing gives way to its rebuild, and large copies would fill the disks.
 func (a *Archive) copiesUpTo() int64 {
 	c := a.Cluster()
 	if a.Sites.Health().Sites() < placement.FullWidth(c) {

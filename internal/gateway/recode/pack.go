@@ -49,6 +49,8 @@ type Packer struct {
 
 	Stranded func([]stripe.Extent) map[stripe.ID]bool
 	Recoder  *Recoder // copies the parts in those
+
+	turn chan struct{} // a gateway has memory for one pack, which recoding needs too
 }
 
 // Rate has no rest within a pass, since the disks' queues and the links pace the work.
@@ -78,7 +80,7 @@ func (p *Packer) step(ctx context.Context, s Shard, place []byte) (jobs.Progress
 	}
 	var moved int64
 	if objects := b.chosen(); mine && len(objects) > 0 {
-		moved, err = p.pack(ctx, s.Group, bucket, objects)
+		moved, err = p.pack(bill.To(ctx, bill.Account{Cause: bill.Packing, Bucket: bucket}), s.Group, bucket, objects)
 	}
 	if b.full && moved > 0 { // for the objects that did not fit
 		place = b.last().Place()
@@ -105,7 +107,7 @@ func (p *Packer) gather(ctx context.Context, s Shard, place []byte) (b *batch, _
 			case len(b.sources) > 0 && q.Bucket != b.last().Bucket:
 				return b, q.Place(), nil
 			case q.Traced != nil:
-				if s.has(q.Bucket) && p.free(ctx, *q.Traced) {
+				if s.has(q.Bucket) && p.Recoder.SitesIn() && p.free(ctx, *q.Traced) {
 					settled, q.Traced = append(settled, q), nil
 				}
 			case !from.settled(b.size):
@@ -127,7 +129,12 @@ func (p *Packer) gather(ctx context.Context, s Shard, place []byte) (b *batch, _
 
 // pack moves some objects into a new stripe, and counts their bytes. One that cannot be read or moved waits for the next pass.
 func (p *Packer) pack(ctx context.Context, group stripe.Group, bucket string, objects []*catalog.Object) (int64, error) {
-	ctx = bill.To(ctx, bill.Account{Cause: bill.Packing, Bucket: bucket})
+	select {
+	case p.turn <- struct{}{}:
+		defer func() { <-p.turn }()
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
 	runs := make([]*object.Run, len(objects))
 	p.each(ctx, bucket, objects, readsAtOnce, func(i int, e catalog.Entry) (err error) {
 		if runs[i], err = p.load(ctx, e); err != nil {

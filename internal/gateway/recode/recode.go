@@ -65,7 +65,11 @@ type Recoder struct {
 	Log     *slog.Logger
 
 	inSince time.Time // see Calm
+	packer  *Packer   // optional
 }
+
+// MovePacksWith has the objects of a pack moved together. Call it before either is used.
+func (r *Recoder) MovePacksWith(p *Packer) { r.packer, p.turn = p, make(chan struct{}, 1) }
 
 // Rate has no rest within a pass, since the disks' queues and the links pace the copies. What is left on three sites after
 // one may be garbage that is not freed yet, or unfinished uploads, so the next waits for that.
@@ -83,7 +87,12 @@ func (r *Recoder) step(ctx context.Context, s Shard, after []byte) (jobs.Progres
 	if err != nil {
 		return jobs.Progress{}, err
 	}
+	var packed int64
+	if r.packer != nil {
+		packed, page = r.packer.widen(ctx, s, page)
+	}
 	copied, failed := r.copyAll(ctx, slices.DeleteFunc(page, func(e catalog.Entry) bool { return !s.has(e.Key()) }))
+	copied += packed
 	if copied+failed > 0 {
 		r.Log.Info("recoded a page of the catalog", "shard", s, "bytes", copied, "failed_bytes", failed)
 	}

@@ -54,8 +54,11 @@ func (c *Catalog) Account(ctx context.Context, at Accounting) (next Accounting, 
 	}
 	var ops []clientv3.Op
 	if first := seen.first(1) == nil; first {
-		ops = presumeMarks(ownerlessMarks(claims), string(exact.Value), last == nil)
-	} else if ops, err = g.renewMarks(ctx, at, ownerlessMarks(claims)); err != nil {
+		ops, err = presumeMarks(ownerlessMarks(claims), string(exact.Value), last == nil), c.queueEarlier(ctx, claims)
+	} else {
+		ops, err = g.renewMarks(ctx, at, ownerlessMarks(claims))
+	}
+	if err != nil {
 		return at, nil, false, err
 	}
 	if err := g.writeMarks(ctx, ops); err != nil {

@@ -119,3 +119,30 @@ func TestADeleteOfALostObjectInAFullCatalogIsNotUndone(t *testing.T) {
 	w.account(undisturbed)
 	w.wantVacant("after the delete", w.Catalog, f, false)
 }
+
+func (w *world) wantQueued(n int) {
+	w.t.Helper()
+	if page, _, err := w.Queue(ctx, 0, nil, w.now().Add(time.Hour), 10); err != nil || len(page) != n {
+		w.t.Errorf("%d stripes wait for packing, want %d: %v", len(page), n, err)
+	}
+}
+
+func TestTheFirstPassQueuesUploadsThatLeftPartsUnused(t *testing.T) {
+	w := start(t, 1)
+	w.dropRows(exactSinceKey, accountedKey)
+	w.image(key)
+	w.wantQueued(0)
+	w.Catalog = w.WithStranded(func([]stripe.Extent) map[stripe.ID]bool { return map[stripe.ID]bool{{}: true} })
+	w.account(undisturbed)
+	w.wantQueued(1)
+}
+
+func TestASmallObjectThatComesBackIsQueuedForPacking(t *testing.T) {
+	w := start(t, 1)
+	f := w.lose()
+	f.Object.Extents[0].Sharers = 1
+	w.wantQueued(0)
+	_, err := w.hold().Revive(ctx, f)
+	w.must(err)
+	w.wantQueued(1)
+}

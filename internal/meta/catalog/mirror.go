@@ -29,3 +29,15 @@ func (c *Catalog) EditMapSettings(ctx context.Context, edit func([]byte) ([]byte
 		}
 	}
 }
+
+// MapSettings gives the value that EditMapSettings keeps, or nil.
+func (c *Catalog) MapSettings(ctx context.Context) ([]byte, error) {
+	seen, err := c.home().read(ctx, linearizable, one(mapSettingsKey))
+	if err != nil {
+		return nil, err
+	}
+	return seen.first(0).GetValue(), nil
+}
+
+// MapSettingsRow has that value, for the first group of a catalog that is being built.
+func MapSettingsRow(value []byte) *keyValue { return firstRow(mapSettingsKey, string(value)) }

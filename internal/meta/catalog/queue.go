@@ -61,6 +61,32 @@ func (c *Catalog) enqueueStranded(bucket string, o *Object, chosen []Part) []cli
 	return []clientv3.Op{c.enqueue(bucket, o.Trace[0])}
 }
 
+// queueEarlier does for the objects that have some parts what a completion by 0.2.0 did not.
+func (c *Catalog) queueEarlier(ctx context.Context, claims []*claim) error {
+	parts := make(map[reference][]stripe.Extent)
+	for _, part := range claims {
+		if o := part.owner; o.Upload != "" && c.stranded != nil {
+			upload := reference{Bucket: o.Bucket, Key: o.Key, Upload: o.Upload}
+			parts[upload] = append(parts[upload], part.write...)
+		}
+	}
+	for u, extents := range parts {
+		if len(c.stranded(extents)) == 0 {
+			continue
+		}
+		owners, err := c.Owners(ctx, Name{Bucket: u.Bucket, Key: u.Key}, nil)
+		for _, e := range owners {
+			if o := e.Object; o.Upload == u.Upload && len(o.Trace) > 0 && err == nil {
+				err = c.groupOf(u.Bucket, u.Key).writeAll(ctx, []clientv3.Op{c.requeue(u.Bucket, o.Trace[0])})
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Queued is a stripe of small objects, or such a trace.
 type Queued struct {
 	Bucket string

@@ -100,8 +100,13 @@ func (h *Hold) Revive(ctx context.Context, f Found) (bool, error) {
 	added, err := h.add(ctx, f.Entry, b, when)
 	if errors.Is(err, errOwned) {
 		return false, nil
+	} else if !added || err != nil {
+		return added, err
 	}
-	return added, err
+	if x := f.Object.Extents; len(x) == 1 && x[0].Sharers > 0 { // packing took its stripe for empty
+		err = h.c.groupOf(f.Bucket, f.Key()).writeAll(ctx, []clientv3.Op{h.c.requeue(f.Bucket, x[0])})
+	}
+	return true, err
 }
 
 // SetAside records an object in AsideBucket. That takes nothing from any other, even if they list the same stripes.

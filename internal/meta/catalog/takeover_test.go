@@ -22,6 +22,7 @@ func encodeBundle(refs []bundled) string {
 func TestLedgersAreGivenEveryRowThatTheyNeed(t *testing.T) {
 	t.Parallel()
 	w, old := start(t, 1), OldGroup{KV: metatest.Start(t), Of: 1}
+	w.dropRows(exactSinceKey, accountedKey) // which 0.1.1 never had
 	for i := range 20 {
 		w.image(fmt.Sprint("image-", i))
 	}

@@ -45,8 +45,7 @@ func jobKey(job string) string { return sharedRecords + PausedJobs + job }
 func pausedJobs(ctx context.Context, etcd *clientv3.Client, m *Snapshot) (map[string]bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
-	era := FenceOf(nil).EraKey()
-	got, err := etcd.Txn(ctx).If(append(unfenced(etcd), unchanged(era, m.revisions[era]))...).Then(clientv3.OpGet(jobKey(""), clientv3.WithPrefix())).Commit()
+	got, err := etcd.Txn(ctx).If(append(unfenced(etcd), m.sameEra())...).Then(clientv3.OpGet(jobKey(""), clientv3.WithPrefix())).Commit()
 	if err != nil {
 		return nil, fmt.Errorf("reading the cluster map: %w", err)
 	} else if !got.Succeeded || got.Header.Revision < m.Revision {
@@ -73,12 +72,14 @@ func MirrorSettings(ctx context.Context, etcd *clientv3.Client, m *Snapshot, to 
 	if !m.Founded() || m.Fenced != "" {
 		return nil
 	}
-	return to.EditMapSettings(ctx, func(stored []byte) ([]byte, error) {
-		was := mirrored{Era: m.Era}
+	err := to.EditMapSettings(ctx, func(stored []byte) ([]byte, error) {
+		var was mirrored
 		if stored != nil {
 			if err := mirrorFormat.Decode(stored, &was); err != nil {
 				return nil, err
 			}
+		} else if !m.Unsettled {
+			was.Era = m.Era
 		}
 		if was.Era > m.Era || was.Era == m.Era && was.Revision > m.Revision {
 			return nil, nil
@@ -97,6 +98,10 @@ func MirrorSettings(ctx context.Context, etcd *clientv3.Client, m *Snapshot, to 
 		}
 		return mirrorFormat.Encode(is), nil
 	})
+	if err != nil || !m.Unsettled {
+		return err
+	}
+	return markSettled(ctx, etcd, m)
 }
 
 // putBack leaves alone what has been set or lifted since the restore. It gives the map's revision afterwards.

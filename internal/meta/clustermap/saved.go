@@ -25,11 +25,15 @@ type Saved struct {
 	Stamp      topology.Stamp
 	Era        lineage.Era
 	Cluster    topology.ClusterID
+
+	// Only a restore sets these. Held are the sites whose repair is paused until the settings are back.
+	Unsettled bool              `cbor:"-"`
+	Held      []topology.SiteID `cbor:"-"`
 }
 
 // Saved shares the snapshot's memory.
 func (s *Snapshot) Saved() Saved {
-	return Saved{s.Volumes, s.NextVolume, s.Draining, s.budgets, s.Limits, s.Totals, s.Stamp, s.Era, s.Cluster()}
+	return Saved{s.Volumes, s.NextVolume, s.Draining, s.budgets, s.Limits, s.Totals, s.Stamp, s.Era, s.Cluster(), false, nil}
 }
 
 // Restore replaces a map that is fenced or not Founded, and opens it in the last step.
@@ -58,6 +62,12 @@ func RestoreDespite(ctx context.Context, etcd *clientv3.Client, s Saved, loss Lo
 	}
 	for site, totals := range s.Totals {
 		ops = append(ops, put(totalsKey(site), totals))
+	}
+	for _, site := range s.Held {
+		ops = append(ops, put(pauseKey(site), true))
+	}
+	if s.Unsettled {
+		ops = append(ops, put(unsettledKey, true))
 	}
 	claim, err := FenceOf(etcd).Claim(ctx, nextKey)
 	if err != nil {

@@ -61,6 +61,7 @@ type Snapshot struct {
 	Era        lineage.Era // which is also the first epoch that may be used
 	Fenced     string      // why, if the map has gone back in time
 	Loss       Loss
+	Unsettled  bool // see unsettledKey
 
 	Maintenance maintenance.Windows // some may have ended
 
@@ -83,7 +84,7 @@ func newSnapshot() *Snapshot {
 func (s *Snapshot) clone() *Snapshot {
 	return &Snapshot{
 		Revision: s.Revision, Stamp: s.Stamp, id: s.id, Edition: s.Edition, NextVolume: s.NextVolume,
-		Era: s.Era, Fenced: s.Fenced, Loss: s.Loss, tick: s.tick, state: s.state, Maintenance: s.Maintenance,
+		Era: s.Era, Fenced: s.Fenced, Loss: s.Loss, Unsettled: s.Unsettled, tick: s.tick, state: s.state, Maintenance: s.Maintenance,
 		Volumes: maps.Clone(s.Volumes), Nodes: maps.Clone(s.Nodes),
 		Draining: maps.Clone(s.Draining), Totals: maps.Clone(s.Totals),
 		Paused: maps.Clone(s.Paused), Limits: maps.Clone(s.Limits),
@@ -164,6 +165,8 @@ func (s *Snapshot) apply(kv *mvccpb.KeyValue, deleted bool) error {
 		if !deleted {
 			err = format.Decode(kv.Value, &s.Loss)
 		}
+	case unsettledKey:
+		s.Unsettled = !deleted
 	case tickKey:
 		s.tick = kv
 	case nextKey:

@@ -11,6 +11,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/logbook"
 	"github.com/regrow-archive/regrow/internal/rpc/failover"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
@@ -95,10 +96,25 @@ func (c *Client) SearchLogs(ctx context.Context, q logbook.Query) (*Logged, erro
 	}
 	if commands {
 		all.Entries = mergeCommands(all.Entries)
+	} else { // each command is in several sites
+		all.Gaps = append(all.Gaps, c.removedLogs(q.Since)...)
 	}
 	all.Trim(q.Limit)
 	slices.Sort(all.Silent)
 	return all, nil
+}
+
+// removedLogs gives a gap for each gateway that has left with its log. That was no later than the topology's last change.
+// Only its certificate says what a removed process was, so one without is taken for a gateway.
+func (c *Client) removedLogs(since string) (gaps []logbook.Entry) {
+	e := c.Cluster().Edition
+	until := time.Unix(0, e.Made).UTC().Format(logbook.TimeLayout)
+	for _, name := range e.RemovedNames() {
+		if role, known := pki.RoleOf(c.keys, name); since <= until && (role == topology.Gateway || !known) {
+			gaps = append(gaps, logbook.Entry{Time: until, Gateway: name, Op: logbook.Gap, Result: "it has been removed, so any log in its folder is not searched"})
+		}
+	}
+	return gaps
 }
 
 // Started is the result of a command that has not ended, or whose end was not logged.

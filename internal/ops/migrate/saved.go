@@ -15,6 +15,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
 	"github.com/regrow-archive/regrow/internal/stripeio/census"
 )
@@ -137,8 +138,20 @@ func (s *saved) read(ctx context.Context, take func(stripe.Group, []*mvccpb.KeyV
 				return err
 			}
 		}
-		return nil
+		return s.readSettings(ctx, h, take)
 	})
+}
+
+// readSettings is for a map that has none of its own. Those of any other are later than the backup's.
+func (s *saved) readSettings(ctx context.Context, h backup.Header, take func(stripe.Group, []*mvccpb.KeyValue) error) error {
+	m, err := clustermap.Load(ctx, s.old.Map)
+	if err != nil || !m.Unsettled {
+		return err
+	}
+	if h.Settings == nil {
+		h.Settings = h.Map.Settings()
+	}
+	return take(0, []*mvccpb.KeyValue{catalog.MapSettingsRow(h.Settings)})
 }
 
 func (s *saved) warn(format string, args ...any) {

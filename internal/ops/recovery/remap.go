@@ -16,6 +16,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/meta/fence"
+	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/stripeio/census"
 )
 
@@ -81,6 +82,12 @@ func (r remap) run(ctx context.Context) error {
 	}
 	was.Stamp = r.File.Stamp()
 	next := newGeneration(was, found, epoch)
+	next.Unsettled = !live.Founded()
+	if next.Unsettled && r.File.OnLedgers() && r.File.Edition.ClusterFormat() >= release.SecondFormat { // 0.2.0 would lift no pause
+		for _, site := range r.File.LiveSites() {
+			next.Held = append(next.Held, site.ID)
+		}
+	}
 	if len(r.report.Doubts) == 0 {
 		return clustermap.Restore(ctx, r.Map, next)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/backup"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/meta/access"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 	"github.com/regrow-archive/regrow/internal/stripeio/census"
 )
@@ -74,6 +75,7 @@ func Restore(ctx context.Context, c Cluster, o Options) (_ *Report, err error) {
 		return report, err
 	}
 	if !o.DryRun {
+		c.settle(ctx)
 		if err := c.recordLoss(ctx); err != nil && (len(search) > 0 || ctx.Err() != nil) {
 			return report, err
 		} else if err != nil {
@@ -93,6 +95,13 @@ func Restore(ctx context.Context, c Cluster, o Options) (_ *Report, err error) {
 			report.FromFragments, report.SetAside, report.Doubts[0])
 	}
 	return report, nil
+}
+
+// settle gives a rebuilt map its settings back at once. If that fails, a gateway does it.
+func (c Cluster) settle(ctx context.Context) {
+	if m, err := clustermap.Load(ctx, c.Map); err == nil && m.Unsettled {
+		_ = clustermap.MirrorSettings(access.Unarchived(ctx), c.Map, m, c.Catalog)
+	}
 }
 
 // recordLoss hands the map's Loss, if it has one, to the catalog, since deletes may be among what was given up. That write

@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"fmt"
@@ -101,6 +102,16 @@ func CertifiedProcesses(f Folder) (names []string) {
 		}
 	}
 	return names
+}
+
+// RoleOf gives the role in a process's certificate, if the folder has that.
+func RoleOf(f Folder, name string) (role topology.Role, known bool) {
+	id, err := Load(f, name)
+	if err != nil {
+		return role, false
+	}
+	_, role = PeerOf(&tls.ConnectionState{VerifiedChains: [][]*x509.Certificate{{id.pair.Current().Leaf}}})
+	return role, true
 }
 
 // CanIssue says that the folder has the key of the cluster's authority.

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -42,7 +42,6 @@ func TestABackupsSmallObjectsArePacked(t *testing.T) {
 }
 
 func TestALimitOutlivesTheMapAndTheLogInABackup(t *testing.T) {
-	bug.Known(t, "loaded_backup_drops_limits")
 	labtest.Simulate(t, fixture.SmallSites, func(t *testing.T, c *labtest.Cluster) {
 		fixture.PutEach(t, c, "tile", 1)
 		c.Run("repair", "limit", "50MB")
@@ -50,6 +49,35 @@ func TestALimitOutlivesTheMapAndTheLogInABackup(t *testing.T) {
 		time.Sleep(time.Minute)
 		if site := c.Status().Sites[0]; site.RepairLimit != 50e6 {
 			t.Errorf("site a reports: %t, with a limit of %d", site.Reachable, site.RepairLimit)
+		}
+	})
+}
+
+// The operator tries a restore first, which rebuilds the map and then finds no log.
+func TestRepairWaitsForTheSettingsAndThenHasTheBackupsPause(t *testing.T) {
+	labtest.Simulate(t, fixture.SmallSites, func(t *testing.T, c *labtest.Cluster) {
+		fixture.PutEach(t, c, "tile", 1)
+		c.Run("repair", "pause", "--site", "b")
+		fallBackOnABackup(t, c, func() {
+			fixture.EraseMembers(c, "")
+			time.Sleep(20 * time.Second)
+			if _, err := c.Try("restore"); err == nil {
+				t.Fatal("a restore needed no log")
+			}
+			c.Await("site b is paused without the ledgers", func(s *report.Status) bool { return s.Sites[1].RepairPaused })
+		})
+		c.Await("site b alone is paused", fixture.EverySite(func(s report.Site) bool { return s.RepairPaused == (s.Name == "b") }))
+	})
+}
+
+func TestABackupLeavesTheSettingsOfAMapThatSurvived(t *testing.T) {
+	labtest.Simulate(t, fixture.SmallSites, func(t *testing.T, c *labtest.Cluster) {
+		fixture.PutEach(t, c, "tile", 1)
+		c.Run("repair", "limit", "50MB")
+		fallBackOnABackup(t, c, func() { c.Run("repair", "limit", "70MB") })
+		time.Sleep(time.Minute)
+		if limit := c.Status().Sites[0].RepairLimit; limit != 70e6 {
+			t.Errorf("the limit is %d", limit)
 		}
 	})
 }
