@@ -388,9 +388,14 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [search-sets-aside-packed](bug-search-sets-aside-packed.md) | fixed | In a sound cluster, the search set aside every packed write-once object. |
 | [search-gives-key-to-replaced-bytes](bug-search-gives-key-to-replaced-bytes.md) | fixed | The search gave a key to replaced bytes while the later write was out of reach. |
 | [killed-search-leaves-object-without-parts](bug-killed-search-leaves-object-without-parts.md) | fixed | Pruning and a kill could leave a large object that was found without its references. |
-| [neighbours-delete-sets-object-aside](bug-neighbours-delete-sets-object-aside.md) | open | In a cluster that deletes steadily, most lost objects come back under other names. |
-| [long-stall-looks-like-loss](bug-long-stall-looks-like-loss.md) | open | The status calls objects unreadable whose nodes are only frozen. |
-| [lost-object-in-a-pack-is-unnamed](bug-lost-object-in-a-pack-is-unnamed.md) | open | The status names a lost object only once no other is left in its stripe. |
+| [neighbours-delete-sets-object-aside](bug-neighbours-delete-sets-object-aside.md) | fixed | In a cluster that deleted steadily, most lost objects came back under other names. |
+| [object-without-reference-is-set-aside](bug-object-without-reference-is-set-aside.md) | open | An old object that has lost its reference too may come back under another name. |
+| [long-stall-looks-like-loss](bug-long-stall-looks-like-loss.md) | fixed | The status called objects unreadable whose nodes were only frozen. |
+| [long-absence-looks-like-loss](bug-long-absence-looks-like-loss.md) | fixed | A site that was away for over a day called deleted objects lost. |
+| [lost-site-has-no-problem](bug-lost-site-has-no-problem.md) | fixed | A lost site had no problem of its own in the status's JSON. |
+| [cached-reads-hide-a-hung-disk](bug-cached-reads-hide-a-hung-disk.md) | open | Reads from the page cache can hide a hung disk for a minute. |
+| [removed-gateway-leaves-no-gap](bug-removed-gateway-leaves-no-gap.md) | fixed | A search of the access log did not say that a removed gateway's entries are missing. |
+| [lost-object-in-a-pack-is-unnamed](bug-lost-object-in-a-pack-is-unnamed.md) | fixed | The status named a lost object only once no other was left in its stripe. |
 | [backup-loses-packed-objects](bug-backup-loses-packed-objects.md) | fixed | After `migrate FILE`, objects that were packed since the backup could not be read. |
 | [migrate-takes-foreign-backup](bug-migrate-takes-foreign-backup.md) | fixed | `migrate FILE` loaded the backup of an earlier cluster of the same name. |
 | [backup-is-not-loaded-over-a-broken-log](bug-backup-is-not-loaded-over-a-broken-log.md) | fixed | If the nodes had only the end of the log, `migrate FILE` loaded nothing, and the catalog stayed closed. |
@@ -621,7 +626,9 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [quantities-as-typed](bug-quantities-as-typed.md) | fixed | A decimal comma multiplied a size by ten, and other slips in flags and in the cluster file were misread without a word. |
 | [check-reads-page-cache](bug-check-reads-page-cache.md) | fixed | The scrub and `regrow check --read` passed rot on the disk while the page cache had the sound bytes. |
 | [console-states-the-unknown](bug-console-states-the-unknown.md) | fixed | The console showed zeros and an old verdict as facts, hid cut links, and billed repair at the mean price of all links. |
-| [no-packing-while-a-site-is-out](bug-no-packing-while-a-site-is-out.md) | open | Small objects can fill the disks while a site is out. |
+| [no-packing-while-a-site-is-out](bug-no-packing-while-a-site-is-out.md) | fixed | Small objects could fill the disks while a site was out. |
+| [full-archive-is-not-packed](bug-full-archive-is-not-packed.md) | open | A full archive cannot get room back by packing. |
+| [packing-misses-found-objects](bug-packing-misses-found-objects.md) | fixed | Packing missed objects that a search brought back, and uploads of 0.2.0. |
 | [node-away-while-healers-change](bug-node-away-while-healers-change.md) | fixed | A process that was away while its healers were replaced never rejoined. |
 | [stale-ledger-takes-the-votes-back](bug-stale-ledger-takes-the-votes-back.md) | fixed | A ledger on an old topology gave the votes back to removed ledgers. |
 | [stale-ledger-closes-the-catalog](bug-stale-ledger-closes-the-catalog.md) | fixed | With a stale ledger, a third replacement closed the catalog. |
@@ -663,6 +670,6 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [change-lands-after-revoke](bug-change-lands-after-revoke.md) | fixed | A revoked key's changes landed when a link returned. |
 | [deletes-by-id-starve-a-put](bug-deletes-by-id-starve-a-put.md) | fixed | Deletes by id starved a PUT of the same key. |
 | [loaded-backup-is-never-packed](bug-loaded-backup-is-never-packed.md) | fixed | A backup's small objects were never packed. |
-| [loaded-backup-drops-limits](bug-loaded-backup-drops-limits.md) | open | A loaded backup does not bring back limits and pauses. |
+| [loaded-backup-drops-limits](bug-loaded-backup-drops-limits.md) | fixed | A loaded backup did not bring back limits and pauses, and a rebuilt map had none at first. |
 | [resume-erasing-misses-new-site](bug-resume-erasing-misses-new-site.md) | fixed | `reclaim resume` from an older folder did not know a new site. |
 | [planted-junk-outlives-a-drain](bug-planted-junk-outlives-a-drain.md) | open | Junk that a gateway has planted takes a drained fragment's place. |

@@ -45,7 +45,6 @@ The record of requests covered P2 to P5, P11 to P22, P24, P27, P30, P40, P58, P6
 - Weak or flapping nodes beside maintenance may open volumes without end, as a drain did.
 - A site's two healers, on empty folders with old trust, once never rejoined 0.2.0 after all of the map's members had been replaced.
 - On 0.2.0, 9 of 16 versioned writes got 503 behind a slow ledger, and a batch of 1,000 deletes of one versioned key had 400 errors.
-- A removed gateway's log may leave a search with no gap to show for it.
 - A packer of 0.2.0 may drop a record's note that its key has shown another version. Dates in a listing of versions may tie at .999.
 - A checkpoint uses pieces of the one that it replaces. Another ledger's checkpoint could have those pruned meanwhile.
 - One stripe that may not be buried, or a spent ration of tombstones, stops a site's erasing until that has passed.
@@ -55,6 +54,4 @@ The record of requests covered P2 to P5, P11 to P22, P24, P27, P30, P40, P58, P6
 - Moving parts in a write-once bucket raised `conflicting-write-once` for a while, twice. The examination has no MD5 to go by for data without usable MACs.
 - A key that may only read some of a bucket can set its CORS rules. One with `--write b --read b/` deleted the bucket.
 - A repeated completion, an `undelete` with nothing to do and `bucket public` may not stop a late change. A batch of deletes may answer 404 after deleting some keys.
-- No pause, budget or maintenance holds between a restore of the map and the ledgers' opening.
-- A lost site has no problem of its own in the status's JSON.
 - Never run: uploads of 10,000 parts, and wrong clocks.

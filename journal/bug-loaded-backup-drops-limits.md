@@ -1,8 +1,11 @@
-# A loaded backup does not bring back limits and pauses
+# A loaded backup did not bring back limits and pauses
 
-**Open.** If the map and the log are both lost, `regrow migrate FILE` leaves repair with no limit, and jobs unpaused. That is beyond the tolerances.
+**Fixed.** If the map and the log were both lost, `regrow migrate FILE` left repair with no limit, and jobs unpaused. After any loss of the map, no setting held until the ledgers had opened.
 
 - **Found by** a test of the operator's tools on real processes.
-- **Cause:** a backup has the drains, budgets and limits, but the load does not use them. It has no pauses.
-- **Test:** `TestALimitOutlivesTheMapAndTheLogInABackup` in test/sim/replay.
-- **What a fix needs:** to load them as the ledgers' copy of the settings would also remove newer ones from a map that was only rolled back. So the load must set them itself, and only in a map that it has rebuilt. No fix was built.
+- **Cause:** the load did not use the backup's drains, budgets and limits, and a backup had no pauses. Nothing told a map that was rebuilt from nothing from one whose operators had set nothing.
+- **Fix:** such a map now says so (`Snapshot.Unsettled`), until its settings are put back. Meanwhile repair is paused, and packing, recoding and pruning wait.
+  A backup has the catalog's copy of the settings, and the load takes that only for such a map. So it also works if `regrow restore` has rebuilt the map first, and leaves a surviving map's later settings alone.
+- **Tests:** `TestALimitOutlivesTheMapAndTheLogInABackup` and the two after it, in test/sim/replay.
+- **Cost:** until the ledgers open, only data with a margin under 2 is repaired, unless an operator runs `regrow repair resume`. That repair has the default budget.
+- **Not covered:** a map that has only gone back keeps its older settings until the ledgers open. The pause, and a backup's pauses, begin with `regrow upgrade finish`.

@@ -14,7 +14,7 @@
 | How a loss is told from a delete | The log of releases, and the date in the key's cell, which each delete, abort and refusal writes | A reference that has outlived its record says neither, so the old restore set all those aside. A row for each delete would be exact, but must be kept for weeks and pruned (not tried). |
 | Which of two versions gets the key | Whatever has it keeps it | Only clocks could order them. |
 
-**The price of the cells.** A group has 65,536 for deletes, shared by all keys. At one delete a second, 73% are written within a day (computed). So in a cluster that deletes steadily, most lost objects come back in `regrow-set-aside`, and must be copied to their keys.
+**The price of the cells.** A group has 65,536 for deletes, shared by all keys. At one delete a second, 73% are written within a day (computed). So in a cluster that deletes steadily, most lost objects came back in `regrow-set-aside`, until [keys got marks of their own](bug-neighbours-delete-sets-object-aside.md).
 
 **What 0.1 left.** Its refusals wrote no cell. In a write-once bucket, a write that 0.1 stored and refused within the last grace period gets its key if that is absent.
 

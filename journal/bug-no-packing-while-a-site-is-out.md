@@ -1,9 +1,11 @@
-# Small objects can fill the disks while a site is out
+# Small objects could fill the disks while a site was out
 
-**Open.** Nothing is packed while a site is out, so objects of up to 128 KiB stay whole copies until it returns. No data is lost, and no answer is wrong.
+**Fixed.** Nothing was packed while a site was out, so objects of up to 128 KiB stayed whole copies until it returned.
 
 - **How it showed:** In a simulation with a site cut off, 80 small objects were all still copies after twenty times `pack_after`.
-- **Found by:** reading the code, and then this test. That a full archive does not pack either was only read.
-- **Cause:** The job waits for all sites (`SitesIn`).
-- **Test:** `TestSmallObjectsArePackedWhileASiteIsOut` in test/sim/pack.
-- **What a fix needs:** Packs on three sites. Recoding must then move such a pack as one, since it would now make whole copies of every object again. No fix was tried.
+- **Found by:** reading the code, and then this test.
+- **Cause:** The job waited for all sites, since recoding would have made whole copies of a pack's objects again.
+- **Fix:** Packs are made on three sites too, and recoding moves such a pack as one (`gateway/recode/widen.go`).
+- **Tests:** `TestSmallObjectsArePackedWhileASiteIsOut` and `TestAPackOnThreeSitesMovesToFourAsOne` in test/sim/pack.
+- **Cost:** What is packed during an outage crosses the links once more afterwards.
+- **Left:** [a full archive](bug-full-archive-is-not-packed.md).

@@ -9,4 +9,4 @@
   A copy has a stripe to itself on all four sites. So it is never copied again, and a restore needs no change.
 - **Tests:** `TestPartsThatAreLeftOutGiveTheirRoomBack` in test/sim/s3, and `TestPartsAreMovedOnlyIfThatGivesRoomBack` in internal/gateway/recode.
 - **Cost:** Those parts are written again. An object of up to 256 extents is first read whole, for its MD5.
-- **Not covered:** objects that 0.2.0 completed or took from the queue, and clusters with packing off. Copy such an object to get its room back.
+- **Not covered:** clusters with packing off, which move nothing. What 0.2.0 completed is [queued after the upgrade](bug-packing-misses-found-objects.md).

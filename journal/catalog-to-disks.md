@@ -70,4 +70,4 @@ those are there: 1,213 of the 5,000 above. The check asks the planner for the ob
 
 On a starved machine the status called 23 intact objects unreadable, and its advice included deleting them. Nodes that missed a poll counted as lost, and so did every
 silent node in `regrow check`, which wrote its verdict into the status. There is now a grade between *in danger* and *unreadable*. Counting only what nodes say they lack would have been
-simpler, but then a destroyed node would never make an object unreadable. So dead nodes count too, and a stall longer than `dead_after` can still name an intact object. The advice says so.
+simpler, but then a destroyed node would never make an object unreadable. So dead nodes counted too, until [a long stall named intact objects](bug-long-stall-looks-like-loss.md).

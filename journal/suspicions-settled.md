@@ -8,7 +8,7 @@ Each item names a suspicion by its id, and the run that tried it or the code tha
 - **K34** (a restore demands `--accept-loss` within the tolerances): shown in simulations, and [fixed](bug-restore-stops-for-dead-data.md).
 - **K5** (a restore guesses two sites' shares): the doubt now goes by the [roll's](bug-restore-drops-end-of-log.md) disks and gaps, and by no clock, also for disks of 0.1. `TestEmptyDisksThatHealersTookInAreNoWitnesses` runs it.
   What follows `--accept-loss`, if disks that were declared gone return after new writes, stays a documented limit.
-- **K8** (lost objects go unnamed, or are erased): the first part is shown, and [open](bug-lost-object-in-a-pack-is-unnamed.md). That a few named objects are erased after the grace period is what docs/reclaim.md promises.
+- **K8** (lost objects go unnamed, or are erased): the first part is shown, and [fixed](bug-lost-object-in-a-pack-is-unnamed.md). That a few named objects are erased after the grace period is what docs/reclaim.md promises.
   That repair skips a stripe with a tombstone is true by `Reclaimer.Sift`, and was not tried. It takes a lost record and a tombstone, and then more losses than the stripe's margin within the grace period.
 - **K13** (a disk of an earlier cluster with the same `pki` is taken in): true, and `TestDisksFromAnEarlierClusterFenceNothing` requires that such a cluster becomes healthy. No data of the running cluster is harmed. The earlier one's is erased after the grace period.
 - **K37** (a migration cannot be called off): true by `migrate.Run`, which fences the old groups after it has applied the topology. It loses nothing, since it leaves their rows and can be run again. It has still not run on an etcd other than the built-in one.
@@ -56,7 +56,9 @@ Each item names a suspicion by its id, and the run that tried it or the code tha
 - **K42, and K46 with K16:** shown by tests, and fixed: [K42](bug-write-once-is-only-sampled.md), [K16](bug-new-root-key-drops-macs.md). Data from before a new first key still costs more to read.
 - **K12** (a PUT is acknowledged though a stripe was lost meanwhile): shown in a simulation, and [fixed](bug-put-outlives-its-stripe.md).
 - **K63** (space that never comes back): the part keys do go, as `TestThePartsOfALargeObjectGoAlthoughItsReplacementWasNeverLogged` shows. A failed attempt in a write-once bucket goes after the grace period, as docs/reclaim.md says.
-- **K30** (small objects fill the disks while a site is out): shown in a simulation, and [open](bug-no-packing-while-a-site-is-out.md).
-- **K21** (false alarms): the long stall is shown in a simulation, and [open](bug-long-stall-looks-like-loss.md). The aborted upload's warning [cannot be avoided](bug-write-once-pieces-unwarned.md). That of a site which was away for over a day is true by `keepLog`, is in docs/reclaim.md, and was not run.
+- **K30** (small objects fill the disks while a site is out): shown in a simulation, and [fixed](bug-no-packing-while-a-site-is-out.md).
+- **K21** (false alarms): the long stall is shown in a simulation, and [fixed](bug-long-stall-looks-like-loss.md). The aborted upload's warning [cannot be avoided](bug-write-once-pieces-unwarned.md). That of a site which was away for over a day is shown in a simulation, and [fixed](bug-long-absence-looks-like-loss.md).
+- **K20** (healthy when it is not): the hung disk is shown by a unit test, and [open](bug-cached-reads-hide-a-hung-disk.md). The other three parts were only read. Junk with its own manifest is [found by `check --read`](bug-junk-passes-the-check.md), and is until then damage that no check has reached. The lag of 30 s is in the promise.
+  A gateway that misses some nodes leaves every fragment in place, and is named by `requests-fail` once most of its requests fail.
 - **K3, K23, K25, K32, K42, K45, K47, K48, K61, K62:** each was shown by a test in one process. Their entries say what is fixed and what is left: [K3](bug-healer-takes-a-share.md), [K23](bug-cache-status-lags.md), [K25](bug-move-waits-for-an-absent-site.md), [K32](bug-status-stores-segments.md), [K42](bug-write-once-is-only-sampled.md), [K45](bug-drain-keeps-junk.md), [K47](bug-one-key-fills-the-catalog.md), [K48](bug-continue-before-the-signature.md), [K61](bug-conditional-upload-is-refused.md), [K62](bug-long-copy-never-ends.md).
 - **K33:** shown in a simulation, and [open](bug-writes-fail-until-a-fault-is-noticed.md).

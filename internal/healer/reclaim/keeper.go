@@ -102,6 +102,7 @@ func (k *keeper) examine(ctx context.Context, suspects []stripe.Ref) error {
 
 // explain looks in the log for the stripes that could be objects. Those that it names were deleted or given up, and a move has
 // kept them or brought them back. They raise no warning, and what only former holders have of them goes with their slots.
+// Nor do those that the other sites have freed: this one may have been away for longer than the log remembers.
 func (k *keeper) explain(ctx context.Context, found map[volume.ID][]quarantinedStripe) error {
 	var ids []stripe.ID
 	for _, stripes := range found {
@@ -113,12 +114,26 @@ func (k *keeper) explain(ctx context.Context, found map[volume.ID][]quarantinedS
 	}
 	logged, err := k.searchLog(ctx, ids)
 	for id, stripes := range found {
+		freed := k.freedElsewhere(ctx, id, slices.DeleteFunc(slices.Clone(stripes), func(s quarantinedStripe) bool {
+			return !s.Whole || s.doubted || logged[s.ID] // doubt has asked already
+		}))
 		for i, s := range stripes {
-			stripes[i].Whole = s.Whole && !logged[s.ID]
+			stripes[i].Whole = s.Whole && !logged[s.ID] && !freed[s.ID]
 		}
 		found[id] = slices.DeleteFunc(stripes, func(s quarantinedStripe) bool { return s.onlyStrays && logged[s.ID] })
 	}
 	return err
+}
+
+func (k *keeper) freedElsewhere(ctx context.Context, id volume.ID, stripes []quarantinedStripe) (freed map[stripe.ID]bool) {
+	var entries []stripe.Entry
+	for _, s := range stripes {
+		entries = append(entries, stripe.Entry{ID: s.ID, Length: s.Length})
+	}
+	if v := k.Map.Snapshot().Volumes[id]; v != nil {
+		_, freed = k.hearOthers(ctx, v, entries)
+	}
+	return freed
 }
 
 // review lets go of quarantined stripes that a restore has given an owner, or that are gone, a few at a time.

@@ -122,7 +122,7 @@ func TestADeleteOfALostObjectInAFullCatalogIsNotUndone(t *testing.T) {
 
 func (w *world) wantQueued(n int) {
 	w.t.Helper()
-	if page, _, err := w.Queue(ctx, 0, nil, w.now().Add(time.Hour), 10); err != nil || len(page) != n {
+	if page, _, err := w.Queue(ctx, 0, nil, w.now().Add(3*keepLog), 10); err != nil || len(page) != n {
 		w.t.Errorf("%d stripes wait for packing, want %d: %v", len(page), n, err)
 	}
 }
