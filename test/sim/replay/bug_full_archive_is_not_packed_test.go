@@ -13,14 +13,17 @@ import (
 func TestPackingGivesAFullArchiveRoom(t *testing.T) {
 	bug.Known(t, "full_archive_is_not_packed")
 	labtest.Simulate(t, tiny+" --node-capacity 8MiB --rtt 2ms --reclaim-after 1s --pack-after 1s", func(t *testing.T, c *labtest.Cluster) {
-		c.Run("jobs", "pause", "pack")
+		operator, err := c.Admin()
+		c.Must(err)
+		defer operator.Close()
+		c.Must(operator.PauseJob(t.Context(), "pack", true))
 		time.Sleep(2 * time.Second)
 		c.Must(c.Clients.PutAll(t.Context(), c.Fresh(64*20e3, load.Sizes{Large: 20e3}), labtest.Batch).Err())
 		for _, size := range []int64{2e6, 100e3} {
 			c.Clients.PutAll(t.Context(), c.Fresh(60*size, load.Sizes{Large: size}), labtest.Batch)
 		}
 		copied := c.Await("it is full", func(s *report.Status) bool { return s.WritesRefused != "" }).CopiedBytes
-		c.Run("jobs", "resume", "pack")
+		c.Must(operator.PauseJob(t.Context(), "pack", false))
 		time.Sleep(time.Minute)
 		if left := c.Status().CopiedBytes; 2*left > copied {
 			t.Errorf("%d of %d bytes are still whole copies", left, copied)
