@@ -150,7 +150,7 @@ func (r *Reclaimer) hearOthers(ctx context.Context, v *volume.Volume, stripes []
 		answers := make([]map[stripe.ID]bool, len(v.Sites))
 		var calls sync.WaitGroup
 		for i, site := range v.Sites {
-			if site != r.Self.Site {
+			if site != r.Self.Site && int(site) < len(r.Cluster().Sites) { // the map may be ahead of the topology
 				calls.Go(func() { answers[i] = r.keptAt(ctx, site, &protocol.KeptRequest{Volume: v.ID, Stripes: some}) })
 			}
 		}
