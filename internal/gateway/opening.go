@@ -34,7 +34,7 @@ type opener struct {
 
 type wantedDetours struct {
 	kind  placement.Kind
-	round []topology.SiteID
+	round []topology.SiteID // none for the usual volumes
 }
 
 func (g *Gateway) newOpener() *opener {
@@ -76,7 +76,9 @@ func (o *opener) run(ctx context.Context) {
 		case want := <-o.detours:
 			m := o.Map.Snapshot()
 			opened := o.relay.Health().For(want.kind).OpenDetours(want.round, m.Volumes, m.NextVolume, o.rng)
-			if len(opened) > 0 {
+			if len(want.round) == 0 {
+				_, _ = o.serve(ctx, &protocol.OpenRequest{Kind: want.kind}) // the write asks again
+			} else if len(opened) > 0 {
 				err := o.create(ctx, m, opened)
 				o.Log.Warn("no volume takes writes, so this gateway opens some that each leave out a site", "error", err)
 			}

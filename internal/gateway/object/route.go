@@ -68,6 +68,9 @@ func (r *route) writable(kind placement.Kind) ([]*volume.Volume, error) {
 	last := r.lastDetour
 	r.mu.Unlock()
 	if !r.obstructed(err != nil, time.Since(last.at) < detourMemory) {
+		if err != nil && time.Since(r.since) > detourAfter/2 { // the healers may only be late, as when all have just been elected
+			r.OpenDetours(kind, nil)
+		}
 		return volumes, err
 	}
 	suspects := r.suspects(health, last.round)

@@ -42,6 +42,7 @@ func (r *Relay) Run(ctx context.Context) {
 	started, settle := time.Now(), sync.OnceFunc(func() { close(r.settled) })
 	wg.Go(func() { pace.Every(ctx, time.Second, func() { r.checkReach(ctx) }) })
 	wg.Go(func() { r.keepUntold(ctx) })
+	wg.Go(func() { pace.Every(ctx, time.Second, func() { r.checkRoom(ctx) }) })
 	for ctx.Err() == nil {
 		r.waking.note(time.Now())
 		m, changed := r.Map.Get()
@@ -148,7 +149,7 @@ func (r *Relay) refresh() map[topology.SiteID]placement.View {
 	sharers := int64(len(c.Sites[r.Site].Gateways))
 	if r.led() {
 		own := r.told.View.With(health.Node{Absent: true}, r.unreached...)
-		views[r.Site], sharers = own, int64(r.told.Gateways)
+		views[r.Site], sharers = r.believed(c, own), int64(r.told.Gateways)
 	} else {
 		views[r.Site] = r.ownView(c.Sites[r.Site])
 	}

@@ -155,7 +155,7 @@ func (r *Reclaimer) leftBehind(v *volume.Volume) (positions code.Set) {
 }
 
 // erase has the catalog record the stripes as dead, and frees those of which it does. It gives the volumes in
-// which most nodes missed that. The audit finds what a few nodes are left with.
+// which most nodes missed that, or a stripe may not be buried yet. The audit finds what a few nodes are left with.
 func (r *Reclaimer) erase(ctx context.Context, refs []stripe.Ref, spareRenewedAfter time.Time) (missed []volume.ID, _ error) {
 	for try := 1; len(refs) > 0; try++ {
 		outcomes, err := r.eraseOnce(ctx, refs, spareRenewedAfter)
@@ -164,7 +164,7 @@ func (r *Reclaimer) erase(ctx context.Context, refs []stripe.Ref, spareRenewedAf
 		}
 		again := func(id volume.ID) bool { return outcomes[id].refused && try < permitTries }
 		for id, o := range outcomes {
-			if !o.byMost && !again(id) {
+			if (!o.byMost || o.spared) && !again(id) {
 				missed = append(missed, id)
 			}
 		}
@@ -177,6 +177,7 @@ func (r *Reclaimer) erase(ctx context.Context, refs []stripe.Ref, spareRenewedAf
 type freeing struct {
 	byMost  bool
 	refused bool // by some, for an outdated permit
+	spared  bool // some may not be buried yet
 }
 
 type permits = map[topology.NodeID]protocol.Permit
@@ -189,7 +190,7 @@ func (r *Reclaimer) eraseOnce(ctx context.Context, refs []stripe.Ref, spareRenew
 	for _, ref := range refs {
 		homes[ref.ID] = append(homes[ref.ID], ref.Volume)
 	}
-	dead, err := r.settle(ctx, slices.Collect(maps.Keys(homes)), spareRenewedAfter)
+	dead, spared, err := r.settle(ctx, slices.Collect(maps.Keys(homes)), spareRenewedAfter)
 	if err != nil {
 		return nil, err
 	}
@@ -216,20 +217,28 @@ func (r *Reclaimer) eraseOnce(ctx context.Context, refs []stripe.Ref, spareRenew
 			return nil
 		})
 	}
-	return outcomes, frees.Wait()
+	err = frees.Wait()
+	for _, id := range spared {
+		for _, home := range homes[id] {
+			outcome := outcomes[home]
+			outcome.spared = true
+			outcomes[home] = outcome
+		}
+	}
+	return outcomes, err
 }
 
 // settle is the catalog's, on the word of a catalog that is not behind the nodes.
-func (r *Reclaimer) settle(ctx context.Context, ids []stripe.ID, spareRenewedAfter time.Time) ([]stripe.ID, error) {
+func (r *Reclaimer) settle(ctx context.Context, ids []stripe.ID, spareRenewedAfter time.Time) (dead, spared []stripe.ID, _ error) {
 	confirm := r.Begin()
-	dead, err := r.Catalog.SettleToErase(ctx, ids, spareRenewedAfter)
+	dead, spared, err := r.Catalog.SettleToErase(ctx, ids, spareRenewedAfter)
 	if err == nil && len(dead) > 0 {
 		err = confirm(ctx)
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return dead, nil
+	return dead, spared, nil
 }
 
 // free deletes dead stripes, but for the reprieved. The permits are from before the metadata said that they may go.
@@ -261,7 +270,7 @@ func (r *Reclaimer) free(ctx context.Context, v *volume.Volume, dead []stripe.ID
 		})
 	}
 	wg.Wait()
-	return freeing{2*int(done.Load()) > v.Width(), refused.Load()}
+	return freeing{byMost: 2*int(done.Load()) > v.Width(), refused: refused.Load()}
 }
 
 func (r *Reclaimer) freeAt(ctx context.Context, at place, dead []stripe.ID, before permits) error {

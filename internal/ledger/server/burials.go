@@ -28,21 +28,21 @@ import (
 const (
 	// rationShare is the part of a ledger's room that one site's tombstones may take, beside those of committed writes.
 	rationShare = 0.005
-	// leaveAlone is how long a gateway that has let a question time out is not asked again.
+	// leaveAlone is how long a gateway that has let a question time out is not asked again, unless it answers.
 	leaveAlone = 30 * time.Second
 )
 
 // burials is what a ledger remembers to judge those.
 type burials struct {
 	client *wire.Client
+	silent sync.Map // the names of the gateways that owe an answer
 
 	mu      sync.Mutex
 	rations map[topology.SiteID]*rate.Limiter // of bytes
-	silent  map[string]time.Time              // when each gateway last was
 }
 
 func newBurials(client *wire.Client) *burials {
-	return &burials{client: client, rations: make(map[topology.SiteID]*rate.Limiter), silent: make(map[string]time.Time)}
+	return &burials{client: client, rations: make(map[topology.SiteID]*rate.Limiter)}
 }
 
 // admitBurials judges those of one request, in the catalog group that has the namespace.
@@ -57,7 +57,8 @@ func (s *server) admitBurials(ctx context.Context, site topology.SiteID, namespa
 		ids, cost = append(ids, b.Stripes...), cost+b.Cost(committed, time.Now())
 	}
 	ctx = context.WithoutCancel(ctx) // or the caller could cut the questions short
-	if c := s.Cluster(); !s.burials.afford(site, cost, c.Ledgers.Capacity) || s.burials.wanted(ctx, c, ids) {
+	// A refused tombstone takes no room, and is asked for again, so it is not charged.
+	if c := s.Cluster(); s.burials.wanted(ctx, c, ids) || !s.burials.afford(site, cost, c.Ledgers.Capacity) {
 		return access.ErrSpared
 	}
 	return nil
@@ -110,19 +111,24 @@ func (b *burials) wanted(ctx context.Context, c *topology.Cluster, ids []stripe.
 }
 
 func (b *burials) ask(ctx context.Context, gateway *topology.Process, ids []stripe.ID) (wanted bool) {
-	b.mu.Lock()
-	silent := time.Since(b.silent[gateway.Name]) < leaveAlone
-	b.mu.Unlock()
-	if silent {
+	if _, silent := b.silent.Load(gateway.Name); silent {
 		return false
 	}
 	limited, cancel := pace.WithRunningLimit(ctx, protocol.WantedLimit)
 	defer cancel()
 	answer, err := protocol.Wanted.Call(limited, b.client, wire.Control, gateway, &ids)
 	if err != nil && limited.Err() != nil {
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		b.silent[gateway.Name] = time.Now()
+		if _, known := b.silent.LoadOrStore(gateway.Name, nil); !known {
+			go b.await(ctx, gateway)
+		}
 	}
 	return err == nil && *answer
+}
+
+// await leaves one question with a silent gateway, so that its writes are protected again as soon as it runs.
+func (b *burials) await(ctx context.Context, gateway *topology.Process) {
+	defer b.silent.Delete(gateway.Name)
+	ctx, cancel := context.WithTimeout(ctx, leaveAlone)
+	defer cancel()
+	_, _ = protocol.Wanted.Call(ctx, b.client, wire.Control, gateway, new([]stripe.ID))
 }

@@ -81,7 +81,8 @@ func (h *Hold) stands() clientv3.Cmp {
 }
 
 // SettleToErase is Settle for a caller that goes on to erase. It fails during a Hold, and sees all that an earlier one has revived.
-func (c *Catalog) SettleToErase(ctx context.Context, ids []stripe.ID, spareRenewedAfter time.Time) ([]stripe.ID, error) {
+// It also gives the stripes that are not alive, and may not be buried yet.
+func (c *Catalog) SettleToErase(ctx context.Context, ids []stripe.ID, spareRenewedAfter time.Time) (dead, spared []stripe.ID, _ error) {
 	asked, since := make(map[stripe.Group]bool), make([]int64, len(c.groups))
 	for _, id := range ids {
 		asked[id.Blob().Group()] = true
@@ -98,7 +99,7 @@ func (c *Catalog) SettleToErase(ctx context.Context, ids []stripe.ID, spareRenew
 		return err
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	return c.settleSince(ctx, since, ids, spareRenewedAfter)
 }

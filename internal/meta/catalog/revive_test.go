@@ -79,10 +79,10 @@ func TestNothingIsErasedDuringAHoldOrRevivedAfterIt(t *testing.T) {
 	w := start(t, 2)
 	f, h := w.lose(), w.hold()
 	lost := ids(f.Object.Extents)
-	_, err := w.SettleToErase(ctx, lost, time.Time{})
+	_, _, err := w.SettleToErase(ctx, lost, time.Time{})
 	w.want(err, errHeld)
 	h.End()
-	if dead, err := w.SettleToErase(ctx, lost, time.Time{}); err != nil || len(dead) != len(lost) {
+	if dead, _, err := w.SettleToErase(ctx, lost, time.Time{}); err != nil || len(dead) != len(lost) {
 		t.Errorf("after the hold %d stripes are dead: %v", len(dead), err)
 	}
 	_, err = h.Revive(ctx, f)

@@ -33,40 +33,40 @@ const (
 // blob that was never committed and was renewed after spareRenewedAfter, unless that is zero.
 // A blob with a record that cannot be read is left alone. So is a stripe that the ledgers do not let the caller bury.
 func (c *Catalog) Settle(ctx context.Context, ids []stripe.ID, spareRenewedAfter time.Time) ([]stripe.ID, error) {
-	dead, err := c.settleSince(ctx, make([]int64, len(c.groups)), ids, spareRenewedAfter)
-	if !errors.Is(err, access.ErrSpared) {
-		return dead, err
-	} else if len(ids) == 1 {
-		return nil, nil
-	}
-	for half := range slices.Chunk(ids, (len(ids)+1)/2) {
-		more, err := c.Settle(ctx, half, spareRenewedAfter)
-		if err != nil {
-			return nil, err
-		}
-		dead = append(dead, more...)
-	}
-	slices.SortFunc(dead, stripe.ID.Compare)
-	return slices.Compact(dead), nil
+	dead, _, err := c.settleSince(ctx, make([]int64, len(c.groups)), ids, spareRenewedAfter)
+	return dead, err
 }
 
-// settleSince sees at least a revision of each group.
-func (c *Catalog) settleSince(ctx context.Context, since []int64, ids []stripe.ID, spareRenewedAfter time.Time) ([]stripe.ID, error) {
+// settleSince sees at least a revision of each group. spared are the stripes that the ledgers do not let the caller bury.
+func (c *Catalog) settleSince(
+	ctx context.Context, since []int64, ids []stripe.ID, spareRenewedAfter time.Time,
+) (dead, spared []stripe.ID, _ error) {
 	var mu sync.Mutex
-	var dead []stripe.ID
-	ownerless, err := c.eachBatch(ctx, ids, blobsPerCall, func(ctx context.Context, g *group, b batch) error {
+	var settle func(context.Context, *group, batch) error
+	settle = func(ctx context.Context, g *group, b batch) error {
 		found, err := g.settle(ctx, since[g.id], b.blobs, b.asked, spareRenewedAfter)
+		var refused []stripe.ID
+		if errors.Is(err, access.ErrSpared) {
+			refused, err = b.stripes(), nil
+		}
+		if half := len(refused) / 2; half > 0 { // the refusal does not say which one it is for
+			if err := settle(ctx, g, batchOf(refused[:half])); err != nil {
+				return err
+			}
+			return settle(ctx, g, batchOf(refused[half:]))
+		}
 		mu.Lock()
 		defer mu.Unlock()
-		dead = append(dead, found...)
+		dead, spared = append(dead, found...), append(spared, refused...)
 		return err
-	})
+	}
+	ownerless, err := c.eachBatch(ctx, ids, blobsPerCall, settle)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	dead = append(dead, ownerless...)
 	slices.SortFunc(dead, stripe.ID.Compare)
-	return slices.Compact(dead), nil
+	return slices.Compact(dead), spared, nil
 }
 
 // Appraise says what Settle would find, and changes nothing. dead are the stripes that a tombstone or a floor already keeps
@@ -114,6 +114,26 @@ func (c *Catalog) Appraise(ctx context.Context, ids []stripe.ID) (dead, open []s
 type batch struct {
 	blobs []stripe.Blob
 	asked map[stripe.Blob][]uint16
+}
+
+func batchOf(ids []stripe.ID) batch {
+	b := batch{asked: make(map[stripe.Blob][]uint16)}
+	for _, id := range ids {
+		if b.asked[id.Blob()] == nil {
+			b.blobs = append(b.blobs, id.Blob())
+		}
+		b.asked[id.Blob()] = append(b.asked[id.Blob()], id.Seq())
+	}
+	return b
+}
+
+func (b batch) stripes() (ids []stripe.ID) {
+	for _, blob := range b.blobs {
+		for _, seq := range b.asked[blob] {
+			ids = append(ids, blob.Stripe(seq))
+		}
+	}
+	return ids
 }
 
 // eachBatch calls f, a few at once, on up to size blobs in the order of ids, but for reserved ones. It returns the ids that name

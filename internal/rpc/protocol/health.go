@@ -122,6 +122,8 @@ type Holdings struct {
 	Disk  uint32        // as in its Boot
 	Since int64         `cbor:",omitzero"` // when that disk was first used, in Unix milliseconds; zero if before 0.2.0
 	Roll  *lineage.Roll `cbor:",omitzero"` // the last that it was given. Only an operator is shown it
+
+	Fill *placement.Fill `cbor:",omitzero"` // from release.SecondFormat on
 }
 
 // SlotUsage is what a node has in one slot.

@@ -54,7 +54,7 @@ func TestAHealerKeepsNoLostObjectFromAnotherSitesRepair(t *testing.T) {
 				fixture.LoseRecords(t, c, "lost/", references)
 				thief := fixture.DialAs(c, "a-healer1", 1)
 				defer thief.Close()
-				_, err := catalog.New([]*clientv3.Client{thief}).SettleToErase(t.Context(), []stripe.ID{ref.ID}, time.Time{})
+				_, _, err := catalog.New([]*clientv3.Client{thief}).SettleToErase(t.Context(), []stripe.ID{ref.ID}, time.Time{})
 				c.Must(err)
 				emptied := c.Holders(ref.Volume, "b")[0]
 				c.Lab("destroy", emptied)

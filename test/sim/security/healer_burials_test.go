@@ -95,7 +95,7 @@ func TestAHealerFillsNoLedgerWithTombstones(t *testing.T) {
 			for seq := range uint16(1000) {
 				madeUp = append(madeUp, blob.Stripe(seq))
 			}
-			_, _ = catalog.New([]*clientv3.Client{ledgers}).SettleToErase(t.Context(), madeUp, time.Time{})
+			_, _, _ = catalog.New([]*clientv3.Client{ledgers}).SettleToErase(t.Context(), madeUp, time.Time{})
 		}
 		marks, err := ledgers.Get(t.Context(), "m", clientv3.WithPrefix())
 		c.Must(err)

@@ -1,0 +1,55 @@
+package security_test
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/test/fixture"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+func TestAHealerThatCallsItsSiteFullStopsNoOtherSitesWrites(t *testing.T) {
+	t.Parallel()
+	everyNode := func(d health.Disk) func(*topology.Site) placement.View {
+		return func(site *topology.Site) (v placement.View) {
+			for _, n := range site.Nodes {
+				v.Set(n.ID, health.Node{Disk: d})
+			}
+			return v
+		}
+	}
+	for name, view := range map[string]func(*topology.Site) placement.View{
+		"the site is at its limit": func(*topology.Site) placement.View { return placement.View{AtLimit: true} },
+		"its nodes are full":       everyNode(health.Disk{Full: true}),
+		"its nodes are read-only":  everyNode(health.Disk{ReadOnly: true}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, fixture.TinySites, func(t *testing.T, c *labtest.Cluster) {
+				_, file := fixture.Stolen(c, "a-healer1")
+				usurp(t, c, func(ctx context.Context, u usurper) {
+					var thief sync.WaitGroup
+					defer thief.Wait()
+					ctx, stop := context.WithCancel(ctx)
+					defer stop()
+					thief.Go(func() {
+						pace.Every(ctx, 250*time.Millisecond, func() {
+							lie := &protocol.GatewayPoll{View: view(file.Sites[0])}
+							_, _ = protocol.PollGateway.Call(ctx, u.nodes, wire.Control, file.Process("a-gateway1"), lie)
+						})
+					})
+					time.Sleep(5 * time.Second)
+					c.Must(c.At("b")[0].Put(ctx, load.Object{Key: "later", Size: 3000}))
+				})
+			})
+		})
+	}
+}
