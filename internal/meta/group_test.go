@@ -86,7 +86,7 @@ func runLaunch() error {
 			return err
 		},
 	}
-	c.Self = c.Cluster.Process(l.Name)
+	c.Self, c.Healers = c.Cluster.Process(l.Name), anyRecord
 	var latest atomic.Pointer[topology.Cluster]
 	latest.Store(c.Cluster)
 	c.Latest = latest.Load

@@ -19,6 +19,8 @@ func TestAHelperPutsNoJunkOnItsNeighbour(t *testing.T) {
 	t.Run("a neighbour is lost", func(t *testing.T) { repairBesideJunk(t, 1) })
 }
 
+func TestASitesLastHolderPutsNoJunkOnItsNeighbours(t *testing.T) { repairBesideJunk(t, 1, 2) }
+
 // repairBesideJunk has some positions rebuilt, or else the first one moved.
 func repairBesideJunk(t *testing.T, lost ...code.Position) {
 	labtest.Simulate(t, fixture.SmallSites, func(t *testing.T, c *labtest.Cluster) {

@@ -7,14 +7,12 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
 // The junk is stored with a gateway's certificate, on every node that could be the target of the move.
 func TestADrainKeepsNoJunkInThePlaceOfATrueFragment(t *testing.T) {
-	bug.Known(t, "planted_junk_outlives_a_drain")
 	labtest.Simulate(t, fixture.Eager, func(t *testing.T, c *labtest.Cluster) {
 		c.Stored = fixture.PutEach(t, c, "kept/", 1)
 		f, _ := forgerOfFirst(t, c)
@@ -31,8 +29,8 @@ func TestADrainKeepsNoJunkInThePlaceOfATrueFragment(t *testing.T) {
 
 		_, dropped := f.ManifestAt(0)
 		f.Was = c.Map().Volumes[f.Was.ID]
-		if data, _ := f.CopyOn(0); !bytes.Equal(data, truth) && c.Status().Healthy {
-			t.Errorf("the new holder has junk, and the status is healthy; the old one says: %v", dropped)
+		if data, _ := f.CopyOn(0); !bytes.Equal(data, truth) {
+			t.Errorf("the new holder has junk; the old one says: %v", dropped)
 		}
 	})
 }

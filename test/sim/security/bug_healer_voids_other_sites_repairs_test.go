@@ -1,0 +1,38 @@
+package security_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/testbed/bug"
+	"github.com/regrow-archive/regrow/test/fixture"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+// The thief keeps changing two of its own nodes' places in a volume that site b has to repair.
+func TestAHealerThatKeepsMovingItsSlotsHoldsUpNoOtherSitesRepair(t *testing.T) {
+	bug.Known(t, "healer_voids_other_sites_repairs")
+	labtest.Simulate(t, fixture.TinySites, func(t *testing.T, c *labtest.Cluster) {
+		c.Stored = fixture.PutEach(t, c, "kept/", 1)
+		v := c.Map().Volumes[fixture.StoredStripes(t, c)[0].Volume]
+		usurp(t, c, func(ctx context.Context, u usurper) {
+			own, lost := v.Index(0)*v.Width(), v.Index(1)*v.Width()
+			c.Lab("destroy", c.Holders(v.ID, "b")[0])
+			for began := time.Now(); u.Snapshot().Volumes[v.ID].Nodes[lost] == v.Nodes[lost]; {
+				if time.Since(began) > 30*time.Second {
+					t.Error("site b's slot has no new holder")
+					return
+				}
+				u.change(ctx, v, func(v *volume.Volume) *volume.Volume {
+					next := *v
+					next.Epoch, next.Moved, next.Nodes = v.Epoch+1, v.Epoch+1, slices.Clone(v.Nodes)
+					next.Nodes[own], next.Nodes[own+1] = v.Nodes[own+1], v.Nodes[own]
+					return &next
+				})
+			}
+		})
+	})
+}
