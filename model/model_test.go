@@ -36,6 +36,8 @@ var worlds = []world{
 	repairs("every site repairs", 3, 3, 0, 0, []string{"WITNESS_GUARD", "NAMES"}),
 	repairs("two sites repair and a disk is old", 2, 3, 1, 0, nil),
 	{"a share passes to another site", "takeover.pml", "-DSEALS=2", []string{"SEALING_THE_REST", "SAME_TAKEOVER", "SPARING_TARGETS", "RETURN_GUARD"}},
+	{"a stolen healer wants a share", "consent.pml", "-DSEALS=3", []string{"CONSENT", "HOLDERS_CONSENT", "NAMED_CONSENT", "FRESH_INTENT"}},
+	{"gateways open volumes", "opening.pml", "-DVOLUMES=3", []string{"SAME_COUNTER", "SAME_EDITION", "GATEWAYS_OPEN", "RESERVING"}},
 	{"a group goes back", "rollback.pml", "-DTOKENS=2 -DROLLBACKS=1 -DERASING=1", []string{
 		"RANDOM", "TWO_SITES", "LATER_TOKEN", "SAME_HISTORY", "COMPARE", "NODES_FIRST", "UNBURY",
 	}},

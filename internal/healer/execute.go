@@ -125,12 +125,17 @@ func listed(from []core.Stripe) []listing.Stripe {
 func (h *leader) rebuild(ctx context.Context, q core.Rebuild) core.Rebuilt {
 	ctx, cancel := context.WithTimeout(ctx, batchLimit)
 	defer cancel()
-	capabilities, revoke := h.orders.issue(q)
+	attested := h.attest(ctx, q)
+	capabilities, revoke := h.orders.issue(q, attested)
 	defer revoke()
 	a, err := protocol.Rebuild.CallNode(ctx, h.client, wire.Control, q.Worker, &protocol.RebuildRequest{
-		Volume: q.Volume, Wanted: holders(q.Wanted), Capabilities: capabilities, Stripes: q.Stripes, Unusable: q.Unusable, Gateways: q.Gateways,
+		Attested: attested,
+		Volume:   q.Volume, Wanted: holders(q.Wanted), Capabilities: capabilities, Stripes: q.Stripes, Unusable: q.Unusable, Gateways: q.Gateways,
 		Absent: q.Absent, Slow: q.Spare, Avoid: q.Avoid, Margin: q.Margin, Urgent: q.Urgent, Via: q.Via,
 	})
+	if err == nil {
+		err = h.checkDelivery(ctx, q, slices.Concat(a.Failed, a.Postponed))
+	}
 	if err != nil {
 		return core.Rebuilt{Call: q.Call, Err: err}
 	}

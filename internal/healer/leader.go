@@ -52,6 +52,8 @@ type leader struct {
 	swept    int64 // by the site's disks, since the estimate last looked
 	estimate progress.Estimate
 	growth   progress.Growth
+
+	vetted sync.Map // volume.Slot to vetted
 }
 
 func newLeader(ctx context.Context, c Config, term *clustermap.Term, client *wire.Client, orders *orders, now func() time.Time) *leader {

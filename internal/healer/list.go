@@ -23,12 +23,16 @@ const siteLimit = 5 * time.Second // for one gateway of another site to answer
 
 // listPage seals the volume's nodes in every site that answers, and gives a page of the union of their lists.
 func (h *leader) listPage(ctx context.Context, q core.List) core.Listed {
-	page := h.list.Compare(ctx, listing.Comparison{
+	comparison := listing.Comparison{
 		Query: listing.Query{
 			Volume: q.Volume.ID, Epoch: q.Epoch, After: q.After, Limit: h.Cluster().Steps.Page, Holders: holders(q.Holders), Needed: q.Needed,
 		},
 		Of: q.Volume, Recorded: q.Recorded, Sites: q.Sites, Unasked: q.Unasked, Ask: h.askSite, Thorough: q.Thorough,
-	})
+	}
+	page := h.list.Compare(ctx, comparison)
+	if h.vetTargets(ctx, q.Volume, page.Stripes, page.Reached, page.Through) {
+		page = h.list.Compare(ctx, comparison)
+	}
 	e := core.Listed{Call: q.Call, Reached: page.Reached, Boots: page.Boots, Through: page.Through, Last: page.Through == listing.End, Lone: page.Lone}
 	e.Donors, e.Stripes = page.Donors, make([]core.Stripe, len(page.Stripes))
 	for i, s := range page.Stripes {

@@ -21,9 +21,10 @@ type orders struct {
 }
 
 // issue gives a batch's worker a capability for each holder but itself. They are good until revoke is called.
-func (o *orders) issue(q core.Rebuild) (capabilities map[code.Position]protocol.Capability, revoke func()) {
+func (o *orders) issue(q core.Rebuild, attested protocol.Attested) (capabilities map[code.Position]protocol.Capability, revoke func()) {
 	capabilities = make(map[code.Position]protocol.Capability)
 	witnesses := protocol.Witnesses{Volume: q.Volume, Unusable: q.Unusable, Slow: q.Spare.Union(q.Avoid), Gateways: q.Gateways, Margin: q.Margin}
+	witnesses.Attested = attested
 	witnesses.Crosses = q.Volume.Positions(o.site).Minus(q.Unusable).Len() < q.Volume.Code().Share()
 	for _, h := range q.Wanted {
 		if h.Node == q.Worker {

@@ -41,7 +41,12 @@ func (p *clientPort) admit(ctx context.Context, caller *topology.Process, reques
 	case topology.Healer:
 		gate := p.callers.healers.Gate(c, p.callers.group, caller)
 		gate.Get = func(key []byte, applied int64) (*mvccpb.KeyValue, error) { return p.get(ctx, key, applied) }
-		return gate.Admit(request)
+		var puts []*pb.PutRequest
+		gate.Note = func(put *pb.PutRequest) { puts = append(puts, put) }
+		if err := gate.Admit(request); err != nil {
+			return err
+		}
+		return p.charge(ctx, caller.Site, request, puts)
 	}
 	return status.Errorf(codes.PermissionDenied, "the certificate of a %s does not open etcd", caller.Role)
 }

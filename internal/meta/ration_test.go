@@ -22,7 +22,7 @@ func anyRecord(topology.SiteID) []access.Rule {
 
 func TestAHealerDoesNotFillTheMapsGroup(t *testing.T) {
 	t.Parallel()
-	g := newGroup(t, 4<<20)
+	g := newGroup(t, 0)
 	g.setHealers()
 	g.start(everyone...)
 	g.awaitServing(everyone...)
@@ -46,13 +46,14 @@ func TestAHealerDoesNotFillTheMapsGroup(t *testing.T) {
 	})
 }
 
-// setHealers gives each site one. See setGateways.
+// setHealers gives each site one, and the members the least quota. See setGateways.
 func (g *group) setHealers() {
 	var c topology.Cluster
 	must(0, json.Unmarshal(must(json.Marshal(g.cluster)), &c))
 	for _, s := range c.Sites {
 		s.Healers = []*topology.Process{{Name: fmt.Sprint("healer", int(s.ID)), Role: topology.Healer, Site: s.ID, Addr: "127.0.0.1:1"}}
 	}
+	c.Quota = 4 << 20
 	g.cluster = c.Index()
 	must(pki.Init(pki.Beside(g.file()), g.cluster, false))
 }

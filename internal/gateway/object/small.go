@@ -92,7 +92,11 @@ func (a *Archive) WritePack(ctx context.Context, group stripe.Group, runs []*Run
 			return a.Registry.Vacate(ctx, extents[1:], a.Cluster().Timing.AbandonAfter)
 		}
 	}
-	return a.storeObjects(ctx, b, group, placement.Coded, runs)
+	extents, err := a.storeObjects(ctx, b, group, placement.Coded, runs)
+	if err == nil {
+		a.Writes.Commit(ctx, b.id) // the caller ends ctx once it has committed
+	}
+	return extents, err
 }
 
 // storeObjects makes a stripe of whole objects, under a new name. If there are several, a directory comes before them.

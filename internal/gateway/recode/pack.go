@@ -140,6 +140,8 @@ func (p *Packer) pack(ctx context.Context, group stripe.Group, bucket string, ob
 	if len(runs) == 0 {
 		return 0, ctx.Err()
 	}
+	ctx, committed := context.WithCancel(ctx) // until then no healer may bury the copy
+	defer committed()
 	extents, err := p.Archive.WritePack(ctx, group, runs)
 	for _, r := range runs {
 		r.Free()

@@ -153,6 +153,8 @@ func labelOfCopy(e catalog.Entry, w catalog.Write) stripe.Label {
 
 // recode copies one write, and puts the copy in its place.
 func (r *Recoder) recode(ctx context.Context, e catalog.Entry, w catalog.Write, sums *partSums) error {
+	ctx, committed := context.WithCancel(ctx) // until then no healer may bury the copy
+	defer committed()
 	body, err := r.open(ctx, e, w, sums)
 	if err != nil {
 		return err

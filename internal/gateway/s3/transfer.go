@@ -111,7 +111,6 @@ func (s *server) startTransfer(ctx context.Context, o order) *transfer {
 	t := &transfer{order: o, began: time.Now(), cancel: cancel, done: make(chan struct{})}
 	go func() {
 		defer close(t.done)
-		defer cancel()
 		defer context.AfterFunc(s.ctx, cancel)()
 		t.result = s.move(ctx, o)
 	}()
@@ -140,6 +139,7 @@ func (s *server) moveAcrossTries(r *request, o order) draft {
 	}
 	select {
 	case <-t.done:
+		context.AfterFunc(r.ctx, t.cancel) // and no sooner, since healers may then bury what is not committed
 		return t.result
 	case <-r.ctx.Done():
 	}

@@ -29,6 +29,8 @@ type Gate struct {
 	Unwrap func(key, stored []byte) ([]byte, bool)
 	// Get gives a key's record, or nil, from a member that has applied a revision. It fails if that is still to come.
 	Get func(key []byte, applied int64) (*mvccpb.KeyValue, error)
+	// Note, if it is set, is told of each put, before that is judged.
+	Note func(*pb.PutRequest)
 }
 
 // Admit is nil if the request may go on to etcd. It chooses the id of a new lease.
@@ -112,6 +114,9 @@ func (g Gate) applies(r Rule, verb Verb, keys Keys, holding []*pb.Compare) bool 
 }
 
 func (g Gate) put(p *pb.PutRequest, holding []*pb.Compare) error {
+	if g.Note != nil {
+		g.Note(p)
+	}
 	keys, inside := keysIn(g.Namespace, p.Key, nil)
 	value, sound := g.Unwrap(p.Key, p.Value) // one wrong checksum would fail every read of a range
 	if !inside || !sound || p.IgnoreValue || p.IgnoreLease {

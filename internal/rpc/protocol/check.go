@@ -43,6 +43,15 @@ type Absent struct {
 	Hashes    [][]ManifestHash         `cbor:"3,keyasint,omitzero"` // for OnDisk: by slot and stripe, in the order of the question
 }
 
+// Attested is what a holder in another site has of some stripes, of which this site has only one holder. From release.SecondFormat on.
+type Attested map[stripe.ID]ManifestHash
+
+// Doubts says that the other holder has another manifest.
+func (a Attested) Doubts(id stripe.ID, manifest []byte) bool {
+	hash, known := a[id]
+	return known && hash != ManifestHash(stripe.Fingerprint(manifest))
+}
+
 // ManifestHash is the stripe.Fingerprint of a fragment's manifest. It is zero unless the fragment matches its proof there.
 type ManifestHash [12]byte
 

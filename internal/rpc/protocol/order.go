@@ -19,6 +19,7 @@ type Order struct {
 // Witnesses are the holders with which a node compares the manifests that a worker brings. Most fields are as in RebuildRequest.
 type Witnesses struct {
 	Volume   *volume.Volume
+	Attested Attested `cbor:",omitempty"`
 	Unusable code.Set
 	Slow     code.Set
 	Gateways []string

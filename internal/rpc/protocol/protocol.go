@@ -47,7 +47,7 @@ var (
 	Manifest = endpoint[ManifestRequest, []byte]("manifest", healer, admin)
 	Owners   = endpoint[SlotStripes, map[stripe.ID]Owned]("owners", healer)              // of those that it has
 	Vouch    = endpoint[VouchRequest, map[stripe.ID]Fingerprint]("vouch", healer, admin) // likewise
-	Have     = endpoint[HaveRequest, Absent]("have", gateway)
+	Have     = endpoint[HaveRequest, Absent]("have", gateway, healer)
 	Rebuild  = endpoint[RebuildRequest, Rebuilt]("rebuild", healer)
 	Free     = endpoint[FreeRequest, Freed]("free", healer)
 	Witness  = endpoint[WitnessRequest, lineage.Testimony]("witness", gateway, healer, admin)
@@ -325,6 +325,7 @@ type CompareAnswer struct {
 // RebuildRequest has a node make the wanted fragments of some stripes, and get each to its holder.
 type RebuildRequest struct {
 	Volume       *volume.Volume
+	Attested     Attested                     `cbor:",omitempty"`
 	Wanted       []Holder                     // in position order
 	Capabilities map[code.Position]Capability // for those that are other nodes
 	Stripes      []stripe.Entry
