@@ -41,6 +41,7 @@ func (c *cluster) proxy(p *topology.Process, l net.Listener, o options) {
 	pass(x, protocol.Help)
 	pass(x, protocol.List)
 	pass(x, protocol.Manifest)
+	pass(x, protocol.Have)
 	pass(x, protocol.Rebuild)
 	pass(x, protocol.Free)
 	pass(x, protocol.Vouch)

@@ -58,8 +58,10 @@ func (s *server) admitBurials(ctx context.Context, site topology.SiteID, namespa
 	}
 	ctx = context.WithoutCancel(ctx) // or the caller could cut the questions short
 	// A refused tombstone takes no room, and is asked for again, so it is not charged.
-	if c := s.Cluster(); s.burials.wanted(ctx, c, ids) || !s.burials.afford(site, cost, c.Ledgers.Capacity) {
+	if c := s.Cluster(); s.burials.wanted(ctx, c, ids) {
 		return access.ErrSpared
+	} else if !s.burials.afford(site, cost, c.Ledgers.Capacity) {
+		return access.ErrRationed
 	}
 	return nil
 }

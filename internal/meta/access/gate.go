@@ -15,8 +15,11 @@ import (
 // ErrDenied is the answer to whatever no rule allows.
 var ErrDenied = status.Error(codes.PermissionDenied, "the certificate of a healer does not allow this request to etcd")
 
-// ErrSpared is the answer to a tombstone that the rules allow, but not now. Nothing of its request has been applied.
-var ErrSpared = status.Error(codes.PermissionDenied, "a write that is under way needs one of the stripes, or the site has written too many tombstones")
+// The answers to a tombstone that the rules allow, but not now. Nothing of its request has been applied.
+var (
+	ErrSpared   = status.Error(codes.PermissionDenied, "a write that is under way needs one of the stripes")
+	ErrRationed = status.Error(codes.PermissionDenied, "the site has written too many tombstones")
+)
 
 var errGarbled = status.Error(codes.Unavailable, "the value that would be replaced fails its checksum on this etcd member")
 

@@ -226,7 +226,7 @@ func (g *group) repeat(ctx context.Context, t txn) (_ *clientv3.TxnResponse, los
 				return a.TxnResponse, lost || awaited > 0, nil
 			case errors.Is(err, access.ErrUndone):
 				return nil, lost || awaited > 0, errUndone
-			case errors.Is(err, access.ErrSpared):
+			case errors.Is(err, access.ErrSpared), errors.Is(err, access.ErrRationed):
 				return nil, lost || awaited > 0, err
 			case errors.Is(err, rpctypes.ErrRequestTooLarge), errors.Is(err, rpctypes.ErrTooManyOps), errors.Is(err, kv.ErrTooBroad):
 				return nil, lost || awaited > 0, fmt.Errorf("%w: %v", ErrInvalid, err)

@@ -46,10 +46,16 @@ func (c *Catalog) settleSince(
 	settle = func(ctx context.Context, g *group, b batch) error {
 		found, err := g.settle(ctx, since[g.id], b.blobs, b.asked, spareRenewedAfter)
 		var refused []stripe.ID
-		if errors.Is(err, access.ErrSpared) {
+		half := 0
+		switch {
+		case errors.Is(err, access.ErrSpared):
 			refused, err = b.stripes(), nil
+			half = len(refused) / 2
+		case errors.Is(err, access.ErrRationed): // blobs are charged for as a whole
+			refused, err = b.stripes(), nil
+			half = len(batch{b.blobs[:len(b.blobs)/2], b.asked}.stripes())
 		}
-		if half := len(refused) / 2; half > 0 { // the refusal does not say which one it is for
+		if half > 0 { // the refusal does not say which one it is for
 			if err := settle(ctx, g, batchOf(refused[:half])); err != nil {
 				return err
 			}
