@@ -81,7 +81,7 @@ func (s Site) Inspect(ctx context.Context, q *protocol.InspectRequest) (*protoco
 				for _, id := range absent.Stripes[i] {
 					all.Lacking[id] = all.Lacking[id].With(p)
 				}
-				if q.Depth == protocol.OnDisk {
+				if q.Depth.Hashes() {
 					addHolder(all, asked, absent.Hashes[i])
 				}
 			}
@@ -97,7 +97,7 @@ func (s Site) Inspect(ctx context.Context, q *protocol.InspectRequest) (*protoco
 // answers says whether a node has said all that it was asked about slot i.
 func answers(a *protocol.Absent, q *protocol.HaveRequest, i int) bool {
 	hashed := i < len(a.Hashes) && len(a.Hashes[i]) == len(q.Slots[i].Stripes)
-	return len(a.Stripes) == len(q.Slots) && (hashed || q.Depth != protocol.OnDisk)
+	return len(a.Stripes) == len(q.Slots) && (hashed || !q.Depth.Hashes())
 }
 
 // Gateways asks other sites, each through the gateway that answered last.

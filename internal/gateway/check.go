@@ -24,7 +24,11 @@ func (g *Gateway) newPatrol() *check.Patrol {
 	here := g.ownNodes()
 	protocol.Inspect.Handle(g.server, func(ctx context.Context, q *protocol.InspectRequest) (*protocol.Inspection, error) {
 		if caller := g.Cluster().Process(wire.Caller(ctx)); caller != nil && caller.Role == topology.Healer {
-			return here.Inspect(ctx, &protocol.InspectRequest{Volumes: q.Volumes}) // it needs no more than the nodes' lists say
+			allowed := &protocol.InspectRequest{Volumes: q.Volumes} // it may have no fragment read or discarded
+			if q.Depth == protocol.WithManifest || q.Depth == protocol.WithHashes {
+				allowed.Depth = q.Depth
+			}
+			return here.Inspect(ctx, allowed)
 		}
 		// An operator reaches a site directly, but its fragments are of no use to clients unless other sites do too.
 		if g.sitesReached() < 2 {

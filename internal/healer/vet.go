@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/check"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -47,7 +48,7 @@ func (h *leader) attest(ctx context.Context, q core.Rebuild) protocol.Attested {
 		}
 		for some := range slices.Chunk(open, attestedAtOnce) {
 			asked := []protocol.VolumeStripes{{Volume: v.ID, First: p, Nodes: v.Nodes[p : p+1], Stripes: some}}
-			answer := askGateway(ctx, h, v.SiteOf(p), protocol.Inspect, &protocol.InspectRequest{Depth: protocol.OnDisk, Volumes: asked})
+			answer := askGateway(ctx, h, v.SiteOf(p), protocol.Inspect, &protocol.InspectRequest{Depth: protocol.WithHashes, Volumes: asked})
 			if answer == nil {
 				sites = slices.DeleteFunc(sites, func(s topology.SiteID) bool { return s == v.SiteOf(p) })
 			}
@@ -74,7 +75,7 @@ func (h *leader) checkDelivery(ctx context.Context, q core.Rebuild, undone []str
 			limited, cancel := context.WithTimeout(ctx, siteLimit)
 			defer cancel()
 			asked := &protocol.HaveRequest{Slots: []protocol.SlotStripes{{Slot: q.Volume.Slot(to.Position), Stripes: done}}}
-			absent, err := protocol.Have.CallNode(limited, h.client, wire.Control, to.Node, asked)
+			absent, err := h.have(limited, to.Node, asked)
 			if err != nil || len(absent.Stripes) == 0 || len(absent.Stripes[0]) == 0 {
 				return nil
 			}
@@ -87,6 +88,10 @@ func (h *leader) checkDelivery(ctx context.Context, q core.Rebuild, undone []str
 		})
 	}
 	return holders.Wait()
+}
+
+func (h *leader) have(ctx context.Context, node topology.NodeID, q *protocol.HaveRequest) (*protocol.Absent, error) {
+	return protocol.Have.CallNode(ctx, h.client, wire.Control, node, q)
 }
 
 func idsBut(entries []stripe.Entry, leftOut []stripe.ID) (ids []stripe.ID) {
@@ -161,7 +166,11 @@ func (h *leader) differs(ctx context.Context, v *volume.Volume, id stripe.ID, p 
 	return err == nil && otherErr == nil && !bytes.Equal(*own, *other), ctx.Err() // the stripe may have been freed
 }
 
+// askToInspect can have fragments discarded only in this site. A gateway would not pass that on for a healer.
 func (h *leader) askToInspect(ctx context.Context, site topology.SiteID, q *protocol.InspectRequest) (*protocol.Inspection, error) {
+	if site == h.site {
+		return check.Site{Have: h.have, Down: func(topology.NodeID) bool { return false }}.Inspect(ctx, q)
+	}
 	if answer := askGateway(ctx, h, site, protocol.Inspect, q); answer != nil {
 		return answer, nil
 	}

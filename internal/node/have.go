@@ -20,13 +20,13 @@ func (n *node) have(ctx context.Context, q *protocol.HaveRequest) (*protocol.Abs
 		return nil, err // its index may still answer, from memory
 	}
 	absent := &protocol.Absent{Stripes: make([][]stripe.ID, len(q.Slots)), Manifests: map[code.Position][]byte{}}
-	if q.Depth == protocol.OnDisk {
+	if q.Depth.Hashes() {
 		absent.Hashes = make([][]protocol.ManifestHash, len(q.Slots))
 	}
 	for i, s := range q.Slots {
 		for _, id := range s.Stripes {
 			manifest, err := n.lookFor(ctx, s.Slot, id, q)
-			if q.Depth == protocol.OnDisk {
+			if q.Depth.Hashes() {
 				absent.Hashes[i] = append(absent.Hashes[i], manifestHash(manifest))
 			} else if manifest != nil {
 				absent.Manifests[code.Position(s.Slot.Position)] = manifest
@@ -51,10 +51,10 @@ func manifestHash(manifest []byte) protocol.ManifestHash {
 	return protocol.ManifestHash(stripe.Fingerprint(manifest))
 }
 
-// lookFor gives a manifest for WithManifest, and for OnDisk if the fragment matches its proof there.
+// lookFor gives a manifest for WithManifest and WithHashes, and for OnDisk if the fragment matches its proof there.
 func (n *node) lookFor(ctx context.Context, slot volume.Slot, id stripe.ID, q *protocol.HaveRequest) (manifest []byte, err error) {
 	length, err := n.store.Length(slot, id)
-	if err == nil && q.Depth == protocol.WithManifest {
+	if err == nil && (q.Depth == protocol.WithManifest || q.Depth == protocol.WithHashes) {
 		return n.store.Manifest(slot, id)
 	}
 	if err != nil || q.Depth != protocol.OnDisk {

@@ -52,7 +52,7 @@ var doors = []door{
 	opensFor(Manifest, healer, admin),
 	opensFor(Owners, healer),
 	opensFor(Vouch, healer, admin),
-	opensFor(Have, gateway),
+	opensFor(Have, gateway, healer),
 	opensFor(Rebuild, healer),
 	opensFor(Free, healer),
 	opensFor(Witness, gateway, healer, admin),

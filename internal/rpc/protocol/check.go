@@ -18,7 +18,11 @@ const (
 	OnDisk             // read it, compare it with its write-time digest, and give its ManifestHash
 	Demand             // as InIndex, and it ought to be there: if not, tell the healer as of any other damage
 	WithManifest       // as InIndex, and give its manifest. This is for one stripe
+	WithHashes         // it reads the manifests, and gives their hashes. From release.SecondFormat on
 )
+
+// Hashes says that the answer has a ManifestHash for each stripe.
+func (d Depth) Hashes() bool { return d == OnDisk || d == WithHashes }
 
 // MaxInspected is the most stripes in one HaveRequest or InspectRequest.
 const MaxInspected = 4096
