@@ -445,7 +445,14 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [junk-passes-the-check](bug-junk-passes-the-check.md) | fixed | Junk that a hostile node had stored with a manifest to match passed `regrow check --read`. |
 | [write-once-replaced-unwarned](bug-write-once-replaced-unwarned.md) | fixed | A gateway's certificate could point a write-once key at other bytes. The true ones went after the grace period, with no warning. |
 | [healer-stops-writes](bug-healer-stops-writes.md) | fixed | A healer's certificate could stop any site's writes, by the fence, by tombstones or by spoiling volumes. |
-| [healer-calls-its-site-full](bug-healer-calls-its-site-full.md) | **open** | A healer that calls its site full has every site refuse writes. |
+| [healer-calls-its-site-full](bug-healer-calls-its-site-full.md) | fixed | A healer that called its site full had every site refuse writes. |
+| [old-junk-is-rebuilt-within-a-site](bug-old-junk-is-rebuilt-within-a-site.md) | open | Within a site, repair takes junk that has the true digest of a stripe of 0.1.0. |
+| [worker-is-believed](bug-worker-is-believed.md) | fixed | A node could call a repair done that was not. |
+| [healer-voids-other-sites-repairs](bug-healer-voids-other-sites-repairs.md) | open | A healer that keeps moving its own slots holds up other sites' repairs. |
+| [healer-buries-copies](bug-healer-buries-copies.md) | fixed | A healer could fail long copies, packing and recoding. |
+| [healer-fills-the-map](bug-healer-fills-the-map.md) | fixed | A healer's certificate could fill the map's etcd. |
+| [detours-after-a-restore](bug-detours-after-a-restore.md) | fixed | After a restore with a rack dead, writes left out a sound site. |
+| [spared-stripe-stops-erasing](bug-spared-stripe-stops-erasing.md) | fixed | One stripe that could not be buried stopped a site's erasing. |
 | [new-sites-confirm-old-map](bug-new-sites-confirm-old-map.md) | fixed | Two new sites could confirm a cluster map that had gone back. |
 | [restore-keeps-forged-shape](bug-restore-keeps-forged-shape.md) | fixed | A restore of the map kept a volume's forged code. |
 | [old-folder-signs-old-topology](bug-old-folder-signs-old-topology.md) | fixed | With no healer and a restored map, an old copy of `pki` went on from its own topology. |
@@ -469,7 +476,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [strangers-use-up-connections](bug-strangers-use-up-connections.md) | fixed | Anyone could use up a gateway's connections. |
 | [healer-takes-a-share](bug-healer-takes-a-share.md) | fixed | A stolen healer's certificate could erase a share of other sites' volumes. |
 | [write-once-is-only-sampled](bug-write-once-is-only-sampled.md) | fixed | Write-once data could be erased with no warning among much garbage. |
-| [last-copy-in-a-site-is-believed](bug-last-copy-in-a-site-is-believed.md) | open | Repair believes the last whole copy in a site, even if it is a hostile node's junk. |
+| [last-copy-in-a-site-is-believed](bug-last-copy-in-a-site-is-believed.md) | fixed | Repair believed the last whole copy in a site, even if it was a hostile node's junk. |
 | [drain-keeps-junk](bug-drain-keeps-junk.md) | fixed | A drain kept a hostile node's junk in the place of a true fragment. |
 | [new-root-key-drops-macs](bug-new-root-key-drops-macs.md) | fixed | Data without usable MACs could be read wrong beside a hostile node. |
 
@@ -665,4 +672,4 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [loaded-backup-is-never-packed](bug-loaded-backup-is-never-packed.md) | fixed | A backup's small objects were never packed. |
 | [loaded-backup-drops-limits](bug-loaded-backup-drops-limits.md) | open | A loaded backup does not bring back limits and pauses. |
 | [resume-erasing-misses-new-site](bug-resume-erasing-misses-new-site.md) | fixed | `reclaim resume` from an older folder did not know a new site. |
-| [planted-junk-outlives-a-drain](bug-planted-junk-outlives-a-drain.md) | open | Junk that a gateway has planted takes a drained fragment's place. |
+| [planted-junk-outlives-a-drain](bug-planted-junk-outlives-a-drain.md) | fixed | Junk that a gateway had planted took a drained fragment's place. |

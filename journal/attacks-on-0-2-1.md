@@ -42,15 +42,13 @@ The record of requests covered P2 to P5, P11 to P22, P24, P27, P30, P40, P58, P6
 - A full archive could not tidy its log. That was shown, and is [fixed](bug-full-archive-cannot-merge-its-log.md).
 - With a site out, a search reported 42 partial stripes "which will be freed". Every read was right.
 - `--accept-loss` waits about a minute, and may outrun a last ledger that is storing its catalog.
-- Weak or flapping nodes beside maintenance may open volumes without end, as a drain did.
+- Weak nodes beside maintenance may open volumes without end, as a drain did.
 - A site's two healers, on empty folders with old trust, once never rejoined 0.2.0 after all of the map's members had been replaced.
 - On 0.2.0, 9 of 16 versioned writes got 503 behind a slow ledger, and a batch of 1,000 deletes of one versioned key had 400 errors.
 - A removed gateway's log may leave a search with no gap to show for it.
 - A packer of 0.2.0 may drop a record's note that its key has shown another version. Dates in a listing of versions may tie at .999.
 - A checkpoint uses pieces of the one that it replaces. Another ledger's checkpoint could have those pruned meanwhile.
-- One stripe that may not be buried, or a spent ration of tombstones, stops a site's erasing until that has passed.
 - New healers get `PermissionDenied` from etcd members of 0.2.0 during an upgrade. Erasing was not measured then.
-- After a restore with a rack dead, gateways opened detours with no attack.
 - One PUT got 503 for a compacted revision during an upgrade. A retried copy got 503 when it took over one older than `abandon_after`.
 - Moving parts in a write-once bucket raised `conflicting-write-once` for a while, twice. The examination has no MD5 to go by for data without usable MACs.
 - A key that may only read some of a bucket can set its CORS rules. One with `--write b --read b/` deleted the bucket.

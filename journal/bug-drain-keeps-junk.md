@@ -1,6 +1,6 @@
 # A drain kept a hostile node's junk in the place of a true fragment
 
-**Fixed,** but for [one case](bug-last-copy-in-a-site-is-believed.md). A hostile node that took part in a repair or a drain could put junk on its neighbours, with a manifest to match. The drain dropped the true fragment, and the status called the junk sound.
+**Fixed,** and [one more case](bug-last-copy-in-a-site-is-believed.md) later. A hostile node that took part in a repair or a drain could put junk on its neighbours, with a manifest to match. The drain dropped the true fragment, and the status called the junk sound.
 
 - **Found by:** reading the code, and then a simulation that planted zeros on a drain's targets.
 - **Cause:** Within a site, one node's manifest vouched for that node's own bytes. A holder believed its worker, and a worker its first helper.

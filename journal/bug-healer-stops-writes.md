@@ -1,6 +1,6 @@
 # A healer's certificate could stop every site's writes
 
-**Fixed.** A healer should be able to harm only its own site. It could fence the cluster map, bury the stripes of any write that was under way, and spoil every volume. Nothing was lost, and no answer was wrong. [One more way](bug-healer-calls-its-site-full.md) is open.
+**Fixed.** A healer should be able to harm only its own site. It could fence the cluster map, bury the stripes of any write that was under way, and spoil every volume. Nothing was lost, and no answer was wrong. [One more way](bug-healer-calls-its-site-full.md) was closed later, as were [the gaps in burials](bug-healer-buries-copies.md).
 
 - **Found by:** [reading the admitted limits](security-limits.md).
 - **Cause:** a healer had three powers over other sites. It made the map's tokens and could fence the map. It opened and closed volumes that span all sites. And it buried any stripe that was not committed.

@@ -27,6 +27,13 @@ Each item names a suspicion by its id, and the run that tried it or the code tha
 - **K43** (a healer hides a rollback by putting tokens back): the model shows it, and [a healer now writes no token](bug-healer-stops-writes.md). Simulations showed the other two parts, a lost object kept from repair and volumes laid out by a healer. The same entry has their fixes.
 - **K17** (a map that has gone back is believed): a unit test showed that two new sites confirm it, which is [fixed](bug-new-sites-confirm-old-map.md). That entry says why the other two cases cannot be.
 - **K44** (an etcd of the user's own holds a healer to no rules): true. The rules and the refusal of removed names are in `meta.Door`, which only the built-in members run, and `TestARestoreOfTheMapUndoesForgedVolumes` forges so. It stays a documented condition. The ledgers' rules hold with any etcd.
+- **A flapping node beside maintenance opens volumes without end:** it did not in `TestAFlappingNodeBesideMaintenanceOpensFewVolumes`. `mayTake` treats it as it does a drain. A weak node was not tried.
+- **K50** (a hostile node holds repair up): that it calls a batch done is [fixed](bug-worker-is-believed.md). The rest was only read. Its slow pages are [bounded](bug-endless-list-holds-up-repair.md), `checkRoute` holds it to repair's budget, and the tombstones of its made-up stripes come out of its site's ration.
+  Each costs time or room, and no right answer.
+- **`--lost-objects` believes a node if the data has no MACs and no spare fragment:** true, and no fix is possible. The hostile node is then one loss more than the code tolerates, and nothing is left to compare with.
+- **A theft of write-once data looks like an aborted upload:** true, since [nothing stored tells them apart](bug-write-once-pieces-unwarned.md). The promise holds: the data stays for the grace period, with a warning that names it.
+- **K49** (a thief washes out or avoids the logs): true by reading. A search that reaches a gateway's oldest entry says so, which is the gap that P58 asks for. Operators are trusted, and docs/logs.md states both limits.
+- **An operator's, a ledger's or a member's certificate is revoked only with the authorities:** a limit of the design, which docs/security.md states. Those identities are trusted, no promise covers their revocation, and the outage loses no data.
 - **K51** (a restore keeps what was forged): shown for a shape in a simulation, and [fixed](bug-restore-keeps-forged-shape.md).
 - **K52** (an old copy of `pki` signs a topology, or reuses a name): shown in a simulation, and [fixed](bug-old-folder-signs-old-topology.md).
 - **K15's race within a second:** shown by a test, and [fixed](bug-late-try-on-a-hot-key.md).
