@@ -12,7 +12,7 @@ import (
 func TestOnlyTheArchivesDataOrItsDisksMakeASiteFull(t *testing.T) {
 	const capacity = 1e6
 	site := &topology.Site{}
-	v := &volume.Volume{ID: 1, Shape: code.Shape{Profile: code.Local, Sites: 4, PerSite: 10}.Copies(), Nodes: []topology.NodeID{1, 2, 3}}
+	v := &volume.Volume{ID: 1, Shape: code.Shape{Sites: 4, PerSite: 10}.Copies(), Nodes: []topology.NodeID{1, 2, 3}}
 	for _, id := range v.Nodes {
 		site.Nodes = append(site.Nodes, &topology.Process{ID: id, Capacity: capacity})
 	}
