@@ -3,7 +3,6 @@ package placement
 import (
 	"testing"
 
-	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -12,7 +11,7 @@ import (
 func TestOnlyTheArchivesDataOrItsDisksMakeASiteFull(t *testing.T) {
 	const capacity = 1e6
 	site := &topology.Site{}
-	v := &volume.Volume{ID: 1, Shape: code.Shape{Sites: 4, PerSite: 10}.Copies(), Nodes: []topology.NodeID{1, 2, 3}}
+	v := &volume.Volume{ID: 1, Sites: []topology.SiteID{site.ID}, Nodes: []topology.NodeID{1, 2, 3}}
 	for _, id := range v.Nodes {
 		site.Nodes = append(site.Nodes, &topology.Process{ID: id, Capacity: capacity})
 	}
