@@ -101,6 +101,9 @@ func (r *route) writable(kind placement.Kind) ([]*volume.Volume, error) {
 	case r.obstructed(err != nil, lately):
 		suspects = r.suspects(health, last.round)
 	default:
+		if err != nil && time.Since(r.since) > detourAfter/2 { // the healers may only be late, as when all have just been elected
+			r.OpenDetours(kind, nil)
+		}
 		return volumes, err
 	}
 	if r.diverted.IsZero() {

@@ -142,6 +142,7 @@ func (s *server) moveAcrossTries(r *request, o order) draft {
 	}
 	select {
 	case <-t.done:
+		context.AfterFunc(r.ctx, t.cancel) // and no sooner, since healers may then bury what is not committed
 		return t.result
 	case <-r.ctx.Done():
 	}
