@@ -8,7 +8,7 @@ Each item names a suspicion by its id, and the run that tried it or the code tha
 - **K34** (a restore demands `--accept-loss` within the tolerances): shown in simulations, and [fixed](bug-restore-stops-for-dead-data.md).
 - **K5** (a restore guesses two sites' shares): the doubt now goes by the [roll's](bug-restore-drops-end-of-log.md) disks and gaps, and by no clock, also for disks of 0.1. `TestEmptyDisksThatHealersTookInAreNoWitnesses` runs it.
   What follows `--accept-loss`, if disks that were declared gone return after new writes, stays a documented limit.
-- **K8** (lost objects go unnamed, or are erased): the first part is shown, and [open](bug-lost-object-in-a-pack-is-unnamed.md). That a few named objects are erased after the grace period is what docs/reclaim.md promises.
+- **K8** (lost objects go unnamed, or are erased): the first part is shown, and [fixed](bug-lost-object-in-a-pack-is-unnamed.md). That a few named objects are erased after the grace period is what docs/reclaim.md promises.
   That repair skips a stripe with a tombstone is true by `Reclaimer.Sift`, and was not tried. It takes a lost record and a tombstone, and then more losses than the stripe's margin within the grace period.
 - **K13** (a disk of an earlier cluster with the same `pki` is taken in): true, and `TestDisksFromAnEarlierClusterFenceNothing` requires that such a cluster becomes healthy. No data of the running cluster is harmed. The earlier one's is erased after the grace period.
 - **K37** (a migration cannot be called off): true by `migrate.Run`, which fences the old groups after it has applied the topology. It loses nothing, since it leaves their rows and can be run again. It has still not run on an etcd other than the built-in one.
@@ -21,7 +21,9 @@ Each item names a suspicion by its id, and the run that tried it or the code tha
 - **H5, and H7 with K75:** each was shown by a test in one process, and is fixed: [H5](bug-checkpoints-share-pieces.md), [H7](bug-suspended-ledger-acknowledges-lost-history.md).
 - **K18's etcd member** (it goes back unseen, while both other holders of its last entries are down): on real members the group lost about 50 acknowledged writes in each of two runs. It [cannot tell](etcd-guard.md) that from an honest restart.
   But in one run of a lab whose two groups were both treated so, no answer was wrong. The map was fenced, all 40 objects were read, and `regrow restore` brought writes back. The entry's other two cases were not tried.
-- **K27:** shown by a test of the queue, and [open](bug-ledgers-refuse-too-late.md). **K32** has since been [fixed](bug-status-stores-segments.md).
+- **K27:** shown by a test of the queue, and [fixed](bug-ledgers-refuse-too-late.md). **K32** has since been [fixed](bug-status-stores-segments.md).
+- **K39's etcd member** (it keeps 100,000 entries of any size): true, and 7 GB if one ledger takes 20,000 commits a second (computed, not run). The log's group now keeps 10,000 (`keptEntries`), so a member that lags is sent the database sooner. A ledger bounds its waiting changes by `mostCallBytes`.
+- **K40** (your own etcd lacks the guards for service): true by reading, and not run. They are in the built-in member, and docs/install.md now says so. The ledgers' consensus needs no sound etcd to be safe.
 - **K10:** one holder on its own disk [now vouches for the log](bug-nine-nodes-close-catalog.md).
 - **H3** (repair acts on an unarchived delete): a unit test showed it, and it is [fixed](bug-repair-trusts-unarchived-delete.md).
 - **K43** (a healer hides a rollback by putting tokens back): the model shows it, and [a healer now writes no token](bug-healer-stops-writes.md). Simulations showed the other two parts, a lost object kept from repair and volumes laid out by a healer. The same entry has their fixes.
@@ -63,7 +65,15 @@ Each item names a suspicion by its id, and the run that tried it or the code tha
 - **K42, and K46 with K16:** shown by tests, and fixed: [K42](bug-write-once-is-only-sampled.md), [K16](bug-new-root-key-drops-macs.md). Data from before a new first key still costs more to read.
 - **K12** (a PUT is acknowledged though a stripe was lost meanwhile): shown in a simulation, and [fixed](bug-put-outlives-its-stripe.md).
 - **K63** (space that never comes back): the part keys do go, as `TestThePartsOfALargeObjectGoAlthoughItsReplacementWasNeverLogged` shows. A failed attempt in a write-once bucket goes after the grace period, as docs/reclaim.md says.
-- **K30** (small objects fill the disks while a site is out): shown in a simulation, and [open](bug-no-packing-while-a-site-is-out.md).
-- **K21** (false alarms): the long stall is shown in a simulation, and [open](bug-long-stall-looks-like-loss.md). The aborted upload's warning [cannot be avoided](bug-write-once-pieces-unwarned.md). That of a site which was away for over a day is true by `keepLog`, is in docs/reclaim.md, and was not run.
+- **K30** (small objects fill the disks while a site is out): shown in a simulation, and [fixed](bug-no-packing-while-a-site-is-out.md).
+- **K21** (false alarms): the long stall is shown in a simulation, and [fixed](bug-long-stall-looks-like-loss.md). The aborted upload's warning [cannot be avoided](bug-write-once-pieces-unwarned.md). That of a site which was away for over a day is shown in a simulation, and [fixed](bug-long-absence-looks-like-loss.md).
+- **K20** (healthy when it is not): the hung disk is shown by a unit test, and [open](bug-cached-reads-hide-a-hung-disk.md). The other three parts were only read. Junk with its own manifest is [found by `check --read`](bug-junk-passes-the-check.md), and is until then damage that no check has reached. The lag of 30 s is in the promise.
+  A gateway that misses some nodes leaves every fragment in place, and is named by `requests-fail` once most of its requests fail.
 - **K3, K23, K25, K32, K42, K45, K47, K48, K61, K62:** each was shown by a test in one process. Their entries say what is fixed and what is left: [K3](bug-healer-takes-a-share.md), [K23](bug-cache-status-lags.md), [K25](bug-move-waits-for-an-absent-site.md), [K32](bug-status-stores-segments.md), [K42](bug-write-once-is-only-sampled.md), [K45](bug-drain-keeps-junk.md), [K47](bug-one-key-fills-the-catalog.md), [K48](bug-continue-before-the-signature.md), [K61](bug-conditional-upload-is-refused.md), [K62](bug-long-copy-never-ends.md).
-- **K33:** shown in a simulation, and [open](bug-writes-fail-until-a-fault-is-noticed.md).
+- **K33:** shown in a simulation, and [fixed](bug-writes-fail-until-a-fault-is-noticed.md), but for [a site's own etcd member](bug-site-stalls-with-its-member.md).
+- **A repeated completion, an idle `undelete` and `bucket public`; a batch's 404; dates that tie; a limited key's CORS:** each was shown by a test in one process, and is fixed: [the first three](bug-late-change-outlasts-a-no-op.md), [the batch](bug-batch-is-refused-after-deleting.md), [the dates](bug-listed-dates-tie.md), [the key](bug-limited-key-sets-cors.md). So are [two needless 503s](bug-needless-503s.md).
+- **A packer of 0.2.0 drops a record's note of another version:** true, since that release does not know `OtherUntil`. It leaves the record as 0.2.0 would have made it, and only during an upgrade, when the old gateways ignore the note anyway. It was not run.
+- **Moving parts raises `conflicting-write-once`:** only if a replaced part had other bytes, which are then erased. That is what the warning is for. `TestMovingWriteOncePartsWarnsOnlyIfOtherBytesAreErased` runs both cases.
+  Data without usable MACs cannot be compared while a site is out, and after five minutes the warning says just that, by `comparison.conflicts`.
+- **K39's gateway:** unsent listings are now [bounded](bug-answers-exceed-gateway-memory.md). Connections have two buffers of 16 KiB each, by `Serve`, so 10,000 fit the quarter of the default memory that the shares leave. Calls under way [stay far below](bug-idle-connections-starve-gateways.md) the limit of open files that the manual asks for, and can use up a much lower one.
+- **One key fills the catalog through a bucket without a quota:** true by `Catalog.fits`, and meant, as it may fill the disks. `Catalog.Room` then refuses what would add to it, and reads and deletes go on.
