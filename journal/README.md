@@ -623,6 +623,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [console-states-the-unknown](bug-console-states-the-unknown.md) | fixed | The console showed zeros and an old verdict as facts, hid cut links, and billed repair at the mean price of all links. |
 | [no-packing-while-a-site-is-out](bug-no-packing-while-a-site-is-out.md) | open | Small objects can fill the disks while a site is out. |
 | [node-away-while-healers-change](bug-node-away-while-healers-change.md) | fixed | A process that was away while its healers were replaced never rejoined. |
+| [no-votes-after-new-authorities](bug-no-votes-after-new-authorities.md) | fixed | After the authorities were replaced, a new ledger never got its vote. |
 | [stale-ledger-takes-the-votes-back](bug-stale-ledger-takes-the-votes-back.md) | fixed | A ledger on an old topology gave the votes back to removed ledgers. |
 | [stale-ledger-closes-the-catalog](bug-stale-ledger-closes-the-catalog.md) | fixed | With a stale ledger, a third replacement closed the catalog. |
 | [unstarted-ledgers-get-votes](bug-unstarted-ledgers-get-votes.md) | fixed | Ledgers that had never run became voters. |

@@ -18,6 +18,8 @@ type Config struct {
 	Boot uint64 // random, and new at each start
 	// Voters are the ledgers to report to at first. They found the log if all of theirs are empty. From then on the log says who votes.
 	Voters []ID
+
+	Authority string // signs this ledger's topologies. Ledgers that differ in it cannot hear each other
 }
 
 // Saved is what a ledger's disk holds. The zero value is an empty disk.

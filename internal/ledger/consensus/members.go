@@ -25,6 +25,8 @@ type Members struct {
 	// Topology is the version that chose them. It decides nothing in the log, but only who may propose the next change.
 	// So an entry's hash leaves it out, and a release that does not know it makes the same entries.
 	Topology uint64 `cbor:"4,keyasint,omitempty"`
+	// Authority signed that version, and is left out as well. One that replaces it counts from 1 again.
+	Authority string `cbor:"5,keyasint,omitempty"`
 }
 
 func (m Members) changing() bool { return len(m.Next) > 0 }
@@ -101,20 +103,20 @@ func (m *Machine) ChangeVoters(wanted []ID, topology uint64) error {
 	if now.changing() || !m.log.membersAreStable() {
 		return ErrChanging
 	}
-	if topology < now.Topology {
+	if now.Authority == m.config.Authority && topology < now.Topology {
 		return ErrOutdated
 	}
 	voters := towards(now.Voters, wanted, m.available)
 	if now.Are(voters) && !now.Are(wanted) || !(Members{Voters: voters}).majority(m.available) {
 		return ErrUnheard
 	}
-	m.put(Proposal{Members: &Members{Index: now.Index, Voters: now.Voters, Next: voters, Topology: topology}})
+	m.put(Proposal{Members: &Members{Index: now.Index, Voters: now.Voters, Next: voters, Topology: topology, Authority: m.config.Authority}})
 	return nil
 }
 
 // finishChange is every ledger's job, since the one that began the change may be gone. The first proposal wins.
 func (m *Machine) finishChange() {
 	if now := m.members(); now.changing() && m.log.membersAreStable() {
-		m.put(Proposal{Members: &Members{Index: now.Index, Voters: now.Next, Topology: now.Topology}})
+		m.put(Proposal{Members: &Members{Index: now.Index, Voters: now.Next, Topology: now.Topology, Authority: now.Authority}})
 	}
 }

@@ -26,6 +26,26 @@ func TestAnEarlierTopologyCannotTakeTheVotesBack(t *testing.T) {
 	}
 }
 
+func TestANewAuthoritysFirstTopologiesChooseTheVoters(t *testing.T) {
+	w := serving(t, 4, 1)
+	first, next := ids(w.ledgers[:4]), ids(w.ledgers[1:])
+	w.run(2)
+	if err := w.ledgers[1].ChangeVoters(next, 9); err != nil {
+		t.Fatal(err)
+	}
+	w.run(5)
+	for _, l := range w.ledgers {
+		l.Machine.config.Authority = "new"
+	}
+	if err := w.ledgers[1].ChangeVoters(first, 2); err != nil {
+		t.Fatal(err)
+	}
+	w.run(5)
+	if err := w.ledgers[1].ChangeVoters(next, 1); !errors.Is(err, ErrOutdated) || !w.last.Members.Are(first) {
+		t.Errorf("the members are %v, and its earlier topology gives %v", w.last.Members, err)
+	}
+}
+
 func TestALedgerThatDoesNotRunGetsNoVote(t *testing.T) {
 	w := serving(t, 4, 2)
 	w.ledgers[5].stop()
