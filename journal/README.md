@@ -646,6 +646,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [full-archive-is-not-packed](bug-full-archive-is-not-packed.md) | open | A full archive cannot get room back by packing. |
 | [packing-misses-found-objects](bug-packing-misses-found-objects.md) | fixed | Packing missed objects that a search brought back, and uploads of 0.2.0. |
 | [node-away-while-healers-change](bug-node-away-while-healers-change.md) | fixed | A process that was away while its healers were replaced never rejoined. |
+| [no-votes-after-new-authorities](bug-no-votes-after-new-authorities.md) | fixed | After the authorities were replaced, a new ledger never got its vote. |
 | [stale-ledger-takes-the-votes-back](bug-stale-ledger-takes-the-votes-back.md) | fixed | A ledger on an old topology gave the votes back to removed ledgers. |
 | [stale-ledger-closes-the-catalog](bug-stale-ledger-closes-the-catalog.md) | fixed | With a stale ledger, a third replacement closed the catalog. |
 | [unstarted-ledgers-get-votes](bug-unstarted-ledgers-get-votes.md) | fixed | Ledgers that had never run became voters. |
@@ -675,6 +676,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [accepted-loss-outruns-a-ledger](bug-accepted-loss-outruns-a-ledger.md) | fixed | `--accept-loss` gave up changes that a running ledger had. |
 | [overlapping-checkpoints-lose-a-piece](bug-overlapping-checkpoints-lose-a-piece.md) | fixed | Overlapping checkpoints could both lose a piece. |
 | [checkpoints-share-pieces](bug-checkpoints-share-pieces.md) | fixed | One lost piece spoiled both checkpoints. |
+| [late-site-stops-writes](bug-late-site-stops-writes.md) | open | A site that answers late stops the others' writes for 12 s. |
 | [ledgers-refuse-too-late](bug-ledgers-refuse-too-late.md) | fixed | Overloaded ledgers refused too late. |
 | [log-outgrows-its-list](bug-log-outgrows-its-list.md) | fixed | The log could outgrow its list, while writes were still acknowledged. |
 | [failing-checkpoints-pile-up](bug-failing-checkpoints-pile-up.md) | fixed | A ledger whose checkpoints kept failing kept the job, and piled pieces up. |
