@@ -558,6 +558,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [site-stalls-with-its-member](bug-site-stalls-with-its-member.md) | open | A site's writes can stall while its etcd member is not heard, or hangs. |
 | [conditional-upload-is-refused](bug-conditional-upload-is-refused.md) | fixed | minio-go's conditional upload and the JavaScript SDK's presigned PUT were refused. |
 | [long-copy-never-ends](bug-long-copy-never-ends.md) | fixed | A long copy never ended for a client that gets no early 200. |
+| [deletes-of-a-bucket-starve](bug-deletes-of-a-bucket-starve.md) | fixed | Deletes of one bucket starved each other. |
 | [slow-site-delays-reads-without-macs](bug-slow-site-delays-reads-without-macs.md) | open | A slow site delays reads of data without usable MACs several times over. |
 | [copy-outlasts-all-tries](bug-copy-outlasts-all-tries.md) | open | A copy that outlasts all of a client's tries never ends. |
 | [needless-503s](bug-needless-503s.md) | fixed | A PUT or a retried copy got 503 for no good reason. |

@@ -141,8 +141,10 @@ func (c *Catalog) tryDeleteBucket(ctx context.Context, name string, b bucketReco
 	if b.WriteOnce || b.Unconfirmed { // or it could be made again as an ordinary one
 		return fmt.Errorf("%w, and cannot itself be deleted", ErrWriteOnce)
 	}
-	if b, err = c.advance(ctx, name, b, func(b *bucketRecord) { b.State = closing }); err != nil {
-		return harmless(err)
+	if b.State != closing { // or two deletes would keep failing each other's last step
+		if b, err = c.advance(ctx, name, b, func(b *bucketRecord) { b.State = closing }); err != nil {
+			return harmless(err)
+		}
 	}
 	if err := c.spread(ctx, name, b); err != nil {
 		return harmless(err)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"reflect"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -216,4 +217,24 @@ func TestADeleteOfABucketThatWasGivenUpUndoesNoLaterCommand(t *testing.T) {
 			t.Errorf("after %s: %v", name, err)
 		}
 	}
+}
+
+// If the second began anew, it would fail the first one's last step, which would then do the same to it.
+func TestTwoDeletesOfABucketDoNotHinderEachOther(t *testing.T) {
+	t.Parallel()
+	w := start(t, 2)
+	b, err := w.readBucket(ctx, bucket)
+	w.must(err)
+	b, err = w.advance(ctx, bucket, b, func(b *bucketRecord) { b.State = closing })
+	w.must(err)
+	var writes atomic.Int32
+	var first error
+	second := w.gateway(func(c *call) (*pb.TxnResponse, error) {
+		if c.writes() && writes.Add(1) == 2 {
+			_, first = w.advance(ctx, bucket, b, func(b *bucketRecord) { b.State = absent })
+		}
+		return c.send()
+	}).DeleteBucket(ctx, bucket)
+	w.must(first)
+	w.want(second, ErrNoSuchBucket)
 }
