@@ -8,7 +8,7 @@
   So a lost object's reference keeps its key's mark for as long as it is needed. In an upgraded cluster, the first pass presumes a delete for each reference that has no owner then.
   In a full catalog, the delete of an absent key dates a third set of shared cells, so that it adds no rows without end.
 - **Tests:** `TestALostObjectGetsItsKeyWhateverElseWasDeleted`, and the others in meta/catalog/account_test.go.
-- **How it was attacked:** those tests try to undo a delete that came after the loss, behind a pass, before the upgrade, and in a full catalog.
+- **How it was attacked:** those tests try to undo a delete that came after the loss, behind a pass, before the upgrade, and in a full catalog. The scripts that had shown four earlier faults of the search on real processes still hold.
 - **Cost:** a row of 21 bytes for each deleted key, for a day and up to a pass more. One gateway reads every reference and its record from its own site's ledger, and rests for `audit_every` between passes. The marks begin with `regrow upgrade finish`.
 - **Left:** [an old object that has lost its reference too](bug-object-without-reference-is-set-aside.md).
 
