@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
 )
@@ -50,9 +51,11 @@ func (a *Archive) Checkpoint(
 	return a.putCheckpoint(ctx, store, fs, scratch, safe, true)
 }
 
-// Bequeath is Checkpoint for a store that may lack the end of the log. So it ends no Doubt. Its position must be stored already.
-func (a *Archive) Bequeath(ctx context.Context, store *kv.Store, fs vfs.FS, scratch string) error {
-	return a.putCheckpoint(ctx, store, fs, scratch, func(context.Context, consensus.Position) error { return nil }, false)
+// Bequeath is Checkpoint for a store that may lack the end of the log. So it ends no Doubt.
+func (a *Archive) Bequeath(
+	ctx context.Context, store *kv.Store, fs vfs.FS, scratch string, safe func(context.Context, consensus.Position) error,
+) error {
+	return a.putCheckpoint(ctx, store, fs, scratch, safe, false)
 }
 
 // Checkpointing says that one is under way.
@@ -72,6 +75,9 @@ func (a *Archive) putCheckpoint(
 	defer func() { err = errors.Join(err, fs.RemoveAll(scratch)) }()
 	at, err := store.Checkpoint(ctx, scratch)
 	if err != nil {
+		return err
+	}
+	if err := safe(ctx, at); err != nil { // now too, since the pieces may leave no room for the segment that it takes
 		return err
 	}
 	names, err := fs.List(scratch)
@@ -95,13 +101,24 @@ func (a *Archive) putCheckpoint(
 		c.Files[i].Pieces, err = a.putPieces(ctx, in, at.Index, stored)
 		return err
 	})
-	if err == nil {
+	if errors.Is(err, stripe.ErrNoSpace) {
+		return errors.Join(err, a.giveRoomBack(ctx))
+	} else if err == nil {
 		err = safe(ctx, at)
 	}
 	if err != nil {
 		return err
 	}
 	return a.put(ctx, a.newName(checkpointKind, markOf(at), 0), c)
+}
+
+// giveRoomBack deletes the pieces of a checkpoint that does not fit, since the log needs their room more.
+func (a *Archive) giveRoomBack(ctx context.Context) error {
+	files, err := a.list(ctx)
+	if err != nil {
+		return err
+	}
+	return a.delete(ctx, a.leftover.abandon(files))
 }
 
 // reusable gives the pieces that are as good as new ones, of the checkpoint whose place one at an index will take. Any older may
