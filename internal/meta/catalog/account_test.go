@@ -26,7 +26,7 @@ func (w *world) account(between func(Accounting)) {
 	var at Accounting
 	for done := false; !done; between(at) {
 		var err error
-		at, _, done, err = w.later(2*keepLog).Account(ctx, at)
+		at, _, done, err = w.later(2*keepLog).WithStranded(w.stranded).Account(ctx, at)
 		w.must(err)
 	}
 }
