@@ -1,6 +1,7 @@
 package healer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -12,6 +13,8 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer/core"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 	"github.com/regrow-archive/regrow/internal/stripeio/listing"
@@ -129,12 +132,29 @@ func (h *leader) rebuild(ctx context.Context, q core.Rebuild) core.Rebuilt {
 	defer revoke()
 	a, err := protocol.Rebuild.CallNode(ctx, h.client, wire.Control, q.Worker, &protocol.RebuildRequest{
 		Volume: q.Volume, Wanted: holders(q.Wanted), Capabilities: capabilities, Stripes: q.Stripes, Unusable: q.Unusable, Gateways: q.Gateways,
-		Absent: q.Absent, Slow: q.Spare, Avoid: q.Avoid, Margin: q.Margin, Urgent: q.Urgent, Via: q.Via,
+		Absent: q.Absent, Slow: q.Spare, Avoid: q.Avoid, Margin: q.Margin, Urgent: q.Urgent, Via: q.Via, LinkRate: h.linkRate(q),
 	})
 	if err != nil {
 		return core.Rebuilt{Call: q.Call, Err: err}
 	}
 	return core.Rebuilt{Call: q.Call, Failed: a.Failed, Lacks: a.Lacks, Postponed: a.Postponed, Lacking: a.Lacking, Why: report.Plain(a.Reason)}
+}
+
+// linkRate is the budget of the link from a batch's relay, or else the least of those from its volume's sites. Zero is no cap.
+func (h *leader) linkRate(q core.Rebuild) (least int64) {
+	c := h.Cluster()
+	if c.Edition.ClusterFormat() < release.SecondFormat {
+		return 0
+	}
+	for i, from := range q.Volume.Sites {
+		if from == h.site || q.Via != nil && q.Via.Site != i {
+			continue
+		}
+		if budget := h.Map.Snapshot().Budget(c, clustermap.Link{From: from, To: h.site}); budget > 0 {
+			least = min(cmp.Or(least, budget), budget)
+		}
+	}
+	return least
 }
 
 func holders(from []core.Holder) (to []protocol.Holder) {

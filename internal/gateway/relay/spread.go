@@ -34,7 +34,7 @@ func (r *Relay) Spread(
 	q.Chunks = [][]byte{fragments[:len(fragments)/width*v.Code().Share()]}
 	l, lane := r.links[site], wire.Bulk
 	if class != pace.Foreground && !v.Shape.Whole() { // one small object at a time would not fill the budget
-		done, err := l.queues[class].sending.Take(ctx, 1)
+		done, err := l.queues[class].sending.take(ctx, 1, time.Now())
 		if err != nil {
 			return nil, err
 		}

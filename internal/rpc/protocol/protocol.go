@@ -337,6 +337,8 @@ type RebuildRequest struct {
 	Urgent       bool     // a helper that fails or stalls may be replaced even by bytes from other sites
 
 	Via *code.Via `cbor:",omitzero"` // the relay to ask first, if any
+	// LinkRate is the bytes a second at which its pieces may come from another site, if that is capped. From release.SecondFormat on.
+	LinkRate int64 `cbor:",omitzero"`
 }
 
 // Rebuilt lists the stripes that could not be rebuilt. All others are durable on their holders.

@@ -1,18 +1,17 @@
 package traffic_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
-// Promise 5, on the meter, since a gateway that restarts loses its last counts. Each site keeps a gateway and all its nodes.
+// Promise 5, on the meter. Each site keeps a gateway and all its nodes.
 func TestGatewaysThatKeepRestartingCostASitesRebuildFewBytes(t *testing.T) {
-	bug.Known(t, "dying_gateways_raise_the_bill")
 	labtest.Simulate(t, "--nodes-per-site 8 --fragments-per-site 4 --scrub-rate 0 --audit-every 1000h", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(120e6, load.Sizes{Large: 1e6})
 		fixture.SetBudget(c, 400e3)
@@ -29,5 +28,38 @@ func TestGatewaysThatKeepRestartingCostASitesRebuildFewBytes(t *testing.T) {
 			c.Healed()
 		})
 		fixture.AtMost(t, "cross-site bytes per byte rebuilt", metered/float64(c.Healed().Repair.RebuiltBytes), 1.05*2+0.02)
+		fixture.AtMost(t, "the status's error", math.Abs(float64(c.Healed().Repair.CrossSiteBytes)/metered-1), 0.03)
 	})
+}
+
+func TestGatewaysThatKeepRestartingCostOtherRebuildsFewBytesToo(t *testing.T) {
+	t.Parallel()
+	for name, run := range map[string]struct {
+		sites        string // whose gateways die
+		size, budget int64
+	}{
+		"the rebuilt site's own": {"a", 1e6, 400e3},
+		"small stripes":          {"bcd", 300e3, 400e3},
+		"large stripes":          {"abcd", 4e6, 400e3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, "--nodes-per-site 8 --fragments-per-site 4 --scrub-rate 0 --audit-every 1000h", func(t *testing.T, c *labtest.Cluster) {
+				c.Fill(60e6, load.Sizes{Large: run.size})
+				fixture.SetBudget(c, run.budget)
+				metered := c.Gauge().Measure(func() {
+					c.Lab("destroy", c.Nodes("a")...)
+					c.Lab("start", c.Nodes("a")...)
+					time.Sleep(3 * time.Second)
+					for i := 0; i < 100 && !c.Status().Healthy; i++ {
+						time.Sleep(3 * time.Second)
+						gateway := c.Processes("gateway", string(run.sites[i%len(run.sites)]))[i/len(run.sites)%2].Name
+						c.Lab("kill", gateway)
+						c.Lab("start", gateway)
+					}
+					c.Healed()
+				})
+				fixture.AtMost(t, "cross-site bytes per byte rebuilt", metered/float64(c.Healed().Repair.RebuiltBytes), 1.05*2+0.02)
+			})
+		})
+	}
 }

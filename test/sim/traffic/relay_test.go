@@ -107,7 +107,7 @@ func TestAThrottledLinkHoldsUpNoSitesRebuild(t *testing.T) {
 	}
 }
 
-// What was on its way to a relay is lost with it, which is at most the 4 s that the healer books on each of three links.
+// What was on its way to a relay is lost with it, which is at most one step of each batch.
 func TestARelayThatDiesStopsNoJob(t *testing.T) {
 	labtest.Simulate(t, smallSites, func(t *testing.T, c *labtest.Cluster) {
 		eraseSiteA(c, 120e6)
@@ -120,7 +120,7 @@ func TestARelayThatDiesStopsNoJob(t *testing.T) {
 		if c.Status().Healthy {
 			t.Fatal("repair ended before the faults did")
 		}
-		healedSoon(t, c, 1.1*perByte)
+		healedSoon(t, c, 1.05*perByte)
 		if stops := c.Logged("a repair stops"); stops > 0 {
 			t.Errorf("%d jobs were stopped", stops)
 		}
@@ -138,7 +138,7 @@ func TestASiteIsRebuiltWhileTwoSurvivorsDoNotReachEachOther(t *testing.T) {
 		cut(true)
 		c.Await("site a rebuilt", func(s *report.Status) bool { return s.Repair.RebuiltFragments >= int64(6*len(c.Stored)) })
 		cut(false)
-		healedSoon(t, c, 1.1*perByte)
+		healedSoon(t, c, 1.05*perByte)
 	})
 }
 

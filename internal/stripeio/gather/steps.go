@@ -1,0 +1,112 @@
+package gather
+
+import (
+	"time"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/base/buffer"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+)
+
+// What is on its way through a gateway is lost if that dies, and is paid for again. So a repair takes its pieces in steps
+// that are short beside the time that a gateway needs to restart, even if one stripe keeps a link busy for longer.
+
+const (
+	stepTime  = 100 * time.Millisecond
+	leastStep = 32 << 10 // or the calls would cost more than the deaths
+)
+
+// StepFor gives how many bytes of a plan's output make one step on links of so many bytes a second. It is zero
+// if they have no cap, or the plan stays in the site where it runs.
+func StepFor(plan *code.Plan, here int, rate int64) int {
+	rows := 0 // on the busiest link
+	for _, source := range plan.Sources {
+		if source.Site != here {
+			rows = max(rows, source.Rows())
+		}
+	}
+	if rate <= 0 || rows == 0 {
+		return 0
+	}
+	onLink := min(max(float64(rate)*stepTime.Seconds(), leastStep), protocol.SumBytes)
+	return int(onLink) * plan.Finish.Outputs() / rows
+}
+
+// slice is a range of one of a task's cuts.
+type slice struct {
+	protocol.Cut
+	of, rows int
+}
+
+func (s slice) size() int { return s.rows * int(s.Length) }
+
+// stepsOf divides a cut in the same way whatever its batch, so that the pieces which a gateway has kept serve a later try.
+func stepsOf(t Task, step int) (steps [][]slice) {
+	filled := step
+	for i, cut := range t.Batch.Cuts {
+		count := uint32(max(len(t.Out[i])/step, 1))
+		length := (cut.Length + count - 1) / count
+		for at := uint32(0); at < cut.Length; at += length {
+			s := slice{cut, i, len(t.Out[i]) / int(cut.Length)}
+			s.Offset, s.Length = cut.Offset+at, min(length, cut.Length-at)
+			if filled >= step || count > 1 {
+				steps, filled = append(steps, nil), 0
+			}
+			steps[len(steps)-1] = append(steps[len(steps)-1], s)
+			filled += s.size()
+		}
+	}
+	return steps
+}
+
+// InSteps has run fill a task's outputs, about so many bytes at a time. A step of zero is all of them.
+func InSteps(t Task, step int, run func(Task) Result) Result {
+	if step == 0 {
+		return run(t)
+	}
+	all, began := newResult(len(t.Batch.Cuts)), time.Now()
+	for _, slices := range stepsOf(t, step) {
+		all.take(t, slices, run)
+		t.Batch.Age = time.Since(began)
+		t.Slow = t.Slow.Union(all.Troubled) // so that the next step does not wait for them again, if it has another way
+	}
+	return all
+}
+
+// take runs one step, without the cuts that have failed.
+func (all *Result) take(t Task, slices []slice, run func(Task) Result) {
+	some, open := t, []slice(nil)
+	some.Batch.Cuts, some.Out, some.Batch.Manifests = nil, nil, false
+	for _, s := range slices {
+		if all.Errs[s.of] != nil {
+			continue
+		}
+		out := t.Out[s.of]
+		if s.size() < len(out) {
+			out, some.Batch.InFull = make([]byte, s.size()), true
+		}
+		open, some.Batch.Cuts, some.Out = append(open, s), append(some.Batch.Cuts, s.Cut), append(some.Out, out)
+		some.Batch.Manifests = some.Batch.Manifests || t.Batch.Manifests && all.Manifests[s.of] == nil
+	}
+	if len(open) == 0 {
+		return
+	}
+	got := run(some)
+	all.Asked, all.Troubled = all.Asked.Union(got.Asked), all.Troubled.Union(got.Troubled)
+	all.NearBytes += got.NearBytes
+	for at, s := range open {
+		all.Errs[s.of], all.Lacks[s.of] = got.Errs[at], all.Lacks[s.of].Union(got.Lacks[at])
+		if all.Manifests[s.of] == nil {
+			all.Manifests[s.of], all.Givers[s.of] = got.Manifests[at], got.Givers[at]
+			if giver, alone := got.lone[at]; alone {
+				all.lone[s.of] = giver
+			}
+		}
+		if out := t.Out[s.of]; s.size() < len(out) {
+			made := buffer.Rows(some.Out[at], s.rows)
+			for row, whole := range buffer.Rows(out, s.rows) {
+				copy(whole[s.Offset-t.Batch.Cuts[s.of].Offset:], made[row])
+			}
+		}
+	}
+}
