@@ -66,10 +66,10 @@ func (h *leader) askSizes(ctx context.Context, c *topology.Cluster) map[volume.I
 		return nil
 	}
 	said := make(map[volume.ID][]int64)
-	for id := range h.Map.Snapshot().Volumes {
-		for _, sizes := range answers {
-			if size, known := sizes[id]; known {
-				said[id] = append(said[id], size)
+	for id, v := range h.Map.Snapshot().Volumes {
+		for _, site := range v.Sites {
+			if sizes, answered := answers[site]; answered { // it leaves out what is empty, and what this site measures by itself
+				said[id] = append(said[id], sizes[id])
 			}
 		}
 	}
