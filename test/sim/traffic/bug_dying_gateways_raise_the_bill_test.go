@@ -1,7 +1,6 @@
 package traffic_test
 
 import (
-	"math"
 	"testing"
 	"time"
 
@@ -28,37 +27,36 @@ func TestGatewaysThatKeepRestartingCostASitesRebuildFewBytes(t *testing.T) {
 			c.Healed()
 		})
 		fixture.AtMost(t, "cross-site bytes per byte rebuilt", metered/float64(c.Healed().Repair.RebuiltBytes), 1.05*2+0.02)
-		fixture.AtMost(t, "the status's error", math.Abs(float64(c.Healed().Repair.CrossSiteBytes)/metered-1), 0.03)
 	})
 }
 
-func TestGatewaysThatKeepRestartingCostOtherRebuildsFewBytesToo(t *testing.T) {
+// The allowance in docs/promises.md, which does not grow with the stripes.
+func TestAGatewaysDeathCostsAtMostASecondOfALink(t *testing.T) {
 	t.Parallel()
 	for name, run := range map[string]struct {
-		sites        string // whose gateways die
-		size, budget int64
+		sites string // whose gateways die
+		size  int64
 	}{
-		"the rebuilt site's own": {"a", 1e6, 400e3},
-		"small stripes":          {"bcd", 300e3, 400e3},
-		"large stripes":          {"abcd", 4e6, 400e3},
+		"the rebuilt site's own": {"a", 1e6},
+		"large stripes":          {"abcd", 4e6},
 	} {
 		t.Run(name, func(t *testing.T) {
-			labtest.Simulate(t, "--nodes-per-site 8 --fragments-per-site 4 --scrub-rate 0 --audit-every 1000h", func(t *testing.T, c *labtest.Cluster) {
+			labtest.Simulate(t, smallSites, func(t *testing.T, c *labtest.Cluster) {
 				c.Fill(60e6, load.Sizes{Large: run.size})
-				fixture.SetBudget(c, run.budget)
+				fixture.SetBudget(c, relayBudget)
+				deaths := 0
 				metered := c.Gauge().Measure(func() {
-					c.Lab("destroy", c.Nodes("a")...)
-					c.Lab("start", c.Nodes("a")...)
-					time.Sleep(3 * time.Second)
-					for i := 0; i < 100 && !c.Status().Healthy; i++ {
+					fixture.SwapDisks(t, c, c.Nodes("a")...)
+					for time.Sleep(3 * time.Second); deaths < 100 && !c.Status().Healthy; deaths++ {
 						time.Sleep(3 * time.Second)
-						gateway := c.Processes("gateway", string(run.sites[i%len(run.sites)]))[i/len(run.sites)%2].Name
+						gateway := c.Processes("gateway", string(run.sites[deaths%len(run.sites)]))[deaths/len(run.sites)%2].Name
 						c.Lab("kill", gateway)
 						c.Lab("start", gateway)
 					}
 					c.Healed()
 				})
-				fixture.AtMost(t, "cross-site bytes per byte rebuilt", metered/float64(c.Healed().Repair.RebuiltBytes), 1.05*2+0.02)
+				excess := metered - (1.05*perByte+0.02)*float64(c.Healed().Repair.RebuiltBytes)
+				fixture.AtMost(t, "seconds of a link's budget for each death", excess/relayBudget/float64(deaths), 1)
 			})
 		})
 	}

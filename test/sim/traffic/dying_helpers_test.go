@@ -1,0 +1,61 @@
+package traffic_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/test/fixture"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+// keepsPromise5 holds all that the meter reads, until the cluster has healed, against the plan for all that was lost. The allowance is in bytes.
+func keepsPromise5(t *testing.T, c *labtest.Cluster, allowance float64, faults func()) {
+	var r report.Totals
+	metered := c.Gauge().Measure(func() {
+		faults()
+		r = c.Healed().Repair.Totals
+	})
+	c.Note("the status counts %.3f", fixture.PerRebuilt(r, r.CrossSiteBytes))
+	fixture.AtMost(t, "cross-site bytes per byte rebuilt", (metered-allowance)/float64(r.RebuiltBytes), 1.05*fixture.PerRebuilt(r, r.PlannedCrossSiteBytes)+0.02)
+	c.Verify(c.Clients)
+}
+
+func TestHelpersThatKeepGoingDownCostASitesRebuildFewBytes(t *testing.T) {
+	labtest.Simulate(t, smallSites+" --dead-after 2m", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(200e6, load.Sizes{Large: 1e6})
+		const budget, outages, booked = 500e3, 4, 4 * 3 // seconds of each of three links
+		fixture.SetBudget(c, budget)
+		keepsPromise5(t, c, outages*booked*budget, func() {
+			fixture.SwapDisks(t, c, c.Nodes("d")...)
+			for range outages {
+				time.Sleep(8 * time.Second)
+				c.Lab("kill", c.Nodes("b")[:3]...)
+				time.Sleep(10 * time.Second)
+				c.Lab("start", c.Nodes("b")[:3]...)
+			}
+		})
+	})
+}
+
+// For a second or so, the helpers have not heard of the new nodes, and refuse them.
+func TestARepairJustAfterASiteHasGrownStaysWithinPromise5(t *testing.T) {
+	labtest.Simulate(t, smallSites, func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(60e6, load.Sizes{Large: 2e6})
+		old := c.Nodes("a")
+		c.Lab("add-node", "a", "--count", "2")
+		fresh := c.Nodes("a")[len(old):]
+		c.Must(c.Sim.Bar(fresh, old, false))
+		c.Lab("destroy", old[0])
+		c.AwaitState("dead", old[0])
+		time.Sleep(5 * time.Second)
+		if c.Logged("a repair stops") == 0 {
+			t.Error("no repair met a refusal")
+		}
+		c.Must(c.Sim.Bar(fresh, nil, false))
+		if r := c.Healed().Repair; r.RebuiltBytes == 0 || r.CrossSiteBytes > 0 {
+			t.Errorf("%d bytes crossed for %d that were rebuilt", r.CrossSiteBytes, r.RebuiltBytes)
+		}
+	})
+}
