@@ -38,7 +38,7 @@ The record of requests covered P2 to P5, P11 to P22, P24, P27, P30, P40, P58, P6
 
 ## Leads that nobody has followed
 
-- On eight sites, 341 MB of shares moved for 235 MB stored, much of it before a site could count as lost. Shares seemed to move back and forth during deletes.
+- On eight sites, 341 MB of shares moved for 235 MB stored, much of it before a site could count as lost. Shares seemed to move back and forth during deletes. One cause is [fixed](bug-deletes-move-shares.md).
 - A full archive could not tidy its log. That was shown, and is [fixed](bug-full-archive-cannot-merge-its-log.md).
 - With a site out, a search reported 42 partial stripes "which will be freed". Every read was right.
 - `--accept-loss` waits about a minute, and may outrun a last ledger that is storing its catalog.

@@ -48,4 +48,4 @@ On a fast disk, where processors are the limit, **no gain shows**: the median is
 | `rs` | 19.03; 16.1 | 19.03; 14.9 |
 
 **The headline is worse: 0.003 to 0.004 for a node, where the goal was to stay at 0.002.** These heals last about a second, so the meter's figure is a few hundred kB of metadata.
-Our guess is that the ledgers' steady talk is the difference, since the heal of 22 s above sent at most 0.0004 beside its offloaded reads. We did not trace it.
+Our guess is that the ledgers' steady talk is the difference, since the heal of 22 s above sent at most 0.0004 beside its offloaded reads. It was [traced later](suspicions-settled.md), as K69.
