@@ -9,7 +9,7 @@ import (
 )
 
 // outvote stores a small object, and has seven of its holders forget it while the other five are away for longer than dead_after.
-func outvote(t *testing.T, c *labtest.Cluster, forget func(holders []string)) {
+func outvote(t *testing.T, c *labtest.Cluster, forget func(holders []string), returned func()) {
 	c.Stored = fixture.PutEach(t, c, "kept/", 1)
 	c.Healed()
 	holders, ref := holdersOf(t, c, c.Stored[0]), fixture.StoredStripes(t, c)[0]
@@ -21,6 +21,7 @@ func outvote(t *testing.T, c *labtest.Cluster, forget func(holders []string)) {
 	c.Note("slots were swapped: %v", c.Map().Volumes[ref.Volume] != nil && c.Map().Volumes[ref.Volume].Moved != was.Moved)
 	c.Lab("start", holders[7:]...)
 	time.Sleep(30 * time.Second)
+	returned()
 	c.Healed()
 	c.Verify(c.Clients)
 	if n := fixture.FragmentsOf(t, c, ref, c.Map().Volumes[ref.Volume]); n < len(was.Nodes) {
@@ -41,15 +42,16 @@ func TestCopiesComeBackAfterMostHoldersRanOnOldDisks(t *testing.T) {
 				goBack[name]()
 			}
 			c.Lab("start", holders...)
-		})
+		}, func() {})
 	})
 }
 
-func TestCopiesComeBackAfterARestoreWithMostHoldersOnNewDisks(t *testing.T) {
+func TestCopiesComeBackAfterTheMapIsRestoredWithMostHoldersOnNewDisks(t *testing.T) {
 	labtest.Simulate(t, "--nodes-per-site 9 --fragments-per-site 4 --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
 		outvote(t, c, func(holders []string) {
-			fixture.SwapDisks(t, c, append(fixture.Metadata(c), holders...)...)
+			fixture.SwapDisks(t, c, holders...)
+			fixture.EraseMembers(c, "map")
 			fixture.RestoreMetadata(c, "--accept-loss")
-		})
+		}, func() { fixture.RestoreMetadata(c, "--group", "map") })
 	})
 }
