@@ -10,6 +10,9 @@ import (
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
+// booked is what a healer asks of three links at once, in seconds of one's budget. A helper's death may waste that.
+const booked = 4 * 3
+
 // keepsPromise5 holds all that the meter reads, until the cluster has healed, against the plan for all that was lost. The allowance is in bytes.
 func keepsPromise5(t *testing.T, c *labtest.Cluster, allowance float64, faults func()) {
 	var r report.Totals
@@ -22,10 +25,26 @@ func keepsPromise5(t *testing.T, c *labtest.Cluster, allowance float64, faults f
 	c.Verify(c.Clients)
 }
 
+func TestHelpersThatDieInMidRepairWasteLittle(t *testing.T) {
+	labtest.Simulate(t, "--profile mbr --fragments-per-site 4 --nodes-per-site 8 --scrub-rate 0 --audit-every 1000h", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(120e6, load.Sizes{Large: 2e6})
+		const budget, deaths = 200e3, 3
+		fixture.SetBudget(c, budget)
+		keepsPromise5(t, c, deaths*booked/2*budget, func() {
+			c.Lab("destroy", c.Nodes("a")[0])
+			c.Await("repair under way", func(s *report.Status) bool { return s.Repair.RebuiltBytes > 1e6 })
+			for _, helper := range []string{c.Nodes("b")[0], c.Nodes("a")[1], c.Nodes("c")[0]} {
+				c.Lab("destroy", helper)
+				time.Sleep(4 * time.Second)
+			}
+		})
+	})
+}
+
 func TestHelpersThatKeepGoingDownCostASitesRebuildFewBytes(t *testing.T) {
 	labtest.Simulate(t, smallSites+" --dead-after 2m", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(200e6, load.Sizes{Large: 1e6})
-		const budget, outages, booked = 500e3, 4, 4 * 3 // seconds of each of three links
+		const budget, outages = 500e3, 4
 		fixture.SetBudget(c, budget)
 		keepsPromise5(t, c, outages*booked*budget, func() {
 			fixture.SwapDisks(t, c, c.Nodes("d")...)
