@@ -5,7 +5,7 @@
 - **Found by:** a test of the promises by a model that wrote none of the relays. [That check](promise-checks.md) has the figures.
 - **How it showed:** for 60 MB and a plan of 2.0, the meter read 2.02 with no fault, and 2.38 with 15 deaths in 52 s. The bound is 2.12.
 - **Cause:** a batch crossed as one answer, and a relay held two sums of that size for each batch that waited.
-- **Fix:** where most of a site's share is rebuilt, a worker takes its pieces in steps of 0.1 s of the link's budget, and at least 32 KiB (`gather/steps.go`). Each step says how old its batch is, and a link serves the oldest batch first (`relay/turnstile.go`).
+- **Fix:** while a whole site is rebuilt, a worker takes its pieces in steps of 0.1 s of the link's budget, and at least 32 KiB (`gather/steps.go`). Each step says how old its batch is, and a link serves the oldest batch first (`relay/turnstile.go`).
   A gateway also keeps in a file what it has sent since the last poll, and reports that when it is back (`relay/untold.go`).
 - **Result,** in virtual time: 2.04 to 2.06 in three runs. With deaths in the rebuilt site, 2.09 to 2.11. With stripes of 4 MB and deaths in all four sites, up to 2.16.
 - **Test:** `TestGatewaysThatKeepRestartingCostASitesRebuildFewBytes` and `TestAGatewaysDeathCostsAtMostASecondOfALink` in test/sim/traffic. Two tests of relays that allowed 1.1 times the plan now allow 1.05.
@@ -23,4 +23,4 @@ Shorter steps would lower that, but every repair would pay for their questions.
 Steps alone broke repair's order. In `TestTheMostEndangeredStripesGoFirst`, the last batch of a volume that lacked three fragments waited until all safer volumes were done. Each of its steps queued again behind the safer jobs' steps.
 
 Steps in every repair made dying helpers dearer. With `mbr` and three helpers destroyed, repair sent 5 to 30% more than its plan, and without steps under 7%. Probably later steps met the dead helper, and stopped jobs left batches half done.
-So other repairs take no steps, and a gateway's death still costs them the answers that were crossing.
+Steps for only the worst-hit volumes broke the order again, since each waited for a safer batch that crossed in one piece. So other repairs take no steps, and a gateway's death still costs them the answers that were crossing.

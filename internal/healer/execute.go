@@ -140,10 +140,10 @@ func (h *leader) rebuild(ctx context.Context, q core.Rebuild) core.Rebuilt {
 	return core.Rebuilt{Call: q.Call, Failed: a.Failed, Lacks: a.Lacks, Postponed: a.Postponed, Lacking: a.Lacking, Why: report.Plain(a.Reason)}
 }
 
-// linkRate is the budget of the link from a batch's relay, or else the least of those from its volume's sites. Zero is no cap.
+// linkRate is the budget of the link from a batch's relay, or else the least of those from its volume's sites. Zero is for no steps.
 func (h *leader) linkRate(q core.Rebuild) (least int64) {
 	c := h.Cluster()
-	if c.Edition.ClusterFormat() < release.SecondFormat {
+	if !q.InSteps || c.Edition.ClusterFormat() < release.SecondFormat {
 		return 0
 	}
 	for i, from := range q.Volume.Sites {

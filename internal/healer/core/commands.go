@@ -114,7 +114,8 @@ type Rebuild struct {
 	Margin   int      // disks serve the least first
 	Urgent   bool     // a helper that fails may be replaced even by bytes from other sites
 
-	Via *code.Via // the relay to ask first, if any
+	Via     *code.Via // the relay to ask first, if any
+	InSteps bool      // see takesSteps
 }
 
 // Swap applies volume.Volume.Swap to the map's record, if this healer still leads. Done answers it.

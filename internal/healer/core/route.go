@@ -3,6 +3,7 @@ package core
 import (
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
 
 // route is the way that a batch's pieces take from other sites.
@@ -15,7 +16,26 @@ type route struct {
 // mayRelay says whether most of a volume's fragments in this site are lost. With fewer, disks set the pace, and the relay's
 // hop only holds the batch up. And a relay keeps nothing, so a job that waits for a helper would pay again at each try.
 func (c *Core) mayRelay(j *job, b *batch) bool {
-	return 2*b.unusable.Intersect(b.volume.Positions(c.site)).Len() > b.volume.Width() && j.postponed == 0
+	return c.mostOfShare(b.volume, b.unusable) && j.postponed == 0
+}
+
+func (c *Core) mostOfShare(v *volume.Volume, positions code.Set) bool {
+	return 2*positions.Intersect(v.Positions(c.site)).Len() > v.Width()
+}
+
+// takesSteps says whether a batch crosses a little at a time, which is only while most of the site is rebuilt. Beside
+// batches that cross in one piece, each step would wait for one of those, and the most endangered stripes would end last.
+func (c *Core) takesSteps(b *batch) bool {
+	if !c.mostOfShare(b.volume, b.unusable.Union(b.wanted)) {
+		return false
+	}
+	lesser := 0
+	for _, j := range c.active {
+		if v := c.world.Volumes[j.id]; v != nil && j.order.Crosses && !c.mostOfShare(v, j.order.Missing) {
+			lesser++
+		}
+	}
+	return 2*lesser < len(c.active)
 }
 
 // routeOf chooses between a batch's own plan and its relays: the route whose slowest link is through first. With equal budgets

@@ -338,7 +338,7 @@ type RebuildRequest struct {
 	Urgent       bool     // a helper that fails or stalls may be replaced even by bytes from other sites
 
 	Via *code.Via `cbor:",omitzero"` // the relay to ask first, if any
-	// LinkRate is the bytes a second at which its pieces may come from another site, if that is capped. From release.SecondFormat on.
+	// LinkRate is the bytes a second at which its pieces may come from another site, if it is to take them in steps. From release.SecondFormat on.
 	LinkRate int64 `cbor:",omitzero"`
 }
 
