@@ -54,8 +54,18 @@ Each item names a suspicion by its id, and the run that tried it or the code tha
 - **K60:** `apply` did omit the warnings, and is [fixed](bug-apply-omits-machine-warnings.md). A machine inside one rack has no more of a volume than that rack, which `Racks.Exposed` judges; where the racks are too few anyway, nothing warns of a crowded machine. A machine with several addresses counts as several by `Process.Machine`, and the cluster file has no way to say otherwise.
 - **K28:** the job [rested with work left](bug-pruning-rests-with-work-left.md), which is fixed.
 - **K23's room:** [fixed](bug-room-counts-all-of-a-large-disk.md).
-- **K6** (a swap leaves whole copies behind): the third way is true. `TestCopiesThatASwapLeftBehindComeBackWithTheirHolders` takes one holder's copy unnoticed and stops the other eleven, which is past the tolerance. Nothing is erased, and all twelve copies are back once those return. The other two ways also take every holder, and were not run.
+- **K6** (a swap leaves whole copies behind): the third way is true. `TestCopiesThatASwapLeftBehindComeBackWithTheirHolders` takes one holder's copy unnoticed and stops the other eleven, which is past the tolerance. Nothing is erased, and all twelve copies are back once those return. The first way is true too, and ends the same (`TestCopiesComeBackAfterMostHoldersRanOnOldDisks`).
+  The second was run with seven holders on new disks, five away, and the map restored with `--accept-loss`. No slot was swapped, and a second restore brought all copies back once the five had returned.
 - **K11** (a salvage loses its only source): true that the copy waits for up to `dead_after` while the slot's node is away, as the last story in `a_former_holder_returns.txt` shows. But a salvage begins only for a stripe that its holders cannot rebuild, so the source's death is a loss past the tolerance.
+  That is by `Core.tendSalvages` and `Stranded`. Nothing erases the source meanwhile, by `Volume.DropsStrays` and `Reclaimer.spareLastCopies`.
+- **K54** (0.660 against 0.638): that bound left out promise 5's 5%. For that run's plan of 0.618 it is 0.669. With `mbr` and three helpers destroyed in mid-repair, five runs on the meter kept the bound, two of them barely (`TestHelpersThatDieInMidRepairWasteLittle`).
+  Three helpers that go down four times in a site's rebuild leave no margin, and cost 1.07 to 1.10 times the plan on the meter. The exception for a dead helper now has a limit.
+- **K55** (promise 5's exceptions): a repair just after a site has grown waits for helpers that refuse the new nodes, and sent nothing between sites (`TestARepairJustAfterASiteHasGrownStaysWithinPromise5`).
+  A thin margin and eight failures are meant, since waiting would risk the data. [Tiny stripes](bug-small-stripes-exceed-promise-5.md) cannot be helped.
+- **K69** (a node's heal sends 0.004, where it sent 0.002): the heal itself sends no more. With no clients, `bench heal` charged it 101 kB on 0.2.0 and 119 kB on 0.1.1, for 80 MB.
+  With clients, three runs each gave 310 to 510 kB against 120 to 190, and repair's counter stayed at 0. In the pair with writes alone, 186 kB of the 215 were to and from the metadata's members.
+  The bench charges repair with all that its estimate of the clients does not explain. Which calls those are was not traced. The 252 bytes were [fixed before](bug-listed-stripe-is-erased.md).
+- **K70** (a site's rebuild with no fault passes its plan): not seen again. `TestASiteIsRebuiltOverNineLinks` read 2.511 for 2.5. The 2.56 is within promise 5. The 2.31 was not repeated; idle links carry 78 kB a second, which that figure may have included.
 - **K36** (a gap keeps every stray slot): true by `Volume.DropsStrays`, and meant: a stray may have the stripe's last fragments. `Volume.RetryAfter` bounds the attempts. It was not run.
 - **K57; a new leader begins a lost site's 12 hours again:** [fixed](bug-new-leader-forgets-waits.md). That nodes which all stay dark for `dead_after` are rebuilt is what that setting means.
 - **K67** (a drain never ended): a job that is stopping still settles no failed stripe, by `Core.rebuilt`, but it lists the stripe again. `TestASlowCopyIsNotStoppedForItsOwnDonor` rules out the endless stops. It did not recur in test/sim/takeover, and the first cause stays unproven.
