@@ -224,6 +224,9 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [a-read-change-is-undone](bug-a-read-change-is-undone.md) | fixed | A change that a client had read, but that was never acknowledged, was undone if every ledger was lost just then. |
 | [repair-trusts-unarchived-delete](bug-repair-trusts-unarchived-delete.md) | fixed | Repair skipped a stripe on the word of a delete that the loss of the ledgers could still undo. |
 | [late-suspend](bug-late-suspend.md) | fixed | A change of a bucket's settings that its client had given up could land after a later one that found nothing to change. |
+| [listed-dates-tie](bug-listed-dates-tie.md) | fixed | Versions were listed with one date at the end of a second. |
+| [batch-is-refused-after-deleting](bug-batch-is-refused-after-deleting.md) | fixed | A batch of deletes got 404 after it had deleted some keys. |
+| [late-change-outlasts-a-no-op](bug-late-change-outlasts-a-no-op.md) | fixed | A late change outlasted a request that found its work done. |
 | [private-lands-twice](bug-private-lands-twice.md) | fixed | One `regrow bucket private` could take effect twice, and so undo a later `regrow bucket public`. |
 | [late-put-after-erase](bug-late-put-after-erase.md) | fixed | In a bucket with versioning, a PUT whose client had gone could land after a later write and its erasure. |
 | [late-command-undoes-a-later-one](bug-late-command-undoes-a-later-one.md) | fixed | A pause, a limit, a budget, a drain, a window or a topology that had timed out could take effect after a later command that took it back. |
@@ -242,6 +245,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [late-try-on-a-hot-key](bug-late-try-on-a-hot-key.md) | fixed | On a key with several writers, a change whose client had gone could land on a later one of the same second. |
 | [hot-key-conditions-starve](bug-hot-key-conditions-starve.md) | fixed | With `If-Match: *`, writers of one key starved each other, and got 503 "the catalog cannot be reached" from a sound cluster. |
 | [limited-key-remakes-bucket](bug-limited-key-remakes-bucket.md) | fixed | A key with `--write b --read b/raw/` could delete the empty bucket and make it again, which ended uploads in `raw/` and its versioning. |
+| [limited-key-sets-cors](bug-limited-key-sets-cors.md) | fixed | A limited key could change a bucket's CORS rules. |
 | [pause-misses-new-site](bug-pause-misses-new-site.md) | fixed | `regrow repair pause` and `repair limit`, given for everywhere, did not hold in a site that was added later. |
 | [budget-misses-new-site](bug-budget-misses-new-site.md) | fixed | `regrow repair limit RATE --links` did not hold on the links of a site that was added later. |
 | [restore-forgets-pauses-and-maintenance](bug-restore-forgets-pauses-and-maintenance.md) | fixed | A restore of the map silently ended `repair pause`, `jobs pause` and all maintenance, so a stopped rack was rebuilt. |
@@ -376,7 +380,10 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [slow-site-fails-writes](bug-slow-site-fails-writes.md) | fixed | On ledgers, writes failed with 503 while all of one site's nodes answered 5 s late. |
 | [wrong-archive-key](bug-wrong-archive-key.md) | fixed | One ledger with a wrong archive key could make the whole log on the nodes unreadable. |
 | [healer-fences-ledgers](bug-healer-fences-ledgers.md) | fixed | A healer's certificate could close the ledgers' catalog for good. |
-| [dying-gateways-raise-the-bill](bug-dying-gateways-raise-the-bill.md) | open | Gateways that kept dying made a site's rebuild dearer than promise 5 allows. |
+| [dying-gateways-raise-the-bill](bug-dying-gateways-raise-the-bill.md) | fixed | Gateways that kept dying made a site's rebuild dearer than promise 5 allows. |
+| [status-omits-repairs-calls](bug-status-omits-repairs-calls.md) | open | The status counts repair's pieces, but not its questions. |
+| [bad-stripe-stops-a-move](bug-bad-stripe-stops-a-move.md) | fixed | One stripe that could not be rebuilt kept its volume from moving to another site. |
+| [deletes-move-shares](bug-deletes-move-shares.md) | fixed | After many deletes, sites kept asking for each other's shares. |
 | [woken-gateway-passes-budget](bug-woken-gateway-passes-budget.md) | fixed | A gateway that woke from a pause passed its links' budget. |
 | [gateway-refuses-then-hangs](bug-gateway-refuses-then-hangs.md) | fixed | Repair waited for a gateway that refused a poll and then hung. |
 | [restarting-targets-raise-the-bill](bug-restarting-targets-raise-the-bill.md) | fixed | Nodes that restarted in a site that was rebuilt had some stripes cross twice. |
@@ -388,9 +395,14 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [search-sets-aside-packed](bug-search-sets-aside-packed.md) | fixed | In a sound cluster, the search set aside every packed write-once object. |
 | [search-gives-key-to-replaced-bytes](bug-search-gives-key-to-replaced-bytes.md) | fixed | The search gave a key to replaced bytes while the later write was out of reach. |
 | [killed-search-leaves-object-without-parts](bug-killed-search-leaves-object-without-parts.md) | fixed | Pruning and a kill could leave a large object that was found without its references. |
-| [neighbours-delete-sets-object-aside](bug-neighbours-delete-sets-object-aside.md) | open | In a cluster that deletes steadily, most lost objects come back under other names. |
-| [long-stall-looks-like-loss](bug-long-stall-looks-like-loss.md) | open | The status calls objects unreadable whose nodes are only frozen. |
-| [lost-object-in-a-pack-is-unnamed](bug-lost-object-in-a-pack-is-unnamed.md) | open | The status names a lost object only once no other is left in its stripe. |
+| [neighbours-delete-sets-object-aside](bug-neighbours-delete-sets-object-aside.md) | fixed | In a cluster that deleted steadily, most lost objects came back under other names. |
+| [object-without-reference-is-set-aside](bug-object-without-reference-is-set-aside.md) | open | An old object that has lost its reference too may come back under another name. |
+| [long-stall-looks-like-loss](bug-long-stall-looks-like-loss.md) | fixed | The status called objects unreadable whose nodes were only frozen. |
+| [long-absence-looks-like-loss](bug-long-absence-looks-like-loss.md) | fixed | A site that was away for over a day called deleted objects lost. |
+| [lost-site-has-no-problem](bug-lost-site-has-no-problem.md) | fixed | A lost site had no problem of its own in the status's JSON. |
+| [cached-reads-hide-a-hung-disk](bug-cached-reads-hide-a-hung-disk.md) | open | Reads from the page cache can hide a hung disk for a minute. |
+| [removed-gateway-leaves-no-gap](bug-removed-gateway-leaves-no-gap.md) | fixed | A search of the access log did not say that a removed gateway's entries are missing. |
+| [lost-object-in-a-pack-is-unnamed](bug-lost-object-in-a-pack-is-unnamed.md) | fixed | The status named a lost object only once no other was left in its stripe. |
 | [backup-loses-packed-objects](bug-backup-loses-packed-objects.md) | fixed | After `migrate FILE`, objects that were packed since the backup could not be read. |
 | [migrate-takes-foreign-backup](bug-migrate-takes-foreign-backup.md) | fixed | `migrate FILE` loaded the backup of an earlier cluster of the same name. |
 | [backup-is-not-loaded-over-a-broken-log](bug-backup-is-not-loaded-over-a-broken-log.md) | fixed | If the nodes had only the end of the log, `migrate FILE` loaded nothing, and the catalog stayed closed. |
@@ -445,7 +457,14 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [junk-passes-the-check](bug-junk-passes-the-check.md) | fixed | Junk that a hostile node had stored with a manifest to match passed `regrow check --read`. |
 | [write-once-replaced-unwarned](bug-write-once-replaced-unwarned.md) | fixed | A gateway's certificate could point a write-once key at other bytes. The true ones went after the grace period, with no warning. |
 | [healer-stops-writes](bug-healer-stops-writes.md) | fixed | A healer's certificate could stop any site's writes, by the fence, by tombstones or by spoiling volumes. |
-| [healer-calls-its-site-full](bug-healer-calls-its-site-full.md) | **open** | A healer that calls its site full has every site refuse writes. |
+| [healer-calls-its-site-full](bug-healer-calls-its-site-full.md) | fixed | A healer that called its site full had every site refuse writes. |
+| [old-junk-is-rebuilt-within-a-site](bug-old-junk-is-rebuilt-within-a-site.md) | open | Within a site, repair takes junk that has the true digest of a stripe of 0.1.0. |
+| [worker-is-believed](bug-worker-is-believed.md) | fixed | A node could call a repair done that was not. |
+| [healer-voids-other-sites-repairs](bug-healer-voids-other-sites-repairs.md) | open | A healer that keeps moving its own slots holds up other sites' repairs. |
+| [healer-buries-copies](bug-healer-buries-copies.md) | fixed | A healer could fail long copies, packing and recoding. |
+| [healer-fills-the-map](bug-healer-fills-the-map.md) | fixed | A healer's certificate could fill the map's etcd. |
+| [detours-after-a-restore](bug-detours-after-a-restore.md) | fixed | After a restore with a rack dead, writes left out a sound site. |
+| [spared-stripe-stops-erasing](bug-spared-stripe-stops-erasing.md) | fixed | One stripe that could not be buried stopped a site's erasing. |
 | [new-sites-confirm-old-map](bug-new-sites-confirm-old-map.md) | fixed | Two new sites could confirm a cluster map that had gone back. |
 | [restore-keeps-forged-shape](bug-restore-keeps-forged-shape.md) | fixed | A restore of the map kept a volume's forged code. |
 | [old-folder-signs-old-topology](bug-old-folder-signs-old-topology.md) | fixed | With no healer and a restored map, an old copy of `pki` went on from its own topology. |
@@ -469,7 +488,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [strangers-use-up-connections](bug-strangers-use-up-connections.md) | fixed | Anyone could use up a gateway's connections. |
 | [healer-takes-a-share](bug-healer-takes-a-share.md) | fixed | A stolen healer's certificate could erase a share of other sites' volumes. |
 | [write-once-is-only-sampled](bug-write-once-is-only-sampled.md) | fixed | Write-once data could be erased with no warning among much garbage. |
-| [last-copy-in-a-site-is-believed](bug-last-copy-in-a-site-is-believed.md) | open | Repair believes the last whole copy in a site, even if it is a hostile node's junk. |
+| [last-copy-in-a-site-is-believed](bug-last-copy-in-a-site-is-believed.md) | fixed | Repair believed the last whole copy in a site, even if it was a hostile node's junk. |
 | [drain-keeps-junk](bug-drain-keeps-junk.md) | fixed | A drain kept a hostile node's junk in the place of a true fragment. |
 | [new-root-key-drops-macs](bug-new-root-key-drops-macs.md) | fixed | Data without usable MACs could be read wrong beside a hostile node. |
 
@@ -550,9 +569,15 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [shutdown-counts-as-site-out](bug-shutdown-counts-as-site-out.md) | fixed | A shutdown of the whole cluster counted towards the wait for a site that was out. |
 | [confirming-waits-for-silent-site](bug-confirming-waits-for-silent-site.md) | fixed | Reads of data without usable MACs stood still for 14 s when another site was cut off. |
 | [one-segment-stops-compaction](bug-one-segment-stops-compaction.md) | fixed | One file that could not be opened stopped a node's compaction. |
-| [writes-fail-until-a-fault-is-noticed](bug-writes-fail-until-a-fault-is-noticed.md) | open | Writes stop for many seconds under faults within the tolerances. |
+| [writes-fail-until-a-fault-is-noticed](bug-writes-fail-until-a-fault-is-noticed.md) | fixed | Writes stopped for many seconds when one site's gateways lost their nodes. |
+| [site-stalls-with-its-member](bug-site-stalls-with-its-member.md) | open | A site's writes can stall while its etcd member is not heard, or hangs. |
 | [conditional-upload-is-refused](bug-conditional-upload-is-refused.md) | fixed | minio-go's conditional upload and the JavaScript SDK's presigned PUT were refused. |
 | [long-copy-never-ends](bug-long-copy-never-ends.md) | fixed | A long copy never ended for a client that gets no early 200. |
+| [deletes-of-a-bucket-starve](bug-deletes-of-a-bucket-starve.md) | fixed | Deletes of one bucket starved each other. |
+| [slow-site-delays-reads-without-macs](bug-slow-site-delays-reads-without-macs.md) | open | A slow site delays reads of data without usable MACs several times over. |
+| [copy-outlasts-all-tries](bug-copy-outlasts-all-tries.md) | open | A copy that outlasts all of a client's tries never ends. |
+| [needless-503s](bug-needless-503s.md) | fixed | A PUT or a retried copy got 503 for no good reason. |
+| [cache-fetch-needs-macs](bug-cache-fetch-needs-macs.md) | fixed | With a site out, data without usable MACs could not be fetched into the cache. |
 | [slow-clock-starves-a-writer](bug-slow-clock-starves-a-writer.md) | fixed | A gateway whose clock was a little behind could not write a hot key. |
 
 ## Traffic, space, quotas, logs and warnings
@@ -607,7 +632,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [open-stops-virtual-clock](bug-open-stops-virtual-clock.md) | fixed | A test of the store deadlocked in about one run of ten, and sat until the suite's limit. Real nodes were not affected. |
 | [read-waits-out-silent-nodes](bug-read-waits-out-silent-nodes.md) | fixed | A large read that met many silent nodes took up to a minute. |
 | [listed-stripe-is-erased](bug-listed-stripe-is-erased.md) | fixed | Repair asked other sites for a stripe that its own healer had erased while it was listed. |
-| [failed-segments-cross-the-links](bug-failed-segments-cross-the-links.md) | open | Repair completes failed attempts at the ledgers' files, also over the links. |
+| [failed-segments-cross-the-links](bug-failed-segments-cross-the-links.md) | fixed | Repair completed failed attempts at the ledgers' files, also over the links. |
 | [second-stall-is-overload](bug-second-stall-is-overload.md) | fixed | A stall within 10 s of another was taken for overload. |
 | [seed-gives-two-layouts](bug-seed-gives-two-layouts.md) | fixed | A simulation's seed did not fix where its volumes lay. |
 | [new-table-forgotten](bug-new-table-forgotten.md) | fixed | A race made a node read back a table that it had just written. That cost a few seeks, and failed a test now and then. |
@@ -621,8 +646,11 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [quantities-as-typed](bug-quantities-as-typed.md) | fixed | A decimal comma multiplied a size by ten, and other slips in flags and in the cluster file were misread without a word. |
 | [check-reads-page-cache](bug-check-reads-page-cache.md) | fixed | The scrub and `regrow check --read` passed rot on the disk while the page cache had the sound bytes. |
 | [console-states-the-unknown](bug-console-states-the-unknown.md) | fixed | The console showed zeros and an old verdict as facts, hid cut links, and billed repair at the mean price of all links. |
-| [no-packing-while-a-site-is-out](bug-no-packing-while-a-site-is-out.md) | open | Small objects can fill the disks while a site is out. |
+| [no-packing-while-a-site-is-out](bug-no-packing-while-a-site-is-out.md) | fixed | Small objects could fill the disks while a site was out. |
+| [full-archive-is-not-packed](bug-full-archive-is-not-packed.md) | open | A full archive cannot get room back by packing. |
+| [packing-misses-found-objects](bug-packing-misses-found-objects.md) | fixed | Packing missed objects that a search brought back, and uploads of 0.2.0. |
 | [node-away-while-healers-change](bug-node-away-while-healers-change.md) | fixed | A process that was away while its healers were replaced never rejoined. |
+| [no-votes-after-new-authorities](bug-no-votes-after-new-authorities.md) | fixed | After the authorities were replaced, a new ledger never got its vote. |
 | [stale-ledger-takes-the-votes-back](bug-stale-ledger-takes-the-votes-back.md) | fixed | A ledger on an old topology gave the votes back to removed ledgers. |
 | [stale-ledger-closes-the-catalog](bug-stale-ledger-closes-the-catalog.md) | fixed | With a stale ledger, a third replacement closed the catalog. |
 | [unstarted-ledgers-get-votes](bug-unstarted-ledgers-get-votes.md) | fixed | Ledgers that had never run became voters. |
@@ -647,9 +675,13 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [accepted-loss-loses-packed-objects](bug-accepted-loss-loses-packed-objects.md) | fixed | Objects that were packed in the lost end of the log stayed unreadable. |
 | [suspended-ledger-acknowledges-lost-history](bug-suspended-ledger-acknowledges-lost-history.md) | fixed | A ledger whose clock stood still could acknowledge a lost history. |
 | [full-archive-cannot-merge-its-log](bug-full-archive-cannot-merge-its-log.md) | fixed | A full archive could not merge its log, so its deletes ended. |
-| [log-fills-a-full-archive](bug-log-fills-a-full-archive.md) | open | The log of deletes can fill a full archive, which then refuses them. |
+| [log-fills-a-full-archive](bug-log-fills-a-full-archive.md) | fixed | The log of deletes could fill a full archive, which then refused them. |
+| [bequest-undoes-changes](bug-bequest-undoes-changes.md) | fixed | A last ledger's checkpoint could undo acknowledged changes. |
+| [accepted-loss-outruns-a-ledger](bug-accepted-loss-outruns-a-ledger.md) | fixed | `--accept-loss` gave up changes that a running ledger had. |
+| [overlapping-checkpoints-lose-a-piece](bug-overlapping-checkpoints-lose-a-piece.md) | fixed | Overlapping checkpoints could both lose a piece. |
 | [checkpoints-share-pieces](bug-checkpoints-share-pieces.md) | fixed | One lost piece spoiled both checkpoints. |
-| [ledgers-refuse-too-late](bug-ledgers-refuse-too-late.md) | open | Overloaded ledgers refuse too late. |
+| [late-site-stops-writes](bug-late-site-stops-writes.md) | open | A site that answers late stops the others' writes for 12 s. |
+| [ledgers-refuse-too-late](bug-ledgers-refuse-too-late.md) | fixed | Overloaded ledgers refused too late. |
 | [log-outgrows-its-list](bug-log-outgrows-its-list.md) | fixed | The log could outgrow its list, while writes were still acknowledged. |
 | [failing-checkpoints-pile-up](bug-failing-checkpoints-pile-up.md) | fixed | A ledger whose checkpoints kept failing kept the job, and piled pieces up. |
 | [segment-name-used-twice](bug-segment-name-used-twice.md) | fixed | Tries of one segment could give one name to two files. |
@@ -663,6 +695,6 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [change-lands-after-revoke](bug-change-lands-after-revoke.md) | fixed | A revoked key's changes landed when a link returned. |
 | [deletes-by-id-starve-a-put](bug-deletes-by-id-starve-a-put.md) | fixed | Deletes by id starved a PUT of the same key. |
 | [loaded-backup-is-never-packed](bug-loaded-backup-is-never-packed.md) | fixed | A backup's small objects were never packed. |
-| [loaded-backup-drops-limits](bug-loaded-backup-drops-limits.md) | open | A loaded backup does not bring back limits and pauses. |
+| [loaded-backup-drops-limits](bug-loaded-backup-drops-limits.md) | fixed | A loaded backup did not bring back limits and pauses, and a rebuilt map had none at first. |
 | [resume-erasing-misses-new-site](bug-resume-erasing-misses-new-site.md) | fixed | `reclaim resume` from an older folder did not know a new site. |
-| [planted-junk-outlives-a-drain](bug-planted-junk-outlives-a-drain.md) | open | Junk that a gateway has planted takes a drained fragment's place. |
+| [planted-junk-outlives-a-drain](bug-planted-junk-outlives-a-drain.md) | fixed | Junk that a gateway had planted took a drained fragment's place. |

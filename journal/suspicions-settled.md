@@ -8,7 +8,7 @@ Each item names a suspicion by its id, and the run that tried it or the code tha
 - **K34** (a restore demands `--accept-loss` within the tolerances): shown in simulations, and [fixed](bug-restore-stops-for-dead-data.md).
 - **K5** (a restore guesses two sites' shares): the doubt now goes by the [roll's](bug-restore-drops-end-of-log.md) disks and gaps, and by no clock, also for disks of 0.1. `TestEmptyDisksThatHealersTookInAreNoWitnesses` runs it.
   What follows `--accept-loss`, if disks that were declared gone return after new writes, stays a documented limit.
-- **K8** (lost objects go unnamed, or are erased): the first part is shown, and [open](bug-lost-object-in-a-pack-is-unnamed.md). That a few named objects are erased after the grace period is what docs/reclaim.md promises.
+- **K8** (lost objects go unnamed, or are erased): the first part is shown, and [fixed](bug-lost-object-in-a-pack-is-unnamed.md). That a few named objects are erased after the grace period is what docs/reclaim.md promises.
   That repair skips a stripe with a tombstone is true by `Reclaimer.Sift`, and was not tried. It takes a lost record and a tombstone, and then more losses than the stripe's margin within the grace period.
 - **K13** (a disk of an earlier cluster with the same `pki` is taken in): true, and `TestDisksFromAnEarlierClusterFenceNothing` requires that such a cluster becomes healthy. No data of the running cluster is harmed. The earlier one's is erased after the grace period.
 - **K37** (a migration cannot be called off): true by `migrate.Run`, which fences the old groups after it has applied the topology. It loses nothing, since it leaves their rows and can be run again. It has still not run on an etcd other than the built-in one.
@@ -21,12 +21,21 @@ Each item names a suspicion by its id, and the run that tried it or the code tha
 - **H5, and H7 with K75:** each was shown by a test in one process, and is fixed: [H5](bug-checkpoints-share-pieces.md), [H7](bug-suspended-ledger-acknowledges-lost-history.md).
 - **K18's etcd member** (it goes back unseen, while both other holders of its last entries are down): on real members the group lost about 50 acknowledged writes in each of two runs. It [cannot tell](etcd-guard.md) that from an honest restart.
   But in one run of a lab whose two groups were both treated so, no answer was wrong. The map was fenced, all 40 objects were read, and `regrow restore` brought writes back. The entry's other two cases were not tried.
-- **K27:** shown by a test of the queue, and [open](bug-ledgers-refuse-too-late.md). **K32** has since been [fixed](bug-status-stores-segments.md).
+- **K27:** shown by a test of the queue, and [fixed](bug-ledgers-refuse-too-late.md). **K32** has since been [fixed](bug-status-stores-segments.md).
+- **K39's etcd member** (it keeps 100,000 entries of any size): true, and 7 GB if one ledger takes 20,000 commits a second (computed, not run). The log's group now keeps 10,000 (`keptEntries`), so a member that lags is sent the database sooner. A ledger bounds its waiting changes by `mostCallBytes`.
+- **K40** (your own etcd lacks the guards for service): true by reading, and not run. They are in the built-in member, and docs/install.md now says so. The ledgers' consensus needs no sound etcd to be safe.
 - **K10:** one holder on its own disk [now vouches for the log](bug-nine-nodes-close-catalog.md).
 - **H3** (repair acts on an unarchived delete): a unit test showed it, and it is [fixed](bug-repair-trusts-unarchived-delete.md).
 - **K43** (a healer hides a rollback by putting tokens back): the model shows it, and [a healer now writes no token](bug-healer-stops-writes.md). Simulations showed the other two parts, a lost object kept from repair and volumes laid out by a healer. The same entry has their fixes.
 - **K17** (a map that has gone back is believed): a unit test showed that two new sites confirm it, which is [fixed](bug-new-sites-confirm-old-map.md). That entry says why the other two cases cannot be.
 - **K44** (an etcd of the user's own holds a healer to no rules): true. The rules and the refusal of removed names are in `meta.Door`, which only the built-in members run, and `TestARestoreOfTheMapUndoesForgedVolumes` forges so. It stays a documented condition. The ledgers' rules hold with any etcd.
+- **A flapping node beside maintenance opens volumes without end:** it did not in `TestAFlappingNodeBesideMaintenanceOpensFewVolumes`. `mayTake` treats it as it does a drain. A weak node was not tried.
+- **K50** (a hostile node holds repair up): that it calls a batch done is [fixed](bug-worker-is-believed.md). The rest was only read. Its slow pages are [bounded](bug-endless-list-holds-up-repair.md), `checkRoute` holds it to repair's budget, and the tombstones of its made-up stripes come out of its site's ration.
+  Each costs time or room, and no right answer.
+- **`--lost-objects` believes a node if the data has no MACs and no spare fragment:** true, and no fix is possible. The hostile node is then one loss more than the code tolerates, and nothing is left to compare with.
+- **A theft of write-once data looks like an aborted upload:** true, since [nothing stored tells them apart](bug-write-once-pieces-unwarned.md). The promise holds: the data stays for the grace period, with a warning that names it.
+- **K49** (a thief washes out or avoids the logs): true by reading. A search that reaches a gateway's oldest entry says so, which is the gap that P58 asks for. Operators are trusted, and docs/logs.md states both limits.
+- **An operator's, a ledger's or a member's certificate is revoked only with the authorities:** a limit of the design, which docs/security.md states. Those identities are trusted, no promise covers their revocation, and the outage loses no data.
 - **K51** (a restore keeps what was forged): shown for a shape in a simulation, and [fixed](bug-restore-keeps-forged-shape.md).
 - **K52** (an old copy of `pki` signs a topology, or reuses a name): shown in a simulation, and [fixed](bug-old-folder-signs-old-topology.md).
 - **K15's race within a second:** shown by a test, and [fixed](bug-late-try-on-a-hot-key.md).
@@ -45,8 +54,18 @@ Each item names a suspicion by its id, and the run that tried it or the code tha
 - **K60:** `apply` did omit the warnings, and is [fixed](bug-apply-omits-machine-warnings.md). A machine inside one rack has no more of a volume than that rack, which `Racks.Exposed` judges; where the racks are too few anyway, nothing warns of a crowded machine. A machine with several addresses counts as several by `Process.Machine`, and the cluster file has no way to say otherwise.
 - **K28:** the job [rested with work left](bug-pruning-rests-with-work-left.md), which is fixed.
 - **K23's room:** [fixed](bug-room-counts-all-of-a-large-disk.md).
-- **K6** (a swap leaves whole copies behind): the third way is true. `TestCopiesThatASwapLeftBehindComeBackWithTheirHolders` takes one holder's copy unnoticed and stops the other eleven, which is past the tolerance. Nothing is erased, and all twelve copies are back once those return. The other two ways also take every holder, and were not run.
+- **K6** (a swap leaves whole copies behind): the third way is true. `TestCopiesThatASwapLeftBehindComeBackWithTheirHolders` takes one holder's copy unnoticed and stops the other eleven, which is past the tolerance. Nothing is erased, and all twelve copies are back once those return. The first way is true too, and ends the same (`TestCopiesComeBackAfterMostHoldersRanOnOldDisks`).
+  The second was run with seven holders on new disks, five away, and the map restored with `--accept-loss`. No slot was swapped, and a second restore brought all copies back once the five had returned.
 - **K11** (a salvage loses its only source): true that the copy waits for up to `dead_after` while the slot's node is away, as the last story in `a_former_holder_returns.txt` shows. But a salvage begins only for a stripe that its holders cannot rebuild, so the source's death is a loss past the tolerance.
+  That is by `Core.tendSalvages` and `Stranded`. Nothing erases the source meanwhile, by `Volume.DropsStrays` and `Reclaimer.spareLastCopies`.
+- **K54** (0.660 against 0.638): that bound left out promise 5's 5%. For that run's plan of 0.618 it is 0.669. With `mbr` and three helpers destroyed in mid-repair, five runs on the meter kept the bound, two of them barely (`TestHelpersThatDieInMidRepairWasteLittle`).
+  Three helpers that go down four times in a site's rebuild leave no margin, and cost 1.07 to 1.10 times the plan on the meter. The exception for a dead helper now has a limit.
+- **K55** (promise 5's exceptions): a repair just after a site has grown waits for helpers that refuse the new nodes, and sent nothing between sites (`TestARepairJustAfterASiteHasGrownStaysWithinPromise5`).
+  A thin margin and eight failures are meant, since waiting would risk the data. [Tiny stripes](bug-small-stripes-exceed-promise-5.md) cannot be helped.
+- **K69** (a node's heal sends 0.004, where it sent 0.002): the heal itself sends no more. With no clients, `bench heal` charged it 101 kB on 0.2.0 and 119 kB on 0.1.1, for 80 MB.
+  With clients, three runs each gave 310 to 510 kB against 120 to 190, and repair's counter stayed at 0. In the pair with writes alone, 186 kB of the 215 were to and from the metadata's members.
+  The bench charges repair with all that its estimate of the clients does not explain. Which calls those are was not traced. The 252 bytes were [fixed before](bug-listed-stripe-is-erased.md).
+- **K70** (a site's rebuild with no fault passes its plan): not seen again. `TestASiteIsRebuiltOverNineLinks` read 2.511 for 2.5. The 2.56 is within promise 5. The 2.31 was not repeated; idle links carry 78 kB a second, which that figure may have included.
 - **K36** (a gap keeps every stray slot): true by `Volume.DropsStrays`, and meant: a stray may have the stripe's last fragments. `Volume.RetryAfter` bounds the attempts. It was not run.
 - **K57; a new leader begins a lost site's 12 hours again:** [fixed](bug-new-leader-forgets-waits.md). That nodes which all stay dark for `dead_after` are rebuilt is what that setting means.
 - **K67** (a drain never ended): a job that is stopping still settles no failed stripe, by `Core.rebuilt`, but it lists the stripe again. `TestASlowCopyIsNotStoppedForItsOwnDonor` rules out the endless stops. It did not recur in test/sim/takeover, and the first cause stays unproven.
@@ -56,7 +75,15 @@ Each item names a suspicion by its id, and the run that tried it or the code tha
 - **K42, and K46 with K16:** shown by tests, and fixed: [K42](bug-write-once-is-only-sampled.md), [K16](bug-new-root-key-drops-macs.md). Data from before a new first key still costs more to read.
 - **K12** (a PUT is acknowledged though a stripe was lost meanwhile): shown in a simulation, and [fixed](bug-put-outlives-its-stripe.md).
 - **K63** (space that never comes back): the part keys do go, as `TestThePartsOfALargeObjectGoAlthoughItsReplacementWasNeverLogged` shows. A failed attempt in a write-once bucket goes after the grace period, as docs/reclaim.md says.
-- **K30** (small objects fill the disks while a site is out): shown in a simulation, and [open](bug-no-packing-while-a-site-is-out.md).
-- **K21** (false alarms): the long stall is shown in a simulation, and [open](bug-long-stall-looks-like-loss.md). The aborted upload's warning [cannot be avoided](bug-write-once-pieces-unwarned.md). That of a site which was away for over a day is true by `keepLog`, is in docs/reclaim.md, and was not run.
+- **K30** (small objects fill the disks while a site is out): shown in a simulation, and [fixed](bug-no-packing-while-a-site-is-out.md).
+- **K21** (false alarms): the long stall is shown in a simulation, and [fixed](bug-long-stall-looks-like-loss.md). The aborted upload's warning [cannot be avoided](bug-write-once-pieces-unwarned.md). That of a site which was away for over a day is shown in a simulation, and [fixed](bug-long-absence-looks-like-loss.md).
+- **K20** (healthy when it is not): the hung disk is shown by a unit test, and [open](bug-cached-reads-hide-a-hung-disk.md). The other three parts were only read. Junk with its own manifest is [found by `check --read`](bug-junk-passes-the-check.md), and is until then damage that no check has reached. The lag of 30 s is in the promise.
+  A gateway that misses some nodes leaves every fragment in place, and is named by `requests-fail` once most of its requests fail.
 - **K3, K23, K25, K32, K42, K45, K47, K48, K61, K62:** each was shown by a test in one process. Their entries say what is fixed and what is left: [K3](bug-healer-takes-a-share.md), [K23](bug-cache-status-lags.md), [K25](bug-move-waits-for-an-absent-site.md), [K32](bug-status-stores-segments.md), [K42](bug-write-once-is-only-sampled.md), [K45](bug-drain-keeps-junk.md), [K47](bug-one-key-fills-the-catalog.md), [K48](bug-continue-before-the-signature.md), [K61](bug-conditional-upload-is-refused.md), [K62](bug-long-copy-never-ends.md).
-- **K33:** shown in a simulation, and [open](bug-writes-fail-until-a-fault-is-noticed.md).
+- **K33:** shown in a simulation, and [fixed](bug-writes-fail-until-a-fault-is-noticed.md), but for [a site's own etcd member](bug-site-stalls-with-its-member.md).
+- **A repeated completion, an idle `undelete` and `bucket public`; a batch's 404; dates that tie; a limited key's CORS:** each was shown by a test in one process, and is fixed: [the first three](bug-late-change-outlasts-a-no-op.md), [the batch](bug-batch-is-refused-after-deleting.md), [the dates](bug-listed-dates-tie.md), [the key](bug-limited-key-sets-cors.md). So are [two needless 503s](bug-needless-503s.md).
+- **A packer of 0.2.0 drops a record's note of another version:** true, since that release does not know `OtherUntil`. It leaves the record as 0.2.0 would have made it, and only during an upgrade, when the old gateways ignore the note anyway. It was not run.
+- **Moving parts raises `conflicting-write-once`:** only if a replaced part had other bytes, which are then erased. That is what the warning is for. `TestMovingWriteOncePartsWarnsOnlyIfOtherBytesAreErased` runs both cases.
+  Data without usable MACs cannot be compared while a site is out, and after five minutes the warning says just that, by `comparison.conflicts`.
+- **K39's gateway:** unsent listings are now [bounded](bug-answers-exceed-gateway-memory.md). Connections have two buffers of 16 KiB each, by `Serve`, so 10,000 fit the quarter of the default memory that the shares leave. Calls under way [stay far below](bug-idle-connections-starve-gateways.md) the limit of open files that the manual asks for, and can use up a much lower one.
+- **One key fills the catalog through a bucket without a quota:** true by `Catalog.fits`, and meant, as it may fill the disks. `Catalog.Room` then refuses what would add to it, and reads and deletes go on.

@@ -40,6 +40,7 @@ type Sites interface {
 	Gatherer() *gather.Gatherer
 	Spread(ctx context.Context, v *volume.Volume, site topology.SiteID, manifest, fragments []byte,
 		class pace.Class, extraWait time.Duration) ([]protocol.Outcome, error)
+	Unanswering(context.Context, topology.SiteID, []topology.NodeID) bool
 	Owner(of []byte) *topology.Process
 	AnnouncePart(context.Context, *topology.Process, *protocol.Announcement) error
 	PassPart(context.Context, *topology.Process, *protocol.PackRequest) (stripe.Extent, error)
@@ -71,7 +72,8 @@ type Config struct {
 	Seed     random.Seed
 	Log      *slog.Logger
 
-	// OpenDetours has volumes opened that each leave out one of some sites, and does not wait. If it is nil, no detour is taken.
+	// OpenDetours has volumes opened that each leave out one of some sites, or usual ones if it is given none. It does not wait.
+	// If it is nil, no detour is taken.
 	OpenDetours func(placement.Kind, []topology.SiteID)
 	// Lacking, if it is not nil, asks the holders of some stripes, and gives those that say that they do not have theirs.
 	Lacking func(context.Context, []stripe.Extent) map[stripe.ID]code.Set

@@ -43,7 +43,7 @@ func (a *Archive) uploadsFor(size int) *admission.Share {
 	return a.uploads
 }
 
-// copiesUpTo is lower while a site is out. Nothing is packed then, and large copies would fill the disks.
+// copiesUpTo is lower while a site is out. Packing gives way to its rebuild, and large copies would fill the disks.
 func (a *Archive) copiesUpTo() int64 {
 	c := a.Cluster()
 	if a.Sites.Health().Sites() < placement.FullWidth(c) {
@@ -92,7 +92,11 @@ func (a *Archive) WritePack(ctx context.Context, group stripe.Group, runs []*Run
 			return a.Registry.Vacate(ctx, extents[1:], a.Cluster().Timing.AbandonAfter)
 		}
 	}
-	return a.storeObjects(ctx, b, group, placement.Coded, runs)
+	extents, err := a.storeObjects(ctx, b, group, placement.Coded, runs)
+	if err == nil {
+		a.Writes.Commit(ctx, b.id) // the caller ends ctx once it has committed
+	}
+	return extents, err
 }
 
 // storeObjects makes a stripe of whole objects, under a new name. If there are several, a directory comes before them.

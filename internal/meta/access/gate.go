@@ -15,8 +15,11 @@ import (
 // ErrDenied is the answer to whatever no rule allows.
 var ErrDenied = status.Error(codes.PermissionDenied, "the certificate of a healer does not allow this request to etcd")
 
-// ErrSpared is the answer to a tombstone that the rules allow, but not now. Nothing of its request has been applied.
-var ErrSpared = status.Error(codes.PermissionDenied, "a write that is under way needs one of the stripes, or the site has written too many tombstones")
+// The answers to a tombstone that the rules allow, but not now. Nothing of its request has been applied.
+var (
+	ErrSpared   = status.Error(codes.PermissionDenied, "a write that is under way needs one of the stripes")
+	ErrRationed = status.Error(codes.PermissionDenied, "the site has written too many tombstones")
+)
 
 var errGarbled = status.Error(codes.Unavailable, "the value that would be replaced fails its checksum on this etcd member")
 
@@ -29,6 +32,8 @@ type Gate struct {
 	Unwrap func(key, stored []byte) ([]byte, bool)
 	// Get gives a key's record, or nil, from a member that has applied a revision. It fails if that is still to come.
 	Get func(key []byte, applied int64) (*mvccpb.KeyValue, error)
+	// Note, if it is set, is told of each put, before that is judged.
+	Note func(*pb.PutRequest)
 }
 
 // Admit is nil if the request may go on to etcd. It chooses the id of a new lease.
@@ -112,6 +117,9 @@ func (g Gate) applies(r Rule, verb Verb, keys Keys, holding []*pb.Compare) bool 
 }
 
 func (g Gate) put(p *pb.PutRequest, holding []*pb.Compare) error {
+	if g.Note != nil {
+		g.Note(p)
+	}
 	keys, inside := keysIn(g.Namespace, p.Key, nil)
 	value, sound := g.Unwrap(p.Key, p.Value) // one wrong checksum would fail every read of a range
 	if !inside || !sound || p.IgnoreValue || p.IgnoreLease {

@@ -226,10 +226,12 @@ func (g *group) repeat(ctx context.Context, t txn) (_ *clientv3.TxnResponse, los
 				return a.TxnResponse, lost || awaited > 0, nil
 			case errors.Is(err, access.ErrUndone):
 				return nil, lost || awaited > 0, errUndone
-			case errors.Is(err, access.ErrSpared):
+			case errors.Is(err, access.ErrSpared), errors.Is(err, access.ErrRationed):
 				return nil, lost || awaited > 0, err
 			case errors.Is(err, rpctypes.ErrRequestTooLarge), errors.Is(err, rpctypes.ErrTooManyOps), errors.Is(err, kv.ErrTooBroad):
 				return nil, lost || awaited > 0, fmt.Errorf("%w: %v", ErrInvalid, err)
+			case errors.Is(err, rpctypes.ErrCompacted): // which is for good
+				return nil, lost || awaited > 0, fmt.Errorf("%w: group %d: %v", ErrUnavailable, g.id, err)
 			case errors.Is(err, rpctypes.ErrTooManyRequests): // which is refused before it is logged. To ask often would prolong it
 				backOff = min(2*backOff, late)
 				pace.Sleep(ctx, backOff-retryAfter)

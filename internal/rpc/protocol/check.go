@@ -18,7 +18,11 @@ const (
 	OnDisk             // read it, compare it with its write-time digest, and give its ManifestHash
 	Demand             // as InIndex, and it ought to be there: if not, tell the healer as of any other damage
 	WithManifest       // as InIndex, and give its manifest. This is for one stripe
+	WithHashes         // it reads the manifests, and gives their hashes. From release.SecondFormat on
 )
+
+// Hashes says that the answer has a ManifestHash for each stripe.
+func (d Depth) Hashes() bool { return d == OnDisk || d == WithHashes }
 
 // MaxInspected is the most stripes in one HaveRequest or InspectRequest.
 const MaxInspected = 4096
@@ -41,6 +45,15 @@ type Absent struct {
 	Stripes   [][]stripe.ID            `cbor:"1,keyasint,omitzero"`
 	Manifests map[code.Position][]byte `cbor:"2,keyasint,omitzero"` // of the others, if they were asked for
 	Hashes    [][]ManifestHash         `cbor:"3,keyasint,omitzero"` // for OnDisk: by slot and stripe, in the order of the question
+}
+
+// Attested is what a holder in another site has of some stripes, of which this site has only one holder. From release.SecondFormat on.
+type Attested map[stripe.ID]ManifestHash
+
+// Doubts says that the other holder has another manifest.
+func (a Attested) Doubts(id stripe.ID, manifest []byte) bool {
+	hash, known := a[id]
+	return known && hash != ManifestHash(stripe.Fingerprint(manifest))
 }
 
 // ManifestHash is the stripe.Fingerprint of a fragment's manifest. It is zero unless the fragment matches its proof there.

@@ -47,7 +47,7 @@ var (
 	Manifest = endpoint[ManifestRequest, []byte]("manifest", healer, admin)
 	Owners   = endpoint[SlotStripes, map[stripe.ID]Owned]("owners", healer)              // of those that it has
 	Vouch    = endpoint[VouchRequest, map[stripe.ID]Fingerprint]("vouch", healer, admin) // likewise
-	Have     = endpoint[HaveRequest, Absent]("have", gateway)
+	Have     = endpoint[HaveRequest, Absent]("have", gateway, healer)
 	Rebuild  = endpoint[RebuildRequest, Rebuilt]("rebuild", healer)
 	Free     = endpoint[FreeRequest, Freed]("free", healer)
 	Witness  = endpoint[WitnessRequest, lineage.Testimony]("witness", gateway, healer, admin)
@@ -66,7 +66,8 @@ var (
 	Hints       = endpoint[Span, []byte]("hints", gateway).For(bill.Repair) // answers with a short hash of each stripe's id
 	Fold        = endpoint[FoldRequest, Folds]("fold", gateway, node).For(bill.Repair)
 	Spend       = endpoint[SpendRequest, wire.Empty]("spend", gateway)
-	Missed      = endpoint[wire.Empty, []string]("missed", gateway) // answers with those gateways of the caller's site that fail its probes
+	Missed      = endpoint[wire.Empty, []string]("missed", gateway)         // answers with those gateways of the caller's site that fail its probes
+	Unanswering = endpoint[[]topology.NodeID, bool]("unanswering", gateway) // whether none of these nodes answers the gateway
 	Blocks      = endpoint[BlocksRequest, Framed]("blocks", gateway)
 	Announce    = endpoint[Announcement, wire.Empty]("announce", gateway)
 	Pack        = endpoint[PackRequest, Packed]("pack", gateway)
@@ -325,6 +326,7 @@ type CompareAnswer struct {
 // RebuildRequest has a node make the wanted fragments of some stripes, and get each to its holder.
 type RebuildRequest struct {
 	Volume       *volume.Volume
+	Attested     Attested                     `cbor:",omitempty"`
 	Wanted       []Holder                     // in position order
 	Capabilities map[code.Position]Capability // for those that are other nodes
 	Stripes      []stripe.Entry
@@ -337,6 +339,8 @@ type RebuildRequest struct {
 	Urgent       bool     // a helper that fails or stalls may be replaced even by bytes from other sites
 
 	Via *code.Via `cbor:",omitzero"` // the relay to ask first, if any
+	// LinkRate is the bytes a second at which its pieces may come from another site, if it is to take them in steps. From release.SecondFormat on.
+	LinkRate int64 `cbor:",omitzero"`
 }
 
 // Rebuilt lists the stripes that could not be rebuilt. All others are durable on their holders.

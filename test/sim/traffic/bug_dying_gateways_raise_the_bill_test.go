@@ -5,14 +5,12 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
-// Promise 5, on the meter, since a gateway that restarts loses its last counts. Each site keeps a gateway and all its nodes.
+// Promise 5, on the meter. Each site keeps a gateway and all its nodes.
 func TestGatewaysThatKeepRestartingCostASitesRebuildFewBytes(t *testing.T) {
-	bug.Known(t, "dying_gateways_raise_the_bill")
 	labtest.Simulate(t, "--nodes-per-site 8 --fragments-per-site 4 --scrub-rate 0 --audit-every 1000h", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(120e6, load.Sizes{Large: 1e6})
 		fixture.SetBudget(c, 400e3)
@@ -30,4 +28,36 @@ func TestGatewaysThatKeepRestartingCostASitesRebuildFewBytes(t *testing.T) {
 		})
 		fixture.AtMost(t, "cross-site bytes per byte rebuilt", metered/float64(c.Healed().Repair.RebuiltBytes), 1.05*2+0.02)
 	})
+}
+
+// The allowance in docs/promises.md, which does not grow with the stripes.
+func TestAGatewaysDeathCostsAtMostASecondOfALink(t *testing.T) {
+	t.Parallel()
+	for name, run := range map[string]struct {
+		sites string // whose gateways die
+		size  int64
+	}{
+		"the rebuilt site's own": {"a", 1e6},
+		"large stripes":          {"abcd", 4e6},
+	} {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, smallSites, func(t *testing.T, c *labtest.Cluster) {
+				c.Fill(60e6, load.Sizes{Large: run.size})
+				fixture.SetBudget(c, relayBudget)
+				deaths := 0
+				metered := c.Gauge().Measure(func() {
+					fixture.SwapDisks(t, c, c.Nodes("a")...)
+					for time.Sleep(3 * time.Second); deaths < 100 && !c.Status().Healthy; deaths++ {
+						time.Sleep(3 * time.Second)
+						gateway := c.Processes("gateway", string(run.sites[deaths%len(run.sites)]))[deaths/len(run.sites)%2].Name
+						c.Lab("kill", gateway)
+						c.Lab("start", gateway)
+					}
+					c.Healed()
+				})
+				excess := metered - (1.05*perByte+0.02)*float64(c.Healed().Repair.RebuiltBytes)
+				fixture.AtMost(t, "seconds of a link's budget for each death", excess/relayBudget/float64(deaths), 1)
+			})
+		})
+	}
 }
