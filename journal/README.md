@@ -690,6 +690,10 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [room-counts-all-of-a-large-disk](bug-room-counts-all-of-a-large-disk.md) | fixed | The status gave a site with one large disk room that it lacked. |
 | [apply-omits-machine-warnings](bug-apply-omits-machine-warnings.md) | fixed | `apply` did not repeat `plan`'s warnings about machines. |
 | [pruning-rests-with-work-left](bug-pruning-rests-with-work-left.md) | fixed | Pruning rested for ten minutes with work left. |
+| [undelete-goes-by-operators-clock](bug-undelete-goes-by-operators-clock.md) | fixed | `undelete` on a machine with a wrong clock spoiled dates. |
+| [undelete-waits-for-silent-gateway](bug-undelete-waits-for-silent-gateway.md) | fixed | `undelete` hung while the first gateway was silent. |
+| [old-trust-sees-no-gateway](bug-old-trust-sees-no-gateway.md) | fixed | The console called a cluster silent after its gateways were replaced. |
+| [handshake-holds-up-a-stop](bug-handshake-holds-up-a-stop.md) | fixed | A half-made connection held an etcd member's stop up for two minutes. |
 | [setting-half-applied](bug-setting-half-applied.md) | fixed | An interrupted change of a bucket's settings was listed, and did not hold. |
 | [resume-is-undone-after-restore](bug-resume-is-undone-after-restore.md) | fixed | A setting that was lifted just after a restore came back. |
 | [change-lands-after-revoke](bug-change-lands-after-revoke.md) | fixed | A revoked key's changes landed when a link returned. |

@@ -53,15 +53,19 @@ func (c *undeleteCmd) job(now time.Time) (*undelete.Job, error) {
 }
 
 func (c *undeleteCmd) Run(ctx context.Context) error {
-	j, err := c.job(time.Now())
-	if err != nil {
-		return err
-	}
 	cluster, err := admin.Open(c.keys())
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
+	now, err := cluster.Now(ctx)
+	if err != nil {
+		return err
+	}
+	j, err := c.job(now)
+	if err != nil {
+		return err
+	}
 	gateways := cluster.S3(c.Endpoint)
 	defer gateways.Close()
 	j.Gateways = gateways.InTurn

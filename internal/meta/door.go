@@ -104,6 +104,7 @@ func (s checkedStream) SendMsg(answer any) error {
 func PortOptions(more ...grpc.ServerOption) []grpc.ServerOption {
 	return append(more,
 		grpc.InitialWindowSize(grpcWindow), grpc.InitialConnWindowSize(grpcWindow),
+		grpc.ConnectionTimeout(pingEvery), // when a client gives a handshake up. A port cannot stop during one
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: pingEvery / 2}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}))
 }

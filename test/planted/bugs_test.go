@@ -105,8 +105,8 @@ var bugs = []bug{{
 }, {
 	name: "reclaim of a live stripe",
 	file: "internal/healer/reclaim/free.go",
-	old:  "dead, err := r.settle(ctx, slices.Collect(maps.Keys(homes)), spareRenewedAfter)",
-	new:  "dead, err := slices.Collect(maps.Keys(homes)), error(nil)",
+	old:  "dead, spared, err := r.settle(ctx, slices.Collect(maps.Keys(homes)), spareRenewedAfter)",
+	new:  "dead, spared, err := slices.Collect(maps.Keys(homes)), []stripe.ID(nil), error(nil)",
 	pkg:  clusters, test: "TestAReleaseOfLiveStripesErasesNothing", says: "too few fragments",
 }}
 

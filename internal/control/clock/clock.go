@@ -84,6 +84,24 @@ func New(c Config) *Clock {
 	return &Clock{Config: c, began: time.Now(), agreed: make(chan struct{}), quickest: make(map[topology.SiteID]time.Duration)}
 }
 
+// ForCommand gives an operator's command its clock. It returns once the sites agree, all have been asked, or ctx ends.
+func ForCommand(ctx context.Context, cluster *topology.Cluster, wall Wall, via func(topology.SiteID) *wire.Client) *Clock {
+	c := New(Config{
+		Cluster: func() *topology.Cluster { return cluster }, Wall: wall,
+		Read: func(ctx context.Context, g *topology.Process) (time.Time, error) {
+			return OverWire(via(g.Site))(ctx, g)
+		},
+	})
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		_ = c.Await(ctx)
+		cancel()
+	}()
+	c.Set(ctx)
+	return c
+}
+
 // Run keeps the clock set until ctx ends.
 func (c *Clock) Run(ctx context.Context) {
 	for pause := time.Duration(0); pace.Sleep(ctx, pause) == nil; {
@@ -203,12 +221,17 @@ func (c *Clock) Now() time.Time {
 
 // AtLeast is Now if the sites have agreed, and otherwise the start of 1970. So it is never in the future.
 func (c *Clock) AtLeast() time.Time {
-	select {
-	case <-c.agreed:
+	if c.Agreed() {
 		return c.Now()
-	default:
-		return time.UnixMilli(0)
 	}
+	return time.UnixMilli(0)
+}
+
+// Agreed says whether Now is the cluster's time.
+func (c *Clock) Agreed() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !c.origin.IsZero()
 }
 
 // Skew names the clock that is furthest from the cluster's time, out of this process's and those of its site's

@@ -10,12 +10,14 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/control/clock"
 	"github.com/regrow-archive/regrow/internal/control/edition"
 	"github.com/regrow-archive/regrow/internal/meta"
 	"github.com/regrow-archive/regrow/internal/meta/clustermap"
@@ -39,6 +41,7 @@ type Client struct {
 	held     *edition.Holder
 	identity *pki.Identity
 	clients  []*wire.Client // by site: an operator reaches each directly
+	agreed   atomic.Pointer[clock.Clock]
 
 	mu        sync.Mutex
 	preferred string // the last gateway that gave a good answer
@@ -75,7 +78,11 @@ func (c *Client) Cluster() *topology.Cluster { return c.held.Cluster() }
 
 // Status polls every node now. It prefers the word of a gateway that reaches most of the sites.
 func (c *Client) Status(ctx context.Context, detail bool) (*report.Status, error) {
+	had := c.Cluster()
 	s, err := c.askGateways(ctx, detail)
+	if err != nil && c.learnsLater(ctx, had) {
+		s, err = c.askGateways(ctx, detail)
+	}
 	if err == nil {
 		s.Add(report.Expiring("this command or console", c.identity.FirstNotAfter(c.Cluster()), time.Now())...)
 		if topology.Version(s.Topology) > c.Cluster().Edition.Version {
@@ -132,6 +139,19 @@ func (c *Client) prefer(g *topology.Process) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.preferred = g.Name
+}
+
+// preferOneThatAnswers is for calls that cannot be made twice at once, and may rightly take long.
+func (c *Client) preferOneThatAnswers(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, statusLimit)
+	defer cancel()
+	g, err := failover.Hedged(ctx, c.gateways(), nextGatewayAfter, func(ctx context.Context, g *topology.Process) (*topology.Process, error) {
+		_, err := protocol.Time.Call(ctx, c.via(g.Site), wire.Control, g, new(wire.Empty))
+		return g, err
+	})
+	if err == nil {
+		c.prefer(g)
+	}
 }
 
 // gateways begins with the preferred one, and then takes one of each site in turn.

@@ -21,15 +21,20 @@ import (
 
 // WithCatalog runs f, which must be safe to repeat, from each site in turn until the catalog answers.
 func (c *Client) WithCatalog(f func(*catalog.Catalog) error) (err error) {
-	had := c.Cluster()
+	had, sites := c.Cluster(), c.clock(context.Background())
 	for i, site := range had.LiveSites() {
-		err = c.catalogFrom(site.ID, f)
+		err = c.catalogFrom(site.ID, func(all *catalog.Catalog) error {
+			if sites != nil { // a key can be revoked while no gateway runs
+				all = all.WithClock(sites)
+			}
+			return f(all)
+		})
 		if !errors.Is(err, catalog.ErrUnavailable) && !errors.Is(err, catalog.ErrUnknown) {
 			return err
 		} else if i > 0 {
 			continue
 		}
-		if latest, _ := c.askAround(context.Background()); latest != nil && latest != had { // the members may have been replaced
+		if c.learnsLater(context.Background(), had) {
 			return c.WithCatalog(f)
 		}
 	}

@@ -54,6 +54,9 @@ func (s *S3) InTurn(ctx context.Context, call func(*s3.Client) error) error {
 	if err != nil {
 		return err
 	}
+	if s.endpoint == "" {
+		c.preferOneThatAnswers(ctx)
+	}
 	gateways := c.gateways()
 	if s.endpoint != "" {
 		gateways = gateways[:1] // which it stands in for

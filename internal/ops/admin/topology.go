@@ -77,4 +77,10 @@ func (c *Client) askAround(ctx context.Context) (*topology.Cluster, error) {
 	}
 }
 
+// learnsLater is for a client whose call found nobody, since those that it knew may have been replaced.
+func (c *Client) learnsLater(ctx context.Context, had *topology.Cluster) bool {
+	_, _ = c.askAround(ctx) // the call's own error says more
+	return c.Cluster() != had
+}
+
 func (c *Client) via(site topology.SiteID) *wire.Client { return c.clients[site] }

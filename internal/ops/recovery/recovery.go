@@ -45,14 +45,7 @@ type Cluster struct {
 func (c Cluster) clock(ctx context.Context) *clock.Clock {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
-	sites := clock.New(clock.Config{
-		Cluster: func() *topology.Cluster { return c.File }, Wall: c.Wall,
-		Read: func(ctx context.Context, g *topology.Process) (time.Time, error) {
-			return clock.OverWire(c.Via(g.Site))(ctx, g)
-		},
-	})
-	sites.Set(ctx)
-	return sites
+	return clock.ForCommand(ctx, c.File, c.Wall, c.Via)
 }
 
 // Now is the cluster's time, as well as it can be told.

@@ -1,0 +1,70 @@
+package topology_test
+
+import (
+	"errors"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/control/edition"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/test/fixture"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+func TestTheStatusIsFoundFromAFolderThatKnowsNoGateway(t *testing.T) {
+	labtest.Simulate(t, fixture.OneToSpare, func(t *testing.T, c *labtest.Cluster) {
+		c.Must(applyToSimulated(t, c, func(text string) string { return text + "# version 2\n" }))
+		latest := c.Map().Edition.Text
+		text := regexp.MustCompile(`"(.-gateway.)", addr: "[^:]+`).ReplaceAllString(latest, `"old-$1", addr: "old-$1.invalid`)
+		if text == latest {
+			t.Fatal("no gateway was replaced")
+		}
+		earlier, err := edition.Sign(c.PKI(), topology.Edition{}.Next(text))
+		c.Must(errors.Join(err, edition.Save(c.PKI(), earlier)))
+		open := fixture.CopyOperatorsFolder(t, c)
+		_, err = open().Status(t.Context(), false)
+		c.Must(err)
+	})
+}
+
+// All of the cluster's clocks are a day ahead of the operator's.
+func TestACommandDatesItsChangesByTheClustersTime(t *testing.T) {
+	labtest.Simulate(t, fixture.OneToSpare, func(t *testing.T, c *labtest.Cluster) {
+		const ahead = 24 * time.Hour
+		operator := fixture.CopyOperatorsFolder(t, c)()
+		for _, site := range operator.Cluster().Sites {
+			for _, g := range site.Gateways {
+				c.Must(c.Sim.Skew(ahead, g.Name))
+			}
+		}
+		c.Must(operator.WithCatalog(func(all *catalog.Catalog) error {
+			c.Must(all.CreateBucket(t.Context(), "dated", false))
+			b, err := all.Bucket(t.Context(), "dated")
+			if c.Must(err); (time.Until(b.Created) - ahead).Abs() > time.Minute {
+				t.Errorf("it is dated %v after the operator's time, want %v", time.Until(b.Created), ahead)
+			}
+			return nil
+		}))
+	})
+}
+
+func TestACommandsCopyAvoidsASilentGateway(t *testing.T) {
+	labtest.Simulate(t, fixture.OneToSpare, func(t *testing.T, c *labtest.Cluster) {
+		operator := fixture.CopyOperatorsFolder(t, c)()
+		silent := operator.Cluster().Sites[0].Gateways[0]
+		c.Must(c.Sim.Pause(silent.Name))
+		gateways := operator.S3("")
+		defer gateways.Close()
+		c.Must(gateways.InTurn(t.Context(), func(client *s3.Client) error {
+			if strings.HasSuffix(*client.Options().BaseEndpoint, "//"+silent.S3Addr) {
+				t.Error("it went to the silent gateway")
+			}
+			return nil
+		}))
+	})
+}
