@@ -6,6 +6,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -42,11 +43,21 @@ func TestHelpersThatDieInMidRepairWasteLittle(t *testing.T) {
 }
 
 func TestHelpersThatKeepGoingDownCostASitesRebuildFewBytes(t *testing.T) {
+	helpersKeepGoingDown(t, booked)
+}
+
+func TestHelpersThatKeepGoingDownNeedNoAllowance(t *testing.T) {
+	bug.Known(t, "interrupted_repair_pays_twice")
+	helpersKeepGoingDown(t, 0)
+}
+
+// helpersKeepGoingDown lets each outage waste so many seconds of one link's budget.
+func helpersKeepGoingDown(t *testing.T, seconds float64) {
 	labtest.Simulate(t, smallSites+" --dead-after 2m", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(200e6, load.Sizes{Large: 1e6})
 		const budget, outages = 500e3, 4
 		fixture.SetBudget(c, budget)
-		keepsPromise5(t, c, outages*booked*budget, func() {
+		keepsPromise5(t, c, outages*seconds*budget, func() {
 			fixture.SwapDisks(t, c, c.Nodes("d")...)
 			for range outages {
 				time.Sleep(8 * time.Second)
