@@ -10,4 +10,4 @@
 - **Cost:** The donor's lists cross a link in those cases.
 - **Test:** `TestAShareMovesWhileAnotherSiteIsOut` in test/sim/takeover. It then destroys the donor and the other site, and reads.
 
-A volume with a stripe that cannot be rebuilt [now moves too](bug-bad-stripe-stops-a-move.md).
+A volume with a stripe that cannot be rebuilt still does not move, on purpose: the donor may have that stripe's last fragments, and [finishing without them lost objects](takeovers.md#what-was-wrong-at-first). The site's other volumes move meanwhile.

@@ -32,7 +32,7 @@ A dead donor's share costs what a lost site's does. With 4+2 fragments a site th
 ## What was wrong at first
 
 - A takeover could finish without the stripes that it failed to rebuild, if the donor was both draining and dead. But a site drains for days, and may only be switched off. With another site's disks
-  erased meanwhile, 8 of 10 objects were lost although the donor came back. Now the new holders [fetch what the donor has](bug-bad-stripe-stops-a-move.md) when it returns.
+  erased meanwhile, 8 of 10 objects were lost although the donor came back. Now no takeover finishes over a gap.
 - A volume has one takeover at a time. If a second site died during it, it could never list, and kept out the takeover that would have mended the volume. Such a one is now called off.
 - A donor kept its old slots for ever if it had meanwhile taken another share of the same volume.
 

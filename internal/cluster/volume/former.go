@@ -57,27 +57,3 @@ func (v *Volume) thinned(all []Former, site topology.SiteID, latest int, test fu
 	}
 	return all
 }
-
-// LeftBehind gives a position's former holders in other sites than its present one, the latest first, if its holder lacks
-// a stripe that cannot be rebuilt. They may have that stripe's last fragments.
-func (v *Volume) LeftBehind(c *topology.Cluster, p code.Position) (nodes []*topology.Process) {
-	if gap := v.GapOf(v.SiteOf(p)); gap == nil || !gap.Positions.Has(p) {
-		return nil
-	}
-	for _, f := range slices.Backward(v.Former) {
-		if n := c.Node(f.Node); f.Position == p && n != nil && n.Site != v.SiteOf(p) {
-			nodes = append(nodes, n)
-		}
-	}
-	return nodes
-}
-
-// MayNeed says that some of those nodes are in this site.
-func (v *Volume) MayNeed(c *topology.Cluster, site topology.SiteID) bool {
-	for p := range v.Everywhere().All() {
-		if slices.ContainsFunc(v.LeftBehind(c, p), func(n *topology.Process) bool { return n.Site == site }) {
-			return true
-		}
-	}
-	return false
-}

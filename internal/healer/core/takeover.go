@@ -148,9 +148,9 @@ func (c *Core) describeTakeover(v *volume.Volume, donor topology.SiteID, elsewhe
 	} else {
 		t.Optional, unlisted = !c.standing[donor].Vacates, unlisted.Union(absent)
 	}
-	// It must not keep the volume from the takeover that mends it.
+	// It must not keep the volume from the takeover that mends it. A gap may need the donor's fragments to close.
 	givesWay := !c.toBeRebuilt(donor) && slices.ContainsFunc(v.Sites, c.toBeRebuilt)
-	blocked := givesWay || !v.Code().Decodable(unlisted)
+	blocked := givesWay || !v.Code().Decodable(unlisted) || len(v.Gaps) > 0
 	// An active donor that loses its share meanwhile may well get it back, and otherwise rebuilds it by itself.
 	tooDear := t.Optional && sites[donor].State == topology.Active && t.Restores()
 	// One that will get no consent would keep the volume closed for ever.

@@ -36,16 +36,10 @@ func (r *reviewer) checkSites() {
 			r.refuse("Without the cluster map, nobody knows what site %s holds. Apply this once the map is back.", is.Name)
 		case is.State == topology.Retired && (held > 0 || was.State == topology.Active):
 			r.refuse("Site %s has not been drained: it has a share of %s. Run `regrow drain %[1]s`.", is.Name, units.Plural(held, "volume"))
-		case is.State == topology.Retired && r.mayHaveLastFragments(is.ID):
-			r.refuse("Site %s may have the last fragments of objects that cannot be read. Start it and wait until they are mended, or delete them. `regrow status` names them.", is.Name)
 		case is.State == topology.Draining && r.Is.Width() < r.widest():
 			r.refuse("Stripes lie in %d sites, and without %s only %d would be active. Add a site first.", r.widest(), is.Name, r.Is.Width())
 		}
 	}
-}
-
-func (r *reviewer) mayHaveLastFragments(site topology.SiteID) bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(r.Volumes)), func(v *volume.Volume) bool { return v.MayNeed(r.Was, site) })
 }
 
 func (r *reviewer) widest() (sites int) {

@@ -10,6 +10,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -42,6 +43,7 @@ func drainFirstSite(t *testing.T, c *labtest.Cluster, v *volume.Volume) {
 }
 
 func TestAVolumeMovesWithAllThatIsLeftOfABadStripe(t *testing.T) {
+	bug.Known(t, "bad_stripe_stops_a_move")
 	labtest.Simulate(t, fiveSmallSites, func(t *testing.T, c *labtest.Cluster) {
 		ref, v := thinStripe(t, c, func(p code.Position) bool { return p >= 3 && p < 12 })
 		drainFirstSite(t, c, v)
@@ -60,6 +62,7 @@ func TestAVolumeMovesWithAllThatIsLeftOfABadStripe(t *testing.T) {
 }
 
 func TestAStripeThatALostSiteLeftUnreadableComesBackWithIt(t *testing.T) {
+	bug.Known(t, "bad_stripe_stops_a_move")
 	labtest.Simulate(t, fiveSmallSites, func(t *testing.T, c *labtest.Cluster) {
 		ref, v := thinStripe(t, c, func(p code.Position) bool { return p >= 6 && p < 12 })
 		donor := c.Sites[v.Sites[0]]

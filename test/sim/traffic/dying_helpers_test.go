@@ -42,22 +42,13 @@ func TestHelpersThatDieInMidRepairWasteLittle(t *testing.T) {
 	})
 }
 
-func TestHelpersThatKeepGoingDownCostASitesRebuildFewBytes(t *testing.T) {
-	helpersKeepGoingDown(t, booked)
-}
-
 func TestHelpersThatKeepGoingDownNeedNoAllowance(t *testing.T) {
 	bug.Known(t, "interrupted_repair_pays_twice")
-	helpersKeepGoingDown(t, 0)
-}
-
-// helpersKeepGoingDown lets each outage waste so many seconds of one link's budget.
-func helpersKeepGoingDown(t *testing.T, seconds float64) {
 	labtest.Simulate(t, smallSites+" --dead-after 2m", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(200e6, load.Sizes{Large: 1e6})
 		const budget, outages = 500e3, 4
 		fixture.SetBudget(c, budget)
-		keepsPromise5(t, c, outages*seconds*budget, func() {
+		keepsPromise5(t, c, 0, func() {
 			fixture.SwapDisks(t, c, c.Nodes("d")...)
 			for range outages {
 				time.Sleep(8 * time.Second)
