@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -33,6 +35,27 @@ func wantEveryFragment(t *testing.T, c *labtest.Cluster) {
 	}
 }
 
+// awaitMoreRebuilt asks the site's leader itself, since a short repair can begin and end during one status of the cluster.
+func awaitMoreRebuilt(t *testing.T, c *labtest.Cluster, site string, before int64) report.Repair {
+	t.Helper()
+	gateway := c.Processes("gateway", site)[0].Name
+	identity, file := fixture.Stolen(c, gateway)
+	home := file.Process(gateway).Site
+	client := wire.NewClient(func() *topology.Cluster { return file }, home, identity)
+	defer client.Close()
+	for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(10 * time.Millisecond) {
+		for _, healer := range file.Sites[home].Healers {
+			r, err := protocol.SiteStatus.Call(t.Context(), client, wire.Control, healer, new(protocol.StatusRequest))
+			if err == nil && r.Repair.RebuiltBytes > before {
+				c.Note("%d bytes are rebuilt, and %d remain", r.Repair.RebuiltBytes, r.Repair.RemainingBytes)
+				return r.Repair
+			}
+		}
+	}
+	t.Fatal("nothing more was rebuilt")
+	return report.Repair{}
+}
+
 func TestRepairInTinyStepsThroughPowerCuts(t *testing.T) {
 	labtest.Simulate(t, tinySteps+" --in-memory --disk hdd", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(40e6, load.Sizes{Large: 200e3})
@@ -50,10 +73,7 @@ func TestRepairInTinyStepsThroughPowerCuts(t *testing.T) {
 		c.Lab("destroy", lost)
 		var before int64
 		for cut := range 2 {
-			s := c.Await("more rebuilt", func(s *report.Status) bool {
-				return s.Repair.RebuiltBytes > before || s.Healthy && fixture.Replaced(s, lost)
-			})
-			if s.Repair.RemainingBytes == 0 {
+			if awaitMoreRebuilt(t, c, site, before).RemainingBytes == 0 {
 				reconnect()
 				wantEveryFragment(t, c) // which may be why
 				t.Fatal("the repair was over before the power could be cut")
