@@ -680,7 +680,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [accepted-loss-outruns-a-ledger](bug-accepted-loss-outruns-a-ledger.md) | fixed | `--accept-loss` gave up changes that a running ledger had. |
 | [overlapping-checkpoints-lose-a-piece](bug-overlapping-checkpoints-lose-a-piece.md) | fixed | Overlapping checkpoints could both lose a piece. |
 | [checkpoints-share-pieces](bug-checkpoints-share-pieces.md) | fixed | One lost piece spoiled both checkpoints. |
-| [late-site-stops-writes](bug-late-site-stops-writes.md) | open | A site that answers late stops the others' writes for 12 s. |
+| [late-site-stops-writes](bug-late-site-stops-writes.md) | open | A site that answers late holds up each of the others' writes. |
+| [late-ledger-ends-epochs](bug-late-ledger-ends-epochs.md) | fixed | A late ledger stopped all writes for 12 s. |
 | [ledgers-refuse-too-late](bug-ledgers-refuse-too-late.md) | fixed | Overloaded ledgers refused too late. |
 | [log-outgrows-its-list](bug-log-outgrows-its-list.md) | fixed | The log could outgrow its list, while writes were still acknowledged. |
 | [failing-checkpoints-pile-up](bug-failing-checkpoints-pile-up.md) | fixed | A ledger whose checkpoints kept failing kept the job, and piled pieces up. |

@@ -87,3 +87,5 @@ Each item names a suspicion by its id, and the run that tried it or the code tha
   Data without usable MACs cannot be compared while a site is out, and after five minutes the warning says just that, by `comparison.conflicts`.
 - **K39's gateway:** unsent listings are now [bounded](bug-answers-exceed-gateway-memory.md). Connections have two buffers of 16 KiB each, by `Serve`, so 10,000 fit the quarter of the default memory that the shares leave. Calls under way [stay far below](bug-idle-connections-starve-gateways.md) the limit of open files that the manual asks for, and can use up a much lower one.
 - **One key fills the catalog through a bucket without a quota:** true by `Catalog.fits`, and meant, as it may fill the disks. `Catalog.Room` then refuses what would add to it, and reads and deletes go on.
+- **`NoSuchBucket` after `restore --accept-loss`** (all metadata and seven holders of the log's copies erased, five away): repeated in a simulation, and it is the loss that was accepted. A plain restore refused, and named all twelve nodes.
+  With the flag it reported that the catalog was as after entry 17, of 35. Once the five were back, `restore --group map` and `restore --lost-objects` set the object aside, as docs/recovery.md says. The bucket must be made again.

@@ -42,6 +42,7 @@ type peer struct {
 	vouchedAnew  claims // since the last Reaffirm
 	stable       claims
 	asks         uint64 // the poll that came with theirs
+	answered     uint64 // the poll of ours that came with state
 	answers      answers
 	failed       int // when a fetch from it last brought nothing
 
@@ -108,7 +109,7 @@ func (m *Machine) Receive(r Report) {
 	if r.Echo != p.ours {
 		return
 	}
-	p.echoed, p.state, p.heard = true, r.State, m.now
+	p.echoed, p.state, p.heard, p.answered = true, r.State, m.now, r.Answers
 	if p.firstEnd == nil || m.forksFrom(*p.firstEnd) {
 		p.firstEnd = new(r.State.End)
 	}

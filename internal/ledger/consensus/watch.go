@@ -20,6 +20,7 @@ type watch struct {
 	opened  Nonce   // any later proposal of this ledger serves as a marker
 	marked  int     // when the last marker was put, or came back
 	working bool    // a marker has come back since the last was put, and the log has not followed since
+	poll    uint64  // begun since that marker came back, or zero
 	heard   int     // when the last event came
 }
 
@@ -72,7 +73,7 @@ func (m *Machine) Watched(p Proposal, version int64) {
 		return
 	}
 	if isMarker && !w.working {
-		w.working, w.marked = true, m.now
+		w.working, w.marked, w.poll = true, m.now, 0
 	}
 	w.events, w.bytes = append(w.events, event{Event{p.ID, version}, p}), w.bytes+len(p.Data)
 	for len(w.events) > mostEvents || w.bytes > mostEventBytes {
@@ -131,6 +132,8 @@ func (m *Machine) checkWatch() {
 	switch {
 	case m.now-w.heard >= deadAfter:
 		m.rewatch()
+	case w.working && m.canCampaign() && !m.heardSinceMarker():
+		m.askAboutMarker()
 	case w.marked > max(longAgo, m.now-idleAfter):
 	case w.working && m.progressed <= longAgo && m.canCampaign():
 		m.beginCampaign()
@@ -138,4 +141,19 @@ func (m *Machine) checkWatch() {
 	case !m.following() || m.needsOwnEntry() || m.now-w.heard >= idleAfter:
 		m.mark()
 	}
+}
+
+// heardSinceMarker says that a majority's reports were made after the marker came back. Older ones cannot show that it
+// reached no log, so a ledger that hears late would end an epoch in which the others serve.
+func (m *Machine) heardSinceMarker() bool {
+	poll := m.watch.poll
+	return poll != 0 && m.members().majority(m.selfOr(func(p *peer) bool { return p.answered >= poll }))
+}
+
+// askAboutMarker has the patience begin only with the answers.
+func (m *Machine) askAboutMarker() {
+	if m.watch.poll == 0 {
+		m.watch.poll = m.Poll()
+	}
+	m.watch.marked = m.now
 }
