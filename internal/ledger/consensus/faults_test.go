@@ -123,7 +123,7 @@ func TestLedgersThatFollowFetchNothing(t *testing.T) {
 		w.propose(w.ledgers[hop%5])
 		late.deaf = hop%3 > 0
 		if hop%3 == 2 {
-			late.Tick()
+			w.tick(late)
 		}
 		w.hop()
 	}

@@ -12,8 +12,17 @@ func (w *world) read(l *ledger) (poll uint64) {
 	return l.Poll()
 }
 
+// tick notes the same of a poll that a ledger begins by itself.
+func (w *world) tick(l *ledger) {
+	if l.Tick(); uint64(len(l.owed)) < l.polls {
+		l.owed = append(l.owed, uint64(len(w.chain)))
+	}
+}
+
 func (w *world) checkReads(l *ledger) {
-	if s := l.Status(); s.Polled > 0 && s.Stable.Index < l.owed[s.Polled-1] {
+	if s := l.Status(); s.Polled > uint64(len(l.owed)) {
+		w.broken("ledger %v counts answers to poll %d, which it has not begun", l.id, s.Polled)
+	} else if s.Polled > 0 && s.Stable.Index < l.owed[s.Polled-1] {
 		w.broken("ledger %v reads at %v, although entry %d was stable before", l.id, s.Stable, l.owed[s.Polled-1])
 	}
 }

@@ -151,7 +151,7 @@ func (s storm) step(l *ledger) {
 	}
 	switch s.IntN(8) {
 	case 0, 1:
-		l.Tick()
+		s.tick(l)
 	case 2:
 		s.propose(l)
 	case 3:

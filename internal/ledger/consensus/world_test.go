@@ -325,7 +325,7 @@ func (w *world) within(ticks int, done func() bool) bool {
 	for hop := 0; hop < 3*ticks && !done(); hop++ {
 		if hop%3 == 0 {
 			for _, l := range w.running() {
-				l.Tick()
+				w.tick(l)
 			}
 		}
 		w.hop()
