@@ -403,6 +403,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [cached-reads-hide-a-hung-disk](bug-cached-reads-hide-a-hung-disk.md) | open | Reads from the page cache can hide a hung disk for a minute. |
 | [removed-gateway-leaves-no-gap](bug-removed-gateway-leaves-no-gap.md) | fixed | A search of the access log did not say that a removed gateway's entries are missing. |
 | [lost-object-in-a-pack-is-unnamed](bug-lost-object-in-a-pack-is-unnamed.md) | fixed | The status named a lost object only once no other was left in its stripe. |
+| [unpacked-lost-object-is-unnamed](bug-unpacked-lost-object-is-unnamed.md) | open | The status does not name an unpacked object that lost its record and its reference. |
 | [backup-loses-packed-objects](bug-backup-loses-packed-objects.md) | fixed | After `migrate FILE`, objects that were packed since the backup could not be read. |
 | [migrate-takes-foreign-backup](bug-migrate-takes-foreign-backup.md) | fixed | `migrate FILE` loaded the backup of an earlier cluster of the same name. |
 | [backup-is-not-loaded-over-a-broken-log](bug-backup-is-not-loaded-over-a-broken-log.md) | fixed | If the nodes had only the end of the log, `migrate FILE` loaded nothing, and the catalog stayed closed. |
@@ -458,6 +459,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [write-once-replaced-unwarned](bug-write-once-replaced-unwarned.md) | fixed | A gateway's certificate could point a write-once key at other bytes. The true ones went after the grace period, with no warning. |
 | [healer-stops-writes](bug-healer-stops-writes.md) | fixed | A healer's certificate could stop any site's writes, by the fence, by tombstones or by spoiling volumes. |
 | [healer-calls-its-site-full](bug-healer-calls-its-site-full.md) | fixed | A healer that called its site full had every site refuse writes. |
+| [healer-calls-a-nearly-full-site-full](bug-healer-calls-a-nearly-full-site-full.md) | open | A healer that calls a nearly full site full stops all writes. |
 | [old-junk-is-rebuilt-within-a-site](bug-old-junk-is-rebuilt-within-a-site.md) | open | Within a site, repair takes junk that has the true digest of a stripe of 0.1.0. |
 | [worker-is-believed](bug-worker-is-believed.md) | fixed | A node could call a repair done that was not. |
 | [healer-voids-other-sites-repairs](bug-healer-voids-other-sites-repairs.md) | open | A healer that keeps moving its own slots holds up other sites' repairs. |
@@ -489,6 +491,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [healer-takes-a-share](bug-healer-takes-a-share.md) | fixed | A stolen healer's certificate could erase a share of other sites' volumes. |
 | [write-once-is-only-sampled](bug-write-once-is-only-sampled.md) | fixed | Write-once data could be erased with no warning among much garbage. |
 | [last-copy-in-a-site-is-believed](bug-last-copy-in-a-site-is-believed.md) | fixed | Repair believed the last whole copy in a site, even if it was a hostile node's junk. |
+| [junk-beside-a-gap-is-believed](bug-junk-beside-a-gap-is-believed.md) | open | A drain believes a holder whose neighbours lack the stripe. |
 | [drain-keeps-junk](bug-drain-keeps-junk.md) | fixed | A drain kept a hostile node's junk in the place of a true fragment. |
 | [new-root-key-drops-macs](bug-new-root-key-drops-macs.md) | fixed | Data without usable MACs could be read wrong beside a hostile node. |
 
@@ -633,6 +636,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [read-waits-out-silent-nodes](bug-read-waits-out-silent-nodes.md) | fixed | A large read that met many silent nodes took up to a minute. |
 | [listed-stripe-is-erased](bug-listed-stripe-is-erased.md) | fixed | Repair asked other sites for a stripe that its own healer had erased while it was listed. |
 | [failed-segments-cross-the-links](bug-failed-segments-cross-the-links.md) | fixed | Repair completed failed attempts at the ledgers' files, also over the links. |
+| [dead-gateways-segments-cross-the-links](bug-dead-gateways-segments-cross-the-links.md) | open | Repair completes the failed segments of a gateway that died. |
 | [second-stall-is-overload](bug-second-stall-is-overload.md) | fixed | A stall within 10 s of another was taken for overload. |
 | [seed-gives-two-layouts](bug-seed-gives-two-layouts.md) | fixed | A simulation's seed did not fix where its volumes lay. |
 | [new-table-forgotten](bug-new-table-forgotten.md) | fixed | A race made a node read back a table that it had just written. That cost a few seeks, and failed a test now and then. |
@@ -676,6 +680,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [suspended-ledger-acknowledges-lost-history](bug-suspended-ledger-acknowledges-lost-history.md) | fixed | A ledger whose clock stood still could acknowledge a lost history. |
 | [full-archive-cannot-merge-its-log](bug-full-archive-cannot-merge-its-log.md) | fixed | A full archive could not merge its log, so its deletes ended. |
 | [log-fills-a-full-archive](bug-log-fills-a-full-archive.md) | fixed | The log of deletes could fill a full archive, which then refused them. |
+| [deletes-wait-for-tidying](bug-deletes-wait-for-tidying.md) | open | A full archive of tiny disks refuses deletes until its log is tidied. |
 | [bequest-undoes-changes](bug-bequest-undoes-changes.md) | fixed | A last ledger's checkpoint could undo acknowledged changes. |
 | [accepted-loss-outruns-a-ledger](bug-accepted-loss-outruns-a-ledger.md) | fixed | `--accept-loss` gave up changes that a running ledger had. |
 | [overlapping-checkpoints-lose-a-piece](bug-overlapping-checkpoints-lose-a-piece.md) | fixed | Overlapping checkpoints could both lose a piece. |
@@ -703,3 +708,4 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [loaded-backup-drops-limits](bug-loaded-backup-drops-limits.md) | fixed | A loaded backup did not bring back limits and pauses, and a rebuilt map had none at first. |
 | [resume-erasing-misses-new-site](bug-resume-erasing-misses-new-site.md) | fixed | `reclaim resume` from an older folder did not know a new site. |
 | [planted-junk-outlives-a-drain](bug-planted-junk-outlives-a-drain.md) | fixed | Junk that a gateway had planted took a drained fragment's place. |
+| [planted-junk-has-the-true-digest](bug-planted-junk-has-the-true-digest.md) | open | Planted junk with the true digest takes a drained fragment's place. |

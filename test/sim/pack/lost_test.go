@@ -7,6 +7,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -45,5 +46,20 @@ func TestAPackedObjectThatLostItsReferenceTooIsNamedUntilItIsBack(t *testing.T) 
 		if s := c.Status(); fixture.Warns(s, report.UnreferencedObjects) {
 			t.Errorf("the status still names %v", s.Check.Unreferenced)
 		}
+	})
+}
+
+func TestTheStatusNamesAnUnpackedObjectThatLostItsReferenceToo(t *testing.T) {
+	bug.Known(t, "unpacked_lost_object_is_unnamed")
+	labtest.Simulate(t, fixture.TinySites+" "+racing+" --audit-every 10s", func(t *testing.T, c *labtest.Cluster) {
+		unpacked(c, func() {
+			lost := put(t, c, "shared", 80, 20e3, together)[10:20] // several, since a write may get a stripe of its own
+			time.Sleep(25 * time.Second)                           // past --abandon-after
+			fixture.LoseRecords(t, c, "shared/001", true)
+			time.Sleep(time.Minute) // several audits
+			if named := c.Status().Check.Unreferenced; len(named) != len(lost) {
+				t.Errorf("of %d lost objects, the status names %v", len(lost), named)
+			}
+		})
 	})
 }

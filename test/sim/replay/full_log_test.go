@@ -8,11 +8,21 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
-// Deletes of absent keys free nothing, like those of packed objects. Long names make their log outgrow the room that full disks keep.
 func TestDeletesGoOnWhenTheirLogOutgrowsAFullArchivesRoom(t *testing.T) {
+	outgrowTheRoom(t, 130*time.Second) // two rounds of merges and checkpoints
+}
+
+func TestAFullArchiveOfTinyDisksDeletesWithoutWaitingToBeTidied(t *testing.T) {
+	bug.Known(t, "deletes_wait_for_tidying")
+	outgrowTheRoom(t, 5*time.Second)
+}
+
+// Deletes of absent keys free nothing, like those of packed objects. Long names make their log outgrow the room that full disks keep.
+func outgrowTheRoom(t *testing.T, patience time.Duration) {
 	labtest.Simulate(t, tiny+" --node-capacity 8MiB --rtt 2ms --reclaim-after 1s", func(t *testing.T, c *labtest.Cluster) {
 		var stored []load.Object
 		for _, size := range []int64{2e6, 100e3} {
@@ -29,7 +39,7 @@ func TestDeletesGoOnWhenTheirLogOutgrowsAFullArchivesRoom(t *testing.T) {
 			if refusal() == nil {
 				continue
 			}
-			time.Sleep(130 * time.Second) // two rounds of merges and checkpoints
+			time.Sleep(patience)
 			if err := c.Clients[0].Delete(t.Context(), batch[0].Key); err != nil {
 				t.Errorf("after %d deletes, the next keeps getting %d", done, load.StatusOf(err))
 				break

@@ -2,6 +2,7 @@ package security_test
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -34,22 +36,42 @@ func TestAHealerThatCallsItsSiteFullStopsNoOtherSitesWrites(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			labtest.Simulate(t, fixture.TinySites, func(t *testing.T, c *labtest.Cluster) {
-				_, file := fixture.Stolen(c, "a-healer1")
-				usurp(t, c, func(ctx context.Context, u usurper) {
-					var thief sync.WaitGroup
-					defer thief.Wait()
-					ctx, stop := context.WithCancel(ctx)
-					defer stop()
-					thief.Go(func() {
-						pace.Every(ctx, 250*time.Millisecond, func() {
-							lie := &protocol.GatewayPoll{View: view(file.Sites[0])}
-							_, _ = protocol.PollGateway.Call(ctx, u.nodes, wire.Control, file.Process("a-gateway1"), lie)
-						})
-					})
-					time.Sleep(5 * time.Second)
-					c.Must(c.At("b")[0].Put(ctx, load.Object{Key: "later", Size: 3000}))
-				})
+				putBesideALie(t, c, view)
 			})
 		})
 	}
+}
+
+func TestAHealerThatCallsItsNearlyFullSiteFullStopsNoWrites(t *testing.T) {
+	bug.Known(t, "healer_calls_a_nearly_full_site_full")
+	labtest.Simulate(t, fixture.TinySites+" --nodes-per-site 3 --racks-per-site 3 --node-capacity 8MiB --rtt 2ms --reclaim-after 1s", func(t *testing.T, c *labtest.Cluster) {
+		const size = 100e3
+		_, file := fixture.Stolen(c, "admin")
+		// Each of the three nodes has a whole copy of each, so they fill evenly.
+		for i := range placement.Limit(file.Sites[0], 0) * 91 / 100 / (3 * size) {
+			c.Must(c.At("b")[0].Put(t.Context(), load.Object{Key: fmt.Sprint("fill/", i), Size: size, Seed: uint64(i)}))
+		}
+		time.Sleep(15 * time.Second)
+		c.Must(c.At("b")[0].Put(t.Context(), load.Object{Key: "while the healer is honest", Size: 3000}))
+		putBesideALie(t, c, func(*topology.Site) placement.View { return placement.View{AtLimit: true} })
+	})
+}
+
+// putBesideALie writes in site b, while a thief of site a's healer gives out this view.
+func putBesideALie(t *testing.T, c *labtest.Cluster, view func(*topology.Site) placement.View) {
+	_, file := fixture.Stolen(c, "a-healer1")
+	usurp(t, c, func(ctx context.Context, u usurper) {
+		var thief sync.WaitGroup
+		defer thief.Wait()
+		ctx, stop := context.WithCancel(ctx)
+		defer stop()
+		thief.Go(func() {
+			pace.Every(ctx, 250*time.Millisecond, func() {
+				lie := &protocol.GatewayPoll{View: view(file.Sites[0])}
+				_, _ = protocol.PollGateway.Call(ctx, u.nodes, wire.Control, file.Process("a-gateway1"), lie)
+			})
+		})
+		time.Sleep(5 * time.Second)
+		c.Must(c.At("b")[0].Put(ctx, load.Object{Key: "later", Size: 3000}))
+	})
 }

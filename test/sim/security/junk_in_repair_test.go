@@ -8,6 +8,7 @@ import (
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -21,8 +22,15 @@ func TestAHelperPutsNoJunkOnItsNeighbour(t *testing.T) {
 
 func TestASitesLastHolderPutsNoJunkOnItsNeighbours(t *testing.T) { repairBesideJunk(t, 1, 2) }
 
+func TestAHolderWhoseNeighboursLackAStripeLeavesNoJunkToItsSuccessor(t *testing.T) {
+	bug.Known(t, "junk_beside_a_gap_is_believed")
+	repairBesideJunkAndGaps(t, []code.Position{1, 2})
+}
+
 // repairBesideJunk has some positions rebuilt, or else the first one moved.
-func repairBesideJunk(t *testing.T, lost ...code.Position) {
+func repairBesideJunk(t *testing.T, lost ...code.Position) { repairBesideJunkAndGaps(t, nil, lost...) }
+
+func repairBesideJunkAndGaps(t *testing.T, lacking []code.Position, lost ...code.Position) {
 	labtest.Simulate(t, fixture.SmallSites, func(t *testing.T, c *labtest.Cluster) {
 		c.Stored = fixture.PutEach(t, c, "kept/", 1)
 		f, _ := forgerOfFirst(t, c)
@@ -32,6 +40,10 @@ func repairBesideJunk(t *testing.T, lost ...code.Position) {
 		junk := make([]byte, len(truth))
 		m.Describe(slices.Repeat([][]byte{junk}, len(m.Digests)))
 		f.ReplaceCopy(0, junk, m)
+		for _, p := range lacking {
+			holder := fixture.Victim{Forger: f, At: p, Node: f.Was.Nodes[p]}
+			c.Must(holder.Free(f.File.Sites[f.Was.SiteOf(p)].Healers[0].Name, m.ID))
+		}
 
 		moved := lost
 		for _, p := range lost {
