@@ -36,8 +36,24 @@ The record of requests covered P2 to P5, P11 to P22, P24, P27, P30, P40, P58, P6
 | MACs, unused parts, takeovers and junk | [Reads of old data waited for a silent site](bug-confirming-waits-for-silent-site.md), and by reading [a shutdown that counts as an outage](bug-shutdown-counts-as-site-out.md) | About 5,600 requests, with a new first key and a site and two nodes out, with parts moving, and with a drain beside an absent site. No hostile process was tried. |
 | the log on the nodes, and the S3 front | [The log still fills a full archive](bug-log-fills-a-full-archive.md) | An upgrade with ledgers paused and erased, and 4,900 requests with no wrong answer. 294 kinds of conditional upload. 1,200 requests with `100 Continue`. Retried copies. The paged list, the limit on connections and the quota of records were not tried. |
 
+## On f5665eb1, and the fixes that followed
+
+| part | found | held |
+|---|---|---|
+| clients' requests | [the operator's clock](bug-undelete-goes-by-operators-clock.md), [a late site](bug-late-ledger-ends-epochs.md), DeleteBuckets that starve each other | 103,083 requests under faults and wrong clocks, with 9 keys unjudged. The outside check's `churn` and `access`. aws, boto3, rclone and s3cmd. |
+| the core | A cut link stopped packing | About 78,000 requests on three, five and eight sites. |
+| a cluster installed by the guide | No votes after new authorities, [replaced gateways](bug-old-trust-sees-no-gateway.md), [a silent gateway](bug-undelete-waits-for-silent-gateway.md), a removed gateway's log | An upgrade from 0.2.0, with 1,275 requests and no failure. Drains, restores, `reform`, quotas and grants. |
+| the fixes of the log and of recovery, briefly | nothing | 8,300 changes beside the loss of all metadata. Deletes in a full archive. Bequests and `--accept-loss` were not tried. |
+| the fixes of repair and of gateways | [A restore forgot a donor](bug-bad-stripe-stops-a-move.md), so that fix was taken back | Repair during an upgrade from 0.2.0. Repeated completions. Detours were only read. |
+
 ## Leads that nobody has followed
 
+- Packs on three sites are copied again by recoding. Nobody has lost a record, or loaded a backup, after that.
+- An emptied archive on tiny disks still said that it was full after 27 s, once in three runs.
+- A stripe was quarantined with no fault, once, with `reclaim_after` at 2 s.
+- `apply` accepts new addresses for all ledgers at once. Replacing the authorities may finish an upgrade unasked.
+- The last of 64 PutBucketVersioning calls at once got 503. `cache fetch --for` may go by the operator's clock.
+- `--accept-loss` failed once because too few nodes could store its checkpoint. When they returned with the whole log, a restore still asked for the flag.
 - On eight sites, 341 MB of shares moved for 235 MB stored, much of it before a site could count as lost. Shares seemed to move back and forth during deletes. One cause is [fixed](bug-deletes-move-shares.md).
 - A full archive could not tidy its log. That was shown, and is [fixed](bug-full-archive-cannot-merge-its-log.md).
 - With a site out, a search reported 42 partial stripes "which will be freed". Every read was right.
