@@ -5,11 +5,22 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
 func TestRecodingIsSharedOutAndNotStarvedByALongHeal(t *testing.T) {
+	recodeBesideAHeal(t, 1000) // to recode one of the 50 kB objects takes over ten times that
+}
+
+func TestASiteThatWasOutSendsNothingInTheBackground(t *testing.T) {
+	bug.Known(t, "returning_site_sends_stray_bytes")
+	recodeBesideAHeal(t, 0)
+}
+
+// recodeBesideAHeal lets the site that was out send so many bytes to each other site.
+func recodeBesideAHeal(t *testing.T, stray int64) {
 	const flags = "--nodes-per-site 6 --fragments-per-site 4 --profile mbr --gateways-per-site 1 --dead-after 2s --reclaim-after 1s"
 	labtest.Simulate(t, flags, func(t *testing.T, c *labtest.Cluster) {
 		out, majority := c.Sites[0], c.At(c.Sites[1:]...)
@@ -27,10 +38,10 @@ func TestRecodingIsSharedOutAndNotStarvedByALongHeal(t *testing.T) {
 		}
 		// Repair sent only to the site that was out, so all else is recoding.
 		for _, l := range s.Links {
-			if recoded := l.RepairBytes > 0; !recoded && l.From != out {
+			if l.RepairBytes == 0 && l.From != out {
 				t.Errorf("nothing went from %s to %s", l.From, l.To)
-			} else if recoded && l.From == out {
-				t.Errorf("%s, which has to fetch every byte, recoded", out)
+			} else if l.RepairBytes > stray && l.From == out {
+				t.Errorf("%s, which has to fetch every byte, sent %d to %s", out, l.RepairBytes, l.To)
 			}
 		}
 		fixture.SetBudget(c, fixture.Plenty)
