@@ -17,8 +17,8 @@ func TestAnImageFromTheCLIKeeps700BytesAndIsStillFreed(t *testing.T) {
 	url := func(i int) string { return fmt.Sprintf("s3://%s/"+fixture.SceneKey, labtest.Bucket, i) }
 	image := noise(60e6)
 	x.Must(os.WriteFile(filepath.Join(x.home, "image.tif"), image, 0o600))
-	// On a busy machine the parts come apart, and share fewer stripes.
-	fixture.KeepsLittle(t, x.Cluster, 700, func(i int) { x.aws(0, "s3", "cp", "--quiet", "image.tif", url(i)) })
+	// On a busy machine the parts come apart, and share fewer stripes. And a node may be so late that a stripe is written again.
+	fixture.KeepsLittle(t, x.Cluster, 700, fixture.PastTheLog, func(i int) { x.aws(0, "s3", "cp", "--quiet", "image.tif", url(i)) })
 
 	time.Sleep(4 * time.Second) // until the audit takes them in
 	site := func(s *report.Status) report.Site { return labtest.Site(s, "a") }
