@@ -8,4 +8,4 @@
 - **Fix:** it first stores those entries as ordinary segments. After each, most voters must say anew that they cannot start, so they will find it. A standby no longer counts itself among them.
 - **Test:** `TestABequestUndoesNothingThatTheOthersHaveAcknowledgedMeanwhile` in `internal/ledger`.
 - **Cost:** a bequest waits up to 3 s for each such segment.
-- **Left:** a voter's word counts from its arrival. One that is delayed for as long as the others need to change disks and go on would still mislead, if that befell most of them.
+- **Left:** a voter's word counted from its arrival, so a delayed one could still mislead. That has since been [fixed](bug-bequest-believes-late-word.md).

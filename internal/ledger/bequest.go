@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -14,19 +15,42 @@ import (
 
 var errNotAlone = errors.New("most of the other ledgers no longer wait for it")
 
-// askers are the voters that have lately said that they cannot start from the archive.
+// askers are the voters that have lately said that they cannot start from the archive. A message may be of any age when it
+// arrives, so a voter shows that it was still stuck at some moment by echoing a challenge that was drawn then.
 type askers struct {
-	mu  sync.Mutex
-	ids map[consensus.ID]bool
+	mu        sync.Mutex
+	ids       map[consensus.ID]bool
+	challenge uint64 // or zero
+	echoed    map[consensus.ID]bool
 }
 
-func (a *askers) add(id consensus.ID) {
+// add gives the challenge that the voter has yet to echo, or zero.
+func (a *askers) add(id consensus.ID, echo uint64) (challenge uint64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.ids == nil {
 		a.ids = make(map[consensus.ID]bool)
 	}
 	a.ids[id] = true
+	if echo == 0 || echo != a.challenge {
+		return a.challenge
+	}
+	a.echoed[id] = true
+	return 0
+}
+
+// challengeAll forgets all echoes so far.
+func (a *askers) challengeAll() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.challenge, a.echoed = rand.Uint64()|1, make(map[consensus.ID]bool)
+}
+
+// stillStuck gives those that have been so at some time since challengeAll.
+func (a *askers) stillStuck() map[consensus.ID]bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return maps.Clone(a.echoed)
 }
 
 // take gives those since the last call.
@@ -64,7 +88,9 @@ func (l *Ledger) bequeath(ctx context.Context) (err error) {
 	survey, err := to.Remains(ctx)
 	if err != nil {
 		return err
-	} else if lacking, err := lacks(l.log, stable, survey); err != nil || len(lacking) > 0 || stable < survey.Anchor.Index {
+	} else if err := hasAll(l.log, stable, survey); errors.Is(err, errBehind) {
+		return nil // it has nothing to give
+	} else if err != nil {
 		return err
 	}
 	size, err := l.store.DiskBytes()
@@ -105,17 +131,22 @@ func (l *Ledger) storeAlone(ctx context.Context, from, through uint64) error {
 	return err
 }
 
-// confirmAlone is confirmHistory by the word of voters that cannot start. Whoever says so from now on, surveys the archive
+// confirmAlone is confirmHistory by the word of voters that cannot start. Whoever is stuck from now on, surveys the archive
 // again before it goes on. No earlier word will do, since they may have come back on old disks.
+//
+// Unlike a ledger that vouches for this log, they may also have gone on without it before. The archive then shows that.
 func (l *Ledger) confirmAlone(ctx context.Context) error {
-	l.tidying.askers.take()
-	stuck := make(map[consensus.ID]bool)
-	for began := time.Now(); !l.isMajorityWith(stuck); maps.Copy(stuck, l.tidying.askers.take()) {
+	l.tidying.askers.challengeAll()
+	for began := time.Now(); !l.isMajorityWith(l.tidying.askers.stillStuck()); {
 		if time.Since(began) > tidyEvery {
 			return errNotAlone
 		} else if err := pace.Sleep(ctx, consensus.TickEvery); err != nil {
 			return err
 		}
 	}
-	return nil
+	survey, err := l.config.Archive.Remains(ctx)
+	if err != nil {
+		return err
+	}
+	return hasAll(l.log, l.consensus.Load().Stable.Index, survey)
 }

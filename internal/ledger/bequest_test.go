@@ -14,6 +14,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/ledger/archive"
+	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 )
 
@@ -77,6 +78,88 @@ func TestABequestUndoesNothingThatTheOthersHaveAcknowledgedMeanwhile(t *testing.
 		itsStorage.held.Store(false)
 		time.Sleep(10 * time.Second)
 		v.halt(v.machines...)
+		v.start(others...)
+		v.verify(others...)
+	})
+}
+
+// lateFetches is a network that keeps a copy of each request to one ledger, to deliver it later.
+type lateFetches struct {
+	whileStarting
+	to   *machine
+	kept [][]byte
+}
+
+func (n *lateFetches) Fetch(ctx context.Context, from consensus.ID, request []byte) ([]byte, error) {
+	if from == n.to.config.Self {
+		n.kept = append(n.kept, request)
+	}
+	return n.whileStarting.Fetch(ctx, from, request)
+}
+
+func (n *lateFetches) deliver() {
+	for _, request := range n.kept {
+		_, err := n.to.ledger().Supply(request)
+		must(n.t, err)
+	}
+}
+
+// goOnWithout has the others acknowledge a change on their old disks.
+func (v *vault) goOnWithout(last *machine, old map[*machine]vfs.FS) {
+	others := v.machines[1:]
+	v.halt(others...)
+	last.cut.Store(true)
+	for _, m := range others {
+		m.config.FS, m.config.Peers = old[m], m
+	}
+	v.replaceEtcd(others...)
+	v.start(others...)
+	v.mustWrite(others[0], "v")
+}
+
+func TestABequestIsNotMisledByLateWordThatTheOthersCannotStart(t *testing.T) {
+	simulateVault(t, func(t *testing.T, v *vault) {
+		last, itsStorage, old := v.lastLedger()
+		others := v.machines[1:]
+		v.halt(others...)
+		var networks []*lateFetches
+		for _, m := range others {
+			n := &lateFetches{whileStarting: whileStarting{m}, to: last}
+			m.config.Peers, networks = n, append(networks, n)
+		}
+		v.start(others...)
+		time.Sleep(2 * trustAfter)
+		v.goOnWithout(last, old)
+		itsStorage.held.Store(false)
+		for range 100 {
+			time.Sleep(100 * time.Millisecond)
+			for _, n := range networks {
+				n.deliver()
+			}
+		}
+		v.halt(v.machines...)
+		v.start(others...)
+		v.verify(others...)
+	})
+}
+
+func TestABequestUndoesNothingOfLedgersThatAreStuckOnceMore(t *testing.T) {
+	simulateVault(t, func(t *testing.T, v *vault) {
+		last, itsStorage, old := v.lastLedger()
+		others := v.machines[1:]
+		v.goOnWithout(last, old)
+		v.destroy(others...)
+		last.cut.Store(false)
+		for _, m := range others {
+			m.config.Peers = whileStarting{m}
+		}
+		v.start(others...)
+		itsStorage.held.Store(false)
+		time.Sleep(10 * time.Second)
+		v.halt(v.machines...)
+		for _, m := range others {
+			m.config.FS = old[m]
+		}
 		v.start(others...)
 		v.verify(others...)
 	})

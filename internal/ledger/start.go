@@ -256,6 +256,15 @@ func lacks(log *wal.Log, stable uint64, survey *archive.Survey) ([]consensus.Ent
 	return survey.Tail[max(stable, survey.Anchor.Index)-survey.Anchor.Index:], nil
 }
 
+// hasAll is nil if all that the archive has is stable in a log. The error is errBehind, or that of lacks.
+func hasAll(log *wal.Log, stable uint64, survey *archive.Survey) error {
+	lacking, err := lacks(log, stable, survey)
+	if err == nil && (len(lacking) > 0 || stable < survey.Anchor.Index) {
+		return errBehind
+	}
+	return err
+}
+
 // appender adds stable entries to a log that no machine has yet.
 type appender struct {
 	log *wal.Log
@@ -297,10 +306,8 @@ func (l *Ledger) rejoin(ctx context.Context) error {
 		if err != nil || stopsShort(l.log, survey) {
 			continue
 		}
-		if lacking, err := lacks(l.log, l.consensus.Load().Stable.Index, survey); err != nil {
+		if err := hasAll(l.log, l.consensus.Load().Stable.Index, survey); err != nil {
 			return err
-		} else if len(lacking) > 0 || l.consensus.Load().Stable.Index < survey.Anchor.Index {
-			return errBehind
 		}
 		l.config.Log.Info("going on without some ledgers, since this one has all that the archive does", "end", survey.End())
 		if err := l.Trust(ctx); err != nil {

@@ -25,10 +25,10 @@ func othersStandIn(ctx context.Context, c Config, survey *archive.Survey) bool {
 		return mostServe(c, askOthers(ctx, c, fetchRequest{Stuck: &c.Self}))
 	}
 	answers := askOthers(ctx, c, fetchRequest{Fetch: consensus.Fetch{After: []consensus.Position{survey.End()}}, Stuck: &c.Self})
-	hasAll := func(s consensus.Supply) bool {
+	hasEnd := func(s consensus.Supply) bool {
 		return s.After == survey.End() && !s.Conflict && s.State.End.Index >= survey.Reach
 	}
-	return mostServe(c, answers) || slices.ContainsFunc(answers, hasAll)
+	return mostServe(c, answers) || slices.ContainsFunc(answers, hasEnd)
 }
 
 func mostServe(c Config, answers []consensus.Supply) bool {
@@ -47,10 +47,7 @@ func askOthers(ctx context.Context, c Config, question fetchRequest) (answers []
 			continue
 		}
 		asking.Go(func() {
-			var supply consensus.Supply
-			request := question
-			request.Fetch.To, request.Key = id, c.keyID()
-			if answer, err := c.Peers.Fetch(ctx, id, format.EncodeFile(request)); err == nil && format.DecodeFile(answer, &supply) == nil {
+			if supply, err := askOne(ctx, c, id, question); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				answers = append(answers, supply)
@@ -59,4 +56,19 @@ func askOthers(ctx context.Context, c Config, question fetchRequest) (answers []
 	}
 	asking.Wait()
 	return answers
+}
+
+// askOne also echoes a challenge. That must be over before this start goes on, since it says that the ledger is still stuck.
+func askOne(ctx context.Context, c Config, id consensus.ID, request fetchRequest) (consensus.Supply, error) {
+	var answer fetchAnswer
+	request.Fetch.To, request.Key = id, c.keyID()
+	encoded, err := c.Peers.Fetch(ctx, id, format.EncodeFile(request))
+	if err == nil {
+		err = format.DecodeFile(encoded, &answer)
+	}
+	if err == nil && answer.Challenge != 0 {
+		request.Fetch.After, request.Echo = nil, answer.Challenge
+		_, _ = c.Peers.Fetch(ctx, id, format.EncodeFile(request)) // or else the next try is challenged again
+	}
+	return answer.Supply, err
 }
