@@ -29,8 +29,8 @@ func (*bucketCmd) Help() string {
 }
 
 // withBucket is withCatalog for a command about one bucket.
-func (f clusterFlags) withBucket(name string, run func(*catalog.Catalog) error) error {
-	err := f.withCatalog(run)
+func (f clusterFlags) withBucket(ctx context.Context, name string, run func(*catalog.Catalog) error) error {
+	err := f.withCatalog(ctx, run)
 	if errors.Is(err, catalog.ErrNoSuchBucket) {
 		return fmt.Errorf("there is no bucket %s; make it first, as with `aws --endpoint-url URL s3 mb s3://%[1]s`", name)
 	} else if errors.Is(err, catalog.ErrVersionedWriteOnce) {
@@ -75,7 +75,7 @@ func (b bucketInfo) cells() []string {
 }
 
 func (c *bucketListCmd) Run(ctx context.Context) error {
-	return c.withCatalog(func(cat *catalog.Catalog) error {
+	return c.withCatalog(ctx, func(cat *catalog.Catalog) error {
 		buckets, err := cat.Buckets(ctx)
 		if err != nil {
 			return err
@@ -118,7 +118,7 @@ func (*bucketQuotaCmd) Help() string {
 }
 
 func (c *bucketQuotaCmd) Run(ctx context.Context) error {
-	return c.withBucket(c.Bucket, func(cat *catalog.Catalog) error {
+	return c.withBucket(ctx, c.Bucket, func(cat *catalog.Catalog) error {
 		if err := cat.Configure(ctx, c.Bucket, func(s *catalog.Settings) { s.Quota = int64(c.Size) }); err != nil {
 			return err
 		}
@@ -156,7 +156,7 @@ func (c *bucketVersioningCmd) Run(ctx context.Context) error {
 	default:
 		return fmt.Errorf("%q is no setting of versioning; write `regrow bucket versioning BUCKET on`, or `suspend` in place of `on`", c.State)
 	}
-	return c.withBucket(c.Bucket, func(cat *catalog.Catalog) (err error) {
+	return c.withBucket(ctx, c.Bucket, func(cat *catalog.Catalog) (err error) {
 		if c.State == "" {
 			state, err = cat.Versioning(ctx, c.Bucket)
 		} else {
@@ -190,7 +190,7 @@ func (c *bucketWriteOnceCmd) Run(ctx context.Context) error {
 	if err := c.ask(warning, c.Bucket); err != nil {
 		return err
 	}
-	return c.withBucket(c.Bucket, func(cat *catalog.Catalog) error {
+	return c.withBucket(ctx, c.Bucket, func(cat *catalog.Catalog) error {
 		if err := cat.SetWriteOnce(ctx, c.Bucket); err != nil {
 			return err
 		}
@@ -213,7 +213,7 @@ func (*bucketPublicCmd) Help() string {
 }
 
 func (c *bucketPublicCmd) Run(ctx context.Context) error {
-	return c.withBucket(c.Bucket, func(cat *catalog.Catalog) error {
+	return c.withBucket(ctx, c.Bucket, func(cat *catalog.Catalog) error {
 		if err := cat.Publish(ctx, c.Bucket); err != nil {
 			return err
 		}
@@ -231,7 +231,7 @@ type bucketPrivateCmd struct {
 func (*bucketPrivateCmd) Help() string { return example("regrow bucket private basemap") }
 
 func (c *bucketPrivateCmd) Run(ctx context.Context) error {
-	return c.withCatalog(func(cat *catalog.Catalog) error {
+	return c.withCatalog(ctx, func(cat *catalog.Catalog) error {
 		if err := cat.RevokeAccessKey(ctx, catalog.PublicKey(c.Bucket)); errors.Is(err, catalog.ErrNoSuchAccessKey) {
 			return fmt.Errorf("%s was never public; `regrow bucket list` shows the buckets that are", c.Bucket)
 		} else if err != nil {

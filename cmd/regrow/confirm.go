@@ -31,12 +31,12 @@ func (c consent) ask(warning, name string) error {
 
 // confirm confirms the named things, or with all those that list gives.
 func (f clusterFlags) confirm(
-	named []string, all bool, list func(*catalog.Catalog) ([]string, error), one func(*catalog.Catalog, string) error,
+	ctx context.Context, named []string, all bool, list func(*catalog.Catalog) ([]string, error), one func(*catalog.Catalog, string) error,
 ) error {
 	if all == (len(named) > 0) {
 		return errors.New("name what to confirm, or say --all")
 	}
-	return f.withCatalog(func(cat *catalog.Catalog) (err error) {
+	return f.withCatalog(ctx, func(cat *catalog.Catalog) (err error) {
 		if all {
 			if named, err = list(cat); err != nil {
 				return err
@@ -67,7 +67,7 @@ func (*keyConfirmCmd) Help() string {
 }
 
 func (c *keyConfirmCmd) Run(ctx context.Context) error {
-	return c.confirm(c.Keys, c.All, func(cat *catalog.Catalog) (ids []string, _ error) {
+	return c.confirm(ctx, c.Keys, c.All, func(cat *catalog.Catalog) (ids []string, _ error) {
 		keys, err := cat.AccessKeys(ctx)
 		for _, k := range keys {
 			if !strings.HasPrefix(k.ID, catalog.PublicKey("")) { // the name may have gone to another bucket
@@ -92,7 +92,7 @@ func (*bucketConfirmCmd) Help() string {
 }
 
 func (c *bucketConfirmCmd) Run(ctx context.Context) error {
-	return c.confirm(c.Buckets, c.All, func(cat *catalog.Catalog) (names []string, _ error) {
+	return c.confirm(ctx, c.Buckets, c.All, func(cat *catalog.Catalog) (names []string, _ error) {
 		buckets, err := cat.Buckets(ctx)
 		for _, b := range buckets {
 			names = append(names, b.Name)

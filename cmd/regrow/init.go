@@ -54,7 +54,7 @@ func (c *initCmd) Run() error {
 		return err
 	}
 	if unsigned != nil {
-		first, err := edition.Sign(keys, topology.Edition{}.Next(string(text)))
+		first, err := edition.Sign(keys, edition.First(keys, string(text)))
 		if err == nil {
 			err = edition.Save(keys, first)
 		}

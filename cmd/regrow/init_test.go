@@ -1,12 +1,14 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/control/edition"
+	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
@@ -30,4 +32,29 @@ func TestInitTakesTheTextThatTheClusterIsSignedWith(t *testing.T) {
 	must(edition.Save(pki.Beside(c.Cluster), signed))
 	must(os.WriteFile(c.Cluster, text, 0o600))
 	must(c.Run())
+}
+
+func TestNewAuthoritiesFinishNoUpgrade(t *testing.T) {
+	c := initCmd{Cluster: filepath.Join(t.TempDir(), "cluster.yaml")}
+	keys := pki.Beside(c.Cluster)
+	text, err := os.ReadFile("../../internal/cluster/topology/testdata/small.yaml")
+	if err := errors.Join(err, os.WriteFile(c.Cluster, text, 0o600), c.Run()); err != nil {
+		t.Fatal(err)
+	}
+	unfinished, err := edition.Sign(keys, topology.Edition{EditionID: topology.EditionID{Version: 2}, Text: string(text), Format: release.FirstFormat})
+	err = errors.Join(err, edition.Save(keys, unfinished), os.RemoveAll(filepath.Join(string(keys), "authority")))
+	certificates, _ := filepath.Glob(filepath.Join(string(keys), "trust", "*.crt"))
+	for _, file := range certificates {
+		err = errors.Join(err, os.Remove(file))
+	}
+	if err := errors.Join(err, c.Run()); err != nil {
+		t.Fatal(err)
+	}
+	now, err := edition.Read(keys)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if e := now.Edition; e.Version != 1 || e.Format != release.FirstFormat {
+		t.Errorf("version %d is at format %d", e.Version, e.Format)
+	}
 }

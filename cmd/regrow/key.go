@@ -28,12 +28,12 @@ func (*keyCmd) Help() string {
 	return example("regrow key create --read imagery --note 'tile servers'")
 }
 
-func (f clusterFlags) withCatalog(run func(*catalog.Catalog) error) error {
+func (f clusterFlags) withCatalog(ctx context.Context, run func(*catalog.Catalog) error) error {
 	cluster, err := admin.Open(f.keys())
 	if err != nil {
 		return err
 	}
-	return cluster.WithCatalog(run)
+	return cluster.WithCatalog(ctx, run)
 }
 
 // keyInfo is a key as it is printed.
@@ -130,7 +130,7 @@ func (c *keyCreateCmd) Run(ctx context.Context) error {
 		return err
 	}
 	key := catalog.NewAccessKey(c.Note, grants) // once, or a second try could leave a key that nobody knows of
-	return c.withCatalog(func(cat *catalog.Catalog) error {
+	return c.withCatalog(ctx, func(cat *catalog.Catalog) error {
 		if err := cat.CreateAccessKey(ctx, key); err != nil {
 			return err
 		}
@@ -150,7 +150,7 @@ func (*keyListCmd) Help() string {
 }
 
 func (c *keyListCmd) Run(ctx context.Context) error {
-	return c.withCatalog(func(cat *catalog.Catalog) error {
+	return c.withCatalog(ctx, func(cat *catalog.Catalog) error {
 		keys, err := cat.AccessKeys(ctx)
 		if err != nil {
 			return err
@@ -178,7 +178,7 @@ type keyRevokeCmd struct {
 func (*keyRevokeCmd) Help() string { return example("regrow key revoke RG7JQ2M4XKD5TB3AW6ZC") }
 
 func (c *keyRevokeCmd) Run(ctx context.Context) error {
-	return c.withCatalog(func(cat *catalog.Catalog) error {
+	return c.withCatalog(ctx, func(cat *catalog.Catalog) error {
 		if err := cat.RevokeAccessKey(ctx, c.Key); errors.Is(err, catalog.ErrNoSuchAccessKey) {
 			return fmt.Errorf("there is no key %s; `regrow key list` shows those that can be revoked", c.Key)
 		} else if err != nil {

@@ -40,7 +40,7 @@ func (c *reclaimResumeCmd) Run(ctx context.Context) error {
 	}
 	return c.print(map[string]any{"resumed": resumed}, func(w io.Writer) {
 		if len(resumed) == 0 {
-			fmt.Fprintln(w, "Nothing in quarantine could be an object, so nothing was changed.")
+			fmt.Fprintln(w, "Nothing in quarantine could be an object, so no erasing had stopped.")
 			return
 		}
 		fmt.Fprintf(w, "Erasing goes on in %s, as each grace period ends.\n", strings.Join(resumed, ", "))

@@ -74,7 +74,7 @@ func (c *undeleteCmd) Run(ctx context.Context) error {
 	}
 	asOf := j.AsOf.Format(time.RFC3339Nano)
 	fmt.Fprintf(os.Stderr, "Comparing %s with its versions as of %s\n", c.Within, asOf)
-	switch err := cluster.WithCatalog(func(cat *catalog.Catalog) error { return j.Run(ctx, cat) }); {
+	switch err := cluster.WithCatalog(ctx, func(cat *catalog.Catalog) error { return j.Run(ctx, cat) }); {
 	case errors.Is(err, catalog.ErrNoSuchBucket):
 		return fmt.Errorf("there is no bucket %s; `regrow bucket list` shows those that there are", j.Bucket)
 	case errors.Is(err, undelete.ErrUnversioned):

@@ -16,7 +16,14 @@ import (
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
-const lostKey = "check/lost"
+const (
+	lostKey      = "check/lost"
+	unwantedKey  = "check/unwanted" // see Dismiss
+	mostUnwanted = 20 * mostListed
+
+	unreferencedAction = "To bring them back, run `regrow restore --lost-objects`. " +
+		"If their clients got no success, as when a gateway dies, `regrow reclaim resume` ends this warning."
+)
 
 // Accountant goes through the catalog's references, again and again. It finds the objects that have lost their records in
 // stripes which others keep alive, and which therefore no audit sees. It keeps their names beside the Register.
@@ -24,6 +31,7 @@ type Accountant struct {
 	*Checker
 	Records clustermap.Records
 	Labels  func(context.Context, protocol.QuarantinedStripe, ...uint32) ([]stripe.Labelled, error)
+	Now     func() time.Time // the cluster's
 }
 
 // Rate leaves the ledger alone for most of the time.
@@ -58,9 +66,10 @@ func (a Accountant) runsBeside(ctx context.Context, extents []stripe.Extent) (ru
 			continue
 		}
 		labels, _ := a.Labels(ctx, protocol.QuarantinedStripe{Ref: e.Ref(), Length: e.PartSize * uint32(v.Code().Parts())})
+		overdue := a.Now().Sub(e.Stripe.Blob().Time()) > a.Cluster().Timing.AbandonAfter
 		for _, l := range labels {
 			if r := run(l); r.ends() {
-				runs = append(runs, catalog.Run{Name: r.name(), Extent: r.Extent, Packed: r.Label.Origin != nil})
+				runs = append(runs, catalog.Run{Name: r.name(), Extent: r.Extent, Packed: r.Label.Origin != nil, Overdue: overdue})
 			}
 		}
 	}
@@ -73,7 +82,7 @@ func (a Accountant) enter(ctx context.Context, runs []catalog.Run) error {
 	if err := a.Records.Read(ctx, lostKey, &listed); err != nil {
 		return err
 	}
-	lost, err := a.Catalog.LostAmong(ctx, slices.Concat(listed, runs))
+	lost, err := a.lostAmong(ctx, slices.Concat(listed, runs))
 	if err != nil || len(listed)+len(lost) == 0 {
 		return err
 	}
@@ -87,13 +96,41 @@ func (a Accountant) enter(ctx context.Context, runs []catalog.Run) error {
 	})
 }
 
+// lostAmong leaves out what an operator has dismissed.
+func (a Accountant) lostAmong(ctx context.Context, runs []catalog.Run) ([]catalog.Run, error) {
+	if len(runs) == 0 {
+		return nil, nil
+	}
+	var unwanted []stripe.Extent
+	if err := a.Records.Read(ctx, unwantedKey, &unwanted); err != nil {
+		return nil, err
+	}
+	return a.Catalog.LostAmong(ctx, slices.DeleteFunc(slices.Clone(runs), func(r catalog.Run) bool { return slices.Contains(unwanted, r.Extent) }))
+}
+
+// Dismiss ends the Accountant's warning about the runs that it names now. Only the latest so many are remembered.
+func Dismiss(ctx context.Context, records clustermap.Records) error {
+	var listed []catalog.Run
+	if err := records.Read(ctx, lostKey, &listed); err != nil || len(listed) == 0 {
+		return err
+	}
+	return clustermap.UpdateRecord(ctx, records, unwantedKey, func(unwanted []stripe.Extent) []stripe.Extent {
+		for _, r := range listed {
+			if !slices.Contains(unwanted, r.Extent) {
+				unwanted = append(unwanted, r.Extent)
+			}
+		}
+		return unwanted[max(0, len(unwanted)-mostUnwanted):]
+	})
+}
+
 // Report adds those that are still lost to a status, after Doomed has added its own.
 func (a Accountant) Report(ctx context.Context, s *report.Status) {
 	var lost []catalog.Run
 	if a.Records.Read(ctx, lostKey, &lost) != nil { // the status says already that the map does not answer
 		return
 	}
-	if still, err := a.Catalog.LostAmong(ctx, lost); err == nil {
+	if still, err := a.lostAmong(ctx, lost); err == nil {
 		lost = still
 	}
 	if len(lost) == 0 {
@@ -109,6 +146,6 @@ func (a Accountant) Report(ctx context.Context, s *report.Status) {
 		Kind: report.UnreferencedObjects, Severity: report.Warning,
 		Text: "Small objects that no record says were deleted are not in the catalog. " +
 			"Their bytes are kept while other objects share their stripes." + among(slices.Compact(names)),
-		Action: "To bring them back, run `regrow restore --lost-objects`.",
+		Action: unreferencedAction,
 	})
 }

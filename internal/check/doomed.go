@@ -129,8 +129,7 @@ func (d *Doomed) Report(ctx context.Context, sites []*protocol.SiteReport, s *re
 			Kind: report.UnreferencedObjects, Severity: report.Warning,
 			Text: "Objects that are whole on the nodes, and that no record says were deleted or given up, are not in the catalog. " +
 				"They are erased when their grace period ends." + among(names),
-			Action: "To bring them back, run `regrow restore --lost-objects`. " +
-				"If their clients got no success, as when a gateway dies, `regrow reclaim resume` ends this warning.",
+			Action: unreferencedAction,
 		})
 	}
 	s.Check.WriteOnce = namesOf(reprieved)

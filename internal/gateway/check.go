@@ -48,7 +48,7 @@ func (g *Gateway) newPatrol() *check.Patrol {
 }
 
 func (g *Gateway) accountant() check.Accountant {
-	return check.Accountant{Checker: &g.patrol.Checker, Records: g.Map.Records(), Labels: g.archive.Labels}
+	return check.Accountant{Checker: &g.patrol.Checker, Records: g.Map.Records(), Labels: g.archive.Labels, Now: g.clock.Now}
 }
 
 func (g *Gateway) ownNodes() check.Site {

@@ -14,6 +14,7 @@ import (
 
 const (
 	probeEvery = time.Second
+	readEvery  = 5 * time.Second // at least, since all other calls may be served from the page cache
 	slowCall   = 100 * time.Millisecond
 	hungAfter  = 10 * time.Second // for the health endpoint and the check; the healer has its own judgement
 	// indexPatience is how long a call waits for the index to be recovered. Rebuilding it takes hours.
@@ -36,13 +37,14 @@ func (n *node) forHealer(ctx context.Context, call func() error) error {
 
 // probe gives an idle disk something to do, so that a node's health rests on completed calls to its disk.
 func (n *node) probe(ctx context.Context) {
-	for pace.Sleep(ctx, probeEvery) == nil {
-		bytes := 0
-		if s := n.disk.State(); s.Idle >= probeEvery || s.Latency >= slowCall { // clients avoid a slow disk, and so would never show that it is well
-			bytes = 1
+	for readAt := time.Now(); pace.Sleep(ctx, probeEvery) == nil; {
+		s := n.disk.State()
+		// Clients avoid a slow disk, and so would never show that it is well.
+		read := s.Idle >= probeEvery || s.Latency >= slowCall || time.Since(readAt) >= readEvery
+		if read {
+			readAt = time.Now()
 		}
-		// If it is refused, there are calls enough.
-		_ = n.disk.Do(ctx, queue.Upkeep, bytes, func() error { n.probeOnce(ctx, bytes > 0); return nil })
+		n.disk.Probe(ctx, read, func() { n.probeOnce(ctx, read) })
 	}
 }
 

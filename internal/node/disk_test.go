@@ -14,6 +14,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/node/queue"
 	"github.com/regrow-archive/regrow/internal/node/store"
 	"github.com/regrow-archive/regrow/internal/node/witness"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
@@ -218,4 +219,31 @@ func TestANodeWithNoInodesLeftSaysSo(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestSlowReadsFromThePageCacheHideNoHungDisk(t *testing.T) {
+	for _, hungCalls := range []int{1, 0} {
+		synctest.Test(t, func(t *testing.T) {
+			var hangs atomic.Bool
+			l := onDisk(t, func(op errorfs.Op) error {
+				if hangs.Load() && op.Kind == errorfs.OpFileReadAt {
+					<-t.Context().Done()
+				}
+				return nil
+			})
+			go l.probe(t.Context())
+			time.Sleep(time.Minute + probeEvery/4)
+			hangs.Store(true)
+			for range hungCalls {
+				go l.disk.Do(t.Context(), queue.Client, 1, func() error { <-t.Context().Done(); return nil })
+			}
+			for range 60 {
+				time.Sleep(time.Second / 2)
+				_ = l.disk.Do(t.Context(), queue.Client, 1<<20, func() error { time.Sleep(2 * time.Millisecond); return nil })
+			}
+			if stalled := l.disk.State().Stalled; stalled < 24*time.Second {
+				t.Errorf("after 30 s, with %d calls of clients hung, the disk has stalled for %v", hungCalls, stalled)
+			}
+		})
+	}
 }

@@ -111,7 +111,7 @@ func (c *Cluster) connect() {
 	operator, err := c.Admin()
 	c.Must(err)
 	defer operator.Close()
-	err = operator.WithCatalog(func(all *catalog.Catalog) error { return all.CreateBucket(c.t.Context(), Bucket, false) })
+	err = operator.WithCatalog(c.t.Context(), func(all *catalog.Catalog) error { return all.CreateBucket(c.t.Context(), Bucket, false) })
 	if !errors.Is(err, catalog.ErrBucketExists) {
 		c.Must(err)
 	}

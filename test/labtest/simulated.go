@@ -132,7 +132,7 @@ func (c *Cluster) simulate(args []string) ([]byte, error) {
 			err = fmt.Errorf("it is not safe: %v %v", v.Refusals, failure)
 		}
 	case "bucket":
-		err = client.WithCatalog(func(cat *catalog.Catalog) error { return cat.SetWriteOnce(ctx, line.Bucket.WriteOnce.Names[0]) })
+		err = client.WithCatalog(ctx, func(cat *catalog.Catalog) error { return cat.SetWriteOnce(ctx, line.Bucket.WriteOnce.Names[0]) })
 	case "backup":
 		err = client.WithMetadata(ctx, func(cluster recovery.Cluster) (err error) {
 			result, err = recovery.Backup(ctx, cluster, line.Backup.Names[0], quiet)

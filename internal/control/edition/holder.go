@@ -53,6 +53,17 @@ func Sign(keys pki.Folder, e topology.Edition) (topology.Edition, error) {
 	return e, err
 }
 
+// First is an authority's first edition, still to be signed. It keeps the format of one that an earlier authority has left
+// in pki/trust, since only `regrow upgrade finish` may shut a release out.
+func First(keys pki.Folder, text string) topology.Edition {
+	var earlier topology.Edition
+	first := earlier.Next(text)
+	if data, err := os.ReadFile(pki.EditionFile(keys)); err == nil && format.DecodeFile(data, &earlier) == nil {
+		first.Format = earlier.ClusterFormat()
+	}
+	return first
+}
+
 // Save puts an edition in pki/trust.
 func Save(keys pki.Folder, e topology.Edition) error { return write(pki.EditionFile(keys), e) }
 

@@ -75,14 +75,14 @@ func (g *group) shortOfOwners(ctx context.Context, since int64, claims []*claim,
 
 // Run is an object's place in a stripe that it shares, by the stripe's own label.
 type Run struct {
-	Name   Name          `cbor:"1,keyasint"`
-	Extent stripe.Extent `cbor:"2,keyasint"`
-	Packed bool          `cbor:"3,keyasint,omitempty"` // so it was vacant until its commit
+	Name    Name          `cbor:"1,keyasint"`
+	Extent  stripe.Extent `cbor:"2,keyasint"`
+	Packed  bool          `cbor:"3,keyasint,omitempty"` // so it was vacant until its commit
+	Overdue bool          `cbor:"4,keyasint,omitempty"` // its commit can no longer be under way
 }
 
-// LostAmong gives those of some runs that were committed, were never given up, and have no record, while others keep their
-// stripe alive. A client's write that has no reference is left out, since its gateway may have died before the commit.
-// The quarantine gets that when packing has moved the others.
+// LostAmong gives those of some runs that may have been committed, were never given up, and have no record, while others
+// keep their stripe alive. As in the quarantine, an Overdue write whose gateway died before the commit is among them.
 func (c *Catalog) LostAmong(ctx context.Context, runs []Run) (lost []Run, _ error) {
 	byStripe := make(map[stripe.ID][]Run)
 	for _, r := range runs {
@@ -127,8 +127,8 @@ func (g *group) lostIn(ctx context.Context, id stripe.ID, runs []Run) ([]Run, er
 			accounted[string(kv.Key)] = true
 		}
 		return slices.DeleteFunc(runs, func(r Run) bool {
-			wasCommitted := committed[refKey(r.Extent)] || r.Packed && allVacancies
-			return accounted[vacancyKey(r.Extent)] || !wasCommitted
+			wanted := committed[refKey(r.Extent)] || (r.Packed || r.Overdue) && allVacancies
+			return accounted[vacancyKey(r.Extent)] || !wanted
 		})
 	}
 	if runs = without(seen.all(1)); len(runs) == 0 {

@@ -392,3 +392,22 @@ func TestAProbeThatReadsNothingHidesNoHungCall(t *testing.T) {
 		}
 	})
 }
+
+func TestAProbeBehindALongQueueIsNoStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const each = 500 * time.Millisecond
+		q, disk := New(0), make(arm, 1)
+		run(q, time.Minute, append(clients(q, depth, disk.takes(each)), func(ctx context.Context) {
+			for ctx.Err() == nil {
+				time.Sleep(each / 2)
+				q.Probe(ctx, true, func() { _ = disk.takes(each)() })
+			}
+		}, func(ctx context.Context) {
+			for ; ctx.Err() == nil; time.Sleep(each / 3) {
+				if stalled := q.State().Stalled; stalled > 2*each {
+					t.Errorf("it has stalled for %v", stalled)
+				}
+			}
+		})...)
+	})
+}

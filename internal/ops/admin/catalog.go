@@ -20,8 +20,9 @@ import (
 )
 
 // WithCatalog runs f, which must be safe to repeat, from each site in turn until the catalog answers.
-func (c *Client) WithCatalog(f func(*catalog.Catalog) error) (err error) {
-	had, sites := c.Cluster(), c.clock(context.Background())
+func (c *Client) WithCatalog(ctx context.Context, f func(*catalog.Catalog) error) (err error) {
+	sites := c.clock(ctx) // which may bring a later topology
+	had := c.Cluster()
 	for i, site := range had.LiveSites() {
 		err = c.catalogFrom(site.ID, func(all *catalog.Catalog) error {
 			if sites != nil { // a key can be revoked while no gateway runs
@@ -29,13 +30,13 @@ func (c *Client) WithCatalog(f func(*catalog.Catalog) error) (err error) {
 			}
 			return f(all)
 		})
-		if !errors.Is(err, catalog.ErrUnavailable) && !errors.Is(err, catalog.ErrUnknown) {
+		if !errors.Is(err, catalog.ErrUnavailable) && !errors.Is(err, catalog.ErrUnknown) || ctx.Err() != nil {
 			return err
 		} else if i > 0 {
 			continue
 		}
-		if c.learnsLater(context.Background(), had) {
-			return c.WithCatalog(f)
+		if c.learnsLater(ctx, had) {
+			return c.WithCatalog(ctx, f)
 		}
 	}
 	return fmt.Errorf("%w; check that most of the catalog's members are running", err)

@@ -10,10 +10,7 @@ import (
 
 // Now is the cluster's time. Once it has succeeded, all of the client's changes of the catalog are dated by that time.
 func (c *Client) Now(ctx context.Context) (time.Time, error) {
-	had, sites := c.Cluster(), c.clock(ctx)
-	if sites == nil && c.learnsLater(ctx, had) {
-		sites = c.clock(ctx)
-	}
+	sites := c.clock(ctx)
 	if sites == nil {
 		return time.Time{}, errors.New("the cluster's time is unknown; check that gateways run in most sites, and that their clocks agree")
 	}
@@ -22,12 +19,18 @@ func (c *Client) Now(ctx context.Context) (time.Time, error) {
 
 // clock is nil if the sites' gateways do not agree on a time.
 func (c *Client) clock(ctx context.Context) *clock.Clock {
-	if c.agreed.Load() == nil {
-		ctx, cancel := context.WithTimeout(ctx, statusLimit)
-		defer cancel()
-		if sites := clock.ForCommand(ctx, c.Cluster(), nil, c.via); sites.Agreed() {
-			c.agreed.Store(sites)
-		}
+	if had := c.Cluster(); c.agreed.Load() == nil && !c.readClocks(ctx) && c.learnsLater(ctx, had) {
+		c.readClocks(ctx)
 	}
 	return c.agreed.Load()
+}
+
+func (c *Client) readClocks(ctx context.Context) (agreed bool) {
+	ctx, cancel := context.WithTimeout(ctx, statusLimit)
+	defer cancel()
+	sites := clock.ForCommand(ctx, c.Cluster(), nil, c.via)
+	if agreed = sites.Agreed(); agreed {
+		c.agreed.Store(sites)
+	}
+	return agreed
 }

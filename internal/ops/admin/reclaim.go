@@ -7,8 +7,10 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/regrow-archive/regrow/internal/check"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/healer/reclaim"
+	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 )
 
 // ResumeErasing accepts that the unreferenced data which a site holds is not wanted. An empty name means every
@@ -32,7 +34,7 @@ func (c *Client) ResumeErasing(ctx context.Context, site string) (resumed []stri
 				resumed = append(resumed, s.Name)
 			}
 		}
-		return nil
+		return check.Dismiss(ctx, clustermap.SharedRecords(etcd))
 	})
 	return resumed, err
 }

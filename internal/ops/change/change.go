@@ -418,10 +418,14 @@ func (r *reviewer) checkGroups() {
 		seen, reports := r.now.Group(g)
 		stay, leave, ledgers := 0, 0, g.Name == topology.LedgersGroup
 		for _, m := range g.Members {
-			switch goes := r.Is.Process(m.Name) == nil; {
+			next := r.Is.Process(m.Name)
+			switch goes := next == nil; {
 			case goes && (ledgers || !slices.Contains(seen.Down, m.Name)): // only most of the old ledgers can give a new one its vote
 				leave++
-			case !goes && r.now.Votes(g, m):
+			case goes:
+			case next.Addr != m.Addr && (!reports || r.now.Votes(g, m)): // a wrong address is as bad as its removal
+				leave++
+			case r.now.Votes(g, m):
 				stay++
 			}
 		}
@@ -432,7 +436,7 @@ func (r *reviewer) checkGroups() {
 		case ledgers && len(behind) > 0:
 			r.refuse("%s may still give the votes to earlier ledgers. Apply this once `regrow status` shows the latest topology there.", report.Some(behind))
 		case 2*stay <= r.now.Seats(g):
-			r.refuse("Only %d of the %d members of group %s would stay and are known to run. Replace fewer at a time. "+
+			r.refuse("Only %d of the %d members of group %s would stay and are known to run. Replace or move fewer at a time. "+
 				"Before the next, start the new ones. One whose disk is lost can start on an empty folder, under its own name.", stay, r.now.Seats(g), g.Name)
 		}
 	}

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"crypto/md5"
 	"maps"
 	"slices"
@@ -80,15 +81,18 @@ func assemble(writes []*write) (versions []version, malformed int) {
 	return versions, malformed
 }
 
-// distinct keeps one of each client's write, by its origin: the write itself, or a copy that recoding made of it.
+// distinct keeps one of each client's write, by its first origin: the write itself, or a copy that packing or recoding made
+// of it or of an earlier copy.
 func distinct(writes []*write) map[writeID]*write {
-	found := make(map[writeID]*write, len(writes))
+	found, firstOrigins := make(map[writeID]*write, len(writes)), make(map[writeID]writeID, len(writes))
 	for _, w := range slices.SortedFunc(slices.Values(writes), (*write).compare) {
-		if other := found[idOf(w.origin())]; other == nil || other.md5 == w.md5 && w.flaws() <= other.flaws() {
-			found[idOf(w.origin())] = w
+		own, first := idOf(w.extents[0]), cmp.Or(firstOrigins[idOf(w.origin())], idOf(w.origin()))
+		if other := found[first]; other == nil || other.md5 == w.md5 && w.flaws() <= other.flaws() {
+			found[first] = w
 		} else if other.md5 != w.md5 { // so it is no copy, whatever its label says
-			found[idOf(w.extents[0])] = w
+			found[own], first = w, own
 		}
+		firstOrigins[own] = first
 	}
 	return found
 }

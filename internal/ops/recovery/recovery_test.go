@@ -188,6 +188,8 @@ func TestWhichObjectsSomeWritesMake(t *testing.T) {
 	whole, one, oneAgain, two := wrote(10, "", 0), wrote(11, "u", 1), wrote(12, "u", 1), wrote(13, "u", 2)
 	refused, unused, forged := traced(15, "u", one), copyOf(whole), copyOf(whole)
 	refused.released, unused.released, forged.md5[0] = true, true, 1
+	packed, repacked := copyOf(whole), wrote(110, "", 0)
+	repacked.label.Origin = &packed.extents[0]
 	for title, c := range map[string]struct {
 		writes []*write
 		want   string
@@ -200,6 +202,7 @@ func TestWhichObjectsSomeWritesMake(t *testing.T) {
 		"completed twice":                {[]*write{one, traced(14, "u", one), traced(15, "u", one)}, "[11 15]"},
 		"completed, and then refused":    {[]*write{one, traced(14, "u", one), refused}, "[11 14]"},
 		"a copy beside its original":     {[]*write{copyOf(whole), whole}, "[60]"},
+		"a copy of a copy":               {[]*write{whole, packed, repacked}, "[110]"},
 		"a copy that was never used":     {[]*write{unused, whole}, "[10]"},
 		"a copy with other bytes":        {[]*write{forged, whole}, "[10] [60]"},
 		"copies of a part and its trace": {[]*write{one, copyOf(two), copyOf(traced(14, "u", one, two))}, "[11 63 64]"},

@@ -132,7 +132,7 @@ func TestAnOrphanDoesNotFollowALaterWriteInAQuietGroup(t *testing.T) {
 		operator, err := c.Admin()
 		c.Must(err)
 		defer operator.Close()
-		c.Must(operator.WithCatalog(func(all *catalog.Catalog) error { return all.Delete(ctx, labtest.Bucket, o.Key, catalog.Condition{}) }))
+		c.Must(operator.WithCatalog(ctx, func(all *catalog.Catalog) error { return all.Delete(ctx, labtest.Bucket, o.Key, catalog.Condition{}) }))
 		c.Await("one is freed", func(s *report.Status) bool { return s.StoredBytes <= both*3/5 })
 		time.Sleep(10 * time.Second)
 		fixture.EraseMembers(c, "catalog")

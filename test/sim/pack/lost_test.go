@@ -1,13 +1,13 @@
 package pack_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -50,7 +50,6 @@ func TestAPackedObjectThatLostItsReferenceTooIsNamedUntilItIsBack(t *testing.T) 
 }
 
 func TestTheStatusNamesAnUnpackedObjectThatLostItsReferenceToo(t *testing.T) {
-	bug.Known(t, "unpacked_lost_object_is_unnamed")
 	labtest.Simulate(t, fixture.TinySites+" "+racing+" --audit-every 10s", func(t *testing.T, c *labtest.Cluster) {
 		unpacked(c, func() {
 			lost := put(t, c, "shared", 80, 20e3, together)[10:20] // several, since a write may get a stripe of its own
@@ -59,6 +58,28 @@ func TestTheStatusNamesAnUnpackedObjectThatLostItsReferenceToo(t *testing.T) {
 			time.Sleep(time.Minute) // several audits
 			if named := c.Status().Check.Unreferenced; len(named) != len(lost) {
 				t.Errorf("of %d lost objects, the status names %v", len(lost), named)
+			}
+		})
+	})
+}
+
+// Nothing tells these from writes whose gateway died before their commits.
+func TestResumingEndsTheWarningAboutRunsThatNobodyWants(t *testing.T) {
+	labtest.Simulate(t, fixture.TinySites+" "+racing+" --audit-every 10s", func(t *testing.T, c *labtest.Cluster) {
+		unpacked(c, func() {
+			objects := put(t, c, "shared", 80, 20e3, together)
+			for _, tens := range []int{1, 3} {
+				fixture.LoseRecords(t, c, fmt.Sprint("shared/00", tens), true)
+				lost := fixture.PathsOf(objects[10*tens:][:10]...)
+				c.Await("they are named", func(s *report.Status) bool {
+					return !slices.ContainsFunc(lost, func(name string) bool { return !slices.Contains(s.Check.Unreferenced, name) })
+				})
+				time.Sleep(30 * time.Second) // for every site's audit
+				c.Run("reclaim", "resume")
+				time.Sleep(30 * time.Second)
+				if s := c.Status(); fixture.Warns(s, report.UnreferencedObjects) {
+					t.Errorf("the status still names %v", s.Check.Unreferenced)
+				}
 			}
 		})
 	})

@@ -32,7 +32,7 @@ func TestAMalformedQuestionToARelayIsRefused(t *testing.T) {
 				c.Must(err)
 				defer operator.Close()
 				var o *catalog.Object
-				c.Must(operator.WithCatalog(func(all *catalog.Catalog) (err error) {
+				c.Must(operator.WithCatalog(t.Context(), func(all *catalog.Catalog) (err error) {
 					o, err = all.Lookup(t.Context(), labtest.Bucket, stored.Key)
 					return err
 				}))

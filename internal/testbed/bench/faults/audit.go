@@ -38,7 +38,7 @@ func (r *run) audit(ctx context.Context) error {
 	}
 	ctx = access.Unarchived(ctx) // a background change that came after the kill can never be archived
 	live := map[stripe.ID]*holding{}
-	err = r.admin.WithCatalog(func(c *catalog.Catalog) error {
+	err = r.admin.WithCatalog(ctx, func(c *catalog.Catalog) error {
 		for g := range stripe.Group(len(r.admin.Cluster().Groups) - 1) {
 			err := c.Contents(g).Export(ctx, func(e catalog.Entry) error {
 				for _, extent := range e.Extents() {

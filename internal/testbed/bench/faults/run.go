@@ -173,7 +173,7 @@ func (r *run) connect(ctx context.Context, l *lab.Lab) error {
 	if r.admin, err = admin.Open(l.PKI()); err != nil {
 		return err
 	}
-	return r.admin.WithCatalog(func(c *catalog.Catalog) error { return c.CreateBucket(ctx, finalBucket, true) })
+	return r.admin.WithCatalog(ctx, func(c *catalog.Catalog) error { return c.CreateBucket(ctx, finalBucket, true) })
 }
 
 func (r *run) step(format string, args ...any) {
