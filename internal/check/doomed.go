@@ -196,8 +196,10 @@ func (d *Doomed) unexplained(ctx context.Context, from list, runs []run) (odd, d
 		runs = slices.Concat(runs[first:], runs[:first])[:mostNamed]
 	}
 	odd, differing, replaced, err := d.byTheirKeys(ctx, runs)
-	if err != nil {
-		return runs, nil
+	if err != nil && from.suspected {
+		return runs, nil // an examination has found fault with each
+	} else if err != nil {
+		return nil, nil // nothing is known against a sample, and none is erased until it has been examined
 	}
 	stolen, other := d.duplicates.judge(ctx, from, replaced)
 	return append(odd, stolen...), append(differing, other...)

@@ -137,3 +137,21 @@ func TestAnAbortedPartIsLookedForWhereItsBytesBelong(t *testing.T) {
 		}
 	}
 }
+
+func TestWithoutTheCatalogOnlyExaminedSuspectsAreCalledForged(t *testing.T) {
+	w, s := start(t), make(shelf)
+	s.showManifests(w)
+	old := []protocol.QuarantinedStripe{{Ref: s.write("moved", "abc")[0].Ref()}}
+	w.must(w.Catalog.Commit(t.Context(), bucket, &catalog.Object{Key: "moved", Size: 3, Extents: s.write("moved", "abc")}, catalog.Condition{}))
+	stolen := []protocol.QuarantinedStripe{{Ref: s.write("stolen", "def")[0].Ref()}}
+	d, sites := NewDoomed(w.Checker, s.Labels, s), []*protocol.SiteReport{{Reprieved: slices.Concat(old, stolen), Suspected: stolen}}
+	d.Report(t.Context(), sites, new(report.Status)) // which reads the labels
+
+	outOfTime, cancel := context.WithCancel(t.Context())
+	cancel()
+	var status report.Status
+	d.Report(outOfTime, sites, &status)
+	if p := status.Problems; len(p) != 1 || !strings.Contains(p[0].Text, "stolen") || strings.Contains(p[0].Text, "moved") {
+		t.Errorf("the problems are %+v", p)
+	}
+}
