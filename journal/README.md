@@ -699,6 +699,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [pruning-rests-with-work-left](bug-pruning-rests-with-work-left.md) | fixed | Pruning rested for ten minutes with work left. |
 | [undelete-goes-by-operators-clock](bug-undelete-goes-by-operators-clock.md) | fixed | `undelete` on a machine with a wrong clock spoiled dates. |
 | [packed-write-once-called-forged](bug-packed-write-once-called-forged.md) | fixed | Without the catalog, the status called sound write-once objects forged. |
+| [retried-upload-warns](bug-retried-upload-warns.md) | fixed | A part that was sent twice raised a write-once warning while its upload was open. |
 | [undelete-waits-for-silent-gateway](bug-undelete-waits-for-silent-gateway.md) | fixed | `undelete` hung while the first gateway was silent. |
 | [old-trust-sees-no-gateway](bug-old-trust-sees-no-gateway.md) | fixed | The console called a cluster silent after its gateways were replaced. |
 | [handshake-holds-up-a-stop](bug-handshake-holds-up-a-stop.md) | fixed | A half-made connection held an etcd member's stop up for two minutes. |

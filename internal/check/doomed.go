@@ -64,6 +64,10 @@ type run stripe.Labelled
 
 func (r run) name() catalog.Name { return catalog.Name{Bucket: r.Label.Bucket, Key: r.Label.Key} }
 
+func (r run) part() catalog.PartName {
+	return catalog.PartName{Name: r.name(), Upload: r.Label.Upload, Part: r.Label.Part}
+}
+
 // ends says that it was the last thing to be stored for an object, which was whole then.
 func (r run) ends() bool {
 	return r.Label.Last && (r.Label.Upload == "" || r.Label.Part == catalog.TracePart)
@@ -205,7 +209,7 @@ func (d *Doomed) unexplained(ctx context.Context, from list, runs []run) (odd, d
 	return append(odd, stolen...), append(differing, other...)
 }
 
-// byTheirKeys sorts runs by what the catalog has under their keys. Only the bytes can tell about the replaced ones.
+// byTheirKeys sorts runs by what the catalog has under their keys, or in their open uploads. Only the bytes can tell about the replaced ones.
 // A piece whose key is absent is most likely of an aborted upload, but a thief can make a finished object look like one.
 func (d *Doomed) byTheirKeys(ctx context.Context, runs []run) (odd, differing []run, replaced []pair, _ error) {
 	names := make([]catalog.Name, len(runs))
@@ -216,19 +220,32 @@ func (d *Doomed) byTheirKeys(ctx context.Context, runs []run) (odd, differing []
 	if err != nil {
 		return nil, nil, nil, err
 	}
+	var unfinished []catalog.PartName
+	for _, r := range runs {
+		if current[r.name()].Revision == 0 {
+			unfinished = append(unfinished, r.part())
+		}
+	}
+	parts, err := d.checker.Catalog.OpenParts(ctx, unfinished)
+	if err != nil {
+		return nil, nil, nil, err
+	}
 	hashes := make(map[catalog.Name]recordHash)
 	for name, o := range current {
 		hashes[name] = hashOf(o)
 	}
 	for _, r := range runs {
-		o := current[r.name()]
+		o, hash := current[r.name()], hashes[r.name()]
+		if part, open := parts[r.part()]; open {
+			o, hash = part, hashOf(part)
+		}
 		switch {
 		case o.Revision == 0 && !r.ends():
 			differing = append(differing, r)
 		case o.Revision == 0 || uses(o, r.Extent.Stripe):
 			odd = append(odd, r)
 		default:
-			replaced = append(replaced, pairOf(r, o, hashes[r.name()]))
+			replaced = append(replaced, pairOf(r, o, hash))
 		}
 	}
 	return odd, differing, replaced, nil

@@ -155,3 +155,38 @@ func TestWithoutTheCatalogOnlyExaminedSuspectsAreCalledForged(t *testing.T) {
 		t.Errorf("the problems are %+v", p)
 	}
 }
+
+func TestAReplacedPartIsComparedWithItsOpenUpload(t *testing.T) {
+	w, s := start(t), make(shelf)
+	s.showManifests(w)
+	for name, c := range map[string]struct {
+		second  string // the doomed first try is "abc"
+		aborted bool
+		want    protocol.Finding
+	}{
+		"sent again":         {second: "abc", want: protocol.Harmless},
+		"other bytes":        {second: "abC", want: protocol.Conflicting},
+		"again, but aborted": {second: "abc", aborted: true, want: protocol.Conflicting},
+		"never replaced":     {want: protocol.Unexplained},
+	} {
+		u := &catalog.Upload{Bucket: bucket, Key: name}
+		w.must(w.Catalog.CreateUpload(t.Context(), u))
+		send := func(data string) stripe.Ref {
+			extents := s.write(name, data)
+			label := &s[extents[0].Stripe].Label
+			label.Upload, label.Part = u.ID, 2
+			w.must(w.Catalog.PutPart(t.Context(), u, &catalog.Part{Number: 2, Size: 3, Extents: extents}))
+			return extents[0].Ref()
+		}
+		doomed := protocol.QuarantinedStripe{Ref: send("abc")}
+		if c.second != "" {
+			send(c.second)
+		}
+		if c.aborted {
+			w.must(w.Catalog.Abort(t.Context(), u))
+		}
+		if found, err := NewDoomed(w.Checker, s.Labels, s).Examine(t.Context(), &doomed); err != nil || found.Finding != c.want {
+			t.Errorf("%s: a healer is told %+v, and not %v: %v", name, found, c.want, err)
+		}
+	}
+}
