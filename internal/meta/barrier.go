@@ -35,6 +35,15 @@ type round struct {
 	err  error
 }
 
+func (r *round) over() bool {
+	select {
+	case <-r.done:
+		return true
+	default:
+		return false
+	}
+}
+
 func newBarrier(ctx context.Context, readIndex, commit func(context.Context) error) *barrier {
 	b := &barrier{readIndex: readIndex, commit: commit, wake: make(chan struct{}, 1)}
 	go b.run(ctx)

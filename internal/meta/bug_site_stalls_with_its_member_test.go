@@ -4,12 +4,9 @@ import (
 	"log/slog"
 	"testing"
 	"time"
-
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 )
 
 func TestASiteWhoseMemberIsNotHeardIsServedAgainWithinSeconds(t *testing.T) {
-	bug.Known(t, "site_stalls_with_its_member")
 	g := startGroup(t, 0)
 	leader := g.members[g.leader()].Site
 	site := 1 + leader%3 // whose only member has that number

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"sync/atomic"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -28,6 +29,7 @@ type clientPort struct {
 	callers callers
 	door    Door
 	barrier *barrier
+	lags    atomic.Bool
 	closing context.Context
 }
 
@@ -44,6 +46,7 @@ func serveClients(r *run, listener net.Listener, config *tls.Config, c callers) 
 	)...)
 	go server.Serve(listener)
 	go r.watchLeader(ctx, port.barrier)
+	go watchLag(ctx, port.barrier, &port.lags)
 	r.serving.Store(true)
 	return func() {
 		defer cancel()
@@ -87,6 +90,9 @@ func (p *clientPort) call(ctx context.Context, req any, _ *grpc.UnaryServerInfo,
 	}
 	if _, probe := req.(*pb.StatusRequest); probe {
 		p.door.StateFormats(ctx)
+		if p.lags.Load() {
+			_ = grpc.SetHeader(ctx, metadata.Pairs(lagHeader, "")) // which fails only once it is sent
+		}
 		if p.run.hung() {
 			_ = grpc.SendHeader(ctx, metadata.Pairs(hungHeader, "")) // which fails only if the client has gone
 		}

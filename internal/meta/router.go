@@ -42,7 +42,7 @@ const (
 	leaderless
 	readOnly // a ledger that cannot commit, but can confirm reads
 	shunned  // it has a leader, but lately gave a bad checksum
-	slow     // it has a leader, but said so late
+	slow     // it has a leader, but said so late, or says that it lags
 	healthy
 )
 
@@ -198,6 +198,9 @@ func (r *router) ask(ctx context.Context, e *endpoint, tardy bool) (health, erro
 		return silent, rpctypes.ErrGRPCNotSupportedForLearner
 	case state.Leader == 0:
 		return leaderless, rpctypes.ErrNoLeader
+	}
+	if _, lags := header[lagHeader]; lags {
+		h = slow
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -54,6 +54,7 @@ type record struct {
 	lateAt, failedAt time.Time // its last call that ended so
 
 	worst            worst
+	took             time.Duration // its last answer to a probe
 	answers, probing bool
 	askedAt, heardAt time.Time // when the last probe began, and when the last one ended
 	waitingSince     time.Time // when the first of the probes began that it has left waiting, or zero
@@ -147,6 +148,7 @@ func (t *Table) Probed(now time.Time, peer string, o Observation, timedOut bool)
 	t.update(peer, func(p *record) {
 		if o.Answered {
 			p.worst.note(now, o.Took)
+			p.took = o.Took
 		}
 		p.answers, p.probing, p.heardAt = well, false, now
 		if o.Answered || !timedOut {
@@ -165,6 +167,12 @@ func (t *Table) Probed(now time.Time, peer string, o Observation, timedOut bool)
 
 // Answers says that the last probe found a peer well.
 func (t *Table) Answers(peer string) bool { return t.get(peer).answers }
+
+// Lag is how long a peer took over its last probe, if that found it well.
+func (t *Table) Lag(peer string) (_ time.Duration, answers bool) {
+	p := t.get(peer)
+	return p.took, p.answers
+}
 
 // Waiting is for how long a peer has left probes waiting.
 func (t *Table) Waiting(now time.Time, peer string) time.Duration {

@@ -49,8 +49,9 @@ type silence struct {
 // route gives one stripe the usual volumes, and a detour round one site once those have let it down. See placement.Health.Without.
 type route struct {
 	*Archive
-	usual func(placement.Kind) ([]*volume.Volume, error)
-	file  bool
+	usual   func(placement.Kind) ([]*volume.Volume, error)
+	file    bool
+	segment bool // a file that changes wait for
 
 	refused  []*volume.Volume
 	seals    int // among those
@@ -85,7 +86,9 @@ func (r *route) writable(kind placement.Kind) ([]*volume.Volume, error) {
 	last := r.lastDetour
 	r.mu.Unlock()
 	follows := len(r.refused) == 0 && time.Since(last.silent) < silenceMemory
-	if err == nil && len(r.refused) == 0 && !follows {
+	late, lag := r.late()
+	unhindered, patience := err == nil && len(r.refused) == 0, detourWait
+	if unhindered && !follows && lag == 0 {
 		return volumes, nil
 	}
 	m, health := r.Map.Snapshot(), r.Sites.Health().For(kind)
@@ -100,6 +103,8 @@ func (r *route) writable(kind placement.Kind) ([]*volume.Volume, error) {
 		suspects = []topology.SiteID{r.silence.site}
 	case r.obstructed(err != nil, lately):
 		suspects = r.suspects(health, last.round)
+	case unhindered && lag > 0 && health.Without(late) != nil:
+		suspects, patience = []topology.SiteID{late}, min(lag, detourWait)
 	default:
 		if err != nil && time.Since(r.since) > detourAfter/2 { // the healers may only be late, as when all have just been elected
 			r.OpenDetours(kind, nil)
@@ -124,10 +129,17 @@ func (r *route) writable(kind placement.Kind) ([]*volume.Volume, error) {
 		return volumes, err
 	}
 	r.OpenDetours(kind, suspects)
-	if time.Since(r.diverted) < detourWait {
+	if time.Since(r.diverted) < patience {
 		return nil, errNoDetour
 	}
 	return volumes, err
+}
+
+func (r *route) late() (topology.SiteID, time.Duration) {
+	if !r.segment {
+		return 0, 0
+	}
+	return lateSite(r.Cluster(), r.Sites.Peers())
 }
 
 // obstructed is told whether all the usual volumes are closed, and whether another stripe has lately needed a detour.

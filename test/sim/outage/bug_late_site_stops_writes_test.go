@@ -3,13 +3,11 @@ package outage_test
 import (
 	"testing"
 
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
 func TestWritesPauseOnlyBrieflyWhenAWholeSiteAnswersLate(t *testing.T) {
-	bug.Known(t, "late_site_stops_writes")
 	labtest.Simulate(t, fixture.TinySites, func(t *testing.T, c *labtest.Cluster) {
 		c.Stored = fixture.PutEach(t, c, "before/", 1)
 		c.Lab("slow", "b", "--by", "1200ms")
