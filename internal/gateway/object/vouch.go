@@ -124,15 +124,21 @@ func (a *Archive) confirmed(ctx context.Context, v *volume.Volume, b blocks, d g
 	if !d.Without.Empty() {
 		d.IfDown = v.Everywhere()
 	}
-	wasDown, _ := a.Sites.Health().Trouble(v)
-	got, err := a.checked(ctx, v, b, d)
-	if err != nil {
-		return got, err
-	}
 	if w, _ := stripe.WholeOf(ctx, b.Extent); len(w.Extents) == 1 && b == allOf(b.Extent) {
+		got, err := a.checked(ctx, v, b, d)
+		if err != nil {
+			return got, err
+		}
 		hash := w.NewVerifier()
 		b.Framing.Feed(hash, got.data)
 		return got, verdict(hash)
+	}
+	others := a.beginConfirming(ctx, v, b, d)
+	defer others.end()
+	wasDown, _ := a.Sites.Health().Trouble(v)
+	got, err := a.checked(others.ctx, v, b, d)
+	if err != nil {
+		return got, cmp.Or(ctx.Err(), context.Cause(others.ctx), err)
 	}
 	helpers := got.asked
 	ifDown := v.Everywhere().Minus(helpers.Intersect(wasDown)) // those were a last resort that worked, so they may be back
@@ -140,7 +146,7 @@ func (a *Archive) confirmed(ctx context.Context, v *volume.Volume, b blocks, d g
 		if v.Positions(site).Intersect(helpers).Empty() {
 			continue
 		}
-		again, err := a.checked(ctx, v, b, gather.Distrust{Examine: d.Examine, Without: d.Without.Union(v.Positions(site)), IfDown: ifDown})
+		again, err := others.without(site, ifDown)
 		if errors.Is(err, code.ErrUndecodable) {
 			err = errUnconfirmed
 		} else if err == nil && !bytes.Equal(again.data, got.data) {
@@ -149,7 +155,7 @@ func (a *Archive) confirmed(ctx context.Context, v *volume.Volume, b blocks, d g
 		buffer.Put(again.memory)
 		got.asked = got.asked.Union(again.asked)
 		if err != nil {
-			return got, cmp.Or(ctx.Err(), err)
+			return got, cmp.Or(ctx.Err(), context.Cause(others.ctx), err)
 		}
 	}
 	return got, nil

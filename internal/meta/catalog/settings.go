@@ -18,14 +18,19 @@ type Settings struct {
 }
 
 // Configure changes a bucket's settings. After ErrUnknown they may hold for some keys only, until it is repeated or Buckets is asked.
+// The edit sets one of them at most.
 func (c *Catalog) Configure(ctx context.Context, name string, edit func(*Settings)) error {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	defer c.settings.Remove(name)
+	var lost bucketRecord
 	for {
 		b, err := c.readBucket(ctx, name)
 		if err != nil {
 			return err
+		}
+		if overtaken(lost.Version, b) && moot(edit, lost.Settings, b.Settings) {
+			return harmless(c.catchUpCopies(ctx, name, b))
 		}
 		next := b.Settings
 		edit(&next)
@@ -37,6 +42,7 @@ func (c *Catalog) Configure(ctx context.Context, name string, edit func(*Setting
 		next.Changed = max(c.now().UnixMilli(), b.Settings.Changed+1)
 		b, err = c.advance(ctx, name, b, func(b *bucketRecord) { b.Settings = next })
 		if errors.Is(err, errReread) {
+			lost = b
 			continue
 		} else if err != nil {
 			return err
@@ -46,6 +52,21 @@ func (c *Catalog) Configure(ctx context.Context, name string, edit func(*Setting
 		}
 		return nil
 	}
+}
+
+// overtaken says that a rival has written a bucket's record since a change read that version of it, or is false for zero. That has
+// stopped all that was given up before the change began, so it need not write if it finds nothing to do. Otherwise each of many
+// changes would take a round, and the last would run out of time.
+func overtaken(read uint64, now bucketRecord) bool { return read != 0 && now.Version > read }
+
+// moot says that rivals have made the same edit, or have changed just what it sets. It then counts as made right before theirs.
+func moot(edit func(*Settings), before, now Settings) bool {
+	edited := func(s Settings) Settings {
+		edit(&s)
+		return s
+	}
+	before.Changed = now.Changed
+	return edited(now) == now || before != now && edited(before) == edited(now)
 }
 
 // Settings gives a bucket's, from a short-lived cache or this site's member. A bucket that does not exist has only

@@ -24,6 +24,7 @@ func (c *Catalog) SetVersioning(ctx context.Context, name string, v Versioning) 
 	}
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
+	var lostAt uint64 // see overtaken
 	for {
 		b, err := c.readBucket(ctx, name)
 		switch {
@@ -33,9 +34,12 @@ func (c *Catalog) SetVersioning(ctx context.Context, name string, v Versioning) 
 			return ErrVersionedWriteOnce
 		case b.Unconfirmed && b.Versioning == Unversioned:
 			return fmt.Errorf("%w, and this one is write-once until an operator confirms its settings after a restore", ErrVersionedWriteOnce)
+		case overtaken(lostAt, b) && b.Versioning == v:
+			return harmless(c.catchUpCopies(ctx, name, b))
 		}
 		b, err = c.advance(ctx, name, b, func(b *bucketRecord) { b.Versioning = v })
 		if errors.Is(err, errReread) {
+			lostAt = b.Version
 			continue
 		} else if err != nil {
 			return err

@@ -6,7 +6,6 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/ops/admin"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -32,7 +31,6 @@ func TestDataWithoutMACsIsFetchedIntoTheCacheWhileASiteIsOut(t *testing.T) {
 }
 
 func TestASlowSiteDelaysReadsWithoutMACsLittleMoreThanOthers(t *testing.T) {
-	bug.Known(t, "slow_site_delays_reads_without_macs")
 	labtest.Simulate(t, fixture.TinySites, func(t *testing.T, c *labtest.Cluster) {
 		without, with := load.Object{Key: "without", Size: 6e6}, load.Object{Key: "with", Size: 6e6}
 		uploadInParts(t, c, c.Clients[0], without)
