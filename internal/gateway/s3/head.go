@@ -2,6 +2,7 @@ package s3
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"net"
 	"slices"
@@ -80,14 +81,18 @@ func (c *headConn) sift(arrived []byte) {
 // secureConn is a headConn that fasthttp knows for TLS.
 type secureConn struct {
 	*headConn
-	secure *tls.Conn
+	secure     *tls.Conn
+	handshakes context.Context
 }
 
-func (c secureConn) Handshake() error                     { return c.secure.Handshake() }
+func (c secureConn) Handshake() error                     { return c.secure.HandshakeContext(c.handshakes) }
 func (c secureConn) ConnectionState() tls.ConnectionState { return c.secure.ConnectionState() }
 
 // headListener hands out headConns.
-type headListener struct{ net.Listener }
+type headListener struct {
+	net.Listener
+	handshakes context.Context // ends them. When fasthttp stops it closes other silent connections, but waits for those
+}
 
 func (l headListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
@@ -96,7 +101,7 @@ func (l headListener) Accept() (net.Conn, error) {
 	}
 	c := &headConn{Conn: conn, expecting: true}
 	if secure, ok := conn.(*tls.Conn); ok {
-		return secureConn{c, secure}, nil
+		return secureConn{c, secure, l.handshakes}, nil
 	}
 	return c, nil
 }

@@ -104,6 +104,7 @@ const (
 	maxHeaderBytes = 16 << 10
 	idleTimeout    = 2 * time.Minute
 	drainTimeout   = 30 * time.Second
+	lastHandshake  = 5 * time.Second // into a stop, which is as long as fasthttp waits for a new connection's request
 )
 
 type server struct {
@@ -170,13 +171,16 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 		CloseOnShutdown:              true,
 		Logger:                       log.New(io.Discard, "", 0), // it quotes requests, signatures included
 	}
+	handshakes, endHandshakes := context.WithCancel(work)
+	defer endHandshakes()
 	failed := make(chan error, 1)
-	go func() { failed <- http.Serve(headListener{l}) }()
+	go func() { failed <- http.Serve(headListener{l, handshakes}) }()
 	select {
 	case err := <-failed:
 		return fmt.Errorf("s3: %w", cmp.Or(err, net.ErrClosed))
 	case <-ctx.Done():
 	}
+	defer time.AfterFunc(lastHandshake, endHandshakes).Stop()
 	drain, stop := context.WithTimeout(work, drainTimeout)
 	defer stop()
 	if err := http.ShutdownWithContext(drain); err != nil {
