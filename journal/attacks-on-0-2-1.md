@@ -52,7 +52,7 @@ The record of requests covered P2 to P5, P11 to P22, P24, P27, P30, P40, P58, P6
 - An emptied archive on tiny disks still said that it was full after 27 s, once in three runs.
 - A stripe was quarantined with no fault, once, with `reclaim_after` at 2 s.
 - `apply` accepts new addresses for all ledgers at once. Replacing the authorities may finish an upgrade unasked.
-- The last of 64 PutBucketVersioning calls at once got 503. `cache fetch --for` may go by the operator's clock.
+- The last of 64 PutBucketVersioning calls at once got 503. That is [fixed](bug-settings-take-turns.md). `cache fetch --for` [does not go](suspicions-settled.md) by the operator's clock.
 - `--accept-loss` failed once because too few nodes could store its checkpoint. When they returned with the whole log, a restore still asked for the flag.
 - On eight sites, 341 MB of shares moved for 235 MB stored, much of it before a site could count as lost. Shares seemed to move back and forth during deletes. One cause is [fixed](bug-deletes-move-shares.md).
 - A full archive could not tidy its log. That was shown, and is [fixed](bug-full-archive-cannot-merge-its-log.md).

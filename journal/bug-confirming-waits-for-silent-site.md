@@ -7,5 +7,5 @@
 - **Fix:** Such a read gives up on a helper at the first round in which it is known to be down, and the gateway goes by the MD5. So do its repeats in search of a forger. What counts as verified is unchanged.
   The slowest GET in that lab now takes 6 s, and 5.6 s with MACs.
 - **Cost:** A site that is down for only a moment may cause a whole object to be hashed.
-- **Not covered:** A site that is slow, and not down, still delays each confirming read.
+- **Not covered:** A site that is slow, and not down, has [a fix of its own](bug-slow-site-delays-reads-without-macs.md).
 - **Test:** `TestNoReadWaitsForASiteThatIsDownToConfirmIt` in internal/gateway/object.

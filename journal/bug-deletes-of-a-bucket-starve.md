@@ -8,4 +8,4 @@
 - **Fix:** A delete that finds the bucket closing goes on from that record. It still closes every group, and then checks that all are empty.
 - **Test:** `TestTwoDeletesOfABucketDoNotHinderEachOther` in internal/meta/catalog.
 - **Cost:** None.
-- **Not the same:** Changes of one bucket's settings take turns, since [each must write](bug-late-suspend.md). One wins every round, but of 64 at once the last got 503.
+- **Not the same:** Changes of one bucket's settings [took turns](bug-settings-take-turns.md).

@@ -11,7 +11,7 @@
 - **Tests:** `TestDataFromBeforeANewRootKeyIsNeverReadWrong` in test/sim/security, and `TestMACsStillHoldAfterTheRootKeyIsReplaced` and whole_test.go in internal/gateway/object.
 - **Cost,** for such data only:
   - A whole read of several stripes decodes each up to five times, where it was once.
-    Those reads run in turn, so a slow site delays each: with its racks 1 s late, a GET of 7 MB took 4.2 s, and 1.1 s before.
+    Those reads ran in turn, so a slow site [delayed each](bug-slow-site-delays-reads-without-macs.md): with its racks 1 s late, a GET of 7 MB took 4.2 s, and 1.1 s before.
     In one run with a whole site 2 s late, such GETs took 20 to 72 s and 6 of 18 timed out. With MACs they took up to 16 s.
   - While a site is out, the first range of an object reads all of it, or all of its part if the object has over 256 extents. A gateway does eight of those at once. They go on if the client gives up, so that a later try succeeds.
   - `regrow cache fetch` failed then, which is [fixed](bug-cache-fetch-needs-macs.md).

@@ -1,9 +1,12 @@
-# A slow site delays reads of data without usable MACs several times over
+# A slow site delayed reads of data without usable MACs several times over
 
-**Open.** No such read is wrong, but a client may time out.
+**Fixed.** No such read was wrong, but a client could time out.
 
 - **How it showed:** With one site's nodes 1 s late, a simulated GET of 6 MB took 6 s longer than with MACs. On real processes, with a site 2 s late, 6 of 18 timed out.
-- **Found by:** attacking [the fix for such data](bug-new-root-key-drops-macs.md), which has this as its cost.
-- **Cause:** The reads that confirm a stripe run in turn, and all but one need the slow site.
-- **Test:** `TestASlowSiteDelaysReadsWithoutMACsLittleMoreThanOthers` in test/sim/security.
-- **What a fix needs:** To run them at once, with memory for each, or to turn to the MD5 once one is late. No fix was tried.
+- **Found by:** attacking [the fix for such data](bug-new-root-key-drops-macs.md), which had this as its cost.
+- **Cause:** The reads that confirm a stripe ran in turn, and all but one need the slow site.
+- **Fix:** After 0.2 s the rest run at once, as far as memory is free and the gateway is not crowded (gateway/object/confirming.go). If only one ends, the site that it left out is the slow one.
+  The others then get as long as the MD5 would take at that speed, and after that the gateway goes by the MD5. What counts as verified is unchanged.
+- **Tests:** `TestASlowSiteDelaysReadsWithoutMACsLittleMoreThanOthers` in test/sim/security, and confirming_test.go in internal/gateway/object, which adds a forger.
+- **First attempts:** To wait five times as long as one reading of the object took 1.1 s more than with MACs, in two of eight seeds. Waiting in a `sync.Once` stopped virtual time.
+- **Cost:** A read that takes over 0.2 s is decoded five times, where two to four could have done. It borrows the memory for reading ahead. A stripe of a large object still waits for the slow site once, since that is quicker than hashing the object.

@@ -12,4 +12,4 @@
 - **Tests:** `TestWritesPauseOnlyBrieflyWhenASitesGatewayLosesItsNodes` in test/sim/outage, where the pause is now 4.1 s, and `TestWritesGoRoundASiteWhoseGatewayIsRefusedOrMissesOnlySomeNodes`, with 3.3 to 5.1 s.
 - **On real processes,** once each, no PUT failed. The longest pause was 4.9 s with a site's nodes frozen, 3.5 s with its healers and two nodes killed, and 2.3 s with those frozen. No firewall was tried there.
 - **Cost:** Such writes go to three sites, and are recoded later. So do those beside a site whose nodes are all over 3 s late. Gateways have one new call, and take no detour before `regrow upgrade finish`.
-- **What remains:** A site's own clients [still wait for its etcd member](bug-site-stalls-with-its-member.md).
+- **Fixed separately:** A site's own clients [waited for its etcd member](bug-site-stalls-with-its-member.md).

@@ -80,7 +80,8 @@ Each item names a suspicion by its id, and the run that tried it or the code tha
 - **K20** (healthy when it is not): the hung disk is shown by a unit test, and [open](bug-cached-reads-hide-a-hung-disk.md). The other three parts were only read. Junk with its own manifest is [found by `check --read`](bug-junk-passes-the-check.md), and is until then damage that no check has reached. The lag of 30 s is in the promise.
   A gateway that misses some nodes leaves every fragment in place, and is named by `requests-fail` once most of its requests fail.
 - **K3, K23, K25, K32, K42, K45, K47, K48, K61, K62:** each was shown by a test in one process. Their entries say what is fixed and what is left: [K3](bug-healer-takes-a-share.md), [K23](bug-cache-status-lags.md), [K25](bug-move-waits-for-an-absent-site.md), [K32](bug-status-stores-segments.md), [K42](bug-write-once-is-only-sampled.md), [K45](bug-drain-keeps-junk.md), [K47](bug-one-key-fills-the-catalog.md), [K48](bug-continue-before-the-signature.md), [K61](bug-conditional-upload-is-refused.md), [K62](bug-long-copy-never-ends.md).
-- **K33:** shown in a simulation, and [fixed](bug-writes-fail-until-a-fault-is-noticed.md), but for [a site's own etcd member](bug-site-stalls-with-its-member.md).
+- **K33:** shown in a simulation, and [fixed](bug-writes-fail-until-a-fault-is-noticed.md), as is the wait for [a site's own etcd member](bug-site-stalls-with-its-member.md).
+- **`cache fetch --for` goes by the operator's clock:** ruled out by the code, and not run. `PrefetchRequest.Hold` is a duration, which `diskcache.Cache.Hold` adds to the gateway's clock, and only that clock ends it.
 - **A repeated completion, an idle `undelete` and `bucket public`; a batch's 404; dates that tie; a limited key's CORS:** each was shown by a test in one process, and is fixed: [the first three](bug-late-change-outlasts-a-no-op.md), [the batch](bug-batch-is-refused-after-deleting.md), [the dates](bug-listed-dates-tie.md), [the key](bug-limited-key-sets-cors.md). So are [two needless 503s](bug-needless-503s.md).
 - **A packer of 0.2.0 drops a record's note of another version:** true, since that release does not know `OtherUntil`. It leaves the record as 0.2.0 would have made it, and only during an upgrade, when the old gateways ignore the note anyway. It was not run.
 - **Moving parts raises `conflicting-write-once`:** only if a replaced part had other bytes, which are then erased. That is what the warning is for. `TestMovingWriteOncePartsWarnsOnlyIfOtherBytesAreErased` runs both cases.

@@ -7,7 +7,7 @@ import (
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
-// A write waits for the late site's nodes twice, which takes 4.8 s. It must not also wait for new epochs.
+// A write waits for the late site's nodes. It must not also wait for new epochs.
 func TestALateLedgerEndsNoEpochInWhichTheOthersServe(t *testing.T) {
 	labtest.Simulate(t, fixture.TinySites, func(t *testing.T, c *labtest.Cluster) {
 		c.Stored = fixture.PutEach(t, c, "before/", 1)
