@@ -501,6 +501,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 |---|---|---|
 | [cut-site-strands-reads](bug-cut-site-strands-reads.md) | fixed | A silent site held reads up for half a minute. |
 | [change-after-restart-is-never-shown](bug-change-after-restart-is-never-shown.md) | fixed | A change in a later epoch could never be shown. |
+| [read-only-site-stops-listings](bug-read-only-site-stops-listings.md) | fixed | Read-only disks in one of three sites stopped listings everywhere. |
 | [site-and-node-strand-reads](bug-site-and-node-strand-reads.md) | fixed | One more dead node kept a deposit from being made. |
 | [new-gateways-old-ledgers-stop-reads](bug-new-gateways-old-ledgers-stop-reads.md) | fixed | In mid-upgrade, the loss of one of three sites stopped every read. |
 | [map-goes-back-while-no-gateway-runs](bug-map-goes-back-while-no-gateway-runs.md) | fixed | A rollback of the map went unnoticed if no gateway had run meanwhile. |

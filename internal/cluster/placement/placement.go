@@ -173,6 +173,11 @@ func (h *Health) Trouble(v *volume.Volume) (isDown, isSlow code.Set) {
 	return isDown, isSlow
 }
 
+// Spent gives the positions of a volume whose nodes take not even the ledgers' log, since their disks are full or read-only.
+func (h *Health) Spent(v *volume.Volume) code.Set {
+	return v.Where(func(n topology.NodeID) bool { return h.trouble[n]&spent != 0 })
+}
+
 // Bottlenecks gives the positions of a volume whose disks repair is waiting for. Reads leave them out, unless that
 // would send more between sites.
 func (h *Health) Bottlenecks(v *volume.Volume) (s code.Set) {

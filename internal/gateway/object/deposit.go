@@ -15,20 +15,20 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
 
-// deposit stores a segment of the ledgers' log on those holders of a volume that are not down, while too few sites answer to store
-// it on all. No client's data is ever stored so, and no write is acknowledged by it.
+// deposit stores a segment of the ledgers' log on those holders of a volume that can take it, while too few sites can for it to be
+// stored on all. No client's data is ever stored so, and no write is acknowledged by it.
 func (a *Archive) deposit(ctx context.Context, b *blob, data []byte, runs []stripe.Label) error {
 	m, kind := a.Map.Snapshot(), placement.LogKind(a.Cluster())
 	if err := m.Refusal(); err != nil {
 		return err
-	} else if a.Sites.Health().Sites() >= topology.LeastSites {
-		return errors.New("enough sites answer to store the segment")
+	} else if a.Sites.Health().ForLog().Refusal() == nil {
+		return errors.New("enough sites can store the segment")
 	}
 	var fit []*volume.Volume
 	down := make(map[volume.ID]code.Set)
 	for id, v := range m.Volumes {
 		unreached, _ := a.Sites.Health().Trouble(v)
-		down[id] = unreached.Union(a.found(v, health.Absent))
+		down[id] = unreached.Union(a.Sites.Health().Spent(v)).Union(a.found(v, health.Absent))
 		if v.Open() && v.Guessed.Empty() && placement.KindOf(v.Shape) == kind && takesDeposit(v, down[id]) {
 			fit = append(fit, v)
 		}
