@@ -688,6 +688,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [accepted-loss-outruns-a-ledger](bug-accepted-loss-outruns-a-ledger.md) | fixed | `--accept-loss` gave up changes that a running ledger had. |
 | [overlapping-checkpoints-lose-a-piece](bug-overlapping-checkpoints-lose-a-piece.md) | fixed | Overlapping checkpoints could both lose a piece. |
 | [checkpoints-share-pieces](bug-checkpoints-share-pieces.md) | fixed | One lost piece spoiled both checkpoints. |
+| [hung-site-pauses-all-writes](bug-hung-site-pauses-all-writes.md) | fixed | Hung disks in one of four sites stopped every write for 10 to 20 s. |
 | [late-site-stops-writes](bug-late-site-stops-writes.md) | fixed | A site that answers late held up each write three times. |
 | [late-ledger-ends-epochs](bug-late-ledger-ends-epochs.md) | fixed | A late ledger stopped all writes for 12 s. |
 | [ledgers-refuse-too-late](bug-ledgers-refuse-too-late.md) | fixed | Overloaded ledgers refused too late. |

@@ -14,7 +14,8 @@ import (
 // A gateway takes long to be sure that it is cut off from its nodes, since a whole site may then count as out. A write needs less
 // certainty to turn to other sites, and asks for what the gateway has seen so far.
 
-// Unanswering says whether a gateway through which this one's writes enter a site gets no answer from any of some nodes there.
+// Unanswering says whether a gateway through which this one's writes enter a site gets nothing done at any of some nodes there.
+// Each either gives no answer, or answers that its disk stands still.
 func (r *Relay) Unanswering(ctx context.Context, site topology.SiteID, nodes []topology.NodeID) bool {
 	if site == r.Site {
 		return r.unanswering(ctx, nodes)
@@ -50,7 +51,13 @@ func (r *Relay) unanswering(ctx context.Context, nodes []topology.NodeID) bool {
 	return shortest >= 2*r.table.ProbeLimit(time.Now())
 }
 
-// hail says for how long a patient probe of a node has been waiting. If there is none, it sends one.
+// stall is for how long a node's disk had finished nothing, and when the node said so.
+type stall struct {
+	lasted time.Duration
+	at     time.Time
+}
+
+// hail says for how long a patient probe of a node has been waiting, or the node for its disk. If there is no probe, it sends one.
 func (r *Relay) hail(ctx context.Context, node topology.NodeID) time.Duration {
 	began, underWay := r.hailed.LoadOrStore(node, time.Now())
 	if !underWay {
@@ -58,8 +65,14 @@ func (r *Relay) hail(ctx context.Context, node topology.NodeID) time.Duration {
 			defer r.hailed.Delete(node)
 			ctx, cancel := pace.WithRunningLimit(context.WithoutCancel(ctx), reachLimit)
 			defer cancel()
-			protocol.ProbeNode.CallNode(ctx, r.Client, wire.Control, node, new(wire.Empty))
+			if lasted, err := protocol.ProbeNode.CallNode(ctx, r.Client, wire.Control, node, new(wire.Empty)); err == nil {
+				r.stalls.Store(node, stall{*lasted, time.Now()})
+			}
 		}()
 	}
-	return time.Since(began.(time.Time))
+	waited := time.Since(began.(time.Time))
+	if last, found := r.stalls.Load(node); found && time.Since(last.(stall).at) < probeEvery {
+		return max(waited, last.(stall).lasted)
+	}
+	return waited
 }
