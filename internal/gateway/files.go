@@ -31,7 +31,7 @@ func (g *Gateway) serveFiles(background *object.Archive) {
 	protocol.PutFile.HandleApart(g.server, filesMemory, func(ctx context.Context, q *protocol.PutFileRequest) (*protocol.FileStored, error) {
 		to := background
 		if q.Trial {
-			return new(protocol.FileStored), g.archive.AwaitRoom(ctx, false)
+			return &protocol.FileStored{TidyAfter: g.archive.Cramped()}, g.archive.AwaitRoom(ctx, false)
 		} else if q.Urgent {
 			to = g.archive
 		}

@@ -8,11 +8,12 @@ import (
 	"github.com/regrow-archive/regrow/internal/jobs"
 )
 
-// packJob waits while nothing can be written. It also gives the recoder its packer.
+// packJob waits while no pack can be written. It also gives the recoder its packer.
 func (g *Gateway) packJob(archive recode.Packs) jobs.Job {
 	p := &recode.Packer{
 		Catalog: g.S3.Catalog, Archive: archive, Timing: g.recoder.Timing, Now: g.clock.Now, Log: g.Log,
 		Stranded: g.stranded, Recoder: g.recoder,
+		HasRoom: func() bool { return g.relay.Health().Refusal() == nil },
 		Copies: func(id volume.ID) bool {
 			v := g.Map.Snapshot().Volumes[id]
 			return v != nil && v.Shape.Whole()
@@ -25,7 +26,7 @@ func (g *Gateway) packJob(archive recode.Packs) jobs.Job {
 		}
 		return nil
 	}
-	ready := func() bool { return g.settled() && g.relay.Health().Refusal() == nil }
+	ready := func() bool { return g.settled() && g.relay.Health().ForPacks().Refusal() == nil }
 	return jobs.Job{Name: "pack", Cause: bill.Packing, Shards: shards, Rate: p.Rate, Ready: ready}
 }
 

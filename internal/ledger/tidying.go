@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 )
 
@@ -25,6 +24,7 @@ type tidying struct {
 	anchor     uint64 // of the archive at the start. A ledger that can store no segment learns of nothing later
 	err        atomic.Pointer[error]
 	checkpoint atomic.Pointer[failure] // the last one's, while another is due
+	grown      atomic.Int64            // about how many bytes the archive has gained since the last round began
 	askers     askers
 	bequeathed atomic.Pointer[uint64] // its stable entry, when a bequest was last completed
 }
@@ -53,7 +53,7 @@ func (l *Ledger) tidy(ctx context.Context, checkpointDue signal) error {
 	var tidied uint64
 	var lastErr error
 	stuck := false // its last round has failed, and no checkpoint would help
-	for rounds, last := 0, time.Now(); pace.Sleep(ctx, tidyEvery) == nil; {
+	for rounds, last := 0, time.Now(); l.awaitRound(ctx) == nil; {
 		stuckPeers := l.tidying.askers.take()
 		archived, _ := l.Archiving()
 		safe := max(archived.Index, l.tidying.anchor)
@@ -121,6 +121,8 @@ func (l *Ledger) storeCheckpoints(ctx context.Context, due signal) error {
 			return err
 		} else if err == nil {
 			l.tidying.checkpoint.Store(nil)
+			size, _ := l.store.DiskBytes() // whose error the next round meets
+			l.tidying.grown.Add(int64(size))
 		} else if ctx.Err() == nil {
 			l.tidying.checkpoint.Store(&failure{err, time.Now()})
 			l.scribe.setUntidy(true)

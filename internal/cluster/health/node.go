@@ -28,6 +28,7 @@ type Disk struct {
 	Full      bool `json:"full,omitempty" cbor:"11,keyasint,omitzero"`      // it has no room for objects
 	ReadOnly  bool `json:"read_only,omitempty" cbor:"12,keyasint,omitzero"` // its writes fail, and room would not help
 	Exhausted bool `json:"exhausted,omitempty" cbor:"13,keyasint,omitzero"` // for either reason, it takes not even the few bytes of the ledgers' log
+	PackRoom  bool `json:"-" cbor:"14,keyasint,omitzero"`                   // it is Full, but has room for a pack
 }
 
 // TakesObjects says that nothing keeps clients' data off the disk.

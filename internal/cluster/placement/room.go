@@ -1,9 +1,11 @@
 package placement
 
 import (
+	"maps"
 	"math"
 	"slices"
 
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
 
@@ -27,6 +29,33 @@ func Limit(site *topology.Site, deadCapacity int64) int64 {
 	}
 	reserve := min(largest, int64(mostReserve*float64(all)))
 	return (all - max(reserve, deadCapacity)) / 100 * sitePercent
+}
+
+// PackLimit is how far packs may fill a site that has a Limit, since they give back more than they take. It is as far as
+// clients may fill a node, so the largest rack can still be rebuilt. Only on tiny disks is that less than one stripe more.
+func PackLimit(limit int64) int64 {
+	return max(limit/sitePercent*ClientPercent, limit+stripe.MaxRun/leastSites)
+}
+
+// LastFragment is the most that one write may add to a full disk: half of the 1% that lies between its limits.
+// One that fitted only some of its nodes would waste theirs.
+func LastFragment(capacity int64) int64 { return min(capacity/200, 4<<20) }
+
+// ForPacks gives the health for a pack, to which no site or node is full that has PackRoom.
+func (h *Health) ForPacks() *Health {
+	views := maps.Clone(h.reachable)
+	for site, v := range views {
+		v.AtLimit = v.AtLimit && !v.PackRoom
+		v.Nodes = maps.Clone(v.Nodes)
+		for id, n := range v.Nodes {
+			if n.PackRoom {
+				n.Full, n.PackRoom = false, false
+				v.Nodes[id] = n
+			}
+		}
+		views[site] = v
+	}
+	return NewHealth(h.cluster, views)
 }
 
 // CodedLimit is Limit, with no more of a disk than coded data can fill. Each volume has width nodes in the site, so

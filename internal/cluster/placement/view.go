@@ -16,6 +16,8 @@ type View struct {
 	AtLimit    bool                            `cbor:"3,keyasint,omitzero"`  // the site holds all that Limit allows
 	// Strained says that the site is rebuilding several nodes on disks that seek, so every access that it is spared ends that sooner.
 	Strained bool `cbor:"4,keyasint,omitzero"`
+	// PackRoom says that the site is AtLimit, but has not reached its PackLimit.
+	PackRoom bool `cbor:"5,keyasint,omitzero"`
 }
 
 // Set lists a node, unless it is well.
@@ -53,7 +55,8 @@ func (v View) Down() (ids []topology.NodeID) {
 
 // Equal says whether two views say the same.
 func (v View) Equal(w View) bool {
-	return v.Bottleneck == w.Bottleneck && v.AtLimit == w.AtLimit && v.Strained == w.Strained && maps.Equal(v.Nodes, w.Nodes)
+	return v.Bottleneck == w.Bottleneck && v.AtLimit == w.AtLimit && v.PackRoom == w.PackRoom && v.Strained == w.Strained &&
+		maps.Equal(v.Nodes, w.Nodes)
 }
 
 // trouble is what a node's state means for placement. It is bits, so that a volume's is the union of its nodes'.

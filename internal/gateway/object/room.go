@@ -3,6 +3,7 @@ package object
 import (
 	"context"
 	"errors"
+	"math"
 
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
@@ -32,4 +33,32 @@ func (a *Archive) forLog(tidies bool) func(placement.Kind) ([]*volume.Volume, er
 		}
 		return a.Sites.Health().ForLog().Writable(snapshot.Volumes)
 	}
+}
+
+// forPacks is Writable, but uses the room that a full site keeps for packs if it must.
+func (a *Archive) forPacks(kind placement.Kind) ([]*volume.Volume, error) {
+	volumes, err := a.Writable(kind)
+	if !errors.Is(err, stripe.ErrNoSpace) {
+		return volumes, err
+	}
+	return a.Sites.Health().ForPacks().For(kind).Writable(a.Map.Snapshot().Volumes)
+}
+
+// lastFragment is the placement.LastFragment that suits every node.
+func (a *Archive) lastFragment() int64 {
+	least := int64(math.MaxInt64)
+	for _, site := range a.Cluster().Sites {
+		for _, n := range site.Nodes {
+			least = min(least, n.Capacity)
+		}
+	}
+	return placement.LastFragment(least)
+}
+
+// Cramped is zero unless the archive is full. It then gives the most that a node should be sent before room is given back.
+func (a *Archive) Cramped() int64 {
+	if !errors.Is(a.Sites.Health().Refusal(), stripe.ErrNoSpace) {
+		return 0
+	}
+	return a.lastFragment()
 }

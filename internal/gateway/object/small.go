@@ -81,12 +81,18 @@ func (a *Archive) writeInCompany(
 }
 
 // PackSize is the most bytes of objects that WritePack takes.
-func (a *Archive) PackSize() int { return longestRun(a.Cluster()) }
+func (a *Archive) PackSize() int {
+	c := a.Cluster()
+	if fragment := a.Cramped(); fragment > 0 { // no site's share is larger than the data
+		return min(longestRun(c), int(fragment)*c.PerSite)
+	}
+	return longestRun(c)
+}
 
 // WritePack stores copies of up to stripe.MaxSharers objects of one bucket as a coded stripe, and gives an extent for each.
 // The caller commits those within AbandonAfter. If there are several, it need not release the rest.
 func (a *Archive) WritePack(ctx context.Context, group stripe.Group, runs []*Run) ([]stripe.Extent, error) {
-	b := new(blob)
+	b := &blob{pack: true}
 	if len(runs) > 1 {
 		b.announce = func(extents []stripe.Extent) error {
 			return a.Registry.Vacate(ctx, extents[1:], a.Cluster().Timing.AbandonAfter)

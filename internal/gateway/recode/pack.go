@@ -48,7 +48,8 @@ type Packer struct {
 	Log     *slog.Logger
 
 	Stranded func([]stripe.Extent) map[stripe.ID]bool
-	Recoder  *Recoder // copies the parts in those
+	Recoder  *Recoder    // copies the parts in those
+	HasRoom  func() bool // for such copies, which are no packs
 
 	turn chan struct{} // a gateway has memory for one pack, which recoding needs too
 }
@@ -107,7 +108,7 @@ func (p *Packer) gather(ctx context.Context, s Shard, place []byte) (b *batch, _
 			case len(b.sources) > 0 && q.Bucket != b.last().Bucket:
 				return b, q.Place(), nil
 			case q.Traced != nil:
-				if s.has(q.Bucket) && p.Recoder.SitesIn() && p.free(ctx, *q.Traced) {
+				if s.has(q.Bucket) && p.Recoder.SitesIn() && p.HasRoom() && p.free(ctx, *q.Traced) {
 					settled, q.Traced = append(settled, q), nil
 				}
 			case !from.settled(b.size):

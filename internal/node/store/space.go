@@ -21,6 +21,7 @@ type limit struct {
 
 var (
 	clientLimit     = limit{percent: placement.ClientPercent, margins: 2, forLog: true}
+	packLimit       = limit{percent: placement.RepairPercent, margins: 1, forLog: true}
 	checkpointLimit = limit{percent: 99.5, margins: 1} // which no log can take from it, and which leaves compaction some
 	repairLimit     = limit{percent: placement.RepairPercent, margins: 1}
 	verdictLimit    = limit{percent: 99, reserve: true}  // so that deletes go on
@@ -31,7 +32,11 @@ var (
 // limitFor is that of a gateway's write.
 func limitFor(frags ...Fragment) limit {
 	switch {
-	case len(frags) != 1 || !frags[0].Stripe.Reserved():
+	case len(frags) != 1:
+		return clientLimit
+	case !frags[0].Stripe.Reserved() && frags[0].Recoded:
+		return packLimit
+	case !frags[0].Stripe.Reserved():
 		return clientLimit
 	case frags[0].Stripe.Merged():
 		return mergeLimit
@@ -61,6 +66,7 @@ type Usage struct {
 	Used, Capacity int64
 	Full           bool   // Write would be refused, perhaps because the real disk is full
 	Spent          bool   // so would a verdict
+	PackRoom       bool   // a pack's fragment would not
 	Shortage       string // why it is Full, if that is well before its capacity
 	Room           int64  // what Install could still take; nothing, while the last that it refused would not fit
 	WriteRoom      int64  // what Write could still take
@@ -77,6 +83,7 @@ func (s *Store) Usage() Usage {
 		u.Full = u.WriteRoom <= min(roomForWrites*s.refused.Load(), usualWrite)
 		// Each try of a segment that does not fit here would leave copies on the other nodes, which nothing may delete yet.
 		u.Spent = u.Full && sp.with(s.reserve.Load()).room(verdictLimit) < usualVerdict+s.refusedLog.Load()
+		u.PackRoom = !u.Spent && sp.room(packLimit) >= placement.LastFragment(s.capacity)
 		if room := sp.room(repairLimit); room >= s.refusedRun.Load() {
 			u.Room = room
 		}

@@ -89,6 +89,7 @@ type Fragment struct {
 	PartSize int    // checksum blocks never straddle parts, unless those are tiny
 	Manifest []byte // opaque; at most MaxManifest bytes
 	Data     []byte // from 1 to MaxData bytes
+	Recoded  bool   // it takes the place of other stripes, as a pack does. That is not stored
 }
 
 // Span is a range of a fragment's bytes.

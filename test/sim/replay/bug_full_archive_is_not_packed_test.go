@@ -6,12 +6,10 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
 func TestPackingGivesAFullArchiveRoom(t *testing.T) {
-	bug.Known(t, "full_archive_is_not_packed")
 	labtest.Simulate(t, tiny+" --node-capacity 8MiB --rtt 2ms --reclaim-after 1s --pack-after 1s", func(t *testing.T, c *labtest.Cluster) {
 		operator, err := c.Admin()
 		c.Must(err)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
@@ -17,7 +16,6 @@ func TestDeletesGoOnWhenTheirLogOutgrowsAFullArchivesRoom(t *testing.T) {
 }
 
 func TestAFullArchiveOfTinyDisksDeletesWithoutWaitingToBeTidied(t *testing.T) {
-	bug.Known(t, "deletes_wait_for_tidying")
 	outgrowTheRoom(t, 5*time.Second)
 }
 
@@ -51,5 +49,24 @@ func outgrowTheRoom(t *testing.T, patience time.Duration) {
 		if err := c.Clients[0].Delete(t.Context(), stored[0].Key); err != nil {
 			t.Errorf("a large object cannot be deleted: %v", err)
 		}
+	})
+}
+
+// Nodes keep as much room from clients as the log takes, and until it is merged that is a dozen whole copies.
+func TestTheLogAloneKeepsNoArchiveFull(t *testing.T) {
+	labtest.Simulate(t, tiny+" --node-capacity 4MiB --rtt 2ms --reclaim-after 1s", func(t *testing.T, c *labtest.Cluster) {
+		batch, name := make([]load.Object, 32), make([]byte, 720)
+		for done := 0; done < 1600; done += len(batch) {
+			for i := range batch {
+				rand.Read(name)
+				batch[i].Key = base64.URLEncoding.EncodeToString(name)
+			}
+			c.Must(c.Clients.DeleteAll(t.Context(), batch, labtest.Batch).Err())
+		}
+		time.Sleep(20 * time.Second)
+		if refused := c.Status().WritesRefused; refused != "" {
+			t.Fatalf("it has no object, and says: %s", refused)
+		}
+		c.Must(c.Clients.PutAll(t.Context(), c.Fresh(2e6, load.Sizes{Large: 2e6}), labtest.Batch).Err())
 	})
 }

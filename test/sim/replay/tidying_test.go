@@ -14,10 +14,15 @@ import (
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
+// firstLedger is the one that tidies the log, unless it fails to.
+func firstLedger(c *topology.Cluster) *topology.Process {
+	return slices.MinFunc(c.Ledgers.Members, func(a, b *topology.Process) int { return cmp.Compare(server.IDOf(a), server.IDOf(b)) })
+}
+
 func TestTheLogIsTidiedIfTheFirstLedgerReachesNoGateway(t *testing.T) {
 	labtest.Simulate(t, small, func(t *testing.T, c *labtest.Cluster) {
 		cluster := c.Sim.Topology()
-		first := slices.MinFunc(cluster.Ledgers.Members, func(a, b *topology.Process) int { return cmp.Compare(server.IDOf(a), server.IDOf(b)) })
+		first := firstLedger(cluster)
 		c.Must(c.Sim.Bar([]string{first.Name}, gateways(c), false))
 		churn := fixture.StartChurn(t, c.At(cluster.Sites[(first.Site+1)%4].Name), 1, time.Second)
 		time.Sleep(4 * time.Minute)
