@@ -651,7 +651,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [check-reads-page-cache](bug-check-reads-page-cache.md) | fixed | The scrub and `regrow check --read` passed rot on the disk while the page cache had the sound bytes. |
 | [console-states-the-unknown](bug-console-states-the-unknown.md) | fixed | The console showed zeros and an old verdict as facts, hid cut links, and billed repair at the mean price of all links. |
 | [no-packing-while-a-site-is-out](bug-no-packing-while-a-site-is-out.md) | fixed | Small objects could fill the disks while a site was out. |
-| [full-archive-is-not-packed](bug-full-archive-is-not-packed.md) | open | A full archive cannot get room back by packing. |
+| [full-archive-is-not-packed](bug-full-archive-is-not-packed.md) | fixed | A full archive could not get room back by packing. |
 | [packing-misses-found-objects](bug-packing-misses-found-objects.md) | fixed | Packing missed objects that a search brought back, and uploads of 0.2.0. |
 | [node-away-while-healers-change](bug-node-away-while-healers-change.md) | fixed | A process that was away while its healers were replaced never rejoined. |
 | [no-votes-after-new-authorities](bug-no-votes-after-new-authorities.md) | fixed | After the authorities were replaced, a new ledger never got its vote. |
@@ -680,9 +680,10 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [suspended-ledger-acknowledges-lost-history](bug-suspended-ledger-acknowledges-lost-history.md) | fixed | A ledger whose clock stood still could acknowledge a lost history. |
 | [full-archive-cannot-merge-its-log](bug-full-archive-cannot-merge-its-log.md) | fixed | A full archive could not merge its log, so its deletes ended. |
 | [log-fills-a-full-archive](bug-log-fills-a-full-archive.md) | fixed | The log of deletes could fill a full archive, which then refused them. |
-| [deletes-wait-for-tidying](bug-deletes-wait-for-tidying.md) | open | A full archive of tiny disks refuses deletes until its log is tidied. |
+| [deletes-wait-for-tidying](bug-deletes-wait-for-tidying.md) | fixed | A full archive of tiny disks refused deletes until its log was tidied. |
 | [bequest-undoes-changes](bug-bequest-undoes-changes.md) | fixed | A last ledger's checkpoint could undo acknowledged changes. |
 | [bequest-believes-late-word](bug-bequest-believes-late-word.md) | fixed | So could its trust in late messages, or in an old list. |
+| [rotten-log-end-opens-older-catalog](bug-rotten-log-end-opens-older-catalog.md) | fixed | Empty ledgers opened on an older catalog if the log's end had rotted. |
 | [accepted-loss-outruns-a-ledger](bug-accepted-loss-outruns-a-ledger.md) | fixed | `--accept-loss` gave up changes that a running ledger had. |
 | [overlapping-checkpoints-lose-a-piece](bug-overlapping-checkpoints-lose-a-piece.md) | fixed | Overlapping checkpoints could both lose a piece. |
 | [checkpoints-share-pieces](bug-checkpoints-share-pieces.md) | fixed | One lost piece spoiled both checkpoints. |

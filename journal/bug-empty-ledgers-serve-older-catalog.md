@@ -8,7 +8,7 @@
 - **Fix:** a healer takes such disks in only after the ledgers have acknowledged a write (`Swap.Blind`, `Catalog.ExtendLog`). Whatever was lost is then a gap, which shows. Until then the list names the erased volumes. A ledger that has kept its disk starts, and stores the end again. An empty one waits until most of the others serve.
 - **Tests:** `TestEmptyLedgersStayClosedIfTheEndOfTheLogWasErased`, `TestLedgersThatKeptTheirDisksPutAnErasedEndOfTheLogBack` and `TestEmptyLedgersServeNoOlderCatalog`.
 - **Cost:** one segment for each such repair, which waits while the ledgers are down. A site that has lost all its copies of a volume also pays it, since its first list does not say which disks the other sites are on. No format changes, but a healer or a ledger of 0.2.0 still has the bug.
-- **Not covered:** the last segment rots on all twelve disks, the scrub drops it, and all ledgers are lost before they next tidy.
+- **Not covered:** the last segment rots on all twelve disks, the scrub drops it, and all ledgers are lost before they next tidy. That has since been [fixed](bug-rotten-log-end-opens-older-catalog.md).
 - **How it was attacked:** it was [read and tried with the other fixes of recovery](attacks-on-0-2-1.md#on-the-fixes).
 
 | other design | why not |

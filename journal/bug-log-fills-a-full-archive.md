@@ -12,5 +12,5 @@
   - A node that has refused a segment is offered none until that would fit. Without that the first fix failed: tries of a long segment left copies in all the room that tidying gave back.
 - **Tests:** `TestDeletesGoOnWhenTheirLogOutgrowsAFullArchivesRoom` in `test/sim/replay`, `TestACheckpointThatDoesNotFitGivesItsRoomBack` and `TestClientsLeaveAsMuchRoomAsTheLedgersFilesHave`. On real processes all 5,500 deletes of the first case succeeded.
 - **Cost:** where the ledgers' files have over 3% of a disk, it is full sooner. That lab refused large objects at 51%.
-- **Left:** tiny disks can use their room up within a minute, and then refuse deletes until the next round of tidying. An archive that an earlier release filled has only its fixed room.
+- **Left:** tiny disks can use their room up within a minute, and then refuse deletes until the next round of tidying, which has since been [fixed](bug-deletes-wait-for-tidying.md). An archive that an earlier release filled has only its fixed room.
 - **Rejected:** pruning behind a single checkpoint would let one lost piece lose the catalog.

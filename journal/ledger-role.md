@@ -77,11 +77,11 @@ What each change of the catalog gains alone, in counts:
 `REGROW_TEST_STORE=ledger` ran those of s3, gc, outage, overload, status, security and topology, without the ones that take over 40 s. 153 passed and 21 failed. Those of status, s3, topology and outage ran before the log was archived, with verdicts still on.
 
 Each was then read with its failure, and run again on one seed, as was one more that had failed since. **Adapted** means that it passed with only the change in the last column, made for that run alone.
-In those runs, to erase the catalog was to erase all ledgers too. It showed three faults: two are fixed ([late nodes](bug-slow-site-fails-writes.md), [a healer's fence](bug-healer-fences-ledgers.md)), and one is [open](bug-lost-records-stay-lost.md).
+In those runs, to erase the catalog was to erase all ledgers too. It showed three faults: two are fixed ([late nodes](bug-slow-site-fails-writes.md), [a healer's fence](bug-healer-fences-ledgers.md)), and so is [the third](bug-lost-records-stay-lost.md).
 
 | test | what it demands for a client | do ledgers keep that? | when the old code goes |
 |---|---|---|---|
-| `TestAFewLostObjectsAreNamedAndBroughtBack` | Objects whose records are lost are named, and come back. | **No.** They are named, and the remedy is refused. | Keep. It needs the open bug fixed. |
+| `TestAFewLostObjectsAreNamedAndBroughtBack` | Objects whose records are lost are named, and come back. | **No.** They are named, and the remedy is refused. | Keep. That bug has since been fixed. |
 | `TestAHealerNeitherErasesNorHidesLostObjects` | A healer's forgeries neither erase nor hide them, and they come back. | **In part:** all but the last. | The same. |
 | `TestAnUnusualAmountStopsTheErasing` | Many lost records stop the erasing until an operator acts, and they come back. | **In part:** all but the last (adapted, without the restore). | The same. |
 | `TestAWriteOnceKeyThatIsPointedAtOtherBytesRaisesAWarning` | A forged write-once record raises a warning, whose remedy saves the true object. | **In part:** the warning only. | The same. |

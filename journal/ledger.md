@@ -1,6 +1,6 @@
 # A catalog for ten billion objects: the ledger
 
-**State: a setting.** With `ledgers` in the cluster file they hold the catalog. By default it is still in etcd groups.
+**State: built.** Since 0.2.0 the ledgers always hold the catalog. This entry is from when they were a setting.
 
 ## The problem
 

@@ -26,6 +26,6 @@ A second engineer, who wrote none of it, read the first five mends and found not
 
 | suspicion | finding | test |
 |---|---|---|
-| A cluster of 0.1.0 that is upgraded in its first seconds stores verdicts too early. | **Real, and [open](bug-early-verdicts.md).** | `TestALeaderThatHasSavedNothingIsNotTakenToKnowVerdicts` |
+| A cluster of 0.1.0 that is upgraded in its first seconds stores verdicts too early. | **Real, and [fixed](bug-early-verdicts.md).** | `TestALeaderThatHasSavedNothingIsNotTakenToKnowVerdicts` |
 | A node that runs without its disk may be forgotten as a former holder. | **Real, and [mended](bug-diskless-node-is-forgotten.md).** | `TestANodeThatRanWithoutItsDiskDuringManyMovesLeavesNothingInQuarantine` |
 | `a node has lost fragments` is logged just after a restore. | **No bug.** Every report of damage was traced in ten tests of restores. Two had any, and each came from the gateway's patrol. In both, the restore had kept a stripe that some sites had already freed. The patrol then tells those nodes that they lack fragments of an object, which is true, and so has them repaired. The first sighting's logs are gone, so it could not be compared. | `TestCopiesThatMissedADeleteAreSetAsideByARestore` shows it |

@@ -89,3 +89,9 @@ Each item names a suspicion by its id, and the run that tried it or the code tha
 - **One key fills the catalog through a bucket without a quota:** true by `Catalog.fits`, and meant, as it may fill the disks. `Catalog.Room` then refuses what would add to it, and reads and deletes go on.
 - **`NoSuchBucket` after `restore --accept-loss`** (all metadata and seven holders of the log's copies erased, five away): repeated in a simulation, and it is the loss that was accepted. A plain restore refused, and named all twelve nodes.
   With the flag it reported that the catalog was as after entry 17, of 35. Once the five were back, `restore --group map` and `restore --lost-objects` set the object aside, as docs/recovery.md says. The bucket must be made again.
+- **H4** (empty ledgers open without the log's end): shown on real processes, and fixed, for [erased disks](bug-empty-ledgers-serve-older-catalog.md) and for [rot](bug-rotten-log-end-opens-older-catalog.md). **K58** (a second stall): shown by the gate's model, and [fixed](bug-second-stall-is-overload.md).
+- **K65** (the documents disagree): the README's half is `regrow plan`'s 48%, for the example's reads of 1 MB on disks that are at most 70% busy. The [run's 85%](words.md#with-a-site-out) was of the lighter `tidewater`, on disks that were 88% busy.
+  P89 says what has taken the place of P41, P47, P71 and P72. The three journal entries are corrected.
+- **K68** (members and ledgers end by themselves): the outside check's fault `read-only` does that. In one lab under load, a member of each etcd group and a ledger were given it. All three ended within 2 s, and rejoined when they were started, as systemd would do. No process had ended in the 40 minutes before.
+- **A stripe that was quarantined with no fault, with `reclaim_after` at 2 s:** not seen again in [62,000 requests](steady-load.md#a-longer-run-of-021) with that setting, nor after two gateways and the log's etcd were paused for 4 s.
+  `Catalog.Released` allows it: a delete that takes longer than `reclaim_after` to commit lands behind the healers' cursor. The audit then finds its stripe, which is erased after the grace period. That this was the cause is not shown.

@@ -20,6 +20,9 @@ func (n *node) files(_ context.Context, after *protocol.FilesAfter) (*protocol.F
 		return nil, err
 	}
 	page.Disk = n.boot.Disk()
+	for slot, id := range n.store.Rotten() {
+		page.Rotten = append(page.Rotten, protocol.FilesOfSlot{Slot: slot, Files: []stripe.Entry{{ID: id}}})
+	}
 	return &page, nil
 }
 

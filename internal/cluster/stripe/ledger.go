@@ -49,6 +49,8 @@ type Files struct {
 	Erased *Erasure `cbor:",omitempty"`
 	// Through is where this page ends, if another follows.
 	Through ID `cbor:",omitzero"`
+	// Rotten are segments that may have been acknowledged, and that holders have dropped as corrupt. They may be in All too.
+	Rotten []Ref `cbor:",omitempty"`
 }
 
 // Erasure is the loss of some volumes' disks, whose nodes run on others.

@@ -96,6 +96,11 @@ func (a *Archive) Remains(ctx context.Context) (*Survey, error) {
 			return nil, s.Doubt
 		}
 	}
+	for _, n := range files.rotten {
+		if n.last() > s.End().Index {
+			s.Doubt, s.Reach = fmt.Errorf("%w after %v: the nodes have found %v corrupt", ErrGap, s.End(), n), max(s.Reach, n.last())
+		}
+	}
 	if erased != nil {
 		s.Doubt = erased
 	}

@@ -198,9 +198,14 @@ func (s *Store) dropCutOff(c *change, lengths map[segmentID]int64) error {
 }
 
 func (s *Store) dropLost(c *change, slot volume.Slot, lost func(place) bool) error {
-	return c.removeWhere(slot, func(_ key, p place) bool {
+	var last key
+	defer func() { s.noteRotten(last) }() // once, since that takes a sync
+	return c.removeWhere(slot, func(k key, p place) bool {
 		if lost(p) {
 			s.markDamaged(slot.Volume)
+			if isLogSegment(k) {
+				last = k
+			}
 		}
 		return lost(p)
 	})

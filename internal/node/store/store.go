@@ -11,6 +11,7 @@
 //	index/                           Pebble, without a write-ahead log (keys in index.go), read from memory (resident.go)
 //	erased-<n>                       empty; the index's garbage up to number n may be gone from the log
 //	scrubbed-<key>                   empty; the scrub's bookmark
+//	rotten-<key>                     empty; the last segment of the ledgers' log that a slot has lost (rotten.go)
 //	seals.a, seals.b                 two copies of the seal table (seals.go)
 //	reserve                          room that is given up for verdicts when the disk has no other (reserve.go)
 //	LOCK
@@ -161,6 +162,7 @@ type Store struct {
 	unreadable             error      // as of the last Probe
 	withheld               withheld   // the last read that failed for no fault of the file, until it works
 	damaged                map[volume.ID]struct{}
+	rotten                 map[volume.Slot]stripe.ID
 	mending                *mending
 	bookmark               key
 	free, margin, promised int64 // see space.go
@@ -209,6 +211,9 @@ func (s *Store) load() (err error) {
 		return err
 	}
 	if s.erased, err = s.folder.erased(); err != nil {
+		return err
+	}
+	if err := s.loadRotten(); err != nil {
 		return err
 	}
 	bookmarks, err := s.folder.names(scrubPrefix)

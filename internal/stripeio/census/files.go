@@ -45,7 +45,7 @@ func (ask AskFiles) all(ctx context.Context, n *topology.Process) (list protocol
 		} else if i > 0 && page.Disk != list.Disk {
 			return list, errors.New("its disk was replaced meanwhile")
 		}
-		list = protocol.FilesOfNode{Slots: append(list.Slots, page.Slots...), Disk: page.Disk, More: page.More, Cut: page.Cut}
+		list = protocol.FilesOfNode{Slots: append(list.Slots, page.Slots...), Disk: page.Disk, More: page.More, Cut: page.Cut, Rotten: page.Rotten}
 		if !page.More || len(page.Slots) == 0 {
 			break
 		}
@@ -75,6 +75,7 @@ func SiteFiles(ctx context.Context, site *topology.Site, m Layout, ask AskFiles)
 		} else if known && disk != answer.Disk {
 			said.Silent, said.NewDisks[n.ID] = append(said.Silent, n.ID), answer.Disk
 		}
+		said.Rotten = append(said.Rotten, rottenOn(n, m, answer.Rotten)...)
 		for _, s := range answer.Slots {
 			var by code.Set
 			if v, p := m.Volumes[s.Slot.Volume], int(s.Slot.Position); v != nil && p < len(v.Nodes) && holds(v, code.Position(p), n) {
