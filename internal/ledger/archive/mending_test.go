@@ -114,6 +114,20 @@ func TestACheckpointThatAcceptsALossOutranksWhatTurnsUpLater(t *testing.T) {
 	}
 }
 
+func TestALossStaysAcceptedWhileTheLogGoesOn(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 23)
+	w.grow(2)
+	w.SetErased(&stripe.Erasure{ID: 1})
+	must(t, w.checkpoint())
+	w.grow(2)
+	must(t, w.restore())
+	w.SetErased(&stripe.Erasure{ID: 2})
+	if _, err := w.Survey(t.Context()); !Lost(err) {
+		t.Errorf("after another loss, a survey gives %v", err)
+	}
+}
+
 func TestASegmentIsOneFileHoweverOftenItIsTried(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 25)

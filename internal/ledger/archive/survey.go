@@ -64,15 +64,12 @@ func (a *Archive) Remains(ctx context.Context) (*Survey, error) {
 	}
 	s := &Survey{NewCluster: files.newCluster, archive: a, files: files}
 	all, anchored, unsure := slices.SortedFunc(slices.Values(slices.Concat(files.segments, files.checkpoints)), byIndex), false, 0
-	unread, erased := make(map[file]error), files.erased
+	unread := make(map[file]error)
 	for _, f := range slices.Backward(all) {
 		if anchored && f.last() <= s.End().Index || !f.Sure && unsure == mostUnsure {
 			continue
 		}
-		found, despite, err := a.getPlace(ctx, f)
-		if erased != nil && despite == erased.ID {
-			erased = nil
-		}
+		found, err := a.getPlace(ctx, f)
 		if err != nil && f.Sure {
 			unread[f] = err
 		} else if err != nil {
@@ -101,10 +98,19 @@ func (a *Archive) Remains(ctx context.Context) (*Survey, error) {
 			s.Doubt, s.Reach = fmt.Errorf("%w after %v: the nodes have found %v corrupt", ErrGap, s.End(), n), max(s.Reach, n.last())
 		}
 	}
-	if erased != nil {
-		s.Doubt = erased
+	if files.erased != nil && !s.madeUpFor(ctx) {
+		s.Doubt = files.erased
 	}
 	return s, ctx.Err()
+}
+
+// madeUpFor says that a checkpoint was stored despite the erasure, however far the log has gone on since.
+func (s *Survey) madeUpFor(ctx context.Context) bool {
+	reached := those(s.files.checkpoints, func(f file) bool { return f.index() <= s.Anchor.Index })
+	return slices.ContainsFunc(reached[max(0, len(reached)-mostUnsure):], func(f file) bool {
+		var c checkpoint
+		return s.archive.get(ctx, f, &c) == nil && c.Despite == s.files.erased.ID
+	})
 }
 
 // secure takes the segment that has given the tail.
@@ -117,14 +123,13 @@ func (s *Survey) secure(f file, of segment) {
 }
 
 // getPlace reads a checkpoint as a segment with no entries.
-func (a *Archive) getPlace(ctx context.Context, f file) (_ segment, despite uint64, _ error) {
+func (a *Archive) getPlace(ctx context.Context, f file) (segment, error) {
 	if f.kind() != checkpointKind {
-		s, err := a.getSegment(ctx, f)
-		return s, 0, err
+		return a.getSegment(ctx, f)
 	}
 	var c checkpoint
 	err := a.get(ctx, f, &c)
-	return segment{After: c.At}, c.Despite, err
+	return segment{After: c.At}, err
 }
 
 // Replay gives the entries from a position to the anchor, in order. The error is consensus.ErrDiverged if the position is of another history.
