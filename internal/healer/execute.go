@@ -53,7 +53,11 @@ func (h *leader) execute(command core.Command) {
 		h.call(q.Call, func(ctx context.Context) core.Event { return h.settle(ctx, q) })
 	case core.Rebuild:
 		h.noteOrder(q)
-		h.call(q.Call, func(ctx context.Context) core.Event { return h.rebuild(ctx, q) })
+		h.call(q.Call, func(ctx context.Context) core.Event {
+			done := h.rebuild(ctx, q)
+			h.retrieve(ctx, q, done.Failed)
+			return done
+		})
 	case core.Cancel:
 		h.calls[q.Call]()
 	case core.Log:
@@ -135,6 +139,7 @@ func (h *leader) rebuild(ctx context.Context, q core.Rebuild) core.Rebuilt {
 		Attested: attested,
 		Volume:   q.Volume, Wanted: holders(q.Wanted), Capabilities: capabilities, Stripes: q.Stripes, Unusable: q.Unusable, Gateways: q.Gateways,
 		Absent: q.Absent, Slow: q.Spare, Avoid: q.Avoid, Margin: q.Margin, Urgent: q.Urgent, Via: q.Via, LinkRate: h.linkRate(q),
+		Stray: q.Stray,
 	})
 	if err == nil {
 		err = h.checkDelivery(ctx, q, slices.Concat(a.Failed, a.Postponed))

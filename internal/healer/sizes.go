@@ -27,7 +27,7 @@ func (h *leader) measurer() func(context.Context) error {
 		if time.Since(last) < min(measureEvery, c.Timing.DeadAfter) || !mayMove {
 			return nil
 		}
-		said := h.askSizes(ctx, c)
+		said := h.askSizes(ctx)
 		if said == nil {
 			return nil
 		}
@@ -43,25 +43,31 @@ func (h *leader) measurer() func(context.Context) error {
 	}
 }
 
-// askSizes gives nil unless two sites answer.
-func (h *leader) askSizes(ctx context.Context, c *topology.Cluster) map[volume.ID][]int64 {
+// askLeaders gives the answers of the other sites' leaders.
+func askLeaders[Q, A any](ctx context.Context, h *leader, call wire.Endpoint[Q, A], q *Q) map[topology.SiteID]A {
 	ctx, cancel := context.WithTimeout(ctx, siteLimit)
 	defer cancel()
 	var mu sync.Mutex
 	var wg sync.WaitGroup
-	answers := make(map[topology.SiteID]map[volume.ID]int64)
-	for _, site := range c.LiveSites() {
+	answers := make(map[topology.SiteID]A)
+	for _, site := range h.Cluster().LiveSites() {
 		for i := 0; i < len(site.Healers) && site.ID != h.site; i++ {
 			wg.Go(func() {
-				if sizes, err := protocol.Sizes.Call(ctx, h.client, wire.Control, site.Healers[i], &h.site); err == nil {
+				if answer, err := call.Call(ctx, h.client, wire.Control, site.Healers[i], q); err == nil {
 					mu.Lock()
 					defer mu.Unlock()
-					answers[site.ID] = *sizes
+					answers[site.ID] = *answer
 				}
 			})
 		}
 	}
 	wg.Wait()
+	return answers
+}
+
+// askSizes gives nil unless two sites answer.
+func (h *leader) askSizes(ctx context.Context) map[volume.ID][]int64 {
+	answers := askLeaders(ctx, h, protocol.Sizes, &h.site)
 	if len(answers) < 2 {
 		return nil
 	}

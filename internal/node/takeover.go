@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"errors"
+	"slices"
 
 	"github.com/regrow-archive/regrow/internal/base/buffer"
 	"github.com/regrow-archive/regrow/internal/stripeio/gather"
@@ -28,4 +30,18 @@ func (r *rebuilding) copyShare(ctx context.Context, task gather.Task) gather.Res
 		}
 	}
 	return result
+}
+
+// turnToStray has the batch see the share in the stray's site again, with that node as its only holder.
+func (r *rebuilding) turnToStray() error {
+	from, at := r.Cluster().Node(r.Stray), r.Wanted[0].Position
+	if from == nil || from.Site == r.Self.Site || len(r.Wanted) != 1 {
+		return errors.New("a stray is a node of another site, and has one position")
+	}
+	share := r.code.Site(at)
+	r.Volume = r.Volume.Through(at, from.ID)
+	r.Volume.Sites = slices.Clone(r.Volume.Sites)
+	r.Volume.Sites[share] = from.Site
+	r.Unusable, r.copies = r.Unusable.Union(r.code.SiteSet(share)).Without(at), true
+	return nil
 }

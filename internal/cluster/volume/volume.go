@@ -222,9 +222,6 @@ func (v *Volume) Swap(site topology.SiteID, listed Epoch, found Findings) (*Volu
 	if in == nil || in.Epoch > listed || v.Moved > listed {
 		return nil, fmt.Errorf("volume %d at epoch %d: %w", v.ID, listed, ErrVoided)
 	}
-	if v.TakenBy(site) && (len(v.Gaps) > 0 || found.gap.Count > 0) {
-		return nil, fmt.Errorf("volume %d has a gap, which the donor's share may close: %w", v.ID, ErrVoided)
-	}
 	v = v.SeenBy(site)
 	next := v.without(site)
 	next.Gaps = v.gapsAfter(site, found)

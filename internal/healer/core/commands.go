@@ -116,6 +116,8 @@ type Rebuild struct {
 
 	Via     *code.Via // the relay to ask first, if any
 	InSteps bool      // see takesSteps
+
+	Stray topology.NodeID // see protocol.RebuildRequest
 }
 
 // Swap applies volume.Volume.Swap to the map's record, if this healer still leads. Done answers it.

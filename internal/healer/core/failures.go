@@ -76,16 +76,20 @@ func (c *Core) takeFailures(j *job, dead map[stripe.ID]bool) {
 func (c *Core) hopeless(j *job, f failure) bool {
 	p := j.pass
 	removed := p.volume.Where(func(id topology.NodeID) bool { return c.world.Cluster.Node(id) == nil })
-	gone := j.order.Unusable.Minus(j.order.Absent).Union(removed).Union(f.lacks).Union(p.staying(f.wanted))
+	dead := j.order.Unusable.Minus(j.order.Absent)
+	if t := j.order.Takeover(); t != nil { // its job counts the whole share as dead
+		dead = t.Unusable.Minus(t.Absent)
+	}
+	gone := dead.Union(removed).Union(f.lacks).Union(p.staying(f.wanted))
 	return p.volume.Excuses(volume.Stripe{ID: f.ID, Length: f.Length}, f.wanted, gone)
 }
 
 // excuse lets the job go on without the stripes that too few fragments remain of. One whose helpers are
-// only absent delays the swap, but not the other stripes. A takeover excuses none, since a donor that seems dead may return with them.
+// only absent delays the swap, but not the other stripes.
 func (c *Core) excuse(j *job) {
 	p, left := j.pass, 0
 	for _, f := range p.failures {
-		if !f.spared && c.hopeless(j, f) && j.order.Takeover() == nil {
+		if !f.spared && c.hopeless(j, f) && (j.order.Takeover() == nil || c.movesOverGaps()) {
 			p.findings.Add(p.volume, volume.Stripe{ID: f.ID, Length: f.Length}, f.wanted)
 			continue
 		}

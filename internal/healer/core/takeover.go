@@ -11,6 +11,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer/schedule"
+	"github.com/regrow-archive/regrow/internal/release"
 )
 
 // takeovers is what the core knows beyond its own site's shares. In Core.world, a volume that this site is taking over
@@ -148,9 +149,9 @@ func (c *Core) describeTakeover(v *volume.Volume, donor topology.SiteID, elsewhe
 	} else {
 		t.Optional, unlisted = !c.standing[donor].Vacates, unlisted.Union(absent)
 	}
-	// It must not keep the volume from the takeover that mends it. A gap may need the donor's fragments to close.
+	// It must not keep the volume from the takeover that mends it.
 	givesWay := !c.toBeRebuilt(donor) && slices.ContainsFunc(v.Sites, c.toBeRebuilt)
-	blocked := givesWay || !v.Code().Decodable(unlisted) || len(v.Gaps) > 0
+	blocked := givesWay || !v.Code().Decodable(unlisted) || len(v.Gaps) > 0 && !c.movesOverGaps()
 	// An active donor that loses its share meanwhile may well get it back, and otherwise rebuilds it by itself.
 	tooDear := t.Optional && sites[donor].State == topology.Active && t.Restores()
 	// One that will get no consent would keep the volume closed for ever.
@@ -159,6 +160,11 @@ func (c *Core) describeTakeover(v *volume.Volume, donor topology.SiteID, elsewhe
 	t.Unagreed = v.AwaitsConsent(c.world.Cluster)
 	t.Needless = blocked || tooDear || refused || sites[c.site].State != topology.Active
 	return t
+}
+
+// movesOverGaps says that a takeover may finish without some stripes. A process of 0.2.0 could not fetch what the donor has of them.
+func (c *Core) movesOverGaps() bool {
+	return c.world.Cluster.Edition.ClusterFormat() >= release.SecondFormat
 }
 
 // toBeRebuilt says that a site is out, and is not waited for.

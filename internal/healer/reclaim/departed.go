@@ -9,6 +9,7 @@ import (
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 	"github.com/regrow-archive/regrow/internal/stripeio/listing"
@@ -17,6 +18,20 @@ import (
 // departed says that the stray's position is in another site, as after a takeover or one that was called off.
 func (s sighting) departed(site topology.SiteID) bool {
 	return !s.ours(site) && int(s.Slot.Position) < len(s.volume.Nodes)
+}
+
+// Departed gives the answering nodes that have such a stray of a volume.
+func (r *Reclaimer) Departed(id volume.ID) (all []protocol.Holder) {
+	v := r.Map.Snapshot().Volumes[id]
+	if v == nil {
+		return nil
+	}
+	for _, at := range r.places(v) {
+		if p := code.Position(at.slot.Position); !v.Positions(r.Self.Site).Has(p) {
+			all = append(all, protocol.Holder{Position: p, Node: at.node})
+		}
+	}
+	return all
 }
 
 // heldThere asks the holder of such a position which of the stray's stripes it has.

@@ -101,6 +101,7 @@ func (p Proposal) Review() Review {
 	r.checkProxies()
 	r.checkQuota()
 	r.checkRemovals()
+	r.checkLastFragments()
 	r.checkMargins()
 	r.checkRacks()
 	r.checkMachines()

@@ -73,6 +73,20 @@ func replaceLedger(up ...string) func(*Proposal) {
 	}
 }
 
+func withGap(p *Proposal) {
+	v := p.Volumes[1]
+	v.Gaps = []volume.Gap{{Site: v.Sites[0], Positions: v.Positions(v.Sites[0]), Count: 1}}
+}
+
+// unverified is how a restore of the map leaves the nodes.
+func unverified(p *Proposal) {
+	for _, site := range p.Status.Sites {
+		for i := range site.Nodes {
+			site.Nodes[i].Unverified = true
+		}
+	}
+}
+
 func TestRefusalsOfSites(t *testing.T) {
 	for name, c := range map[string]struct {
 		was, is string
@@ -101,6 +115,8 @@ func TestRefusalsOfSites(t *testing.T) {
 		"although it is lost":     {"a b c d e:draining", "a b c d e:retired", func(p *Proposal) { p.Status.Sites[4] = report.Site{Name: "e"} }, ""},
 		"but it still takes data": {"a b c d e", "a b c d e:retired", nil, "has not been drained"},
 		"one that holds a volume": {"a:draining b c d e", "a:retired b c d e", nil, "has not been drained"},
+		"or a bad stripe's rest":  {"a b c d e:draining", "a b c d e:retired", withGap, "last fragments"},
+		"before gaps are found":   {"a b c d e:draining", "a b c d e:retired", unverified, "last fragments"},
 		"or may":                  {"a b c d e:draining", "a b c d e:retired", func(p *Proposal) { p.Volumes = nil }, "Without the cluster map"},
 
 		"a dead ledger is replaced": {"a b c d", "a b c d", replaceLedger("ledger-c", "ledger-d"), ""},

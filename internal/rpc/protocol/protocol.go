@@ -105,6 +105,8 @@ var (
 	VouchOf = endpoint[VouchOfRequest, map[stripe.ID]Fingerprint]("vouch-of", healer, farHealer)
 	// Sizes is answered by a leader, with the bytes in one slot of each of its volumes in which the given site has no share.
 	Sizes = endpoint[topology.SiteID, map[volume.ID]int64]("sizes", healer, farHealer)
+	// Strays is answered by a leader, with its site's nodes that have a slot of another site's share of a volume.
+	Strays = endpoint[volume.ID, []Holder]("strays", healer, farHealer)
 
 	// CheckIn is answered with a later edition as soon as there is one, or with none after a while.
 	CheckIn = endpoint[CheckInRequest, topology.Edition]("check-in", node, gateway, healer, member, ledger)
@@ -341,6 +343,8 @@ type RebuildRequest struct {
 	Via *code.Via `cbor:",omitzero"` // the relay to ask first, if any
 	// LinkRate is the bytes a second at which its pieces may come from another site, if it is to take them in steps. From release.SecondFormat on.
 	LinkRate int64 `cbor:",omitzero"`
+	// Stray is a node in another site, from which the one wanted position is to be copied. The usable holders are only witnesses.
+	Stray topology.NodeID `cbor:",omitzero"`
 }
 
 // Rebuilt lists the stripes that could not be rebuilt. All others are durable on their holders.

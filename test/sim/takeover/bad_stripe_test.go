@@ -10,7 +10,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -43,7 +42,6 @@ func drainFirstSite(t *testing.T, c *labtest.Cluster, v *volume.Volume) {
 }
 
 func TestAVolumeMovesWithAllThatIsLeftOfABadStripe(t *testing.T) {
-	bug.Known(t, "bad_stripe_stops_a_move")
 	labtest.Simulate(t, fiveSmallSites, func(t *testing.T, c *labtest.Cluster) {
 		ref, v := thinStripe(t, c, func(p code.Position) bool { return p >= 3 && p < 12 })
 		drainFirstSite(t, c, v)
@@ -62,13 +60,25 @@ func TestAVolumeMovesWithAllThatIsLeftOfABadStripe(t *testing.T) {
 }
 
 func TestAStripeThatALostSiteLeftUnreadableComesBackWithIt(t *testing.T) {
-	bug.Known(t, "bad_stripe_stops_a_move")
+	donorReturns(t, func(*labtest.Cluster) {})
+}
+
+// The restored map has no trace of the donor, and at first none of the gap.
+func TestSuchAStripeComesBackAfterTheMapIsLost(t *testing.T) {
+	donorReturns(t, func(c *labtest.Cluster) {
+		fixture.EraseMembers(c, "map")
+		fixture.RestoreMetadata(c)
+	})
+}
+
+func donorReturns(t *testing.T, meanwhile func(*labtest.Cluster)) {
 	labtest.Simulate(t, fiveSmallSites, func(t *testing.T, c *labtest.Cluster) {
 		ref, v := thinStripe(t, c, func(p code.Position) bool { return p >= 6 && p < 12 })
 		donor := c.Sites[v.Sites[0]]
 		c.Lab("kill", donor)
 		drainFirstSite(t, c, v)
 		time.Sleep(20 * time.Second)
+		meanwhile(c)
 		c.Lab("start", donor)
 		c.Healed()
 		if n := fixture.FragmentsOf(t, c, ref, c.Map().Volumes[v.ID]); n != len(v.Nodes) {
