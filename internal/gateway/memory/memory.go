@@ -41,6 +41,7 @@ type Shares struct {
 	RepairAnswers int
 	RecentPieces  int
 	RelayIntake   int // pieces from which another site's fragments are being made
+	RelayRecent   int // the latest such pieces, for a batch that is asked for again
 	FromRelays    int // those fragments, until they are sent
 	ToRelays      int // sums for other sites that do the same
 	Recoding      int // its copies
@@ -55,7 +56,7 @@ func Of(c *topology.Cluster) Shares {
 		&s.Downloads: 11, &s.JointReads: 1, &s.SmallDownloads: 2, &s.LargeDownloads: 20, &s.PeerSmall: 2, &s.PeerLarge: 4,
 		&s.XMLText: 1, &s.XMLParsed: 2, &s.Sums: 4, &s.Answers: 7, &s.MACs: 1,
 		&s.RepairSums: 4, &s.RepairAnswers: 2, &s.RecentPieces: 2, &s.Recoding: 8, &s.RecodeSums: 2,
-		&s.RelayIntake: 8, &s.FromRelays: 4, &s.ToRelays: 4,
+		&s.RelayIntake: 7, &s.RelayRecent: 1, &s.FromRelays: 4, &s.ToRelays: 4,
 	}
 	all := 0
 	for _, w := range weights {

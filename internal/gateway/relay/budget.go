@@ -20,7 +20,7 @@ import (
 const spendAhead = 20 * time.Millisecond
 
 // paced gives the Before of a message of repair or recoding, with a payload of this size. It counts the bytes too.
-func (r *Relay) paced(ctx context.Context, to topology.SiteID, size int, forRelay bool) func(n int) error {
+func (r *Relay) paced(ctx context.Context, to topology.SiteID, size int, forRelay bool, counter pace.Class) func(n int) error {
 	l, spent, sent := r.links[to], 0, 0
 	return func(n int) error {
 		if err := r.AwaitSettled(ctx); err != nil {
@@ -39,7 +39,7 @@ func (r *Relay) paced(ctx context.Context, to topology.SiteID, size int, forRela
 			return err
 		}
 		sent += n
-		l.sent[pace.Repair].Add(int64(n))
+		l.sent[counter].Add(int64(n))
 		return nil
 	}
 }

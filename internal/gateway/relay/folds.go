@@ -46,7 +46,7 @@ func (r *Relay) serveFolds(ctx context.Context, q *protocol.FoldRequest) (folds 
 
 func (r *Relay) fetchFolds(ctx context.Context, q *protocol.FoldRequest, size int) (folds *protocol.Folds, err error) {
 	span, briefly := spanOf(&q.Of.Sum)
-	err = r.call(ctx, q.Of.Sum.From, waitPerByte*time.Duration(size), func(ctx context.Context, gateway *topology.Process) (err error) {
+	err = r.call(ctx, q.Of.Sum.From, r.leastBusy, waitPerByte*time.Duration(size), func(ctx context.Context, gateway *topology.Process) (err error) {
 		if briefly {
 			folds, err = fetchBriefly(ctx, r, gateway, &q.Of.Sum, span, func(of *protocol.BriefRequest) (*protocol.Folds, error) {
 				brief := *q

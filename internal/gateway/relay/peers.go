@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/rpc/failover"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
@@ -71,6 +73,7 @@ func (r *Relay) Run(ctx context.Context) {
 			settle()
 		}
 		r.recent.expire(r.Cluster().Timing.DeadAfter)
+		r.relayed.expire(r.Cluster().Timing.DeadAfter)
 		select {
 		case <-changed:
 		case <-time.After(time.Second):
@@ -177,17 +180,17 @@ func (r *Relay) refresh() map[topology.SiteID]placement.View {
 
 // call tries f on a site's gateways until one can be reached, the least busy first.
 func (r *Relay) call(
-	ctx context.Context, site topology.SiteID, extraWait time.Duration, f func(context.Context, *topology.Process) error,
+	ctx context.Context, site topology.SiteID, choose choice, extraWait time.Duration, f func(context.Context, *topology.Process) error,
 ) error {
 	var next *peer
-	leastBusy := func(yield func(*topology.Process) bool) {
+	chosen := func(yield func(*topology.Process) bool) {
 		for tried := make(map[*peer]bool, 2); ; tried[next] = true {
-			if next = r.pick(site, tried); next == nil || !yield(next.Process) {
+			if next = r.pick(site, choose, tried); next == nil || !yield(next.Process) {
 				return
 			}
 		}
 	}
-	_, err := failover.InTurn(ctx, leastBusy, func(ctx context.Context, gateway *topology.Process) (none struct{}, err error) {
+	_, err := failover.InTurn(ctx, chosen, func(ctx context.Context, gateway *topology.Process) (none struct{}, err error) {
 		r.mu.Lock()
 		ctx, end := r.begin(ctx, next, extraWait)
 		r.mu.Unlock()
@@ -218,18 +221,35 @@ func (r *Relay) begin(ctx context.Context, p *peer, extraWait time.Duration) (_ 
 
 // pick prefers gateways that answer. One that does not gets a try only if nobody else was tried:
 // the caller has no other way, and the site may just have come back.
-func (r *Relay) pick(site topology.SiteID, tried map[*peer]bool) (best *peer) {
+func (r *Relay) pick(site topology.SiteID, choose choice, tried map[*peer]bool) *peer {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	gateways := r.Cluster().Sites[site].Gateways
-	for i, first := 0, r.random.IntN(max(len(gateways), 1)); i < len(gateways); i++ {
-		p := r.peers[gateways[(first+i)%len(gateways)].Name]
-		if p == nil || tried[p] || !r.Answers(p.Name) && (best != nil || len(tried) > 0) {
-			continue
-		}
-		if best == nil || !r.Answers(best.Name) || p.calls < best.calls {
-			best = p
+	var untried, answering []*peer
+	for _, g := range r.Cluster().Sites[site].Gateways {
+		if p := r.peers[g.Name]; p != nil && !tried[p] {
+			untried = append(untried, p)
+			if r.Answers(p.Name) {
+				answering = append(answering, p)
+			}
 		}
 	}
-	return best
+	switch {
+	case len(answering) > 0:
+		return choose(answering)
+	case len(untried) > 0 && len(tried) == 0:
+		return choose(untried)
+	}
+	return nil
+}
+
+// choice takes one of some gateways. It runs under the mutex.
+type choice func([]*peer) *peer
+
+func (r *Relay) leastBusy(among []*peer) *peer {
+	return slices.MinFunc(failover.From(among, r.random.IntN(len(among))), func(a, b *peer) int { return a.calls - b.calls })
+}
+
+// sameFor leads a volume's batches to the relay that has the pieces of their earlier tries.
+func sameFor(id volume.ID) choice {
+	return func(among []*peer) *peer { return among[int(id)%len(among)] }
 }

@@ -17,7 +17,7 @@ import (
 )
 
 // relay makes another site's fragments from this site's share and the other sites' sums: see code.Relay. It plans by its
-// own map, so the asker chooses only the fragments and the helpers to do without. It keeps nothing, and checks nothing:
+// own map, so the asker chooses only the fragments and the helpers to do without. It checks nothing:
 // the asker holds each fragment against its digest, and fetches for itself whatever is wrong or missing.
 func (r *Relay) relay(ctx context.Context, q *protocol.SumRequest) (*protocol.Pieces, error) {
 	v, carried, err := r.carried(q)
@@ -51,7 +51,7 @@ func (r *Relay) relay(ctx context.Context, q *protocol.SumRequest) (*protocol.Pi
 	gatherer := r.Gatherer()
 	gatherer.Far = func(ctx context.Context, q *protocol.SumRequest) (*protocol.Pieces, error) {
 		q.ForRelay = true
-		return r.fetch(ctx, q)
+		return r.relayed.through(ctx, q, r.fetch)
 	}
 	result := gatherer.Run(ctx, task)
 	r.totals.Add(report.Totals{SameSiteBytes: int64(result.NearBytes)})

@@ -44,7 +44,7 @@ func (r *Relay) Spread(
 		lane = wire.Quick
 	}
 	var answer *protocol.Spreading
-	err := r.call(ctx, site, extraWait, func(ctx context.Context, gateway *topology.Process) (err error) {
+	err := r.call(ctx, site, r.leastBusy, extraWait, func(ctx context.Context, gateway *topology.Process) (err error) {
 		if class == pace.Foreground {
 			r.noteClients(ctx, site, q.Len()+len(manifest))
 			q.Before = func(n int) error { // another site's failure may end the call before it has sent anything
@@ -52,7 +52,7 @@ func (r *Relay) Spread(
 				return nil
 			}
 		} else {
-			q.Before = r.paced(ctx, site, q.Len(), false)
+			q.Before = r.paced(ctx, site, q.Len(), false, countedAs(manifest))
 		}
 		answer, err = protocol.Spread.Call(ctx, r.Client, lane, gateway, q)
 		return err
@@ -64,6 +64,15 @@ func (r *Relay) Spread(
 		return nil, errors.New("a gateway did not answer for every node")
 	}
 	return answer.Outcomes, nil
+}
+
+// countedAs gives the counter for a stripe that no client waits for. The ledgers' merged log and checkpoints keep to repair's
+// budget, but they follow from clients' changes and mend nothing. So they count with the log's segments.
+func countedAs(manifest []byte) pace.Class {
+	if m, err := stripe.ParseManifest(manifest); err == nil && m.ID.Ledger() {
+		return pace.Foreground
+	}
+	return pace.Repair
 }
 
 func (r *Relay) serveSpread(ctx context.Context, q *protocol.SpreadRequest) (*protocol.Spreading, error) {

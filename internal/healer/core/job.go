@@ -6,6 +6,7 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer/schedule"
@@ -56,6 +57,8 @@ type job struct {
 
 	unreached code.Set // by the last listing that had too few witnesses
 	lacking   code.Set // the positions for which a live stripe has failed since its last swap
+
+	collectors map[stripe.ID]topology.SiteID // see noteCollector
 
 	deferred time.Time // since when it has waited for another site's repair
 	finished time.Time // when its last pass ended well

@@ -2,6 +2,7 @@ package core
 
 import (
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
@@ -14,9 +15,39 @@ type route struct {
 }
 
 // mayRelay says whether most of a volume's fragments in this site are lost. With fewer, disks set the pace, and the relay's
-// hop only holds the batch up. And a relay keeps nothing, so a job that waits for a helper would pay again at each try.
-func (c *Core) mayRelay(j *job, b *batch) bool {
-	return c.mostOfShare(b.volume, b.unusable) && j.postponed == 0
+// hop only holds the batch up.
+func (c *Core) mayRelay(b *batch) bool { return c.mostOfShare(b.volume, b.unusable) }
+
+// collector is the site whose gateways take in a route's sums, and keep them for another try.
+func (c *Core) collector(r route) topology.SiteID {
+	if r.via != nil {
+		return r.senders[0]
+	}
+	return c.site
+}
+
+// noteCollector remembers it for a batch's stripes, until they are rebuilt. A job has room for as many as can be under way.
+func (c *Core) noteCollector(j *job, b *batch) {
+	if b.relays == nil || len(j.collectors) >= c.tuning.JobBatches*c.tuning.BatchStripes {
+		return
+	}
+	if j.collectors == nil {
+		j.collectors = make(map[stripe.ID]topology.SiteID)
+	}
+	for _, s := range b.stripes {
+		j.collectors[s.ID] = c.collector(b.route)
+	}
+}
+
+// collectedAlike gives the first of some stripes, as far as they have had the same collector, or none.
+func (j *job) collectedAlike(stripes []stripe.Entry) []stripe.Entry {
+	first, tried := j.collectors[stripes[0].ID]
+	for i, s := range stripes {
+		if site, found := j.collectors[s.ID]; site != first || found != tried {
+			return stripes[:i]
+		}
+	}
+	return stripes
 }
 
 func (c *Core) mostOfShare(v *volume.Volume, positions code.Set) bool {
@@ -40,12 +71,13 @@ func (c *Core) takesSteps(b *batch) bool {
 
 // routeOf chooses between a batch's own plan and its relays: the route whose slowest link is through first. With equal budgets
 // the relays so take turns, and one behind a narrow link gets as much as that can carry. Links without a cap need no relief.
+// Stripes that are tried again go the way that they went, where their pieces are.
 func (c *Core) routeOf(b *batch) route {
 	best, soonest := b.route, 0.0
 	for _, from := range b.senders {
 		soonest = max(soonest, c.seconds(from, c.site, c.inbound[from]+b.crossing/int64(len(b.senders))))
 	}
-	if b.relays == nil || soonest == 0 {
+	if b.relays == nil || soonest == 0 || b.tried && b.collector == c.site {
 		return best
 	}
 	for _, relay := range b.relays() {
@@ -54,7 +86,9 @@ func (c *Core) routeOf(b *batch) route {
 		for _, from := range relay.Plan.Senders {
 			ends = max(ends, c.seconds(b.volume.Sites[from], site, c.relayed[site]+bytes))
 		}
-		if ends <= soonest {
+		if b.tried && b.collector == site {
+			return route{bytes, []topology.SiteID{site}, &relay.Via}
+		} else if ends <= soonest {
 			best, soonest = route{bytes, []topology.SiteID{site}, &relay.Via}, ends
 		}
 	}

@@ -36,8 +36,35 @@ func (g *Gatherer) RunVia(ctx context.Context, t Task, via code.Via) Result {
 			pieces.Release()
 		}
 	}
+	if err := r.sample(ctx, direct); err != nil {
+		for _, cut := range direct.cuts {
+			r.result.Errs[cut] = err
+		}
+		return r.result
+	}
 	r.run(ctx, direct)
 	return r.result
+}
+
+// sample makes a byte of each row of one cut that the relay has left out, and fails if too few helpers answer. The others would send
+// their pieces for nothing, since the next try goes to the relay, which has them already.
+func (r *run) sample(ctx context.Context, g group) error {
+	if len(g.cuts) == 0 {
+		return nil
+	}
+	t, cut := r.Task, r.Batch.Cuts[g.cuts[0]]
+	t.Out = [][]byte{make([]byte, len(r.Out[g.cuts[0]])/int(cut.Length))}
+	cut.Length = 1
+	t.Batch.Cuts, t.Batch.Manifests = []protocol.Cut{cut}, false
+	trial, all := r.start(t)
+	trial.lost, trial.cause = r.lost, r.cause
+	trial.run(ctx, all)
+	r.Unusable, r.Down, r.Slow, r.cause = trial.Unusable, trial.Down, trial.Slow, trial.cause
+	r.result.Troubled = r.result.Troubled.Union(trial.result.Troubled)
+	if !trial.result.Lacks[0].Empty() { // which says nothing of the other cuts
+		return nil
+	}
+	return trial.result.Errs[0]
 }
 
 // inMessages divides cuts so that this many rows of each share fit in one answer.

@@ -2,25 +2,15 @@ package repair_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
 func TestRecodingIsSharedOutAndNotStarvedByALongHeal(t *testing.T) {
-	recodeBesideAHeal(t, 1000) // to recode one of the 50 kB objects takes over ten times that
-}
-
-func TestASiteThatWasOutSendsNothingInTheBackground(t *testing.T) {
-	bug.Known(t, "returning_site_sends_stray_bytes")
-	recodeBesideAHeal(t, 0)
-}
-
-// recodeBesideAHeal lets the site that was out send so many bytes to each other site.
-func recodeBesideAHeal(t *testing.T, stray int64) {
 	const flags = "--nodes-per-site 6 --fragments-per-site 4 --profile mbr --gateways-per-site 1 --dead-after 2s --reclaim-after 1s"
 	labtest.Simulate(t, flags, func(t *testing.T, c *labtest.Cluster) {
 		out, majority := c.Sites[0], c.At(c.Sites[1:]...)
@@ -40,12 +30,24 @@ func recodeBesideAHeal(t *testing.T, stray int64) {
 		for _, l := range s.Links {
 			if l.RepairBytes == 0 && l.From != out {
 				t.Errorf("nothing went from %s to %s", l.From, l.To)
-			} else if l.RepairBytes > stray && l.From == out {
+			} else if l.RepairBytes > 0 && l.From == out {
 				t.Errorf("%s, which has to fetch every byte, sent %d to %s", out, l.RepairBytes, l.To)
 			}
 		}
 		fixture.SetBudget(c, fixture.Plenty)
 		c.Healed()
 		c.Verify(c.Clients)
+	})
+}
+
+func TestAMergeOfTheLogDoesNotCountAsRepair(t *testing.T) {
+	labtest.Simulate(t, fixture.TinySites+" --in-memory", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(4e6, load.Sizes{Large: 2e6})
+		time.Sleep(70 * time.Second) // the ledgers merge once a minute
+		for _, l := range c.Status().Links {
+			if l.RepairBytes > 0 {
+				t.Errorf("with nothing to mend, %s sent %d bytes of repair to %s", l.From, l.RepairBytes, l.To)
+			}
+		}
 	})
 }

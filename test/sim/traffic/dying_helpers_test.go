@@ -6,7 +6,6 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -43,7 +42,6 @@ func TestHelpersThatDieInMidRepairWasteLittle(t *testing.T) {
 }
 
 func TestHelpersThatKeepGoingDownNeedNoAllowance(t *testing.T) {
-	bug.Known(t, "interrupted_repair_pays_twice")
 	labtest.Simulate(t, smallSites+" --dead-after 2m", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(200e6, load.Sizes{Large: 1e6})
 		const budget, outages = 500e3, 4
