@@ -381,8 +381,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [wrong-archive-key](bug-wrong-archive-key.md) | fixed | One ledger with a wrong archive key could make the whole log on the nodes unreadable. |
 | [healer-fences-ledgers](bug-healer-fences-ledgers.md) | fixed | A healer's certificate could close the ledgers' catalog for good. |
 | [dying-gateways-raise-the-bill](bug-dying-gateways-raise-the-bill.md) | fixed | Gateways that kept dying made a site's rebuild dearer than promise 5 allows. |
-| [status-omits-repairs-calls](bug-status-omits-repairs-calls.md) | open | The status counts repair's pieces, but not its questions. |
-| [bad-stripe-stops-a-move](bug-bad-stripe-stops-a-move.md) | open | One stripe that could not be rebuilt kept its volume from moving to another site. |
+| [status-omits-repairs-calls](bug-status-omits-repairs-calls.md) | fixed | The status counted repair's pieces, but not its questions. |
+| [bad-stripe-stops-a-move](bug-bad-stripe-stops-a-move.md) | fixed | One stripe that could not be rebuilt kept its volume from moving to another site. |
 | [deletes-move-shares](bug-deletes-move-shares.md) | fixed | After many deletes, sites kept asking for each other's shares. |
 | [woken-gateway-passes-budget](bug-woken-gateway-passes-budget.md) | fixed | A gateway that woke from a pause passed its links' budget. |
 | [gateway-refuses-then-hangs](bug-gateway-refuses-then-hangs.md) | fixed | Repair waited for a gateway that refused a poll and then hung. |
@@ -701,7 +701,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [old-trust-sees-no-gateway](bug-old-trust-sees-no-gateway.md) | fixed | The console called a cluster silent after its gateways were replaced. |
 | [handshake-holds-up-a-stop](bug-handshake-holds-up-a-stop.md) | fixed | A half-made connection held an etcd member's stop up for two minutes. |
 | [interrupted-repair-pays-twice](bug-interrupted-repair-pays-twice.md) | open | Helpers or gateways that keep going down push a repair past promise 5's bound. |
-| [returning-site-sends-stray-bytes](bug-returning-site-sends-stray-bytes.md) | open | A site that was out sends 200 unexplained bytes to each other site. |
+| [returning-site-sends-stray-bytes](bug-returning-site-sends-stray-bytes.md) | fixed | The links counted the ledgers' merged log as repair. |
 | [setting-half-applied](bug-setting-half-applied.md) | fixed | An interrupted change of a bucket's settings was listed, and did not hold. |
 | [resume-is-undone-after-restore](bug-resume-is-undone-after-restore.md) | fixed | A setting that was lifted just after a restore came back. |
 | [change-lands-after-revoke](bug-change-lands-after-revoke.md) | fixed | A revoked key's changes landed when a link returned. |

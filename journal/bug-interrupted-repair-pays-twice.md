@@ -1,9 +1,18 @@
 # A repair that is interrupted again and again passes promise 5's bound
 
-**Open.** What is crossing when a helper or a gateway goes down is sent again. No data is at risk.
+**Open** for gateways that keep dying, and on fast links. No data is at risk.
 
 - **Found by:** simulations that read the meter, while [dying gateways](bug-dying-gateways-raise-the-bill.md) were made cheaper.
-- **How it shows:** three helpers that go down four times cost a site's rebuild 1.07 to 1.15 times its plan, where 1.05 is promised. Gateways that keep dying in all four sites cost 2.16 against 2.12, with stripes of 4 MB.
-- **Cause:** a healer books four seconds of each link at once, and a helper's outage can void all of it. Only a site's rebuild on a link with a budget takes its pieces in short steps.
-- **Attempts that failed:** steps in every repair. That entry has them, and says why no death can be free. A test that allowed each outage four seconds of each link failed too, at 2.129 against 2.12, where the status counted 2.31 in all. So no allowance is known to hold.
-- **Test:** `TestHelpersThatKeepGoingDownNeedNoAllowance` in test/sim/traffic.
+- **How it showed:** three helpers that went down four times cost a site's rebuild 1.06 to 1.15 times its plan, where 1.05 is promised.
+- **Cause:** a log of each answer showed two losses for each step under way. The relay threw away the sums that it had been sent. Then the worker asked the sites directly, which failed in the same way, after two of them had sent their sums.
+- **Fix:** a relay keeps its latest sums. A stripe that is tried again goes by the same site (`healer/core/route.go`) and the same gateway. Before a worker asks the sites directly, it tries that with one byte (`gather/relayed.go`).
+- **Result,** in virtual time on three seeds: the status counts the plan's 1.992, where it counted 2.06 to 2.31. The meter reads 2.05, and the bound is 2.11. With a gateway's death every 3 s, both cases of `TestAGatewaysDeathCostsAtMostASecondOfALink` were within the bound, in one run.
+- **Test:** `TestHelpersThatKeepGoingDownNeedNoAllowance` and `TestASiteHealsWholeWhileHelpersKeepGoingDown` in test/sim/traffic.
+- **Cost:** a relay copies each sum once more, and an eighth of its memory for sums goes to the kept ones. A volume's batches go to one gateway of a relay, and not to the least busy. A relay that fails costs one more round trip. None of that was timed on real machines.
+
+## What is left
+
+A gateway that dies takes with it what it has been sent. Bytes that are on a link then are paid for, and nobody has them, so no design makes a death free. Enough deaths pass any bound for each byte rebuilt.
+`TestGatewaysThatDieEverySecondNeedNoAllowance` shows that, and is marked as expected to fail. What can hold is an allowance for each death: a second of one link's budget in a site's rebuild, which the test above checks.
+
+A relay keeps sums in 0.4% of its memory, and a step is 0.1 s of a link's budget. By arithmetic, the steps under way no longer fit at budgets of some tens of MB/s. A helper's outage can then still cost two sums for each batch under way.

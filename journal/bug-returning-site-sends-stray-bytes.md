@@ -1,8 +1,11 @@
-# A site that was out sends a few bytes that nothing explains
+# The ledgers' merged log counted as repair
 
-**Open.** While the others recode, it sometimes sends about 200 bytes to each of them, which count as repair. No data is at risk.
+**Fixed.** A site that had been out seemed to send about 200 bytes of repair to each other site. No data was at risk.
 
-- **Found by:** `TestRecodingIsSharedOutAndNotStarvedByALongHeal`, once on its usual seed, and then on two of eight others.
-- **Cause:** not traced. The bill's recoding is the same with and without them, and that site has no shard of the job. They may be a check's questions, or [a failed segment](bug-dead-gateways-segments-cross-the-links.md).
+- **Found by:** `TestRecodingIsSharedOutAndNotStarvedByALongHeal`, in about one run of four.
+- **Cause:** the outage had no part in it. A log of each message showed that site storing a merged segment of 74 kB, 61.4 s after the start, on all of four seeds. The test reads the status after 59 to 63 s.
+  A merge keeps to repair's budget, and the links counted all that does so as repair. Under the test's low budget, only its beginning had left.
+- **Fix:** the ledgers' merged segments and checkpoints count with the log's other segments, as `foreground` (`countedAs` in `relay/spread.go`). They still keep to the budget, and the bill still has them under metadata.
 - **Attempt that failed:** to judge the test by the bill. That counts a site's answers to the others' recoding too, about 1.8 kB.
-- **Test:** `TestASiteThatWasOutSendsNothingInTheBackground` is the old test, which allows no byte, and fails in about one run of four. The old name now allows 1,000 bytes, which is looser. Take that allowance out with the fix.
+- **Test:** `TestAMergeOfTheLogDoesNotCountAsRepair` in test/sim/repair. The first test allows no byte again.
+- **Cost:** a link's `repair_bytes` no longer has all that takes from its budget.

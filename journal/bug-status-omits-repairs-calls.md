@@ -1,8 +1,10 @@
-# The status leaves out repair's questions
+# The status left out repair's questions
 
-**Open.** The status counts the pieces that repair sends between sites. It leaves out questions, manifests, lists, TLS and repair's changes to the map.
+**Fixed.** The status counted only the pieces that repair sends between sites. It left out questions, lists, TLS and repair's changes to the map.
 
 - **Found by:** comparing the status with the link meter in simulations. It was 2 to 3% under the meter in rebuilds of 25 to 100 MB.
-- **Cause:** a gateway counts an answer's payload as it sends it (`Relay.answer`). `regrow bill` counts at the sockets, so it has the rest, with the map's part under metadata.
-- **Fix to try:** a total of its own for those bytes, from the bill's meter. They cannot join `cross_site_bytes`, by which tests and operators see that a repair sent no piece.
-- **Test:** `TestTheStatusCountsAllThatRepairSends` in test/sim/traffic, marked as expected to fail.
+- **Cause:** a gateway counts an answer as it sends it (`Relay.answer`). Only `regrow bill` counted at the sockets.
+- **Fix:** the status has the sockets' counts too, by cause, in `billed_bytes` and in a line under repair's traffic. Changes to the map share their connections with all other metadata, and count as that.
+  `cross_site_bytes` still has only the pieces, since tests and operators see by it that a repair sent none.
+- **Test:** `TestTheStatusCountsAllThatRepairSends` in test/sim/traffic. It now holds the sum of all causes against the whole meter, in both directions, with the same limit. For that, the simulator's etcd counts its messages as a real member does.
+- **Cost:** each gateway's answer for the status has about 50 bytes more. The counts trail by up to 2 s, and leave out [what the bill does](../docs/bill.md).

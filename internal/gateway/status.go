@@ -135,6 +135,7 @@ func compose(m *clustermap.Snapshot, sites *survey) *report.Status {
 	}
 	countStripes(s, m, reports, out, sites.cutOff(out), shape.Sites)
 	s.Uncounted = uncounted(m, reports)
+	s.Billed = sites.billed()
 	countLost(s, reports)
 	var linkWait float32
 	for id, r := range reports {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/bill"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
@@ -90,6 +91,22 @@ func (s *survey) refusal(site topology.SiteID) (why string) {
 		}
 	}
 	return why
+}
+
+// billed adds up the sites' counts. Each of a site's gateways has them, and the largest are the latest.
+func (s *survey) billed() bill.Causes {
+	latest, all := make(map[topology.SiteID]bill.Causes), make(bill.Causes)
+	for gateway, r := range s.reach {
+		if r.Billed.Total() > latest[gateway.Site].Total() {
+			latest[gateway.Site] = r.Billed
+		}
+	}
+	for _, causes := range latest {
+		for cause, bytes := range causes {
+			all[cause] += bytes
+		}
+	}
+	return all
 }
 
 // cutOff gives, for each site in service that has any, the sites that it does not reach.
@@ -201,6 +218,7 @@ func (g *Gateway) reach(ctx context.Context, limit time.Duration) (r protocol.Re
 	if err := g.relay.Health().Refusal(); err != nil {
 		r.Refusal = err.Error()
 	}
+	r.Billed = g.bill.Causes()
 	return r
 }
 

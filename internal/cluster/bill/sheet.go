@@ -140,3 +140,25 @@ func ranked(items map[Line]Item) []Item {
 	})
 	return all
 }
+
+// Causes has the bytes of each.
+type Causes map[Cause]int64
+
+// Causes is of all links.
+func (s Sheet) Causes() Causes {
+	causes := make(Causes)
+	for line, sum := range s {
+		if line.Kind == ByLink {
+			causes[line.Cause] += sum.Bytes
+		}
+	}
+	return causes
+}
+
+// Total is of all causes.
+func (c Causes) Total() (total int64) {
+	for _, bytes := range c {
+		total += bytes
+	}
+	return total
+}

@@ -5,6 +5,7 @@ package report
 import (
 	"math"
 
+	"github.com/regrow-archive/regrow/internal/cluster/bill"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 )
 
@@ -33,6 +34,7 @@ type Status struct {
 	Metadata          []Group       `json:"metadata"`
 	Sites             []Site        `json:"sites"`
 	Links             []Link        `json:"links"`
+	Billed            bill.Causes   `json:"billed_bytes,omitempty"` // all that has crossed between sites, as the sockets of those that answer count it
 	Maintenance       []Window      `json:"maintenance,omitempty"`
 	SeenFrom          string        `json:"seen_from"` // the site of the gateway that gave the status, whose own are the figures on writes
 	Time              int64         `json:"time_ms"`   // the cluster's, in Unix milliseconds

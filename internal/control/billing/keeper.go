@@ -138,6 +138,9 @@ func (k *Keeper) all() map[string]protocol.Tally {
 	return maps.Clone(k.tallies)
 }
 
+// Causes gives what the site's processes have counted, as far as they have handed it in.
+func (k *Keeper) Causes() bill.Causes { return sumOf(k.all()).Causes() }
+
 func sumOf(tallies map[string]protocol.Tally) (sum bill.Sheet) {
 	for _, t := range tallies {
 		sum = sum.Plus(t.Sheet)

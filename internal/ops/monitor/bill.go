@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/regrow-archive/regrow/internal/base/units"
+	"github.com/regrow-archive/regrow/internal/cluster/bill"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 )
 
@@ -35,6 +36,10 @@ func Bill(s *report.Status) []Charge {
 
 // BillNotes says in whole sentences where the bill is not exact, or not repair's alone.
 func BillNotes(s *report.Status) (notes []string) {
+	if all := s.Billed[bill.Repair]; all > 0 {
+		notes = append(notes, fmt.Sprintf("Measured counts pieces. With questions, lists and TLS, repair has sent %s. Its changes to the map are among %s of metadata.",
+			units.Bytes(all), units.Bytes(s.Billed[bill.Metadata])))
+	}
 	if s.Repair.RemainingBytes > 0 {
 		notes = append(notes, "Measured includes pieces of stripes that are still being rebuilt.")
 	}

@@ -1,11 +1,16 @@
 package protocol
 
-import "github.com/regrow-archive/regrow/internal/cluster/topology"
+import (
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+
+	"github.com/regrow-archive/regrow/internal/cluster/bill"
+)
 
 // Reached is what a gateway can do for its clients.
 type Reached struct {
-	Sites   []topology.SiteID `cbor:"1,keyasint,omitzero"` // of which it reaches a gateway
-	Refusal string            `cbor:"2,keyasint,omitzero"` // why it can place no write, if so
+	Sites   []topology.SiteID `cbor:"1,keyasint,omitzero"`  // of which it reaches a gateway
+	Refusal string            `cbor:"2,keyasint,omitzero"`  // why it can place no write, if so
+	Billed  bill.Causes       `cbor:"20,keyasint,omitzero"` // by its whole site
 }
 
 // SiteStatusRequest asks for another site's report.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -30,7 +31,7 @@ func TestGatewaysThatKeepRestartingCostASitesRebuildFewBytes(t *testing.T) {
 	})
 }
 
-// The allowance in docs/promises.md, which does not grow with the stripes.
+// What a death costs does not grow with the stripes.
 func TestAGatewaysDeathCostsAtMostASecondOfALink(t *testing.T) {
 	t.Parallel()
 	for name, run := range map[string]struct {
@@ -60,4 +61,21 @@ func TestAGatewaysDeathCostsAtMostASecondOfALink(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestGatewaysThatDieEverySecondNeedNoAllowance(t *testing.T) {
+	bug.Known(t, "interrupted_repair_pays_twice")
+	labtest.Simulate(t, smallSites, func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(12e6, load.Sizes{Large: 1e6})
+		fixture.SetBudget(c, 100e3)
+		keepsPromise5(t, c, 0, func() {
+			fixture.SwapDisks(t, c, c.Nodes("a")...)
+			for i := range 30 {
+				time.Sleep(time.Second)
+				gateway := c.Processes("gateway", c.Sites[i%4])[i/4%2].Name
+				c.Lab("kill", gateway)
+				c.Lab("start", gateway)
+			}
+		})
+	})
 }

@@ -58,6 +58,30 @@ func TestHelpersThatKeepGoingDownNeedNoAllowance(t *testing.T) {
 	})
 }
 
+// Each outage leaves too few helpers, so most stripes are put together from the pieces of several tries.
+func TestASiteHealsWholeWhileHelpersKeepGoingDown(t *testing.T) {
+	labtest.Simulate(t, smallSites+" --dead-after 2m", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(30e6, load.Sizes{Large: 1e6})
+		fixture.SetBudget(c, 200e3)
+		fixture.SwapDisks(t, c, c.Nodes("d")...)
+		outages := 0
+		for time.Sleep(5 * time.Second); !c.Status().Healthy; outages++ {
+			if outages == 30 {
+				t.Fatal("the site does not heal while the outages go on")
+			}
+			helpers := c.Nodes(c.Sites[outages%3])[outages%4:][:5]
+			c.Lab("kill", helpers...)
+			time.Sleep(3 * time.Second)
+			c.Lab("start", helpers...)
+			time.Sleep(7 * time.Second)
+		}
+		if outages < 3 {
+			t.Errorf("the heal met only %d outages", outages)
+		}
+		c.VerifyAtTolerance("a") // which takes the rebuilt site's fragments
+	})
+}
+
 // For a second or so, the helpers have not heard of the new nodes, and refuse them.
 func TestARepairJustAfterASiteHasGrownStaysWithinPromise5(t *testing.T) {
 	labtest.Simulate(t, smallSites, func(t *testing.T, c *labtest.Cluster) {

@@ -154,6 +154,9 @@ func (g *Group) charge(from *member, size int) {
 	exchange := func(a, b *member, rounds int) {
 		g.network.Charge(a.site, b.site, rounds*envelope+size)
 		g.network.Charge(b.site, a.site, rounds*envelope)
+		if a.site != b.site {
+			a.meter.Add(b.site, rounds*envelope+size, rounds*envelope, nil)
+		}
 	}
 	exchange(from, g.leader, 1)
 	for _, m := range g.members {

@@ -30,17 +30,18 @@ type member struct {
 	pb.UnimplementedLeaseServer
 	pb.UnimplementedMaintenanceServer
 
-	g    *Group
-	name string
-	site topology.SiteID
-	host *network.Host
+	g     *Group
+	name  string
+	site  topology.SiteID
+	host  *network.Host
+	meter topology.Meter
 
 	applied int64
 	news    chan struct{} // closed and replaced when it applies something, or finds itself without a leader
 }
 
 // Serve runs one member until ctx ends.
-func (g *Group) Serve(ctx context.Context, self *topology.Process, id *pki.Identity, host *network.Host, gates Gates) error {
+func (g *Group) Serve(ctx context.Context, self *topology.Process, id *pki.Identity, host *network.Host, meter topology.Meter, gates Gates) error {
 	certFile, keyFile, _ := id.Etcd()
 	pair, err := tls.LoadX509KeyPair(certFile, keyFile)
 	if err != nil {
@@ -50,7 +51,7 @@ func (g *Group) Serve(ctx context.Context, self *topology.Process, id *pki.Ident
 	if err != nil {
 		return err
 	}
-	m := &member{g: g, name: self.Name, site: self.Site, host: host, news: make(chan struct{})}
+	m := &member{g: g, name: self.Name, site: self.Site, host: host, meter: meter, news: make(chan struct{})}
 	g.mu.Lock()
 	m.applied = g.store.revision
 	g.members = append(slices.DeleteFunc(g.members, func(old *member) bool { return old.name == m.name }), m)
