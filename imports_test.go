@@ -31,7 +31,8 @@ var layers = []struct {
 }{
 	{pure, "code/internal/gf code/internal/simplex release ledger/consensus"},
 	{pure, "code base/units base/versioned cluster/health base/buffer base/pace base/random meta/guard deploy"},
-	{pure, "cluster/report cluster/bill"},
+	{pure, "cluster/bill"},
+	{pure, "cluster/report"},
 	{described, "cluster/topology"},
 	{pure, "cluster/volume gateway/memory gateway/admission"},
 	{pure, "cluster/stripe"},

@@ -1,6 +1,6 @@
 # A repair that is interrupted again and again passes promise 5's bound
 
-**Open** for gateways that keep dying, and on fast links. No data is at risk.
+**Open.** It is left for gateways that keep dying, and on fast links. No data is at risk.
 
 - **Found by:** simulations that read the meter, while [dying gateways](bug-dying-gateways-raise-the-bill.md) were made cheaper.
 - **How it showed:** three helpers that went down four times cost a site's rebuild 1.06 to 1.15 times its plan, where 1.05 is promised.

@@ -91,6 +91,7 @@ var doors = []door{
 	opensFor(Kept, healer, farHealer),
 	opensFor(VouchOf, healer, farHealer),
 	opensFor(Sizes, healer, farHealer),
+	opensFor(Strays, healer, farHealer),
 	opensFor(CheckIn, node, gateway, healer, member, ledger),
 	opensFor(Trade, admin, console),
 	opensFor(PutFile, ledger, admin),

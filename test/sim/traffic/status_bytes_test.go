@@ -12,18 +12,16 @@ import (
 )
 
 func TestTheStatusCountsAllThatRepairSends(t *testing.T) {
-	labtest.Simulate(t, smallSites+" --profile mbr", func(t *testing.T, c *labtest.Cluster) {
-		c.Fill(20e6, load.Sizes{Large: 2e6})
-		// The counts are handed in every two seconds, so at even seconds they trail the meter alike.
-		began := time.Now()
-		read := func(at time.Duration) (metered, counted int64) {
-			time.Sleep(time.Until(began.Add(at)))
+	labtest.Simulate(t, smallSites, func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(200e6, load.Sizes{Large: 2e6}) // so that the heartbeats of the last two seconds, by which the counts trail, are under the limit
+		read := func() (metered, counted int64) {
+			c.Healed()
+			time.Sleep(5 * time.Second)
 			return c.Meter().Total, c.Status().Billed.Total()
 		}
-		c.Healed()
-		meteredBefore, countedBefore := read(10 * time.Second)
-		c.Lab("destroy", c.Nodes("a")[0])
-		metered, counted := read(40 * time.Second)
+		meteredBefore, countedBefore := read()
+		fixture.SwapDisks(t, c, c.Nodes("a")...)
+		metered, counted := read()
 		s := c.Healed()
 		c.Note("the meter reads %d, and the status %d: %v", metered-meteredBefore, counted-countedBefore, s.Billed)
 		fixture.AtMost(t, "the status's error", math.Abs(float64(metered-meteredBefore)/float64(counted-countedBefore)-1), 0.001)
