@@ -14,6 +14,7 @@
 #define SITES 3
 #define NODES 6
 #define DECODABLE 2
+#define RUNS (1 << SITES)
 #define node(site, which) (2 * (site) + (which))
 #define holder(site) node(site, which[site])
 #define spare(site) node(site, 1 - which[site])
@@ -25,7 +26,7 @@ byte epoch = 1;
 bit which[SITES];     /* of its two nodes holds the site's position */
 byte intent[SITES];     /* the epoch of the site's intent, or 0 */
 bit moving[SITES];    /* the intent hands the position to the spare */
-byte moved;           /* the epoch at which a position last changed hands */
+byte moved[SITES];    /* a bit for each site whose position has changed hands since this one's job began, and RUNS */
 bit gap[SITES];       /* the site's gap names the stripe */
 bit unrecorded[NODES]; /* the node's Boot in the map is not its present one */
 
@@ -199,6 +200,9 @@ inline ask(other) {
 	}
 }
 
+/* The Go compares epochs, which would take far more states. No world has both a second healing site and two terms. */
+#define note_move(other) moved[other] = (moved[other] -> moved[other] | moving[site] << site : 0)
+
 #ifdef WITHOUT_QUORUM
 #define ENOUGH 1
 #else
@@ -214,7 +218,8 @@ inline ask(other) {
 #ifdef WITHOUT_WITNESS_GUARD
 #define SAME_WITNESSES true
 #else
-#define SAME_WITNESSES (moved == then_moved)
+/* A job asks any sites that are enough. One that it could have done without is one that it did not ask. */
+#define SAME_WITNESSES (!(asked & moved[site]))
 #endif
 
 #ifdef WITHOUT_TERM_GUARD
@@ -225,12 +230,12 @@ inline ask(other) {
 
 /* The jobs of one term of one site's healer. Each works from the map as it was at its start. */
 proctype jobs(byte site, mine) {
-	byte listed, then_moved, nodes[SITES], target, asked, witnesses;
+	byte listed, nodes[SITES], target, asked, witnesses;
 	bit duty, found, lacks, done, excused;
 next_job:
 	atomic {
 		intent[site] && term[site] == mine ->
-		listed = intent[site]; then_moved = moved;
+		listed = intent[site]; moved[site] = RUNS;
 		nodes[0] = holder(0); nodes[1] = holder(1); nodes[2] = holder(2);
 		target = (moving[site] -> spare(site) : holder(site));
 		settling[site] = doubted[target];
@@ -252,7 +257,7 @@ next_job:
 		:: ask(0)
 		:: ask(1)
 		:: ask(2)
-		:: atomic { witnesses >= ENOUGH -> asked = 0; witnesses = 0; break }
+		:: atomic { witnesses >= ENOUGH -> witnesses = 0; break }
 		od;
 		if
 		:: d_step { !found || !lacks -> done = 1 }
@@ -278,7 +283,7 @@ next_job:
 		if
 		:: done && LEADING && SAME_INTENT && SAME_WITNESSES ->
 			epoch++;
-			moved = (moving[site] -> epoch : moved);
+			note_move(0); note_move(1); note_move(2);
 			which[site] = which[site] ^ moving[site];
 			intent[site] = 0; moving[site] = 0;
 #ifndef WITHOUT_GAP
@@ -288,7 +293,7 @@ next_job:
 		:: else
 		fi;
 		settling[site] = settling[site] && term[site] != mine;
-		listed = 0; then_moved = 0; nodes[0] = 0; nodes[1] = 0; nodes[2] = 0; target = 0;
+		listed = 0; moved[site] = 0; asked = 0; nodes[0] = 0; nodes[1] = 0; nodes[2] = 0; target = 0;
 		duty = 0; found = 0; lacks = 0; done = 0; excused = 0
 	}
 	goto next_job

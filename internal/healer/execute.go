@@ -91,7 +91,12 @@ func (h *leader) answerTaker(id core.Call, v volume.ID, step func(*volume.Volume
 func (h *leader) change(ctx context.Context, v volume.ID, change func(*volume.Volume) (*volume.Volume, error)) error {
 	// A poll that shows no such slot would prove nothing: the node may be running without its disk.
 	noCopy := func(f volume.Former) bool { return h.Cluster().Node(f.Node) == nil }
-	return h.term.Update(ctx, v, func(v *volume.Volume) (*volume.Volume, error) { return change(v.Forget(h.site, noCopy)) })
+	return h.term.Update(ctx, v, func(v *volume.Volume) (*volume.Volume, error) {
+		if h.Cluster().Edition.ClusterFormat() >= release.SecondFormat && v.Index(h.site) >= 0 {
+			v = v.ByShare()
+		}
+		return change(v.Forget(h.site, noCopy))
+	})
 }
 
 func (h *leader) swap(ctx context.Context, q core.Swap) error {

@@ -64,7 +64,8 @@ type Process struct {
 
 	held    *edition.Holder
 	counter *billing.Counter
-	left    chan error // why it no longer follows the topology
+	haste   access.Haste // of the healers, at an etcd member
+	left    chan error   // why it no longer follows the topology
 	stop    context.CancelCauseFunc
 }
 
@@ -175,7 +176,7 @@ func (p *Process) fenceReformed(ctx context.Context, kv clientv3.KV) error {
 // HealerRules are all that this etcd member lets a site's healers do.
 func (p *Process) HealerRules(site topology.SiteID) []access.Rule {
 	if p.inMapGroup() {
-		return clustermap.HealerRules(p.Cluster(), site, p.held.Supersedes)
+		return clustermap.HealerRules(p.Cluster(), site, p.held.Supersedes, p.haste.Of(site))
 	}
 	return nil
 }

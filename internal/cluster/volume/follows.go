@@ -9,7 +9,7 @@ import (
 
 // Unused says that v is as a volume is opened, with nothing of any repair in it.
 func (v *Volume) Unused() bool {
-	return v.Moved == 0 && v.Guessed.Empty() && len(v.Intents)+len(v.Gaps)+len(v.Former) == 0
+	return v.Moved == 0 && v.Guessed.Empty() && len(v.Intents)+len(v.Gaps)+len(v.Former)+len(v.ShareMoved) == 0
 }
 
 // Follows says that one step of a site can have made v of old. Both have passed Check. A site changes nothing that concerns
@@ -19,6 +19,9 @@ func (v *Volume) Follows(old *Volume, site topology.SiteID) bool {
 }
 
 func (v *Volume) followsRepair(old *Volume, site topology.SiteID) bool {
+	if len(v.ShareMoved) > 0 {
+		old = old.ByShare()
+	}
 	stepped := v.Epoch == old.Epoch+1
 	moved := stepped && v.Moved == v.Epoch
 	unmoved := v.Moved == old.Moved && slices.Equal(v.Nodes, old.Nodes)
@@ -43,6 +46,7 @@ func (v *Volume) tidy(site topology.SiteID) bool {
 func (v *Volume) apartFrom(site topology.SiteID) Volume {
 	rest, own := *v, v.Positions(site)
 	rest.Epoch, rest.Moved, rest.Full = 0, 0, false
+	rest.ShareMoved = v.shareMovedWith(site, 0) // to hide a move gains a site no more than to empty its nodes
 	rest.Nodes = slices.Clone(v.Nodes)
 	for p := range own.All() {
 		rest.Nodes[p] = 0

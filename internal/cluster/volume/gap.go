@@ -38,7 +38,9 @@ type Stripe struct {
 type Findings struct {
 	Compared code.Set // the site's positions that it answered for
 	Unlisted code.Set // the positions, in any site, that missed a page of its listing
-	gap      Gap
+	// Dispensable are the shares of other sites, without any one of which its lists would have shown as much.
+	Dispensable code.Set
+	gap         Gap
 }
 
 // GapOf returns a site's gap, or nil.

@@ -43,7 +43,7 @@ func (v *Volume) Adopt(site topology.SiteID, claims []Claim) *Volume {
 		}
 		own := slices.Index(next.Nodes, c.Node)
 		if own != int(c.Position) {
-			next.Moved = next.Epoch
+			next.noteMove(site)
 			if c.Refuted {
 				next.Former = next.formerAfter([]Move{{Position: c.Position}}, v.Nodes)
 			}

@@ -12,8 +12,8 @@
 //  3. Rebuild every listed stripe that the catalog has not recorded as dead. A live one
 //     that too few fragments remain of is recorded in the site's Gap instead.
 //  4. Swap: apply the moves and drop the Intent, under a new epoch, but only if the site's Intent is
-//     still the one that was listed under, and no other site has moved a slot since. A node that
-//     lost its slot to such a move may have dropped it, and so listed nothing.
+//     still the one that was listed under, and no site whose lists it needs has moved a slot
+//     since. A node that lost its slot to such a move may have dropped it, and so listed nothing.
 //
 // Sites repair a volume independently, and it reopens when the last is done. Every change of who
 // holds a slot, or is about to, has its own epoch. So an order to drop a slot can name the epoch
@@ -49,6 +49,8 @@ type Volume struct {
 	Full    bool              `cbor:"10,keyasint,omitzero"` // it has had its share of data; only a hint to writers
 	Guessed code.Set          `cbor:"11,keyasint,omitzero"` // the positions whose nodes are stand-ins: see Claim
 	Detour  bool              `cbor:"12,keyasint,omitzero"` // it was opened for writes to do without some site: see Reserved
+
+	ShareMoved []Epoch `cbor:"13,keyasint,omitempty"` // Moved for each of Sites, or for none: see ByShare
 }
 
 // Intent is one site's word that it is repairing a volume.
@@ -75,6 +77,9 @@ func (v *Volume) Check() error {
 	}
 	if len(v.Sites) != v.Shape.Sites || len(v.Nodes) != c.Fragments() {
 		return fmt.Errorf("volume %d does not have its profile's shape", v.ID)
+	}
+	if len(v.ShareMoved) > 0 && len(v.ShareMoved) != len(v.Sites) {
+		return fmt.Errorf("volume %d does not say of each share when it moved", v.ID)
 	}
 	for i, site := range v.Sites {
 		if v.Index(site) != i {
@@ -219,17 +224,19 @@ var ErrVoided = errors.New("the volume has changed since it was listed")
 // Swap finishes a site's repair, which listed the volume as it was at the given epoch.
 func (v *Volume) Swap(site topology.SiteID, listed Epoch, found Findings) (*Volume, error) {
 	in := v.IntentOf(site)
-	if in == nil || in.Epoch > listed || v.Moved > listed {
+	if in == nil || in.Epoch > listed || !v.Upholds(listed, found) {
 		return nil, fmt.Errorf("volume %d at epoch %d: %w", v.ID, listed, ErrVoided)
 	}
 	if v.TakenBy(site) && (len(v.Gaps) > 0 || found.gap.Count > 0) {
 		return nil, fmt.Errorf("volume %d has a gap, which the donor's share may close: %w", v.ID, ErrVoided)
 	}
+	found.Unlisted = found.Unlisted.Union(v.movedSince(listed))
 	v = v.SeenBy(site)
 	next := v.without(site)
 	next.Gaps = v.gapsAfter(site, found)
 	if len(in.Moves) > 0 {
-		next.Nodes, next.Moved = v.Destined(site), next.Epoch
+		next.Nodes = v.Destined(site)
+		next.noteMove(site)
 		next.Former = v.formerAfter(in.Moves, v.Nodes)
 	}
 	next.Guessed = v.Guessed.Minus(found.Compared)

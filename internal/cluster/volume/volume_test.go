@@ -126,3 +126,40 @@ func TestAFormerHolderIsRememberedUntilItsCopyIsGoneOrVeryManyFollow(t *testing.
 		}
 	}
 }
+
+func TestASwapBearsTheMovesOfOneSiteThatItsListsDidNotNeed(t *testing.T) {
+	move := func(v *Volume, site topology.SiteID) *Volume {
+		sealed := v.Seal(site, []Move{{Position: code.Position(v.Index(site) * v.Width()), To: 200 + topology.NodeID(v.Epoch)}})
+		next, err := sealed.Swap(site, sealed.Epoch, Findings{})
+		if err != nil || !next.Follows(sealed, site) {
+			t.Fatalf("site %d cannot move a slot: %v", site, err)
+		}
+		return next
+	}
+	plain := example().Seal(2, []Move{{Position: 3, To: 100}})
+	listed, one, other := plain.ByShare(), plain.Sites[1], plain.Sites[2]
+	ample := Findings{Dispensable: listed.Everywhere().Minus(listed.Positions(2))}
+	gap := ample
+	gap.Add(listed, Stripe{}, code.SetOf(3))
+	for name, test := range map[string]struct {
+		now   *Volume
+		found Findings
+		holds bool
+	}{
+		"one site has moved twice":      {move(move(listed, one), one), ample, true},
+		"two sites have moved":          {move(move(listed, one), other), ample, false},
+		"its lists were needed":         {move(listed, one), Findings{Dispensable: listed.Positions(other)}, false},
+		"a stripe was not found":        {move(listed, one), gap, false},
+		"the record does not say which": {move(plain, one), ample, false},
+		"it began to say so only later": {move(plain, one).ByShare(), ample, false},
+	} {
+		if _, err := test.now.Swap(2, listed.Epoch, test.found); (err == nil) != test.holds {
+			t.Errorf("%s: the swap gives %v", name, err)
+		}
+	}
+	blaming, forgetting := *listed, *move(listed, one)
+	blaming.ShareMoved, forgetting.ShareMoved = listed.shareMovedWith(other, listed.Epoch+1), nil
+	if !listed.Follows(plain, one) || blaming.Follows(listed, one) || forgetting.Follows(move(listed, one), one) {
+		t.Error("a site may begin the record of each share's moves, and must leave the others' entries alone")
+	}
+}

@@ -141,3 +141,23 @@ func TestAHolderThatHasRestartedSinceItsLastPollIsNotSound(t *testing.T) {
 		t.Errorf("positions %v count as sound", sound)
 	}
 }
+
+func TestAMoveElsewhereVoidsARepairOnlyIfItNeedsThatSitesLists(t *testing.T) {
+	for _, needed := range []bool{false, true} {
+		m := started("mbr", 4, 6)
+		m.Volumes[1] = m.Volumes[1].ByShare()
+		m.publish()
+		m.do(t, "delay", []string{"list", "rebuild"})
+		m.do(t, "kill", []string{"a1"})
+		m.run(time.Minute)
+		v := m.Volumes[1]
+		for gone, p := v.Positions(1).With(0), code.Position(len(v.Nodes)-1); needed && v.Code().Decodable(gone); p-- {
+			gone, m.nodes[v.Nodes[p]].Answered = gone.With(p), false
+		}
+		m.answer(0, nil)
+		m.replaceFar(true)
+		if m.run(time.Second); strings.Contains(m.out.String(), core.VolumeChanged.String()) != needed {
+			t.Errorf("if site b is needed is %t:\n%s", needed, &m.out)
+		}
+	}
+}

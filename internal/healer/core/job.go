@@ -161,6 +161,7 @@ func (c *Core) start(j *job) {
 	if fresh := c.newPass(j); j.pass == nil || !j.pass.sameAs(fresh) {
 		j.pass = fresh
 	}
+	j.pass.followMoves(c.world.Volumes[j.id], c.site)
 	j.pass.entry.Started, j.pass.begun = c.now.UnixMilli(), false
 	c.enter(j, Listing)
 	c.advance(j)
@@ -192,7 +193,7 @@ func (c *Core) advance(j *job) {
 			j.pass = nil // its cursor is past the stripes that are left, so it cannot resume
 		case idle:
 			c.enter(j, Swapping)
-			c.send(Swap{c.begin(j, new(call)), j.id, p.volume.Epoch, p.findings, p.blind})
+			c.send(Swap{c.begin(j, new(call)), j.id, p.listed, p.findings, p.blind})
 		}
 	}
 }

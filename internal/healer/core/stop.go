@@ -87,6 +87,7 @@ func (c *Core) review(j, linkContender *job) {
 	p.next = nil // it was planned for other helpers, or another budget
 	v := c.world.Volumes[j.id]
 	intent := v.IntentOf(c.site)
+	p.followMoves(v, c.site)
 	switch {
 	case order.Needless:
 		c.stop(j, HolderReturned, "")
@@ -98,7 +99,7 @@ func (c *Core) review(j, linkContender *job) {
 		c.stop(j, AnswerLost, "")
 	case c.blocksLinks(j, linkContender):
 		c.stop(j, BlocksLinks, "")
-	case intent == nil || intent.Epoch != p.epoch || v.Moved > p.volume.Epoch || j.waits == forSeal:
+	case intent == nil || intent.Epoch != p.epoch || !v.Upholds(p.listed, p.findings) || j.waits == forSeal:
 		c.stop(j, VolumeChanged, "")
 	case slices.ContainsFunc(j.calls, func(k *call) bool { return k.batch != nil && k.batch.lacksHelper(order) }):
 		c.stop(j, HelperAbsent, "")

@@ -25,6 +25,17 @@ func (c *Core) suffice(v *volume.Volume, witnesses code.Set, boots map[code.Posi
 	return enough(v, witnesses) && c.doubt(v, witnesses, boots) == ""
 }
 
+// noteNeeded finds the sites without whose witnesses a page would have shown less.
+func (c *Core) noteNeeded(p *pass, witnesses code.Set, boots map[code.Position]health.Boot) {
+	v := p.volume
+	for _, site := range v.Sites {
+		rest := witnesses.Minus(v.Positions(site))
+		if site != c.site && (!c.suffice(v, rest, boots) || !p.blind && c.blind(v, rest, boots)) {
+			p.findings.Dispensable = p.findings.Dispensable.Minus(v.Positions(site))
+		}
+	}
+}
+
 // verified says that a position's list, which its holder gave under this boot, is of a slot that is known to be complete.
 // The holder may have restarted since its last poll.
 func (c *Core) verified(v *volume.Volume, p code.Position, boot health.Boot) bool {

@@ -3,6 +3,7 @@ package access
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -34,10 +35,21 @@ type Gate struct {
 	Get func(key []byte, applied int64) (*mvccpb.KeyValue, error)
 	// Note, if it is set, is told of each put, before that is judged.
 	Note func(*pb.PutRequest)
+
+	hasty *bool // of the request that is being judged
 }
 
-// Admit is nil if the request may go on to etcd. It chooses the id of a new lease.
+// Admit is nil if the request may go on to etcd. It chooses the id of a new lease, and holds a hasty request back.
 func (g Gate) Admit(request any) error {
+	g.hasty = new(bool)
+	err := g.judge(request)
+	if err == nil && *g.hasty {
+		time.Sleep(holdBack)
+	}
+	return err
+}
+
+func (g Gate) judge(request any) error {
 	switch r := request.(type) {
 	case *pb.StatusRequest:
 		return nil
@@ -140,7 +152,14 @@ func (g Gate) put(p *pb.PutRequest, holding []*pb.Compare) error {
 	} else if g.Rules[i].Follows == nil {
 		return nil
 	}
-	return g.replace(p.Key, holding, func(old []byte) bool { return g.Rules[i].Follows(keys.from, old, value) })
+	return g.replace(p.Key, holding, func(old []byte) bool {
+		rule := g.Rules[i]
+		follows := rule.Follows(keys.from, old, value)
+		if follows && old != nil && rule.Hasty != nil {
+			*g.hasty = rule.Hasty(keys.from) || *g.hasty
+		}
+		return follows
+	})
 }
 
 // replace judges a put by the value that it will replace. The gate sees a request before it is applied, so it knows that

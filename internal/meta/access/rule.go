@@ -54,4 +54,6 @@ type Rule struct {
 	Valid func(key string, value []byte) bool
 	// Follows judges it against the one that it replaces, or nil. The put must be conditional on the key's revision.
 	Follows func(key string, old, next []byte) bool
+	// Hasty is told of each replacement that Follows allows, and says whether its request must first give other sites their turn.
+	Hasty func(key string) bool
 }

@@ -16,8 +16,8 @@ import (
 const mostCreated = 128
 
 // HealerRules are what a site's healer may do in the map's group: found it, and change what concerns its own site.
-// outdated is true of an edition that is not signed, or is earlier than the member's own.
-func HealerRules(c *topology.Cluster, site topology.SiteID, outdated func(topology.Edition) bool) []access.Rule {
+// outdated is true of an edition that is not signed, or is earlier than the member's own. hasty is for the volumes' records.
+func HealerRules(c *topology.Cluster, site topology.SiteID, outdated func(topology.Edition) bool, hasty func(key string) bool) []access.Rule {
 	h, open := healerOf{c, site, outdated}, unfenced(nil)
 	opening := append(unfenced(nil), unchanged(nextKey, 0))
 	if HealersOpen(c) {
@@ -31,8 +31,8 @@ func HealerRules(c *topology.Cluster, site topology.SiteID, outdated func(topolo
 		{May: access.Put | access.Delete, On: access.Prefix(SiteRecords(nil, site).prefix)},
 		{May: access.Put, On: access.Key(totalsKey(site)), Valid: readable},
 		{May: access.Put, On: access.Prefix(standingPrefix), Valid: h.ownStanding},
-		{May: access.Put, On: access.Prefix(volumePrefix), Follows: h.mayOpenOrChangeVolume, If: opening},
-		{May: access.Put, On: access.Prefix(volumePrefix), Follows: h.mayChangeVolume, If: open},
+		{May: access.Put, On: access.Prefix(volumePrefix), Follows: h.mayOpenOrChangeVolume, If: opening, Hasty: hasty},
+		{May: access.Put, On: access.Prefix(volumePrefix), Follows: h.mayChangeVolume, If: open, Hasty: hasty},
 		{May: access.Put, On: access.Key(nextKey), Follows: countsOn, If: opening},
 		{May: access.Put, On: access.Key(stampKey), Valid: readable, If: append(unfenced(nil), unchanged(stampKey, 0))},
 		{May: access.Put, On: access.Key(editionKey), Follows: h.bringsNews},

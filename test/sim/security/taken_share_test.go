@@ -68,7 +68,7 @@ func allowed(t *testing.T, c *labtest.Cluster, file *topology.Cluster, site topo
 	record, err := cbor.Marshal(next)
 	c.Must(err)
 	old := got.Kvs[0].Value
-	return slices.ContainsFunc(clustermap.HealerRules(file, site, func(topology.Edition) bool { return true }), func(r access.Rule) bool {
+	return slices.ContainsFunc(clustermap.HealerRules(file, site, func(topology.Edition) bool { return true }, nil), func(r access.Rule) bool {
 		return r.On == access.Prefix("m/v/") && r.Follows(key, old, slices.Concat(old[:1], record))
 	})
 }

@@ -32,11 +32,14 @@ func (d door) admit(ctx context.Context, request any) error {
 	caller, _ := peer.FromContext(ctx)
 	gate, isHealer := d.gates(caller.AuthInfo.(credentials.TLSInfo).State.PeerCertificates[0].Subject.CommonName)
 	d.mu.Lock()
-	defer d.mu.Unlock()
-	if !isHealer || d.lenient {
+	lenient := d.lenient
+	d.mu.Unlock()
+	if !isHealer || lenient {
 		return nil
 	}
 	gate.Get = func(key []byte, applied int64) (*mvccpb.KeyValue, error) {
+		d.mu.Lock()
+		defer d.mu.Unlock()
 		if d.store.revision < applied {
 			return nil, rpctypes.ErrGRPCFutureRev
 		} else if found := d.store.at(d.store.revision, key, nil); len(found) > 0 {

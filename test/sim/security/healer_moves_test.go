@@ -7,14 +7,12 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
 // The thief keeps changing two of its own nodes' places in a volume that site b has to repair.
 func TestAHealerThatKeepsMovingItsSlotsHoldsUpNoOtherSitesRepair(t *testing.T) {
-	bug.Known(t, "healer_voids_other_sites_repairs")
 	labtest.Simulate(t, fixture.TinySites, func(t *testing.T, c *labtest.Cluster) {
 		c.Stored = fixture.PutEach(t, c, "kept/", 1)
 		v := c.Map().Volumes[fixture.StoredStripes(t, c)[0].Volume]
