@@ -20,8 +20,11 @@ type Stock struct {
 	Slots map[volume.Slot]int64 // bytes
 }
 
-// strayShare is the part of a node's capacity, and of a site's limit, that a healer may have miscounted or not yet tidied.
-const strayShare = 10
+// A node would take writes again without stray slots that have so many bytes, or that part of a tiny disk.
+const (
+	strayBytes = 1 << 20
+	strayShare = 10
+)
 
 // StopsAllWrites says that by this view a site has enough nodes that answer, but too few with room.
 func (v View) StopsAllWrites(c *topology.Cluster, site topology.SiteID) bool {
@@ -29,8 +32,12 @@ func (v View) StopsAllWrites(c *topology.Cluster, site topology.SiteID) bool {
 	return len(h.Roomy()) < len(h.in)
 }
 
-// Shunned gives a view by which writes leave the site out, if they can do without it.
-func (v View) Shunned(site *topology.Site) View {
+// Overruled is for a site that is Unfilled. If the view would still stop all writes, they leave the site out where they can.
+func (v View) Overruled(c *topology.Cluster, site *topology.Site) View {
+	v.AtLimit = false
+	if !v.StopsAllWrites(c, site.ID) {
+		return v
+	}
 	was := v.Nodes
 	v.Nodes = nil
 	for _, n := range site.Nodes {
@@ -41,7 +48,7 @@ func (v View) Shunned(site *topology.Site) View {
 	return v
 }
 
-// Unfilled says that the archive's data clearly does not fill a site, by the word of the nodes that answer. Slots that the map does not give a
+// Unfilled says that the archive's data does not fill a site, by the word of the nodes that answer. Slots that the map does not give a
 // node do not count, since a healer can have any number of those made.
 func Unfilled(c *topology.Cluster, site *topology.Site, volumes map[volume.ID]*volume.Volume, stocks map[topology.NodeID]Stock) bool {
 	var view View
@@ -62,7 +69,8 @@ func Unfilled(c *topology.Cluster, site *topology.Site, volumes map[volume.ID]*v
 			}
 		}
 		needed += max(beside, 0)
-		if stray > n.Capacity/strayShare && !stock.Disk.ReadOnly {
+		ofStrays := stray > min(strayBytes, n.Capacity/strayShare) && stock.Used-stray < n.Capacity/100*ClientPercent
+		if ofStrays && !stock.Disk.ReadOnly {
 			stock.Disk = health.Disk{}
 		}
 		view.Set(n.ID, health.Node{Absent: !answers, Disk: stock.Disk})
@@ -70,8 +78,7 @@ func Unfilled(c *topology.Cluster, site *topology.Site, volumes map[volume.ID]*v
 	for v, bytes := range largest {
 		needed += bytes * int64(v.Width())
 	}
-	limit := Limit(site, silent)
-	view.AtLimit = needed > limit-limit/strayShare
+	view.AtLimit = needed > Limit(site, silent)
 	return len(newHealth(c, map[topology.SiteID]View{site.ID: view}, leaving, stopping).Roomy()) > 0
 }
 

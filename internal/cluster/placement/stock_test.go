@@ -22,6 +22,7 @@ func TestOnlyTheArchivesDataOrItsDisksMakeASiteFull(t *testing.T) {
 		unfilled bool
 	}{
 		"half empty":                     {Fill{Used: capacity / 2}, v.ID, true},
+		"just below its limit":           {Fill{Used: 0.815 * capacity}, v.ID, true},
 		"at its limit":                   {Fill{Used: 0.82 * capacity}, v.ID, false},
 		"on disks that other files fill": {Fill{Disk: health.Disk{Full: true}}, v.ID, false},
 		"full of stray slots":            {Fill{Used: capacity, Disk: health.Disk{Full: true}}, v.ID + 1, true},

@@ -19,7 +19,7 @@ const (
 	stocksAtOnce = 32
 	// A healer's word lags behind deletes, so it stands until the nodes have contradicted it so often in a row.
 	enoughDenials = 2
-	// stockEvery is how often they are asked again once that is decided. Each answer lists all of a node's slots.
+	// stockEvery is how often they are asked again while they agree with the healer. Each answer lists all of a node's slots.
 	stockEvery = 10 * time.Second
 )
 
@@ -30,7 +30,7 @@ type room struct {
 	denials int // by them, in a row
 }
 
-// believed gives a healer's view, unless it would stop all writes and the nodes deny it. Writes then go round the site. It needs the mutex.
+// believed gives a healer's view, unless it would stop all writes and the nodes deny it. It needs the mutex.
 func (r *Relay) believed(c *topology.Cluster, told placement.View) placement.View {
 	if !told.StopsAllWrites(c, r.Site) {
 		return told
@@ -39,7 +39,7 @@ func (r *Relay) believed(c *topology.Cluster, told placement.View) placement.Vie
 	if r.room.denials < enoughDenials {
 		return told
 	}
-	return told.Shunned(c.Sites[r.Site])
+	return told.Overruled(c, c.Sites[r.Site])
 }
 
 // checkRoom asks the nodes whether the site is full, if its healer has said so.
@@ -48,8 +48,7 @@ func (r *Relay) checkRoom(ctx context.Context) {
 	was := r.room
 	r.room.claimed = false
 	r.mu.Unlock()
-	undecided := 0 < was.denials && was.denials < enoughDenials
-	if !was.claimed || !undecided && time.Since(was.asked) < stockEvery {
+	if !was.claimed || was.denials == 0 && time.Since(was.asked) < stockEvery {
 		return
 	}
 	c, denials := r.Cluster(), 0
@@ -58,7 +57,7 @@ func (r *Relay) checkRoom(ctx context.Context) {
 		denials = was.denials + 1
 	}
 	if denials == enoughDenials {
-		r.Log.Warn("the healer calls this site full, but its nodes do not hold that much of the archive; writes leave the site out")
+		r.Log.Warn("the healer calls this site full, but its nodes do not hold that much of the archive; writes go on")
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
