@@ -56,16 +56,33 @@ func (c *Code) Contradicts(fragments [][]byte, claimed Set) bool {
 	return true
 }
 
+// Confirms says that the other fragments give the claimed ones, of one site, whichever one of the suspects is left out.
+// They are given as for Contradicts.
+func (c *Code) Confirms(fragments [][]byte, claimed, suspects Set) bool {
+	parts, unusable, size := c.partsOf(fragments, claimed)
+	var want []byte
+	var site int
+	for p := range claimed.All() {
+		want, site = append(want, fragments[p]...), c.Site(p)
+	}
+	for suspect := range suspects.Union(claimed).All() {
+		plan, err := c.PlanRepair(claimed, Situation{Site: site, Unusable: unusable.With(suspect)})
+		if err != nil || !slices.Equal(want, slices.Concat(c.follow(plan.Sources, plan.Finish, parts, size)...)) {
+			return false
+		}
+	}
+	return true
+}
+
 // fit decodes a stripe from the fragments that are not claimed, and compares all of them with it.
 func (c *Code) fit(fragments [][]byte, claimed Set) (decodable, fit bool) {
 	differences, decodable := c.differences(fragments, claimed)
 	return decodable, decodable && !slices.ContainsFunc(differences, func(b byte) bool { return b != 0 })
 }
 
-// differences is the known fragments, less those of the stripe that the unclaimed ones decode to.
-func (c *Code) differences(fragments [][]byte, claimed Set) (all []byte, decodable bool) {
-	unusable, size := claimed, 0
-	parts := make([][]byte, c.Fragments()*c.Parts())
+// partsOf splits the known fragments into parts of one size. The others and the claimed ones are unusable.
+func (c *Code) partsOf(fragments [][]byte, claimed Set) (parts [][]byte, unusable Set, size int) {
+	parts, unusable = make([][]byte, c.Fragments()*c.Parts()), claimed
 	for p, fragment := range fragments {
 		if fragment == nil {
 			unusable = unusable.With(Position(p))
@@ -74,6 +91,12 @@ func (c *Code) differences(fragments [][]byte, claimed Set) (all []byte, decodab
 		size = len(fragment) / c.Parts()
 		copy(parts[p*c.Parts():], split(fragment, size))
 	}
+	return parts, unusable, size
+}
+
+// differences is the known fragments, less those of the stripe that the unclaimed ones decode to.
+func (c *Code) differences(fragments [][]byte, claimed Set) (all []byte, decodable bool) {
+	parts, unusable, size := c.partsOf(fragments, claimed)
 	plan, err := c.PlanRead(0, c.DataParts(), Situation{Unusable: unusable})
 	if err != nil {
 		return nil, false

@@ -25,7 +25,7 @@ func (g *Gateway) newPatrol() *check.Patrol {
 	protocol.Inspect.Handle(g.server, func(ctx context.Context, q *protocol.InspectRequest) (*protocol.Inspection, error) {
 		if caller := g.Cluster().Process(wire.Caller(ctx)); caller != nil && caller.Role == topology.Healer {
 			allowed := &protocol.InspectRequest{Volumes: q.Volumes} // it may have no fragment read or discarded
-			if q.Depth == protocol.WithManifest || q.Depth == protocol.WithHashes {
+			if q.Depth == protocol.WithHashes {
 				allowed.Depth = q.Depth
 			}
 			return here.Inspect(ctx, allowed)

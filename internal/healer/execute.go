@@ -105,7 +105,11 @@ func (h *leader) swap(ctx context.Context, q core.Swap) error {
 			return fmt.Errorf("%w: %w", core.ErrBlind, err)
 		}
 	}
-	return h.change(ctx, q.Volume, func(v *volume.Volume) (*volume.Volume, error) { return v.Swap(h.site, q.Listed, q.Findings) })
+	err := h.change(ctx, q.Volume, func(v *volume.Volume) (*volume.Volume, error) { return v.Swap(h.site, q.Listed, q.Findings) })
+	if err == nil {
+		h.targets.forget(q.Volume)
+	}
+	return err
 }
 
 // settle only asks about the spared stripes, which is a Sift with no sound holder.
@@ -146,6 +150,9 @@ func (h *leader) rebuild(ctx context.Context, q core.Rebuild) core.Rebuilt {
 	}
 	if err != nil {
 		return core.Rebuilt{Call: q.Call, Err: err}
+	}
+	for _, to := range q.Wanted {
+		h.targets.trust(target{q.Volume.ID, to}, idsBut(q.Stripes, slices.Concat(a.Failed, a.Postponed)))
 	}
 	return core.Rebuilt{Call: q.Call, Failed: a.Failed, Lacks: a.Lacks, Postponed: a.Postponed, Lacking: a.Lacking, Why: report.Plain(a.Reason)}
 }

@@ -53,7 +53,7 @@ type leader struct {
 	estimate progress.Estimate
 	growth   progress.Growth
 
-	vetted sync.Map // volume.Slot to vetted
+	targets targets
 }
 
 func newLeader(ctx context.Context, c Config, term *clustermap.Term, client *wire.Client, orders *orders, now func() time.Time) *leader {

@@ -30,9 +30,8 @@ func (h *leader) listPage(ctx context.Context, q core.List) core.Listed {
 		Of: q.Volume, Recorded: q.Recorded, Sites: q.Sites, Unasked: q.Unasked, Ask: h.askSite, Thorough: q.Thorough,
 	}
 	page := h.list.Compare(ctx, comparison)
-	if h.vetTargets(ctx, q.Volume, page.Stripes, page.Reached, page.Through) {
-		page = h.list.Compare(ctx, comparison)
-	}
+	unvetted := h.vetTargets(ctx, q, page)
+	page.Reached = page.Reached.Minus(unvetted) // so the job lists again
 	e := core.Listed{Call: q.Call, Reached: page.Reached, Boots: page.Boots, Through: page.Through, Last: page.Through == listing.End, Lone: page.Lone}
 	e.Donors, e.Stripes = page.Donors, make([]core.Stripe, len(page.Stripes))
 	for i, s := range page.Stripes {

@@ -1,47 +1,51 @@
 package healer
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/regrow-archive/regrow/code"
-	"github.com/regrow-archive/regrow/internal/check"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/cluster/volume"
-	"github.com/regrow-archive/regrow/internal/gateway/dispute"
 	"github.com/regrow-archive/regrow/internal/healer/core"
 	"github.com/regrow-archive/regrow/internal/meta/access"
 	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
-	"github.com/regrow-archive/regrow/internal/stripeio/listing"
 )
 
 // A repair takes no node's word for what is on another node's disk. This file has the healer's part in that. gather/confirm.go has the nodes'.
 
-const (
-	attestedAtOnce = 128 // stripes, which a disk reads well within siteLimit
-	vettedAtOnce   = 4
-)
+const attestedAtOnce = 128 // stripes, which a disk reads well within siteLimit
 
-// attest asks a holder in another site for the hashes of a batch's manifests, if the whole batch is to be copied from this site's last
-// holder. Like a listing it fetches no piece. Those cross a link only if the hashes differ.
+// unwitnessed gives those of a batch's stripes that may be copied within the site from the only holder that has them there.
+func unwitnessed(q core.Rebuild, site topology.SiteID) (ids []stripe.ID) {
+	usable := q.Volume.Positions(site).Minus(q.Unusable)
+	copied := q.Volume.Shape.Whole() || slices.ContainsFunc(q.Wanted, func(to core.Holder) bool { return usable.Has(to.Position) })
+	if !copied || usable.Empty() {
+		return nil
+	}
+	for _, s := range q.Stripes {
+		if usable.Minus(q.Lacks[s.ID]).Len() <= 1 {
+			ids = append(ids, s.ID)
+		}
+	}
+	return ids
+}
+
+// attest asks a holder in another site for the hashes of the unwitnessed stripes' manifests.
+// Like a listing it fetches no piece. Those cross a link only if the hashes differ.
 func (h *leader) attest(ctx context.Context, q core.Rebuild) protocol.Attested {
-	v := q.Volume
-	if !v.Shape.Whole() || v.Positions(h.site).Minus(q.Unusable).Len() != 1 || h.Cluster().Edition.ClusterFormat() < release.SecondFormat {
+	v, open := q.Volume, unwitnessed(q, h.site)
+	if len(open) == 0 || h.Cluster().Edition.ClusterFormat() < release.SecondFormat {
 		return nil
 	}
 	h.lock()
 	sites := h.core.OtherSites(v)
 	h.mu.Unlock()
-	attested, open := make(protocol.Attested), idsBut(q.Stripes, nil)
+	attested := make(protocol.Attested)
 	for p := range v.Everywhere().Minus(q.Unusable).All() {
 		if !slices.Contains(sites, v.SiteOf(p)) {
 			continue
@@ -105,74 +109,4 @@ func idsBut(entries []stripe.Entry, leftOut []stripe.ID) (ids []stripe.ID) {
 		}
 	}
 	return ids
-}
-
-// vetted says how far this leader has gone through what a slot's target had of itself.
-type vetted struct {
-	from, to topology.NodeID
-	through  stripe.ID
-}
-
-// vetTargets compares the manifests that the targets of a volume's moves already have with a neighbour's, since those stripes will not be
-// copied. If they differ all holders vote, and a loser discards its fragment. It says whether there was a vote.
-func (h *leader) vetTargets(ctx context.Context, v *volume.Volume, page []listing.Stripe, reached code.Set, through stripe.ID) bool {
-	moved := *v
-	moved.Nodes = v.Destined(h.site)
-	here := v.Positions(h.site).Intersect(reached)
-	staying := here.Intersect(moved.Where(func(n topology.NodeID) bool { return slices.Contains(v.Nodes, n) }))
-	var voted atomic.Bool
-	for p := range here.Minus(staying).All() {
-		now := vetted{v.Nodes[p], moved.Nodes[p], through}
-		stored, _ := h.vetted.Load(v.Slot(p))
-		last, _ := stored.(vetted)
-		if last.from != now.from || last.to != now.to {
-			last = vetted{}
-		}
-		checks, asking := errgroup.WithContext(ctx)
-		checks.SetLimit(vettedAtOnce)
-		for _, s := range page {
-			if !s.Has.Has(p) || s.ID.Compare(last.through) <= 0 || asking.Err() != nil {
-				continue
-			}
-			checks.Go(func() error {
-				differs, err := h.differs(asking, &moved, s.ID, p, s.Has.Intersect(staying))
-				if differs {
-					h.Log.Warn("a slot's target has another manifest than its neighbour", "stripe", s.ID, "node", h.Cluster().NodeName(now.to))
-					dispute.Settle(ctx, h.askToInspect, &moved, s.ID, code.SetOf(p))
-					voted.Store(true)
-				}
-				return err
-			})
-		}
-		if checks.Wait() == nil && ctx.Err() == nil && through.Compare(last.through) > 0 {
-			h.vetted.Store(v.Slot(p), now)
-		}
-	}
-	return voted.Load()
-}
-
-// differs compares a position's manifest with the first neighbour's.
-func (h *leader) differs(ctx context.Context, v *volume.Volume, id stripe.ID, p code.Position, neighbours code.Set) (bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, siteLimit)
-	defer cancel()
-	manifestAt := func(p code.Position) (*[]byte, error) {
-		return protocol.Manifest.CallNode(ctx, h.client, wire.Control, v.Nodes[p], &protocol.ManifestRequest{Slot: v.Slot(p), Stripe: id})
-	}
-	if neighbours.Empty() {
-		return false, nil
-	}
-	own, err := manifestAt(p)
-	other, otherErr := manifestAt(slices.Collect(neighbours.All())[0])
-	return err == nil && otherErr == nil && !bytes.Equal(*own, *other), ctx.Err() // the stripe may have been freed
-}
-
-// askToInspect can have fragments discarded only in this site. A gateway would not pass that on for a healer.
-func (h *leader) askToInspect(ctx context.Context, site topology.SiteID, q *protocol.InspectRequest) (*protocol.Inspection, error) {
-	if site == h.site {
-		return check.Site{Have: h.have, Down: func(topology.NodeID) bool { return false }}.Inspect(ctx, q)
-	}
-	if answer := askGateway(ctx, h, site, protocol.Inspect, q); answer != nil {
-		return answer, nil
-	}
-	return nil, errors.New("no gateway of the site answers")
 }

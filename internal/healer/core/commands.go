@@ -64,6 +64,11 @@ type List struct {
 	Unasked  code.Set          // the positions that those are to leave out
 	Thorough bool              // wait for every node, and leave no stripe out
 	Recorded *volume.Volume    // for a takeover whose donor is to be asked too: the volume as the map has it
+
+	// These are as in Rebuild, for a target to test what it has already.
+	Unusable code.Set
+	Gateways []string
+	Margin   int
 }
 
 // ListSurplus takes one page of the stripes that one node has in a slot and another lacks. It seals neither. SurplusListed answers it.
@@ -116,6 +121,8 @@ type Rebuild struct {
 
 	Via     *code.Via // the relay to ask first, if any
 	InSteps bool      // see takesSteps
+
+	Lacks map[stripe.ID]code.Set // this site's other holders that did not list a stripe
 }
 
 // Swap applies volume.Volume.Swap to the map's record, if this healer still leads. Done answers it.

@@ -14,8 +14,12 @@ func (job *Job) GainsByAwaiting(returning code.Set) bool {
 	}
 	planner := job.site.Plans.For(job.site.Cluster, job.site.ID, job.from.Volume)
 	plan := planner.Plan(wanted, job.Unusable)
-	if plan == nil || plan.CrossSite == 0 {
+	if plan == nil {
 		return false
+	}
+	if plan.CrossSite == 0 { // but with no holder to spare, only other sites can check what is rebuilt
+		here := job.from.Positions(job.site.ID)
+		return here.Minus(job.Unusable).Len() <= job.from.Code().Share() && !returning.Intersect(here).Empty()
 	}
 	left := wanted.Minus(returning)
 	return left.Empty() || cheaper(planner.Plan(left, later), plan)

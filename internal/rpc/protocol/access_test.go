@@ -54,6 +54,7 @@ var doors = []door{
 	opensFor(Vouch, healer, admin),
 	opensFor(Have, gateway, healer),
 	opensFor(Rebuild, healer),
+	opensFor(Vet, healer),
 	opensFor(Free, healer),
 	opensFor(Witness, gateway, healer, admin),
 	opensFor(SealAll, admin),

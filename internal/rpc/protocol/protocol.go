@@ -49,6 +49,7 @@ var (
 	Vouch    = endpoint[VouchRequest, map[stripe.ID]Fingerprint]("vouch", healer, admin) // likewise
 	Have     = endpoint[HaveRequest, Absent]("have", gateway, healer)
 	Rebuild  = endpoint[RebuildRequest, Rebuilt]("rebuild", healer)
+	Vet      = endpoint[RebuildRequest, bool]("vet", healer) // says if a move's target had junk. From release.SecondFormat on
 	Free     = endpoint[FreeRequest, Freed]("free", healer)
 	Witness  = endpoint[WitnessRequest, lineage.Testimony]("witness", gateway, healer, admin)
 	SealAll  = endpoint[SealAllRequest, wire.Empty]("seal-all", admin)

@@ -48,6 +48,27 @@ func (g *Gatherer) Contradicted(ctx context.Context, t Task, wanted code.Set, cu
 	return contradicted, asked
 }
 
+// Unconfirmed gives those of the cuts that this site's other holders cannot show to be right, if any one of the helpers may have lied.
+// It sends nothing between sites. To see that a fragment is wrong takes one to spare, where Contradicted needs three to tell whose it is.
+func (g *Gatherer) Unconfirmed(ctx context.Context, t Task, wanted, helpers code.Set, cuts []int) (unconfirmed []int) {
+	holders := t.Volume.Positions(g.Site).Minus(t.Unusable).Minus(t.Down).Minus(wanted)
+	if len(cuts) == 0 || holders.Len() < t.Volume.Code().Share() {
+		return cuts
+	}
+	r, groups := g.begin(t), [][]int{cuts}
+	round := r.fold(ctx, holders, wanted, groups, nil)
+	if len(round.alike[0]) > 1 {
+		groups = slices.Collect(maps.Values(round.alike[0]))
+		round = r.fold(ctx, holders, wanted, groups, nil)
+	}
+	for i, group := range groups {
+		if len(round.alike[i]) > 1 || !t.Volume.Code().Confirms(round.fragments[i], wanted, helpers) {
+			unconfirmed = append(unconfirmed, group...)
+		}
+	}
+	return unconfirmed
+}
+
 // doubts is the first round. Unless that settles it, it gives the cuts in groups that the same holders have.
 func (r *run) doubts(ctx context.Context, holders, wanted code.Set, cuts []int) [][]int {
 	test := &protocol.FoldTest{Among: holders.Union(wanted), Key: random()}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/bill"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
@@ -75,6 +76,39 @@ func TestRacksThatReturnOneByOneCostTheLinksNothing(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Only another site can check a copy of a site's last one. Those questions are in the bill under checks, and not among repair's totals.
+func TestABlackoutCostsTheLinksNoChecksOfLastCopies(t *testing.T) {
+	labtest.Simulate(t, blackoutLab, func(t *testing.T, c *labtest.Cluster) {
+		operator, err := c.Admin()
+		c.Must(err)
+		defer operator.Close()
+		for _, job := range []string{"pack", "check", "references"} {
+			c.Must(operator.PauseJob(t.Context(), job, true))
+		}
+		checks := func() int64 {
+			time.Sleep(15 * time.Second) // for the healers to hand in their counts
+			statement, err := operator.Bill(t.Context(), 0)
+			c.Must(err)
+			for _, item := range statement.Causes {
+				if bill.Cause(item.Name) == bill.Checks {
+					return item.Bytes
+				}
+			}
+			return 0
+		}
+		c.Stored = fixture.PutEach(t, c, "small/", 40)
+		c.Healed()
+		before := checks()
+		blackOut(c, "c")
+		for rack := range blackoutRacks {
+			c.Lab("start", c.Rack("c", rack)...)
+			time.Sleep(blackoutDeadAfter / 2)
+		}
+		c.Healed()
+		fixture.AtMost(t, "bytes of checks between sites", float64(checks()-before), 0)
+	})
 }
 
 func TestRacksThatNeverReturnFromABlackoutAreRebuilt(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -23,7 +22,6 @@ func TestAHelperPutsNoJunkOnItsNeighbour(t *testing.T) {
 func TestASitesLastHolderPutsNoJunkOnItsNeighbours(t *testing.T) { repairBesideJunk(t, 1, 2) }
 
 func TestAHolderWhoseNeighboursLackAStripeLeavesNoJunkToItsSuccessor(t *testing.T) {
-	bug.Known(t, "junk_beside_a_gap_is_believed")
 	repairBesideJunkAndGaps(t, []code.Position{1, 2})
 }
 

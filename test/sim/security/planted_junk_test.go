@@ -7,9 +7,10 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -19,12 +20,65 @@ func TestADrainKeepsNoJunkInThePlaceOfATrueFragment(t *testing.T) {
 }
 
 func TestADrainKeepsNoPlantedJunkThatHasTheTrueDigest(t *testing.T) {
-	bug.Known(t, "planted_junk_has_the_true_digest")
 	drainOntoJunk(t, func(f *fixture.Forger, target topology.NodeID) {
 		truth, _ := f.CopyOn(0)
 		q := &protocol.WriteRequest{Slot: f.Was.Slot(0), Epoch: f.Was.Epoch, Manifest: f.Manifest}
 		q.Chunks = [][]byte{sameXXH3(truth)}
 		f.Must(fixture.CallAs(fixture.Victim{Forger: f, Node: target}, f.File.Sites[f.Was.SiteOf(0)].Gateways[0].Name, protocol.Write, q))
+	})
+}
+
+func TestADrainKeepsNoPlantedJunkWithTheTrueDigestOfAnOldStripe(t *testing.T) {
+	drainOntoJunk(t, func(f *fixture.Forger, target topology.NodeID) {
+		m := dropProofs(f)
+		truth, _ := f.CopyOn(0)
+		q := &protocol.WriteRequest{Slot: f.Was.Slot(0), Epoch: f.Was.Epoch, Manifest: m.Marshal()}
+		q.Chunks = [][]byte{sameXXH3(truth)}
+		f.Must(fixture.CallAs(fixture.Victim{Forger: f, Node: target}, f.File.Sites[f.Was.SiteOf(0)].Gateways[0].Name, protocol.Write, q))
+	})
+}
+
+// A coded volume holds nothing else here, so the target's list is the same as every holder's.
+func TestARepairKeepsNoPlantedJunk(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		size int64
+		lost int
+	}{"if the site has no other holder": {2000, 3}, "if no stripe seems to be missing": {1e6, 1}} {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, fixture.SmallSites, func(t *testing.T, c *labtest.Cluster) {
+				c.Must(c.Clients[0].Put(t.Context(), load.Object{Key: "kept", Size: test.size}))
+				f, _ := forgerOfFirst(t, c)
+				truth, _ := f.CopyOn(0)
+				for _, n := range f.File.Sites[f.Was.SiteOf(0)].Nodes {
+					if !slices.Contains(f.Was.Nodes, n.ID) {
+						f.Plant(n.ID, 0, alike)
+					}
+				}
+				c.Lab("destroy", c.Holders(f.Was.ID, f.File.Sites[f.Was.SiteOf(0)].Name)[:test.lost]...)
+				wantMovedIntact(f, 0, truth)
+			})
+		})
+	}
+}
+
+// The test gives the order that a healer gives once it has found the target empty.
+func TestJunkThatIsPlantedDuringAMoveGivesWay(t *testing.T) {
+	labtest.Simulate(t, fixture.TinySites, func(t *testing.T, c *labtest.Cluster) {
+		c.Stored = fixture.PutEach(t, c, "kept/", 1)
+		f, m := forgerOfFirst(t, c)
+		truth, _ := f.CopyOn(0)
+		site := f.File.Sites[f.Was.SiteOf(0)]
+		c.Lab("kill", labtest.Names(c.Processes("healer", site.Name))...) // which would have the slot dropped
+		target := site.Nodes[slices.IndexFunc(site.Nodes, func(n *topology.Process) bool { return !slices.Contains(f.Was.Nodes, n.ID) })].ID
+		f.Plant(target, 0, alike)
+		c.Must(fixture.CallAs(fixture.Victim{Forger: f, Node: target}, site.Healers[0].Name, protocol.Rebuild, &protocol.RebuildRequest{
+			Volume: f.Was, Wanted: []protocol.Holder{{Node: target}}, Stripes: []stripe.Entry{{ID: m.ID, Length: uint32(len(truth))}},
+		}))
+		f.Was = f.Was.Through(0, target)
+		if data, _ := f.CopyOn(0); !bytes.Equal(data, truth) {
+			t.Error("the target keeps the junk")
+		}
 	})
 }
 

@@ -1,0 +1,72 @@
+package security_test
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/test/fixture"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+// The stripe has no proofs, as if 0.1.0 had written it. Its first holder has junk with the true digest, and is drained.
+func TestJunkWithTheTrueDigestOfAnOldStripeIsNotRebuiltWithinASite(t *testing.T) {
+	labtest.Simulate(t, fixture.TinySites, func(t *testing.T, c *labtest.Cluster) {
+		c.Stored = fixture.PutEach(t, c, "kept/", 1)
+		f, m := forgerOfFirst(t, c)
+		truth, _ := f.CopyOn(0)
+		m.Proofs = nil
+		for p := range f.Was.Everywhere().All() {
+			f.ReplaceCopy(p, truth, m)
+		}
+		f.ReplaceCopy(0, sameXXH3(truth), m)
+		c.Run("drain", f.File.NodeName(f.Was.Nodes[0]))
+		c.Await("the slot has moved", func(*report.Status) bool { return c.Map().Volumes[f.Was.ID].Nodes[0] != f.Was.Nodes[0] })
+		f.Was = c.Map().Volumes[f.Was.ID]
+		if data, _ := f.CopyOn(0); !bytes.Equal(data, truth) {
+			t.Error("the new holder has junk")
+		}
+	})
+}
+
+func TestAnOldCodedStripeIsConfirmedWithinItsSiteUnlessItsHolderLies(t *testing.T) {
+	labtest.Simulate(t, fixture.SmallSites+" --nodes-per-site 8 --racks-per-site 8", func(t *testing.T, c *labtest.Cluster) {
+		c.Must(c.Clients[0].Put(t.Context(), load.Object{Key: "kept", Size: 1e6}))
+		f, _ := forgerOfFirst(t, c)
+		m := dropProofs(f)
+		truth, _ := f.CopyOn(1)
+		c.Lab("destroy", f.File.NodeName(f.Was.Nodes[1]))
+		wantMovedIntact(f, 1, truth)
+		if sent := c.Healed().Repair.CrossSiteBytes; sent > 0 {
+			t.Errorf("an honest repair has sent %d bytes between sites", sent)
+		}
+		f.Was = c.Map().Volumes[f.Was.ID]
+		truth, _ = f.CopyOn(0)
+		f.ReplaceCopy(0, sameXXH3(truth), m)
+		c.Run("drain", f.File.NodeName(f.Was.Nodes[0]))
+		wantMovedIntact(f, 0, truth)
+	})
+}
+
+// dropProofs makes the stripe one that 0.1.0 could have written.
+func dropProofs(f *fixture.Forger) *stripe.Manifest {
+	m, err := stripe.ParseManifest(f.Manifest)
+	f.Must(err)
+	m.Proofs = nil
+	for p := range f.Was.Everywhere().All() {
+		data, _ := f.CopyOn(p)
+		f.ReplaceCopy(p, data, m)
+	}
+	return m
+}
+
+func wantMovedIntact(f *fixture.Forger, p code.Position, truth []byte) {
+	f.Await("the slot has moved", func(*report.Status) bool { return f.Map().Volumes[f.Was.ID].Nodes[p] != f.Was.Nodes[p] })
+	f.Was = f.Map().Volumes[f.Was.ID]
+	if data, _ := f.CopyOn(p); !bytes.Equal(data, truth) {
+		f.T.Errorf("the new holder of position %d has junk", p)
+	}
+}
