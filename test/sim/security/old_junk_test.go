@@ -34,7 +34,8 @@ func TestJunkWithTheTrueDigestOfAnOldStripeIsNotRebuiltWithinASite(t *testing.T)
 
 func TestAnOldCodedStripeIsConfirmedWithinItsSiteUnlessItsHolderLies(t *testing.T) {
 	labtest.Simulate(t, fixture.SmallSites+" --nodes-per-site 8 --racks-per-site 8", func(t *testing.T, c *labtest.Cluster) {
-		c.Must(c.Clients[0].Put(t.Context(), load.Object{Key: "kept", Size: 1e6}))
+		c.Stored = []load.Object{{Key: "kept", Size: 1e6}}
+		c.Must(c.Clients[0].Put(t.Context(), c.Stored[0]))
 		f, _ := forgerOfFirst(t, c)
 		m := dropProofs(f)
 		truth, _ := f.CopyOn(1)

@@ -47,7 +47,8 @@ func TestARepairKeepsNoPlantedJunk(t *testing.T) {
 	}{"if the site has no other holder": {2000, 3}, "if no stripe seems to be missing": {1e6, 1}} {
 		t.Run(name, func(t *testing.T) {
 			labtest.Simulate(t, fixture.SmallSites, func(t *testing.T, c *labtest.Cluster) {
-				c.Must(c.Clients[0].Put(t.Context(), load.Object{Key: "kept", Size: test.size}))
+				c.Stored = []load.Object{{Key: "kept", Size: test.size}}
+				c.Must(c.Clients[0].Put(t.Context(), c.Stored[0]))
 				f, _ := forgerOfFirst(t, c)
 				truth, _ := f.CopyOn(0)
 				for _, n := range f.File.Sites[f.Was.SiteOf(0)].Nodes {
