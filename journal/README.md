@@ -459,10 +459,11 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [write-once-replaced-unwarned](bug-write-once-replaced-unwarned.md) | fixed | A gateway's certificate could point a write-once key at other bytes. The true ones went after the grace period, with no warning. |
 | [healer-stops-writes](bug-healer-stops-writes.md) | fixed | A healer's certificate could stop any site's writes, by the fence, by tombstones or by spoiling volumes. |
 | [healer-calls-its-site-full](bug-healer-calls-its-site-full.md) | fixed | A healer that called its site full had every site refuse writes. |
-| [healer-calls-a-nearly-full-site-full](bug-healer-calls-a-nearly-full-site-full.md) | open | A healer that calls a nearly full site full stops all writes. |
-| [old-junk-is-rebuilt-within-a-site](bug-old-junk-is-rebuilt-within-a-site.md) | open | Within a site, repair takes junk that has the true digest of a stripe of 0.1.0. |
+| [healer-calls-a-nearly-full-site-full](bug-healer-calls-a-nearly-full-site-full.md) | fixed | A healer that called a nearly full site full stopped all writes. |
+| [old-junk-is-rebuilt-within-a-site](bug-old-junk-is-rebuilt-within-a-site.md) | fixed | Within a site, repair took junk that had the true digest of a stripe of 0.1.0. |
 | [worker-is-believed](bug-worker-is-believed.md) | fixed | A node could call a repair done that was not. |
-| [healer-voids-other-sites-repairs](bug-healer-voids-other-sites-repairs.md) | open | A healer that keeps moving its own slots holds up other sites' repairs. |
+| [healer-voids-other-sites-repairs](bug-healer-voids-other-sites-repairs.md) | fixed | A healer that kept moving its own slots held up other sites' repairs. |
+| [healer-stops-packing](bug-healer-stops-packing.md) | open | A healer that closes every volume stops all packing. |
 | [healer-buries-copies](bug-healer-buries-copies.md) | fixed | A healer could fail long copies, packing and recoding. |
 | [healer-fills-the-map](bug-healer-fills-the-map.md) | fixed | A healer's certificate could fill the map's etcd. |
 | [detours-after-a-restore](bug-detours-after-a-restore.md) | fixed | After a restore with a rack dead, writes left out a sound site. |
@@ -491,7 +492,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [healer-takes-a-share](bug-healer-takes-a-share.md) | fixed | A stolen healer's certificate could erase a share of other sites' volumes. |
 | [write-once-is-only-sampled](bug-write-once-is-only-sampled.md) | fixed | Write-once data could be erased with no warning among much garbage. |
 | [last-copy-in-a-site-is-believed](bug-last-copy-in-a-site-is-believed.md) | fixed | Repair believed the last whole copy in a site, even if it was a hostile node's junk. |
-| [junk-beside-a-gap-is-believed](bug-junk-beside-a-gap-is-believed.md) | open | A drain believes a holder whose neighbours lack the stripe. |
+| [junk-beside-a-gap-is-believed](bug-junk-beside-a-gap-is-believed.md) | fixed | A drain believed a holder whose neighbours lacked the stripe. |
+| [blackout-checks-last-copies](bug-blackout-checks-last-copies.md) | fixed | After a blackout, checks of a site's last copies crossed the links. |
 | [drain-keeps-junk](bug-drain-keeps-junk.md) | fixed | A drain kept a hostile node's junk in the place of a true fragment. |
 | [new-root-key-drops-macs](bug-new-root-key-drops-macs.md) | fixed | Data without usable MACs could be read wrong beside a hostile node. |
 
@@ -710,4 +712,4 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [loaded-backup-drops-limits](bug-loaded-backup-drops-limits.md) | fixed | A loaded backup did not bring back limits and pauses, and a rebuilt map had none at first. |
 | [resume-erasing-misses-new-site](bug-resume-erasing-misses-new-site.md) | fixed | `reclaim resume` from an older folder did not know a new site. |
 | [planted-junk-outlives-a-drain](bug-planted-junk-outlives-a-drain.md) | fixed | Junk that a gateway had planted took a drained fragment's place. |
-| [planted-junk-has-the-true-digest](bug-planted-junk-has-the-true-digest.md) | open | Planted junk with the true digest takes a drained fragment's place. |
+| [planted-junk-has-the-true-digest](bug-planted-junk-has-the-true-digest.md) | fixed | Planted junk with the true digest took a drained fragment's place. |

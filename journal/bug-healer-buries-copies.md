@@ -6,4 +6,4 @@
 - **Cause:** a gateway stands up for a write until its context ends. A copy that can outlast its request ended that too soon, and packing and recoding had none of their own. A ledger left a silent gateway alone for a fixed time.
 - **Fix:** every write's context now lasts until its commit. A ledger leaves one question with a silent gateway, and asks it as usual once that is answered.
 - **Cost:** a copy that waits for its client's next try cannot be buried, for up to 3 minutes. Writes stay unprotected while their gateway hangs, or one gateway would stop all repair.
-- **Test:** `TestACopysContextLastsUntilItIsCommitted` in internal/gateway/s3. Packing, recoding and the hung gateway have no test of their own.
+- **Test:** `TestACopysContextLastsUntilItIsCommitted` in internal/gateway/s3. Packing, recoding and the hung gateway have theirs in test/sim/security/healer_jobs_test.go.

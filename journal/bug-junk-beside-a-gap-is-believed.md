@@ -1,8 +1,9 @@
-# A drain believes a holder whose neighbours lack the stripe
+# A drain believed a holder whose neighbours lacked the stripe
 
-**Open.** A hostile node's junk is so copied to its successor. Other sites keep the true bytes.
+**Fixed.** A hostile node's junk was so copied to its successor. Other sites kept the true bytes.
 
 - **Found by:** reading what [an earlier fix](bug-last-copy-in-a-site-is-believed.md) left, and then a simulation.
-- **Cause:** the healer asks another site for hashes only if one position in its own is usable (`attest`), and a neighbour that lacks the stripe can count as usable. When one neighbour lacked it and the other was destroyed, repair did store the true bytes. Before `regrow upgrade finish` it never asks, which no test shows.
-- **Test:** `TestAHolderWhoseNeighboursLackAStripeLeavesNoJunkToItsSuccessor` in test/sim/security, marked as expected to fail.
-- **Fix:** none has been tried.
+- **Cause:** the healer asked another site for hashes only if one position in its own was usable, and a neighbour that lacked the stripe could count as usable.
+- **Fix:** it decides that for each stripe, by the lists, and also for a coded fragment that is copied (`unwitnessed`). A node that looks for a second holder may ask all in its site, and not only three.
+- **Cost:** about 60 bytes between sites for each such stripe. The question is of the second format, and so is asked only after `regrow upgrade finish`.
+- **Test:** `TestAHolderWhoseNeighboursLackAStripeLeavesNoJunkToItsSuccessor` in test/sim/security. It has whole copies; a coded stripe was not tried.

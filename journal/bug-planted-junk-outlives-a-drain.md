@@ -6,5 +6,5 @@
 - **Cause:** a move copies only the stripes that its target does not list.
 - **Fix:** the healer compares the manifests of those that it does list with a neighbour's. If they differ, all holders vote, and an outvoted target discards its fragment. A healer can still have nothing discarded in another site.
 - **Cost:** two small reads for each stripe that a target has when a leader first lists it, as after a change of leader in mid-repair.
-- **Not covered:** junk that is planted during the move, or that matches the true manifest's digest, or whose site has no other holder. Gateways are trusted with all but write-once data, whose bytes a move compares.
+- **Left for [a later fix](bug-planted-junk-has-the-true-digest.md), which replaced this one:** junk that is planted during the move, or that matches the true manifest's digest, or whose site has no other holder. Gateways are trusted with all but write-once data, whose bytes a move compares.
 - **Test:** `TestADrainKeepsNoJunkInThePlaceOfATrueFragment` in test/sim/security. It now demands the true bytes, whatever the status says.

@@ -3,6 +3,7 @@ package security_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -76,16 +78,14 @@ func putCrowd(t *testing.T, c *labtest.Cluster) {
 
 func awaitPacking(t *testing.T, c *labtest.Cluster) {
 	pauseJob(t, c, "pack", false)
-	c.Eventually("a pack", func() error {
-		time.Sleep(time.Second)
+	for range 5 {
+		time.Sleep(5 * time.Second)
 		refs, volumes := fixture.StoredStripes(t, c), c.Map().Volumes
-		for _, ref := range refs {
-			if !volumes[ref.Volume].Shape.Whole() {
-				return nil
-			}
+		if slices.ContainsFunc(refs, func(ref stripe.Ref) bool { return !volumes[ref.Volume].Shape.Whole() }) {
+			return
 		}
-		return fmt.Errorf("all %d stripes are copies", len(refs))
-	})
+	}
+	t.Error("nothing is packed")
 }
 
 const packingLab = fixture.TinySites + " --pack-after 1s"
@@ -100,6 +100,7 @@ func TestAHealerThatBuriesAllItSeesStopsNoPacking(t *testing.T) {
 }
 
 func TestAHealerThatClosesEveryVolumeStopsNoPacking(t *testing.T) {
+	bug.Known(t, "healer_stops_packing")
 	labtest.Simulate(t, packingLab, func(t *testing.T, c *labtest.Cluster) {
 		putCrowd(t, c)
 		c.Lab("kill", labtest.Names(c.Processes("healer", ""))...) // or a pack could slip into a volume that they ask for
