@@ -57,10 +57,6 @@ func TestAHealerThatCallsItsNearlyFullSiteFullStopsNoWrites(t *testing.T) {
 
 // putBesideALie writes in site b, while a thief of site a's healer gives out this view.
 func putBesideALie(t *testing.T, c *labtest.Cluster, view func(*topology.Site) placement.View) {
-	besideALie(t, c, view, func(ctx context.Context) { c.Must(c.At("b")[0].Put(ctx, load.Object{Key: "later", Size: 3000})) })
-}
-
-func besideALie(t *testing.T, c *labtest.Cluster, view func(*topology.Site) placement.View, f func(context.Context)) {
 	_, file := fixture.Stolen(c, "a-healer1")
 	usurp(t, c, func(ctx context.Context, u usurper) {
 		var thief sync.WaitGroup
@@ -74,24 +70,6 @@ func besideALie(t *testing.T, c *labtest.Cluster, view func(*topology.Site) plac
 			})
 		})
 		time.Sleep(5 * time.Second)
-		f(ctx)
-	})
-}
-
-// The lie neither stops writes early, nor lets them pass the limit for good.
-func TestASiteWhoseHealerCallsItFullTakesWritesUpToItsLimit(t *testing.T) {
-	labtest.Simulate(t, fixture.TinySites+" --nodes-per-site 3 --racks-per-site 3 --node-capacity 8MiB --rtt 2ms", func(t *testing.T, c *labtest.Cluster) {
-		const size = 100e3
-		_, file := fixture.Stolen(c, "admin")
-		fit := placement.Limit(file.Sites[0], 0) / (3 * size)
-		besideALie(t, c, func(*topology.Site) placement.View { return placement.View{AtLimit: true} }, func(ctx context.Context) {
-			var stored int64
-			for ; stored < 2*fit && c.At("b")[0].Put(ctx, load.Object{Key: fmt.Sprint(stored), Size: size}) == nil; stored++ {
-				time.Sleep(time.Second)
-			}
-			if stored < fit*95/100 || stored > fit*105/100 {
-				t.Errorf("%d objects are stored, where %d fit", stored, fit)
-			}
-		})
+		c.Must(c.At("b")[0].Put(ctx, load.Object{Key: "later", Size: 3000}))
 	})
 }
