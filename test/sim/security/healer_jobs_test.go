@@ -129,11 +129,12 @@ func TestAHealerThatBuriesAllItSeesStopsNoRecoding(t *testing.T) {
 	labtest.Simulate(t, fixture.TinySites, func(t *testing.T, c *labtest.Cluster) {
 		pauseJob(t, c, "recode", true)
 		c.Lab("cut", "a")
-		c.Stored = []load.Object{{Key: "narrow", Size: 12e6}}
+		c.Stored = []load.Object{{Key: "narrow", Size: 40e6}}
 		c.Eventually("a write on three sites", func() error { return c.At("b")[0].Put(t.Context(), load.Object{Key: "probe", Size: 1}) })
 		c.Must(c.At("b")[0].Put(t.Context(), c.Stored[0]))
 		c.Lab("join", "a")
 		c.Healed()
+		fixture.SetBudget(c, 5e6)          // so that its first stripe is seen well before its commit
 		time.Sleep(10 * fixture.DeadAfter) // for which a site must be back
 		defer buryAll(t, c)()
 		pauseJob(t, c, "recode", false)
