@@ -460,6 +460,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [healer-stops-writes](bug-healer-stops-writes.md) | fixed | A healer's certificate could stop any site's writes, by the fence, by tombstones or by spoiling volumes. |
 | [healer-calls-its-site-full](bug-healer-calls-its-site-full.md) | fixed | A healer that called its site full had every site refuse writes. |
 | [healer-calls-a-nearly-full-site-full](bug-healer-calls-a-nearly-full-site-full.md) | fixed | A healer that called a nearly full site full stopped all writes. |
+| [worker-passes-on-old-junk](bug-worker-passes-on-old-junk.md) | open | In a repair over the links, a worker can pass on junk for a stripe of 0.1.0. |
 | [old-junk-is-rebuilt-within-a-site](bug-old-junk-is-rebuilt-within-a-site.md) | fixed | Within a site, repair took junk that had the true digest of a stripe of 0.1.0. |
 | [worker-is-believed](bug-worker-is-believed.md) | fixed | A node could call a repair done that was not. |
 | [healer-voids-other-sites-repairs](bug-healer-voids-other-sites-repairs.md) | fixed | A healer that kept moving its own slots held up other sites' repairs. |

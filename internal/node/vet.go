@@ -63,7 +63,7 @@ func (r *rebuilding) findJunk(ctx context.Context) (junk []stripe.ID, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	wrong := slices.Concat(r.gatherer.Denied(ctx, task, held.Manifests, true), r.contradicted(ctx, task, &held))
+	wrong := slices.Concat(r.gatherer.Denied(ctx, task, held.Manifests, true), contradicted(ctx, r.gatherer, task, r.wanted, &held))
 	for _, cut := range slices.Compact(slices.Sorted(slices.Values(wrong))) {
 		junk = append(junk, task.Batch.Cuts[cut].Stripe)
 	}

@@ -19,7 +19,7 @@ func (v *Volume) Follows(old *Volume, site topology.SiteID) bool {
 }
 
 func (v *Volume) followsRepair(old *Volume, site topology.SiteID) bool {
-	if len(v.ShareMoved) > 0 {
+	if len(v.ShareMoved) == len(v.Sites) {
 		old = old.ByShare()
 	}
 	stepped := v.Epoch == old.Epoch+1

@@ -12,7 +12,7 @@ import (
 
 // ByShare is v with ShareMoved, which every later step keeps up. It is for release.SecondFormat and later.
 func (v *Volume) ByShare() *Volume {
-	if len(v.ShareMoved) > 0 {
+	if len(v.ShareMoved) == len(v.Sites) {
 		return v
 	}
 	next := *v

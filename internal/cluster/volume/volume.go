@@ -78,9 +78,6 @@ func (v *Volume) Check() error {
 	if len(v.Sites) != v.Shape.Sites || len(v.Nodes) != c.Fragments() {
 		return fmt.Errorf("volume %d does not have its profile's shape", v.ID)
 	}
-	if len(v.ShareMoved) > 0 && len(v.ShareMoved) != len(v.Sites) {
-		return fmt.Errorf("volume %d does not say of each share when it moved", v.ID)
-	}
 	for i, site := range v.Sites {
 		if v.Index(site) != i {
 			return fmt.Errorf("volume %d has site %d twice", v.ID, site)

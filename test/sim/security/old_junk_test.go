@@ -2,12 +2,16 @@ package security_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -49,6 +53,38 @@ func TestAnOldCodedStripeIsConfirmedWithinItsSiteUnlessItsHolderLies(t *testing.
 		f.ReplaceCopy(0, sameXXH3(truth), m)
 		c.Run("drain", f.File.NodeName(f.Was.Nodes[0]))
 		wantMovedIntact(f, 0, truth)
+	})
+}
+
+func TestAWorkerSendsNoJunkWithTheTrueDigestOfAnOldStripe(t *testing.T) { sendOldJunk(t, false) }
+
+func TestAWorkerSendsNoOldJunkInARepairThatCrossesTheLinks(t *testing.T) {
+	bug.Known(t, "worker_passes_on_old_junk")
+	sendOldJunk(t, true)
+}
+
+// sendOldJunk has the second holder of site a, as a batch's worker, send junk for the first to a spare node.
+func sendOldJunk(t *testing.T, crosses bool) {
+	labtest.Simulate(t, fixture.TinySites, func(t *testing.T, c *labtest.Cluster) {
+		c.Stored = fixture.PutEach(t, c, "kept/", 1)
+		f, _ := forgerOfFirst(t, c)
+		m, at, nodes := dropProofs(f), code.Position(f.Was.Index(0)*f.Was.Width()), f.File.Sites[0].Nodes
+		truth, _ := f.CopyOn(at)
+		spare := nodes[slices.IndexFunc(nodes, func(n *topology.Process) bool { return !slices.Contains(f.Was.Nodes, n.ID) })].ID
+		capabilityFor, end := fixture.PliantHealer(t, c)
+		defer end()
+		send := func(data []byte) error {
+			q := &protocol.InstallRequest{Slot: f.Was.Slot(at), Parts: 1, Manifests: [][]byte{m.Marshal()}}
+			q.Chunks, q.Capability = [][]byte{data}, capabilityFor(protocol.Order{
+				Node: spare, Slot: q.Slot, Stripes: []stripe.Entry{{ID: m.ID, Length: uint32(len(data))}},
+				Witnesses: &protocol.Witnesses{Volume: f.Was, Unusable: code.SetOf(at), Gateways: []string{"a-gateway1"}, Crosses: crosses},
+			})
+			return fixture.CallAs(fixture.Victim{Forger: f, Node: spare}, f.File.NodeName(f.Was.Nodes[at+1]), protocol.Install, q)
+		}
+		if send(sameXXH3(truth)) == nil {
+			t.Error("the junk is taken")
+		}
+		c.Must(send(truth))
 	})
 }
 
