@@ -14,7 +14,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -43,7 +42,6 @@ func TestAHealerThatCallsItsSiteFullStopsNoOtherSitesWrites(t *testing.T) {
 }
 
 func TestAHealerThatCallsItsNearlyFullSiteFullStopsNoWrites(t *testing.T) {
-	bug.Known(t, "healer_calls_a_nearly_full_site_full")
 	labtest.Simulate(t, fixture.TinySites+" --nodes-per-site 3 --racks-per-site 3 --node-capacity 8MiB --rtt 2ms --reclaim-after 1s", func(t *testing.T, c *labtest.Cluster) {
 		const size = 100e3
 		_, file := fixture.Stolen(c, "admin")
