@@ -8,5 +8,5 @@
 - **Fix:** A change that has lost a round writes nothing if the record now has its value, or if rivals have changed just the rules or quota that it sets. It then counts as made right before theirs.
   The rival's write has already stopped whatever was given up earlier. The change still brings every group's copy up to date.
 - **Tests:** `TestChangesOfOneSettingDoNotTakeTurns` and `TestAChangeThatLosesToOneOfAnotherSettingIsStillMade` in internal/meta/catalog.
-- **How it was attacked:** On real processes, with equal and with different values, all 64 succeeded within 1.5 s.
+- **How it was attacked:** On real processes, with equal and with different values, all 64 succeeded within 1.5 s. So did 128 equal ones, of which half had failed.
 - **Cost:** None.

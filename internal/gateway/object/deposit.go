@@ -21,8 +21,8 @@ func (a *Archive) deposit(ctx context.Context, b *blob, data []byte, runs []stri
 	m, kind := a.Map.Snapshot(), placement.LogKind(a.Cluster())
 	if err := m.Refusal(); err != nil {
 		return err
-	} else if a.Sites.Health().ForLog().Refusal() == nil {
-		return errors.New("enough sites can store the segment")
+	} else if !wantsDeposit(a.Sites.Health(), kind) {
+		return errors.New("enough sites can store the segment, once they have room")
 	}
 	var fit []*volume.Volume
 	down := make(map[volume.ID]code.Set)
@@ -44,6 +44,12 @@ func (a *Archive) deposit(ctx context.Context, b *blob, data []byte, runs []stri
 		}
 	}
 	return err
+}
+
+// wantsDeposit says that a site keeps segments from being stored. If the archive as a whole is too full for them, a deposit and its
+// repair would take the last room, which is needed to tidy the log.
+func wantsDeposit(h *placement.Health, kind placement.Kind) bool {
+	return h.ForTidying(kind).Refusal() != nil || h.ForLog().Refusal() != nil && len(h.Roomy()) > 1
 }
 
 // takesDeposit says that the holders which are not down are enough to read a stripe, and are not all in one site.
