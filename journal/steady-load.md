@@ -61,3 +61,30 @@ The victims were not chosen by what they were doing, so some may have been helpi
 | the largest memory of a node, a healer and a gateway | 128, 195 and 1,455 MB |
 
 The metered 0.660 is above twice the optimum plus 0.02, which is 0.638. Promise 5 makes an exception for helpers that die. With so few stripes, the optimum itself depends much on which nodes are lost.
+
+## A longer run of 0.2.1
+
+At `3a25ce5b`, once, on 32 nodes. It packed after 20 s, reclaimed after 2 s and audited every 15 s, with a grace period of 30 s and 256 MiB for each ledger. Eight clients overwrote and deleted objects and versions, and completed or aborted uploads.
+In 48 minutes none of 61,787 requests failed, and nothing was quarantined. After minute 40, two ledgers and two etcd members were restarted. Sizes are in MiB. Memory is the largest resident size in a role, of which about 65 is the program's file.
+
+| minute | 10 | 20 | 30 | 40 | 48 |
+|---|---:|---:|---:|---:|---:|
+| objects | 436 | 445 | 450 | 426 | 439 |
+| one site's disks | 61 | 54 | 63 | 56 | 66 |
+| one site's log and checkpoints | 19 | 14 | 15 | 18 | 20 |
+| the same, files | 636 | 844 | 654 | 617 | 520 |
+| the catalog on one ledger | 1.1 | 2.1 | 3.4 | 4.4 | 5.4 |
+| that and the ledger's own log | 11 | 20 | 32 | 43 | 52 |
+| the map's database | 0.7 | 1.2 | 2.0 | 2.1 | 2.4 |
+| the log's database | 0.5 | 0.5 | 0.6 | 0.6 | 0.6 |
+| memory of a node | 129 | 124 | 127 | 130 | 124 |
+| of a gateway | 156 | 135 | 167 | 145 | 157 |
+| of a healer | 87 | 88 | 88 | 88 | 89 |
+| of a ledger | 138 | 162 | 225 | 229 | 241 |
+| of an etcd member | 121 | 116 | 123 | 130 | 142 |
+
+**The disks, the log's files and the memory of nodes, gateways and healers levelled off.** The rest still grew, as in the first run, since its bounds lie hours away. The checkpoints grow with the catalog. Three of those bounds were tried:
+
+- **The catalog** ended with 280,000 rows. One call of `Prune`, by a clock 26 hours ahead, left 900 for the 424 objects, and 29,600 marks of deletes and refusals. Half of those are in a fixed number of cells. `Catalog.Account` removes the others after a day, which was read and not run.
+- **The map's database** stood still from minute 30, its first compaction, to 38. It grew again around the restarts.
+- **A ledger's own log** is kept to a sixteenth of its capacity. With that cut to 256 MiB, its folder fell from 109 MiB to 51, and was 86 at the end.
