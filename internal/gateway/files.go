@@ -30,8 +30,10 @@ const (
 func (g *Gateway) serveFiles(background *object.Archive) {
 	protocol.PutFile.HandleApart(g.server, filesMemory, func(ctx context.Context, q *protocol.PutFileRequest) (*protocol.FileStored, error) {
 		to := background
-		if q.Trial {
-			return &protocol.FileStored{TidyAfter: g.archive.Cramped()}, g.archive.AwaitRoom(ctx, false)
+		if q.Weigh {
+			return &protocol.FileStored{TidyAfter: g.archive.TidyAfter()}, nil
+		} else if q.Trial {
+			return new(protocol.FileStored), g.archive.AwaitRoom(ctx, false)
 		} else if q.Urgent {
 			to = g.archive
 		}

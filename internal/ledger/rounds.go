@@ -2,11 +2,9 @@ package ledger
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
-	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 )
 
@@ -38,6 +36,6 @@ func (l *Ledger) outgrowsRoom(ctx context.Context) bool {
 	if l.config.TidyAfter == nil || l.tidying.grown.Load() < leastGrowth || !l.Connected() || !l.scribe.tidies() {
 		return false
 	}
-	most, err := l.config.TidyAfter(ctx)
-	return errors.Is(err, stripe.ErrNoSpace) || most > 0 && l.tidying.grown.Load() >= most
+	most := l.config.TidyAfter(ctx)
+	return most > 0 && l.tidying.grown.Load() >= most
 }

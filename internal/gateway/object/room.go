@@ -55,10 +55,19 @@ func (a *Archive) lastFragment() int64 {
 	return placement.LastFragment(least)
 }
 
-// Cramped is zero unless the archive is full. It then gives the most that a node should be sent before room is given back.
-func (a *Archive) Cramped() int64 {
+// cramped is zero unless the archive is full. It then gives the most that a node should be sent before room is given back.
+func (a *Archive) cramped() int64 {
 	if !errors.Is(a.Sites.Health().Refusal(), stripe.ErrNoSpace) {
 		return 0
 	}
 	return a.lastFragment()
+}
+
+// TidyAfter is that of protocol.FileStored.
+func (a *Archive) TidyAfter() int64 {
+	most := a.cramped()
+	if most > 0 && a.Sites.Health().ForLog().Refusal() != nil { // its room is used up already
+		return 1
+	}
+	return most
 }

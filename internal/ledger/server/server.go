@@ -52,7 +52,7 @@ type server struct {
 	burials *burials
 	*vitals
 
-	tryArchive func(context.Context) (tidyAfter int64, _ error)
+	tryArchive func(context.Context) error
 }
 
 // IDOf names a ledger in the log.
