@@ -6,7 +6,7 @@
 - **How it showed:** three helpers that went down four times cost a site's rebuild 1.06 to 1.15 times its plan, where 1.05 is promised.
 - **Cause:** a log of each answer showed two losses for each step under way. The relay threw away the sums that it had been sent. Then the worker asked the sites directly, which failed in the same way, after two of them had sent their sums.
 - **Fix:** a relay keeps its latest sums. A stripe that is tried again goes by the same site (`healer/core/route.go`) and the same gateway. Before a worker asks the sites directly, it tries that with one byte (`gather/relayed.go`).
-- **Result,** in virtual time on three seeds: the status counts the plan's 1.992, where it counted 2.06 to 2.31. The meter reads 2.05, and the bound is 2.11. With a gateway's death every 3 s, both cases of `TestAGatewaysDeathCostsAtMostASecondOfALink` were within the bound, in one run.
+- **Result,** in virtual time on three seeds: the status counts the plan's 1.992, where it counted 2.06 to 2.31. The meter reads 2.05, and the bound is 2.11. Further runs showed [a second cause](bug-unpolled-disks-raise-the-bill.md). With a gateway's death every 3 s, both cases of `TestAGatewaysDeathCostsAtMostASecondOfALink` were within the bound, in one run.
 - **Test:** `TestHelpersThatKeepGoingDownNeedNoAllowance` and `TestASiteHealsWholeWhileHelpersKeepGoingDown` in test/sim/traffic.
 - **Cost:** a relay copies each sum once more, and an eighth of its memory for sums goes to the kept ones. A volume's batches go to one gateway of a relay, and not to the least busy. A relay that fails costs one more round trip. None of that was timed on real machines.
 
