@@ -381,8 +381,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [wrong-archive-key](bug-wrong-archive-key.md) | fixed | One ledger with a wrong archive key could make the whole log on the nodes unreadable. |
 | [healer-fences-ledgers](bug-healer-fences-ledgers.md) | fixed | A healer's certificate could close the ledgers' catalog for good. |
 | [dying-gateways-raise-the-bill](bug-dying-gateways-raise-the-bill.md) | fixed | Gateways that kept dying made a site's rebuild dearer than promise 5 allows. |
-| [status-omits-repairs-calls](bug-status-omits-repairs-calls.md) | open | The status counts repair's pieces, but not its questions. |
-| [bad-stripe-stops-a-move](bug-bad-stripe-stops-a-move.md) | open | One stripe that could not be rebuilt kept its volume from moving to another site. |
+| [status-omits-repairs-calls](bug-status-omits-repairs-calls.md) | fixed | The status counted repair's pieces, but not its questions. |
+| [bad-stripe-stops-a-move](bug-bad-stripe-stops-a-move.md) | fixed | One stripe that could not be rebuilt kept its volume from moving to another site. |
 | [deletes-move-shares](bug-deletes-move-shares.md) | fixed | After many deletes, sites kept asking for each other's shares. |
 | [woken-gateway-passes-budget](bug-woken-gateway-passes-budget.md) | fixed | A gateway that woke from a pause passed its links' budget. |
 | [gateway-refuses-then-hangs](bug-gateway-refuses-then-hangs.md) | fixed | Repair waited for a gateway that refused a poll and then hung. |
@@ -459,10 +459,12 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [write-once-replaced-unwarned](bug-write-once-replaced-unwarned.md) | fixed | A gateway's certificate could point a write-once key at other bytes. The true ones went after the grace period, with no warning. |
 | [healer-stops-writes](bug-healer-stops-writes.md) | fixed | A healer's certificate could stop any site's writes, by the fence, by tombstones or by spoiling volumes. |
 | [healer-calls-its-site-full](bug-healer-calls-its-site-full.md) | fixed | A healer that called its site full had every site refuse writes. |
-| [healer-calls-a-nearly-full-site-full](bug-healer-calls-a-nearly-full-site-full.md) | open | A healer that calls a nearly full site full stops all writes. |
-| [old-junk-is-rebuilt-within-a-site](bug-old-junk-is-rebuilt-within-a-site.md) | open | Within a site, repair takes junk that has the true digest of a stripe of 0.1.0. |
+| [healer-calls-a-nearly-full-site-full](bug-healer-calls-a-nearly-full-site-full.md) | fixed | A healer that called a nearly full site full stopped all writes. |
+| [worker-passes-on-old-junk](bug-worker-passes-on-old-junk.md) | open | In a repair over the links, a worker can pass on junk for a stripe of 0.1.0. |
+| [old-junk-is-rebuilt-within-a-site](bug-old-junk-is-rebuilt-within-a-site.md) | fixed | Within a site, repair took junk that had the true digest of a stripe of 0.1.0. |
 | [worker-is-believed](bug-worker-is-believed.md) | fixed | A node could call a repair done that was not. |
-| [healer-voids-other-sites-repairs](bug-healer-voids-other-sites-repairs.md) | open | A healer that keeps moving its own slots holds up other sites' repairs. |
+| [healer-voids-other-sites-repairs](bug-healer-voids-other-sites-repairs.md) | fixed | A healer that kept moving its own slots held up other sites' repairs. |
+| [healer-stops-packing](bug-healer-stops-packing.md) | open | A healer that closes every volume stops all packing. |
 | [healer-buries-copies](bug-healer-buries-copies.md) | fixed | A healer could fail long copies, packing and recoding. |
 | [healer-fills-the-map](bug-healer-fills-the-map.md) | fixed | A healer's certificate could fill the map's etcd. |
 | [detours-after-a-restore](bug-detours-after-a-restore.md) | fixed | After a restore with a rack dead, writes left out a sound site. |
@@ -491,7 +493,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [healer-takes-a-share](bug-healer-takes-a-share.md) | fixed | A stolen healer's certificate could erase a share of other sites' volumes. |
 | [write-once-is-only-sampled](bug-write-once-is-only-sampled.md) | fixed | Write-once data could be erased with no warning among much garbage. |
 | [last-copy-in-a-site-is-believed](bug-last-copy-in-a-site-is-believed.md) | fixed | Repair believed the last whole copy in a site, even if it was a hostile node's junk. |
-| [junk-beside-a-gap-is-believed](bug-junk-beside-a-gap-is-believed.md) | open | A drain believes a holder whose neighbours lack the stripe. |
+| [junk-beside-a-gap-is-believed](bug-junk-beside-a-gap-is-believed.md) | fixed | A drain believed a holder whose neighbours lacked the stripe. |
+| [blackout-checks-last-copies](bug-blackout-checks-last-copies.md) | fixed | After a blackout, checks of a site's last copies crossed the links. |
 | [drain-keeps-junk](bug-drain-keeps-junk.md) | fixed | A drain kept a hostile node's junk in the place of a true fragment. |
 | [new-root-key-drops-macs](bug-new-root-key-drops-macs.md) | fixed | Data without usable MACs could be read wrong beside a hostile node. |
 
@@ -653,7 +656,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [check-reads-page-cache](bug-check-reads-page-cache.md) | fixed | The scrub and `regrow check --read` passed rot on the disk while the page cache had the sound bytes. |
 | [console-states-the-unknown](bug-console-states-the-unknown.md) | fixed | The console showed zeros and an old verdict as facts, hid cut links, and billed repair at the mean price of all links. |
 | [no-packing-while-a-site-is-out](bug-no-packing-while-a-site-is-out.md) | fixed | Small objects could fill the disks while a site was out. |
-| [full-archive-is-not-packed](bug-full-archive-is-not-packed.md) | open | A full archive cannot get room back by packing. |
+| [full-archive-is-not-packed](bug-full-archive-is-not-packed.md) | fixed | A full archive could not get room back by packing. |
 | [packing-misses-found-objects](bug-packing-misses-found-objects.md) | fixed | Packing missed objects that a search brought back, and uploads of 0.2.0. |
 | [node-away-while-healers-change](bug-node-away-while-healers-change.md) | fixed | A process that was away while its healers were replaced never rejoined. |
 | [no-votes-after-new-authorities](bug-no-votes-after-new-authorities.md) | fixed | After the authorities were replaced, a new ledger never got its vote. |
@@ -682,9 +685,11 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [suspended-ledger-acknowledges-lost-history](bug-suspended-ledger-acknowledges-lost-history.md) | fixed | A ledger whose clock stood still could acknowledge a lost history. |
 | [full-archive-cannot-merge-its-log](bug-full-archive-cannot-merge-its-log.md) | fixed | A full archive could not merge its log, so its deletes ended. |
 | [log-fills-a-full-archive](bug-log-fills-a-full-archive.md) | fixed | The log of deletes could fill a full archive, which then refused them. |
-| [deletes-wait-for-tidying](bug-deletes-wait-for-tidying.md) | open | A full archive of tiny disks refuses deletes until its log is tidied. |
+| [deletes-wait-for-tidying](bug-deletes-wait-for-tidying.md) | fixed | A full archive of tiny disks refused deletes until its log was tidied. |
 | [bequest-undoes-changes](bug-bequest-undoes-changes.md) | fixed | A last ledger's checkpoint could undo acknowledged changes. |
 | [bequest-believes-late-word](bug-bequest-believes-late-word.md) | fixed | So could its trust in late messages, or in an old list. |
+| [rotten-log-end-opens-older-catalog](bug-rotten-log-end-opens-older-catalog.md) | fixed | Empty ledgers opened on an older catalog if the log's end had rotted. |
+| [accepted-loss-is-forgotten](bug-accepted-loss-is-forgotten.md) | fixed | Empty ledgers stayed closed over a loss that had been accepted. |
 | [accepted-loss-outruns-a-ledger](bug-accepted-loss-outruns-a-ledger.md) | fixed | `--accept-loss` gave up changes that a running ledger had. |
 | [overlapping-checkpoints-lose-a-piece](bug-overlapping-checkpoints-lose-a-piece.md) | fixed | Overlapping checkpoints could both lose a piece. |
 | [checkpoints-share-pieces](bug-checkpoints-share-pieces.md) | fixed | One lost piece spoiled both checkpoints. |
@@ -701,12 +706,14 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [apply-omits-machine-warnings](bug-apply-omits-machine-warnings.md) | fixed | `apply` did not repeat `plan`'s warnings about machines. |
 | [pruning-rests-with-work-left](bug-pruning-rests-with-work-left.md) | fixed | Pruning rested for ten minutes with work left. |
 | [undelete-goes-by-operators-clock](bug-undelete-goes-by-operators-clock.md) | fixed | `undelete` on a machine with a wrong clock spoiled dates. |
+| [packed-write-once-called-forged](bug-packed-write-once-called-forged.md) | fixed | Without the catalog, the status called sound write-once objects forged. |
+| [retried-upload-warns](bug-retried-upload-warns.md) | fixed | A part that was sent twice raised a write-once warning while its upload was open. |
 | [undelete-waits-for-silent-gateway](bug-undelete-waits-for-silent-gateway.md) | fixed | `undelete` hung while the first gateway was silent. |
 | [old-trust-sees-no-gateway](bug-old-trust-sees-no-gateway.md) | fixed | The console called a cluster silent after its gateways were replaced. |
 | [handshake-holds-up-a-gateway](bug-handshake-holds-up-a-gateway.md) | fixed | A connection that said nothing held up a gateway's stop for 30 s. |
 | [handshake-holds-up-a-stop](bug-handshake-holds-up-a-stop.md) | fixed | A half-made connection held an etcd member's stop up for two minutes. |
 | [interrupted-repair-pays-twice](bug-interrupted-repair-pays-twice.md) | open | Helpers or gateways that keep going down push a repair past promise 5's bound. |
-| [returning-site-sends-stray-bytes](bug-returning-site-sends-stray-bytes.md) | open | A site that was out sends 200 unexplained bytes to each other site. |
+| [returning-site-sends-stray-bytes](bug-returning-site-sends-stray-bytes.md) | fixed | The links counted the ledgers' merged log as repair. |
 | [setting-half-applied](bug-setting-half-applied.md) | fixed | An interrupted change of a bucket's settings was listed, and did not hold. |
 | [resume-is-undone-after-restore](bug-resume-is-undone-after-restore.md) | fixed | A setting that was lifted just after a restore came back. |
 | [change-lands-after-revoke](bug-change-lands-after-revoke.md) | fixed | A revoked key's changes landed when a link returned. |
@@ -715,4 +722,4 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [loaded-backup-drops-limits](bug-loaded-backup-drops-limits.md) | fixed | A loaded backup did not bring back limits and pauses, and a rebuilt map had none at first. |
 | [resume-erasing-misses-new-site](bug-resume-erasing-misses-new-site.md) | fixed | `reclaim resume` from an older folder did not know a new site. |
 | [planted-junk-outlives-a-drain](bug-planted-junk-outlives-a-drain.md) | fixed | Junk that a gateway had planted took a drained fragment's place. |
-| [planted-junk-has-the-true-digest](bug-planted-junk-has-the-true-digest.md) | open | Planted junk with the true digest takes a drained fragment's place. |
+| [planted-junk-has-the-true-digest](bug-planted-junk-has-the-true-digest.md) | fixed | Planted junk with the true digest took a drained fragment's place. |

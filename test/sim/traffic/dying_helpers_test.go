@@ -6,7 +6,6 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -43,7 +42,6 @@ func TestHelpersThatDieInMidRepairWasteLittle(t *testing.T) {
 }
 
 func TestHelpersThatKeepGoingDownNeedNoAllowance(t *testing.T) {
-	bug.Known(t, "interrupted_repair_pays_twice")
 	labtest.Simulate(t, smallSites+" --dead-after 2m", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(200e6, load.Sizes{Large: 1e6})
 		const budget, outages = 500e3, 4
@@ -57,6 +55,30 @@ func TestHelpersThatKeepGoingDownNeedNoAllowance(t *testing.T) {
 				c.Lab("start", c.Nodes("b")[:3]...)
 			}
 		})
+	})
+}
+
+// Each outage leaves too few helpers, so most stripes are put together from the pieces of several tries.
+func TestASiteHealsWholeWhileHelpersKeepGoingDown(t *testing.T) {
+	labtest.Simulate(t, smallSites+" --dead-after 2m", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(30e6, load.Sizes{Large: 1e6})
+		fixture.SetBudget(c, 200e3)
+		fixture.SwapDisks(t, c, c.Nodes("d")...)
+		outages := 0
+		for time.Sleep(5 * time.Second); !c.Status().Healthy; outages++ {
+			if outages == 30 {
+				t.Fatal("the site does not heal while the outages go on")
+			}
+			helpers := c.Nodes(c.Sites[outages%3])[outages%4:][:5]
+			c.Lab("kill", helpers...)
+			time.Sleep(3 * time.Second)
+			c.Lab("start", helpers...)
+			time.Sleep(7 * time.Second)
+		}
+		if outages < 3 {
+			t.Errorf("the heal met only %d outages", outages)
+		}
+		c.VerifyAtTolerance("a") // which takes the rebuilt site's fragments
 	})
 }
 
