@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 )
@@ -23,13 +24,14 @@ func (c *Catalog) Configure(ctx context.Context, name string, edit func(*Setting
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	defer c.settings.Remove(name)
-	var lost bucketRecord
+	var lost bucketRecord // as its last lost round saw it
+	var first uint64      // the version that the first one saw
 	for {
 		b, err := c.readBucket(ctx, name)
 		if err != nil {
 			return err
 		}
-		if overtaken(lost.Version, b) && moot(edit, lost.Settings, b.Settings) {
+		if overtaken(lost.Version, b) && moot(edit, lost.Settings, b.Settings, overtaken(first, lost)) {
 			return harmless(c.catchUpCopies(ctx, name, b))
 		}
 		next := b.Settings
@@ -42,7 +44,7 @@ func (c *Catalog) Configure(ctx context.Context, name string, edit func(*Setting
 		next.Changed = max(c.now().UnixMilli(), b.Settings.Changed+1)
 		b, err = c.advance(ctx, name, b, func(b *bucketRecord) { b.Settings = next })
 		if errors.Is(err, errReread) {
-			lost = b
+			lost, first = b, cmp.Or(first, b.Version)
 			continue
 		} else if err != nil {
 			return err
@@ -60,13 +62,15 @@ func (c *Catalog) Configure(ctx context.Context, name string, edit func(*Setting
 func overtaken(read uint64, now bucketRecord) bool { return read != 0 && now.Version > read }
 
 // moot says that rivals have made the same edit, or have changed just what it sets. It then counts as made right before theirs.
-func moot(edit func(*Settings), before, now Settings) bool {
+// That needs rivals that were sent after it began, since an earlier one may have been given up.
+func moot(edit func(*Settings), before, now Settings, sentSince bool) bool {
 	edited := func(s Settings) Settings {
 		edit(&s)
 		return s
 	}
 	before.Changed = now.Changed
-	return edited(now) == now || before != now && edited(before) == edited(now)
+	overwritten := before != now && edited(before) == edited(now)
+	return edited(now) == now || sentSince && overwritten
 }
 
 // Settings gives a bucket's, from a short-lived cache or this site's member. A bucket that does not exist has only

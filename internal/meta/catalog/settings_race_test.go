@@ -12,18 +12,19 @@ func TestChangesOfOneSettingDoNotTakeTurns(t *testing.T) {
 	for name, c := range map[string]struct {
 		request func(*Catalog) error
 		rival   func(*bucketRecord)
+		rounds  int
 	}{
 		"versioning": {
 			func(c *Catalog) error { return c.SetVersioning(ctx, bucket, Enabled) },
-			func(b *bucketRecord) { b.Versioning = Enabled },
+			func(b *bucketRecord) { b.Versioning = Enabled }, 1,
 		},
 		"rules": {
 			func(c *Catalog) error { return c.Configure(ctx, bucket, func(s *Settings) { s.CORS = "rules" }) },
-			func(b *bucketRecord) { b.Settings.CORS = "rules" },
+			func(b *bucketRecord) { b.Settings.CORS = "rules" }, 1,
 		},
 		"other rules": {
 			func(c *Catalog) error { return c.Configure(ctx, bucket, func(s *Settings) { s.CORS = "rules" }) },
-			func(b *bucketRecord) { b.Settings.CORS += "other" },
+			func(b *bucketRecord) { b.Settings.CORS += "other" }, 2,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -42,8 +43,8 @@ func TestChangesOfOneSettingDoNotTakeTurns(t *testing.T) {
 				}
 				return call.send()
 			})))
-			if rivals != 1 {
-				t.Errorf("it lost to %d rivals, of which the first made it moot", rivals)
+			if rivals != c.rounds {
+				t.Errorf("it lost to %d rivals, and not %d", rivals, c.rounds)
 			}
 			w.must(w.eachGroup(func(g *group) error {
 				seen, err := g.read(ctx, linearizable, one(copySpace+bucket))
@@ -60,18 +61,27 @@ func TestChangesOfOneSettingDoNotTakeTurns(t *testing.T) {
 	}
 }
 
-func TestAChangeThatLosesToOneOfAnotherSettingIsStillMade(t *testing.T) {
-	t.Parallel()
-	w := start(t, 2)
-	var rival sync.Once
-	w.must(w.gateway(func(c *call) (*pb.TxnResponse, error) {
-		if c.writes() {
-			rival.Do(func() { w.must(w.Configure(ctx, bucket, func(s *Settings) { s.Quota = 7 })) })
-		}
-		return c.send()
-	}).Configure(ctx, bucket, func(s *Settings) { s.CORS = "rules" }))
-	b, err := w.readBucket(ctx, bucket)
-	if err != nil || b.Settings.Quota != 7 || b.Settings.CORS != "rules" {
-		t.Errorf("the settings are %+v: %v", b.Settings, err)
+// The first rival may have been given up before the change began.
+func TestAChangeThatLosesOneRoundIsStillMade(t *testing.T) {
+	quota, rules := func(s *Settings) { s.Quota = 7 }, func(s *Settings) { s.CORS = "given up" }
+	for name, rivals := range map[string][]func(*Settings){"a quota": {quota}, "other rules": {rules}, "both": {rules, quota}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := start(t, 2)
+			overtake := sync.OnceFunc(func() {
+				for _, edit := range rivals {
+					w.must(w.Configure(ctx, bucket, edit))
+				}
+			})
+			w.must(w.gateway(func(c *call) (*pb.TxnResponse, error) {
+				if c.writes() {
+					overtake()
+				}
+				return c.send()
+			}).Configure(ctx, bucket, func(s *Settings) { s.CORS = "rules" }))
+			if b, err := w.readBucket(ctx, bucket); err != nil || b.Settings.CORS != "rules" {
+				t.Errorf("the settings are %+v: %v", b.Settings, err)
+			}
+		})
 	}
 }
