@@ -400,10 +400,10 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [long-stall-looks-like-loss](bug-long-stall-looks-like-loss.md) | fixed | The status called objects unreadable whose nodes were only frozen. |
 | [long-absence-looks-like-loss](bug-long-absence-looks-like-loss.md) | fixed | A site that was away for over a day called deleted objects lost. |
 | [lost-site-has-no-problem](bug-lost-site-has-no-problem.md) | fixed | A lost site had no problem of its own in the status's JSON. |
-| [cached-reads-hide-a-hung-disk](bug-cached-reads-hide-a-hung-disk.md) | open | Reads from the page cache can hide a hung disk for a minute. |
+| [cached-reads-hide-a-hung-disk](bug-cached-reads-hide-a-hung-disk.md) | fixed | Reads from the page cache can hide a hung disk for a minute. |
 | [removed-gateway-leaves-no-gap](bug-removed-gateway-leaves-no-gap.md) | fixed | A search of the access log did not say that a removed gateway's entries are missing. |
 | [lost-object-in-a-pack-is-unnamed](bug-lost-object-in-a-pack-is-unnamed.md) | fixed | The status named a lost object only once no other was left in its stripe. |
-| [unpacked-lost-object-is-unnamed](bug-unpacked-lost-object-is-unnamed.md) | open | The status does not name an unpacked object that lost its record and its reference. |
+| [unpacked-lost-object-is-unnamed](bug-unpacked-lost-object-is-unnamed.md) | fixed | The status does not name an unpacked object that lost its record and its reference. |
 | [backup-loses-packed-objects](bug-backup-loses-packed-objects.md) | fixed | After `migrate FILE`, objects that were packed since the backup could not be read. |
 | [migrate-takes-foreign-backup](bug-migrate-takes-foreign-backup.md) | fixed | `migrate FILE` loaded the backup of an earlier cluster of the same name. |
 | [backup-is-not-loaded-over-a-broken-log](bug-backup-is-not-loaded-over-a-broken-log.md) | fixed | If the nodes had only the end of the log, `migrate FILE` loaded nothing, and the catalog stayed closed. |
@@ -699,6 +699,10 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [pruning-rests-with-work-left](bug-pruning-rests-with-work-left.md) | fixed | Pruning rested for ten minutes with work left. |
 | [undelete-goes-by-operators-clock](bug-undelete-goes-by-operators-clock.md) | fixed | `undelete` on a machine with a wrong clock spoiled dates. |
 | [undelete-waits-for-silent-gateway](bug-undelete-waits-for-silent-gateway.md) | fixed | `undelete` hung while the first gateway was silent. |
+| [copy-of-a-copy-is-set-aside](bug-copy-of-a-copy-is-set-aside.md) | fixed | A write-once object that had been packed twice came back twice. |
+| [old-trust-dates-by-operators-clock](bug-old-trust-dates-by-operators-clock.md) | fixed | Commands on keys and buckets went by the operator's clock if they knew no running gateway. |
+| [apply-moves-all-ledgers](bug-apply-moves-all-ledgers.md) | fixed | `apply` accepted new addresses for most of the running ledgers. |
+| [new-authorities-finish-the-upgrade](bug-new-authorities-finish-the-upgrade.md) | fixed | Replacing the authorities shut the earlier release out. |
 | [old-trust-sees-no-gateway](bug-old-trust-sees-no-gateway.md) | fixed | The console called a cluster silent after its gateways were replaced. |
 | [handshake-holds-up-a-stop](bug-handshake-holds-up-a-stop.md) | fixed | A half-made connection held an etcd member's stop up for two minutes. |
 | [interrupted-repair-pays-twice](bug-interrupted-repair-pays-twice.md) | open | Helpers or gateways that keep going down push a repair past promise 5's bound. |

@@ -48,10 +48,10 @@ The record of requests covered P2 to P5, P11 to P22, P24, P27, P30, P40, P58, P6
 
 ## Leads that nobody has followed
 
-- Packs on three sites are copied again by recoding. Nobody has lost a record, or loaded a backup, after that.
+- Packs on three sites are copied again by recoding. Simulations lost nothing after that, but [set a copy aside](bug-copy-of-a-copy-is-set-aside.md).
 - An emptied archive on tiny disks still said that it was full after 27 s, once in three runs.
 - A stripe was quarantined with no fault, once, with `reclaim_after` at 2 s.
-- `apply` accepts new addresses for all ledgers at once. Replacing the authorities may finish an upgrade unasked.
+- `apply` accepts new addresses for all ledgers at once. Replacing the authorities may finish an upgrade unasked. Both were shown, and [the first](bug-apply-moves-all-ledgers.md) and [the second](bug-new-authorities-finish-the-upgrade.md) are fixed.
 - The last of 64 PutBucketVersioning calls at once got 503. `cache fetch --for` may go by the operator's clock.
 - `--accept-loss` failed once because too few nodes could store its checkpoint. When they returned with the whole log, a restore still asked for the flag.
 - On eight sites, 341 MB of shares moved for 235 MB stored, much of it before a site could count as lost. Shares seemed to move back and forth during deletes. One cause is [fixed](bug-deletes-move-shares.md).

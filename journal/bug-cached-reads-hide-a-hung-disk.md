@@ -1,8 +1,9 @@
-# Reads from the page cache can hide a hung disk for a minute
+# Reads from the page cache could hide a hung disk for a minute
 
-**Open.** A hung disk should show within seconds. It takes a minute longer if clients' reads go on from the page cache, and some of them take over a millisecond, as on a busy machine.
+**Fixed.** A hung disk should show within seconds. It took a minute longer if clients' reads went on from the page cache, and some of them took over a millisecond, as on a busy machine.
 
-- **Found by** reading the code. A test of the disk's queue shows it. It was not seen on real processes.
-- **Cause:** the queue takes any call of a millisecond for the disk's progress. Reads that need the disk hang too, and once 32 have, no read begins and the stall shows.
-- **Test:** `TestSlowReadsFromThePageCacheHideNoHungCall` in internal/node/queue.
-- **What a fix needs:** to know which calls have reached the disk. A shorter limit on the oldest call would have overloaded disks replaced. No fix was built.
+- **Found by** reading the code, and then a test. It was not seen on real processes.
+- **Cause:** the queue took any call of a millisecond for the disk's progress.
+- **Fix:** the node's probe reads past the page cache at least every 5 s, and a call that overtakes a probe is no progress. Those before it still are, so a long queue is no stall.
+- **Tests:** `TestSlowReadsFromThePageCacheHideNoHungDisk` in internal/node, and `TestAProbeBehindALongQueueIsNoStall` in its queue. The first replaces a test of the queue alone, which had no probe. It asks for 24 s of stall after 30, where that asked for 10.
+- **Cost:** one access every 5 s on a busy disk.

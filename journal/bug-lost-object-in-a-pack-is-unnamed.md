@@ -8,4 +8,4 @@
   So a write whose gateway died raises no lasting warning. Each status asks the catalog again, and the warning ends with the search.
 - **Tests:** `TestTheStatusNamesALostObjectWhosePackIsInUse` and `TestAPackedObjectThatLostItsReferenceTooIsNamedUntilItIsBack` in test/sim/pack.
 - **Cost:** [that of the job](bug-neighbours-delete-sets-object-aside.md).
-- **Not covered:** an object that has lost its reference too, and was never packed, or was packed before a backup was loaded or a loss accepted. It is named once the others have left its stripe, and is kept until then.
+- **Not covered:** an object that has lost its reference too, and was stored before a backup was loaded or a loss accepted. It is named once the others have left its stripe, and is kept until then.

@@ -40,6 +40,7 @@ Each item names a suspicion by its id, and the run that tried it or the code tha
 - **K52** (an old copy of `pki` signs a topology, or reuses a name): shown in a simulation, and [fixed](bug-old-folder-signs-old-topology.md).
 - **K15's race within a second:** shown by a test, and [fixed](bug-late-try-on-a-hot-key.md).
 - **A hot key with `If-Match: *` gets 503:** shown on real processes, and [fixed](bug-hot-key-conditions-starve.md).
+- **K22, K26:** each was shown by a test, and is fixed: [K22](bug-plan-ignores-the-variable.md), [K26](bug-leaderless-log-group-stops-reads.md). K26's wait of 5 s without a quorum was not tried.
 - **K29:** bounded by [a limit on open uploads](bug-open-uploads-stop-a-bucket.md).
 - **K47, in part:** a new topology did renew every ration, and no longer does (`TestANewTopologyRenewsNoRation`). The rest is [fixed](bug-one-key-fills-the-catalog.md) too.
 - **K64** (a link's budget after a pause): shown on real processes, and [fixed](bug-woken-gateway-passes-budget.md). The CORS rules were [fixed before](bug-cut-site-keeps-cors.md).
@@ -77,7 +78,7 @@ Each item names a suspicion by its id, and the run that tried it or the code tha
 - **K63** (space that never comes back): the part keys do go, as `TestThePartsOfALargeObjectGoAlthoughItsReplacementWasNeverLogged` shows. A failed attempt in a write-once bucket goes after the grace period, as docs/reclaim.md says.
 - **K30** (small objects fill the disks while a site is out): shown in a simulation, and [fixed](bug-no-packing-while-a-site-is-out.md).
 - **K21** (false alarms): the long stall is shown in a simulation, and [fixed](bug-long-stall-looks-like-loss.md). The aborted upload's warning [cannot be avoided](bug-write-once-pieces-unwarned.md). That of a site which was away for over a day is shown in a simulation, and [fixed](bug-long-absence-looks-like-loss.md).
-- **K20** (healthy when it is not): the hung disk is shown by a unit test, and [open](bug-cached-reads-hide-a-hung-disk.md). The other three parts were only read. Junk with its own manifest is [found by `check --read`](bug-junk-passes-the-check.md), and is until then damage that no check has reached. The lag of 30 s is in the promise.
+- **K20** (healthy when it is not): the hung disk is shown by a unit test, and [fixed](bug-cached-reads-hide-a-hung-disk.md). The other three parts were only read. Junk with its own manifest is [found by `check --read`](bug-junk-passes-the-check.md), and is until then damage that no check has reached. The lag of 30 s is in the promise.
   A gateway that misses some nodes leaves every fragment in place, and is named by `requests-fail` once most of its requests fail.
 - **K3, K23, K25, K32, K42, K45, K47, K48, K61, K62:** each was shown by a test in one process. Their entries say what is fixed and what is left: [K3](bug-healer-takes-a-share.md), [K23](bug-cache-status-lags.md), [K25](bug-move-waits-for-an-absent-site.md), [K32](bug-status-stores-segments.md), [K42](bug-write-once-is-only-sampled.md), [K45](bug-drain-keeps-junk.md), [K47](bug-one-key-fills-the-catalog.md), [K48](bug-continue-before-the-signature.md), [K61](bug-conditional-upload-is-refused.md), [K62](bug-long-copy-never-ends.md).
 - **K33:** shown in a simulation, and [fixed](bug-writes-fail-until-a-fault-is-noticed.md), but for [a site's own etcd member](bug-site-stalls-with-its-member.md).

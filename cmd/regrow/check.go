@@ -24,7 +24,8 @@ type checkCmd struct {
 
 func (*checkCmd) Help() string {
 	return "The cluster does the same by itself all the time, slowly. No data crosses a link. " +
-		"It exits with 1, after printing its result, if an object is unreadable, or out of reach for now.\n\n" +
+		"It exits with 1, after printing its result, if an object is unreadable, or out of reach for now. " +
+		"In the JSON, on_dead_nodes names the unreadable objects that are not lost if dead nodes return with their disks.\n\n" +
 		example("regrow check imagery/2027/", "regrow check --json")
 }
 
