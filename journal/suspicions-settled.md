@@ -81,7 +81,8 @@ Each item names a suspicion by its id, and the run that tried it or the code tha
 - **K20** (healthy when it is not): the hung disk is shown by a unit test, and [fixed](bug-cached-reads-hide-a-hung-disk.md). The other three parts were only read. Junk with its own manifest is [found by `check --read`](bug-junk-passes-the-check.md), and is until then damage that no check has reached. The lag of 30 s is in the promise.
   A gateway that misses some nodes leaves every fragment in place, and is named by `requests-fail` once most of its requests fail.
 - **K3, K23, K25, K32, K42, K45, K47, K48, K61, K62:** each was shown by a test in one process. Their entries say what is fixed and what is left: [K3](bug-healer-takes-a-share.md), [K23](bug-cache-status-lags.md), [K25](bug-move-waits-for-an-absent-site.md), [K32](bug-status-stores-segments.md), [K42](bug-write-once-is-only-sampled.md), [K45](bug-drain-keeps-junk.md), [K47](bug-one-key-fills-the-catalog.md), [K48](bug-continue-before-the-signature.md), [K61](bug-conditional-upload-is-refused.md), [K62](bug-long-copy-never-ends.md).
-- **K33:** shown in a simulation, and [fixed](bug-writes-fail-until-a-fault-is-noticed.md), but for [a site's own etcd member](bug-site-stalls-with-its-member.md).
+- **K33:** shown in a simulation, and [fixed](bug-writes-fail-until-a-fault-is-noticed.md), as is the wait for [a site's own etcd member](bug-site-stalls-with-its-member.md).
+- **`cache fetch --for` goes by the operator's clock:** ruled out by the code, and not run. `PrefetchRequest.Hold` is a duration, which `diskcache.Cache.Hold` adds to the gateway's clock, and only that clock ends it.
 - **A repeated completion, an idle `undelete` and `bucket public`; a batch's 404; dates that tie; a limited key's CORS:** each was shown by a test in one process, and is fixed: [the first three](bug-late-change-outlasts-a-no-op.md), [the batch](bug-batch-is-refused-after-deleting.md), [the dates](bug-listed-dates-tie.md), [the key](bug-limited-key-sets-cors.md). So are [two needless 503s](bug-needless-503s.md).
 - **A packer of 0.2.0 drops a record's note of another version:** true, since that release does not know `OtherUntil`. It leaves the record as 0.2.0 would have made it, and only during an upgrade, when the old gateways ignore the note anyway. It was not run.
 - **Moving parts raises `conflicting-write-once`:** only if a replaced part had other bytes, which are then erased. That is what the warning is for. `TestMovingWriteOncePartsWarnsOnlyIfOtherBytesAreErased` runs both cases.
@@ -90,3 +91,9 @@ Each item names a suspicion by its id, and the run that tried it or the code tha
 - **One key fills the catalog through a bucket without a quota:** true by `Catalog.fits`, and meant, as it may fill the disks. `Catalog.Room` then refuses what would add to it, and reads and deletes go on.
 - **`NoSuchBucket` after `restore --accept-loss`** (all metadata and seven holders of the log's copies erased, five away): repeated in a simulation, and it is the loss that was accepted. A plain restore refused, and named all twelve nodes.
   With the flag it reported that the catalog was as after entry 17, of 35. Once the five were back, `restore --group map` and `restore --lost-objects` set the object aside, as docs/recovery.md says. The bucket must be made again.
+- **H4** (empty ledgers open without the log's end): shown on real processes, and fixed, for [erased disks](bug-empty-ledgers-serve-older-catalog.md) and for [rot](bug-rotten-log-end-opens-older-catalog.md). **K58** (a second stall): shown by the gate's model, and [fixed](bug-second-stall-is-overload.md).
+- **K65** (the documents disagree): the README's half is `regrow plan`'s 48%, for the example's reads of 1 MB on disks that are at most 70% busy. The [run's 85%](words.md#with-a-site-out) was of the lighter `tidewater`, on disks that were 88% busy.
+  P89 says what has taken the place of P41, P47, P71 and P72. The three journal entries are corrected.
+- **K68** (members and ledgers end by themselves): the outside check's fault `read-only` does that. In one lab under load, a member of each etcd group and a ledger were given it. All three ended within 2 s, and rejoined when they were started, as systemd would do. No process had ended in the 40 minutes before.
+- **A stripe that was quarantined with no fault, with `reclaim_after` at 2 s:** not seen again in [62,000 requests](steady-load.md#a-longer-run-of-021) with that setting, nor after two gateways and the log's etcd were paused for 4 s.
+  `Catalog.Released` allows it: a delete that takes longer than `reclaim_after` to commit lands behind the healers' cursor. The audit then finds its stripe, which is erased after the grace period. That this was the cause is not shown.

@@ -31,7 +31,7 @@ func (g *Gateway) serveFiles(background *object.Archive) {
 	protocol.PutFile.HandleApart(g.server, filesMemory, func(ctx context.Context, q *protocol.PutFileRequest) (*protocol.FileStored, error) {
 		to := background
 		if q.Trial {
-			return new(protocol.FileStored), g.archive.AwaitRoom(ctx, false)
+			return &protocol.FileStored{TidyAfter: g.archive.Cramped()}, g.archive.AwaitRoom(ctx, false)
 		} else if q.Urgent {
 			to = g.archive
 		}
@@ -101,7 +101,7 @@ func (g *Gateway) listFiles(ctx context.Context, q protocol.FilesPage) (files st
 	said, through := census.Page(q, func(q protocol.FilesPage) map[topology.SiteID]protocol.FilesOfSite {
 		return g.filesOfSites(ctx, c, m, q)
 	})
-	files.Through = through
+	files.Through, files.Rotten = through, census.RottenFiles(layoutOf(m), said)
 	files.All, err = census.Files(c, layoutOf(m), said, g.relay.Health().Sites())
 	if errors.As(err, &files.Erased) {
 		return files, nil

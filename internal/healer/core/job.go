@@ -6,6 +6,7 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer/schedule"
@@ -56,6 +57,8 @@ type job struct {
 
 	unreached code.Set // by the last listing that had too few witnesses
 	lacking   code.Set // the positions for which a live stripe has failed since its last swap
+
+	collectors map[stripe.ID]topology.SiteID // see noteCollector
 
 	deferred time.Time // since when it has waited for another site's repair
 	finished time.Time // when its last pass ended well
@@ -161,6 +164,7 @@ func (c *Core) start(j *job) {
 	if fresh := c.newPass(j); j.pass == nil || !j.pass.sameAs(fresh) {
 		j.pass = fresh
 	}
+	j.pass.followMoves(c.world.Volumes[j.id], c.site)
 	j.pass.entry.Started, j.pass.begun = c.now.UnixMilli(), false
 	c.enter(j, Listing)
 	c.advance(j)
@@ -192,7 +196,7 @@ func (c *Core) advance(j *job) {
 			j.pass = nil // its cursor is past the stripes that are left, so it cannot resume
 		case idle:
 			c.enter(j, Swapping)
-			c.send(Swap{c.begin(j, new(call)), j.id, p.volume.Epoch, p.findings, p.blind})
+			c.send(Swap{c.begin(j, new(call)), j.id, p.listed, p.findings, p.blind})
 		}
 	}
 }
