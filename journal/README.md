@@ -580,6 +580,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [site-stalls-with-its-member](bug-site-stalls-with-its-member.md) | fixed | A site's writes stalled while its etcd member was not heard, or hung. |
 | [conditional-upload-is-refused](bug-conditional-upload-is-refused.md) | fixed | minio-go's conditional upload and the JavaScript SDK's presigned PUT were refused. |
 | [long-copy-never-ends](bug-long-copy-never-ends.md) | fixed | A long copy never ended for a client that gets no early 200. |
+| [parts-starve-an-abort](bug-parts-starve-an-abort.md) | open | Parts that keep arriving starve an abort. |
 | [settings-take-turns](bug-settings-take-turns.md) | fixed | Many changes of one bucket's setting got 503 from a sound cluster. |
 | [deletes-of-a-bucket-starve](bug-deletes-of-a-bucket-starve.md) | fixed | Deletes of one bucket starved each other. |
 | [slow-site-delays-reads-without-macs](bug-slow-site-delays-reads-without-macs.md) | fixed | A slow site delayed reads of data without usable MACs several times over. |
