@@ -49,7 +49,7 @@ The record of requests covered P2 to P5, P11 to P22, P24, P27, P30, P40, P58, P6
 ## Leads that nobody has followed
 
 - Packs on three sites are copied again by recoding. Nobody has lost a record, or loaded a backup, after that.
-- An emptied archive on tiny disks still said that it was full after 27 s, once in three runs. That was shown, and is [fixed](bug-deletes-wait-for-tidying.md).
+- An emptied archive on tiny disks still said that it was full after 27 s, once in three runs. That was shown, and is [fixed](bug-deletes-wait-for-tidying.md), as is [a second cause](bug-long-entry-keeps-archive-full.md).
 - A stripe was quarantined with no fault, once, with `reclaim_after` at 2 s. See [the likely cause](suspicions-settled.md).
 - `apply` accepts new addresses for all ledgers at once. Replacing the authorities may finish an upgrade unasked.
 - The last of 64 PutBucketVersioning calls at once got 503. `cache fetch --for` may go by the operator's clock.

@@ -13,7 +13,7 @@ import (
 // AwaitRoom is nil once there is a volume for the ledgers' log. A change that lasts needs room as a client's data does.
 func (a *Archive) AwaitRoom(ctx context.Context, lasts bool) error {
 	writable := a.forLog(false)
-	if lasts && errors.Is(a.Sites.Health().Refusal(), stripe.ErrNoSpace) {
+	if lasts && a.isFull() {
 		writable = a.Writable
 	}
 	_, err := a.chooseFrom(ctx, placement.LogKind(a.Cluster()), 0, nil, a.route(writable, true).writable)
@@ -55,19 +55,17 @@ func (a *Archive) lastFragment() int64 {
 	return placement.LastFragment(least)
 }
 
-// cramped is zero unless the archive is full. It then gives the most that a node should be sent before room is given back.
-func (a *Archive) cramped() int64 {
-	if !errors.Is(a.Sites.Health().Refusal(), stripe.ErrNoSpace) {
-		return 0
-	}
-	return a.lastFragment()
-}
+// lastStripe is as much data as any code fits into such fragments, since no site's share is larger than the data.
+func (a *Archive) lastStripe() int64 { return a.lastFragment() * int64(a.Cluster().PerSite) }
+
+func (a *Archive) isFull() bool { return errors.Is(a.Sites.Health().Refusal(), stripe.ErrNoSpace) }
 
 // TidyAfter is that of protocol.FileStored.
 func (a *Archive) TidyAfter() int64 {
-	most := a.cramped()
-	if most > 0 && a.Sites.Health().ForLog().Refusal() != nil { // its room is used up already
+	if !a.isFull() {
+		return 0
+	} else if a.Sites.Health().ForLog().Refusal() != nil { // its room is used up already
 		return 1
 	}
-	return most
+	return a.lastFragment()
 }

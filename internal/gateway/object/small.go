@@ -83,8 +83,8 @@ func (a *Archive) writeInCompany(
 // PackSize is the most bytes of objects that WritePack takes.
 func (a *Archive) PackSize() int {
 	c := a.Cluster()
-	if fragment := a.cramped(); fragment > 0 { // no site's share is larger than the data
-		return min(longestRun(c), int(fragment)*c.PerSite)
+	if a.isFull() {
+		return min(longestRun(c), int(a.lastStripe()))
 	}
 	return longestRun(c)
 }

@@ -38,3 +38,27 @@ func TestACheckpointThatDoesNotFitGivesItsRoomBack(t *testing.T) {
 	w.lose(w.named(segmentKind)...)
 	must(t, w.restore())
 }
+
+// withLongEntry refuses each merged segment that has one entry.
+type withLongEntry struct {
+	*ledgertest.Storage
+	index uint64
+}
+
+func (s withLongEntry) Put(ctx context.Context, blob stripe.Blob, content []byte, urgent bool) error {
+	if n := name(blob); n.kind() == mergedKind && n.index() < s.index && s.index <= n.last() {
+		return stripe.ErrMergeTooLong
+	}
+	return s.Storage.Put(ctx, blob, content, urgent)
+}
+
+func TestAnEntryThatIsTooLongToMergeHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1)
+	w.grow(10)
+	w.Archive.storage = withLongEntry{w.Storage, 8}
+	if _, err := w.tidy(); err != nil || len(w.named(segmentKind)) != 2 {
+		t.Fatalf("it leaves %d segments, want that entry's and the last; it gives %v", len(w.named(segmentKind)), err)
+	}
+	must(t, w.restore())
+}

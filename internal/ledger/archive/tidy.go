@@ -135,6 +135,8 @@ func (a *Archive) merge(ctx context.Context, log Log, files listing, through uin
 			if next, err = a.putMerged(ctx, log, from, lacking.last); err == nil {
 				covered = append(covered, span{from, next})
 				sweep()
+			} else if errors.Is(err, stripe.ErrMergeTooLong) { // one entry is, so it keeps its segment until checkpoints make that needless
+				err = nil
 			}
 		}
 	}
