@@ -53,7 +53,11 @@ func (h *leader) execute(command core.Command) {
 		h.call(q.Call, func(ctx context.Context) core.Event { return h.settle(ctx, q) })
 	case core.Rebuild:
 		h.noteOrder(q)
-		h.call(q.Call, func(ctx context.Context) core.Event { return h.rebuild(ctx, q) })
+		h.call(q.Call, func(ctx context.Context) core.Event {
+			done := h.rebuild(ctx, q)
+			h.retrieve(ctx, q, done.Failed)
+			return done
+		})
 	case core.Cancel:
 		h.calls[q.Call]()
 	case core.Log:
@@ -91,7 +95,12 @@ func (h *leader) answerTaker(id core.Call, v volume.ID, step func(*volume.Volume
 func (h *leader) change(ctx context.Context, v volume.ID, change func(*volume.Volume) (*volume.Volume, error)) error {
 	// A poll that shows no such slot would prove nothing: the node may be running without its disk.
 	noCopy := func(f volume.Former) bool { return h.Cluster().Node(f.Node) == nil }
-	return h.term.Update(ctx, v, func(v *volume.Volume) (*volume.Volume, error) { return change(v.Forget(h.site, noCopy)) })
+	return h.term.Update(ctx, v, func(v *volume.Volume) (*volume.Volume, error) {
+		if h.Cluster().Edition.ClusterFormat() >= release.SecondFormat && v.Index(h.site) >= 0 {
+			v = v.ByShare()
+		}
+		return change(v.Forget(h.site, noCopy))
+	})
 }
 
 func (h *leader) swap(ctx context.Context, q core.Swap) error {
@@ -100,7 +109,11 @@ func (h *leader) swap(ctx context.Context, q core.Swap) error {
 			return fmt.Errorf("%w: %w", core.ErrBlind, err)
 		}
 	}
-	return h.change(ctx, q.Volume, func(v *volume.Volume) (*volume.Volume, error) { return v.Swap(h.site, q.Listed, q.Findings) })
+	err := h.change(ctx, q.Volume, func(v *volume.Volume) (*volume.Volume, error) { return v.Swap(h.site, q.Listed, q.Findings) })
+	if err == nil {
+		h.targets.forget(q.Volume)
+	}
+	return err
 }
 
 // settle only asks about the spared stripes, which is a Sift with no sound holder.
@@ -135,12 +148,16 @@ func (h *leader) rebuild(ctx context.Context, q core.Rebuild) core.Rebuilt {
 		Attested: attested,
 		Volume:   q.Volume, Wanted: holders(q.Wanted), Capabilities: capabilities, Stripes: q.Stripes, Unusable: q.Unusable, Gateways: q.Gateways,
 		Absent: q.Absent, Slow: q.Spare, Avoid: q.Avoid, Margin: q.Margin, Urgent: q.Urgent, Via: q.Via, LinkRate: h.linkRate(q),
+		Stray: q.Stray,
 	})
 	if err == nil {
 		err = h.checkDelivery(ctx, q, slices.Concat(a.Failed, a.Postponed))
 	}
 	if err != nil {
 		return core.Rebuilt{Call: q.Call, Err: err}
+	}
+	for _, to := range q.Wanted {
+		h.targets.trust(target{q.Volume.ID, to}, idsBut(q.Stripes, slices.Concat(a.Failed, a.Postponed)))
 	}
 	return core.Rebuilt{Call: q.Call, Failed: a.Failed, Lacks: a.Lacks, Postponed: a.Postponed, Lacking: a.Lacking, Why: report.Plain(a.Reason)}
 }

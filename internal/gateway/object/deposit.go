@@ -15,20 +15,20 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
 
-// deposit stores a segment of the ledgers' log on those holders of a volume that are not down, while too few sites answer to store
-// it on all. No client's data is ever stored so, and no write is acknowledged by it.
+// deposit stores a segment of the ledgers' log on those holders of a volume that can take it, while too few sites can for it to be
+// stored on all. No client's data is ever stored so, and no write is acknowledged by it.
 func (a *Archive) deposit(ctx context.Context, b *blob, data []byte, runs []stripe.Label) error {
 	m, kind := a.Map.Snapshot(), placement.LogKind(a.Cluster())
 	if err := m.Refusal(); err != nil {
 		return err
-	} else if a.Sites.Health().Sites() >= topology.LeastSites {
-		return errors.New("enough sites answer to store the segment")
+	} else if !wantsDeposit(a.Sites.Health(), kind) {
+		return errors.New("enough sites can store the segment, once they have room")
 	}
 	var fit []*volume.Volume
 	down := make(map[volume.ID]code.Set)
 	for id, v := range m.Volumes {
 		unreached, _ := a.Sites.Health().Trouble(v)
-		down[id] = unreached.Union(a.found(v, health.Absent))
+		down[id] = unreached.Union(a.Sites.Health().Spent(v)).Union(a.found(v, health.Absent))
 		if v.Open() && v.Guessed.Empty() && placement.KindOf(v.Shape) == kind && takesDeposit(v, down[id]) {
 			fit = append(fit, v)
 		}
@@ -44,6 +44,12 @@ func (a *Archive) deposit(ctx context.Context, b *blob, data []byte, runs []stri
 		}
 	}
 	return err
+}
+
+// wantsDeposit says that a site keeps segments from being stored. If the archive as a whole is too full for them, a deposit and its
+// repair would take the last room, which is needed to tidy the log.
+func wantsDeposit(h *placement.Health, kind placement.Kind) bool {
+	return h.ForTidying(kind).Refusal() != nil || h.ForLog().Refusal() != nil && len(h.Roomy()) > 1
 }
 
 // takesDeposit says that the holders which are not down are enough to read a stripe, and are not all in one site.
