@@ -6,5 +6,5 @@
 - **Found by:** an attack on [the fix of tidying's pace](bug-deletes-wait-for-tidying.md). The cause is older.
 - **Cause:** a full archive refused a merged segment of over 0.5% of its smallest disk, even if that was to be coded. The ledger halves such a segment, but cannot halve one entry, and then merged nothing after it. So the log stayed whole copies, which kept the archive full.
 - **Fix:** such an entry keeps its own segment, and the merge goes on behind it. The limit on a coded segment goes by its fragments.
-- **Test:** `TestAnEntryThatIsTooLongToMergeHoldsUpNoOther` in `internal/ledger/archive`. In two runs on real processes no delete was refused, and writes were back within 11 s.
+- **Test:** `TestAnEntryThatIsTooLongToMergeHoldsUpNoOther` in `internal/ledger/archive`. In five runs on real processes no delete was refused, and writes came back.
 - **Cost:** none.
