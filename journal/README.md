@@ -713,6 +713,9 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [old-trust-dates-by-operators-clock](bug-old-trust-dates-by-operators-clock.md) | fixed | Commands on keys and buckets went by the operator's clock if they knew no running gateway. |
 | [apply-moves-all-ledgers](bug-apply-moves-all-ledgers.md) | fixed | `apply` accepted new addresses for most of the running ledgers. |
 | [new-authorities-finish-the-upgrade](bug-new-authorities-finish-the-upgrade.md) | fixed | Replacing the authorities shut the earlier release out. |
+| [search-skips-reopened-upload](bug-search-skips-reopened-upload.md) | fixed | After an accepted loss, a search left out a completed upload, whose data was then erased. |
+| [backup-without-a-log-does-not-leap](bug-backup-without-a-log-does-not-leap.md) | fixed | With no log left, a loaded backup kept erased parts, and old ledgers took it for the earlier history. |
+| [backup-loses-packs-beside-new-disks](bug-backup-loses-packs-beside-new-disks.md) | fixed | A backup that was loaded beside a site on new disks lost the objects that were packed since. |
 | [old-trust-sees-no-gateway](bug-old-trust-sees-no-gateway.md) | fixed | The console called a cluster silent after its gateways were replaced. |
 | [handshake-holds-up-a-gateway](bug-handshake-holds-up-a-gateway.md) | fixed | A connection that said nothing held up a gateway's stop for 30 s. |
 | [handshake-holds-up-a-stop](bug-handshake-holds-up-a-stop.md) | fixed | A half-made connection held an etcd member's stop up for two minutes. |

@@ -125,6 +125,12 @@ func (c *Catalog) DistrustMarks(ctx context.Context) error {
 	return c.eachGroup(func(g *group) error { return g.writeAll(ctx, []clientv3.Op{c.markCell(marksSinceKey)}) })
 }
 
+// LostChangesSince says that a group may lack changes that were acknowledged after a time.
+func (c *Catalog) LostChangesSince(ctx context.Context, id stripe.Group, t time.Time) (bool, error) {
+	seen, err := c.groups[id].read(ctx, linearizable, one(marksSinceKey))
+	return err == nil && markedSince(seen.first(0), t), err
+}
+
 // dateMarks is for a group that 0.2.0 loaded from a backup, without saying when. Its marks count from now on.
 func (c *Catalog) dateMarks(ctx context.Context, g *group) error {
 	seen, err := g.read(ctx, local, one(marksSinceKey), one(stampKey))

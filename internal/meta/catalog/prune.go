@@ -106,6 +106,10 @@ func (g *group) activeSince(ctx context.Context, u *Upload, t time.Time) (active
 	if u.Started.After(t) {
 		return true, nil
 	}
+	// Its later parts, or its completion, may be among changes that were lost.
+	if seen, err := g.read(ctx, local, one(marksSinceKey)); err != nil || markedSince(seen.first(0), t) {
+		return true, err
+	}
 	err = g.walk(ctx, 0, u.parts(), func(kv *keyValue) error {
 		p, err := decodePart(kv)
 		active = active || err != nil || p.Modified.After(t)

@@ -196,3 +196,16 @@ func TestPruningSparesPartsThatWereWrittenWhileItLooked(t *testing.T) {
 	}
 	w.wantDead(w.Catalog, ids(chosen[0].Extents[:1], chosen[1].Extents), nil)
 }
+
+// It may have been completed among the changes that were lost, and a search needs its parts.
+func TestAnUploadIsNotIdleBeforeALoss(t *testing.T) {
+	t.Parallel()
+	const day = 24 * time.Hour
+	w := start(t, 1)
+	part := ids(w.part(w.upload(key), 1, 2).Extents)
+	w.must(w.later(6 * day).DistrustMarks(ctx))
+	w.must(w.later(8 * day).Prune(ctx))
+	w.wantDead(w.Catalog, part, nil)
+	w.must(w.later(14 * day).Prune(ctx))
+	w.wantDead(w.Catalog, part, part)
+}

@@ -100,20 +100,20 @@ func Run(ctx context.Context, client *admin.Client, o Options) (report *Report, 
 			}
 			from = file
 		}
-		var broken *archive.Survey // what is left of a log that the backup is to replace
+		var survey *archive.Survey // nil if the cluster has had no ledgers
+		var broken bool            // something is left of a log that the backup is to replace
 		if c.File.OnLedgers() {
 			if _, err := client.Resume(ctx); err != nil { // an earlier run may have died before it made the archive's key
 				return err
 			}
-			survey, err := c.Survey(ctx)
-			if err != nil {
+			if survey, err = c.Survey(ctx); err != nil {
 				return fmt.Errorf("%w; the nodes and a gateway must be running", err)
 			}
 			if o.Backup != "" && (survey.Begun() || survey.Doubt != nil) && survey.Loss(ctx) != nil {
 				if err := c.LedgersStuck(ctx); err != nil {
 					return fmt.Errorf("the nodes have only a part of the catalog's log, but %w", err)
 				}
-				broken = survey
+				broken = true
 			} else if report.Done = survey.Begun() || survey.NewCluster; report.Done {
 				return old.markMoved(ctx)
 			}
@@ -128,9 +128,16 @@ func Run(ctx context.Context, client *admin.Client, o Options) (report *Report, 
 		if err != nil {
 			return err
 		}
-		save := func(store *kv.Store, scratch string) error { return firstCheckpoint(ctx, a, store, scratch) }
-		if broken != nil {
-			save = func(store *kv.Store, scratch string) error { return c.Supersede(ctx, broken, store, scratch) }
+		save := func(store *kv.Store, scratch string) error {
+			if broken {
+				return c.Supersede(ctx, survey, store, scratch)
+			}
+			if survey != nil && o.Backup != "" { // all of the log is lost
+				if err := c.Leap(ctx, survey, store); err != nil {
+					return err
+				}
+			}
+			return firstCheckpoint(ctx, a, store, scratch)
 		}
 		if err := move(ctx, client.Cluster(), from, save, o, report); err != nil {
 			return err

@@ -16,6 +16,7 @@ type version struct {
 	last      *write   // the one that was committed with it: its trace, if it has one
 	writes    []*write // that hold its bytes, or else its trace
 	committed int64    // see catalog.CommittedAt
+	reopened  bool     // its upload is open, and may list its parts, but is no record of it
 }
 
 // completes says that a record is of this version, and lacks some of its parts.
@@ -26,7 +27,7 @@ func (v version) completes(e catalog.Entry) bool {
 // recordedAs says that a record is of this version, or of its upload, which is open and so was never completed.
 func (v version) recordedAs(e catalog.Entry) bool {
 	if e.Upload != nil {
-		return e.Upload.ID == v.Object.Upload
+		return e.Upload.ID == v.Object.Upload && !v.reopened
 	}
 	return e.Object.MD5 == v.Object.MD5 && e.Object.Size == v.Object.Size && slices.EqualFunc(dataOf(e), dataOf(v.Entry), func(a, b catalog.Write) bool {
 		return slices.Equal(a.Extents, b.Extents)

@@ -26,18 +26,31 @@ const firstLabelBytes = 16 << 10
 // the backup's record of an object that no client has touched may list stripes that are gone.
 type Copies struct {
 	byName map[catalog.Name][]*write
+	gone   func(stripe.Extent) bool
 	// Unreadable counts the blobs that may have had more.
 	Unreadable int
 }
 
 // CopiesSince finds those that were committed after a time, of objects that are dated up to another. It needs no catalog.
 func (c Cluster) CopiesSince(ctx context.Context, since, newestObject time.Time, progress Progress) (*Copies, error) {
-	blobs, err := c.blobsSince(ctx, since.Add(-c.File.Timing.AbandonAfter-time.Minute), progress) // a copy is named before it is stored
+	m, err := clustermap.Load(ctx, c.Map)
+	if err != nil {
+		return nil, fmt.Errorf("reading the cluster map: %w", err)
+	}
+	nodes := census.Take(ctx, c.File.Sites, c.Via)
+	blobs, err := c.blobsSince(ctx, m, nodes, since.Add(-c.File.Timing.AbandonAfter-time.Minute), progress) // a copy is named before it is stored
 	if err != nil {
 		return nil, err
 	}
 	var mu sync.Mutex
 	copies, r := &Copies{byName: make(map[catalog.Name][]*write)}, newReader(c)
+	known := make(map[stripe.Ref]bool) // Follow is called for one entry at a time
+	copies.gone = func(x stripe.Extent) bool {
+		if _, asked := known[x.Ref()]; !asked {
+			known[x.Ref()] = c.gone(ctx, m.Volumes[x.Volume], nodes, x.Stripe)
+		}
+		return known[x.Ref()]
+	}
 	step := "reading what was packed or recoded since the backup"
 	return copies, inParallel(ctx, step, progress, readsAtOnce, slices.Collect(maps.Values(blobs)), func(ctx context.Context, blob []source) error {
 		if l := r.firstLabel(ctx, blob[0]); l != nil && l.Origin == nil && l.Directory == nil { // a client's own write
@@ -59,15 +72,12 @@ func (c Cluster) CopiesSince(ctx context.Context, since, newestObject time.Time,
 }
 
 // blobsSince gives, in order, the whole stripes of each blob that began after a time.
-func (c Cluster) blobsSince(ctx context.Context, since time.Time, progress Progress) (map[stripe.Blob][]source, error) {
-	m, err := clustermap.Load(ctx, c.Map)
-	if err != nil {
-		return nil, fmt.Errorf("reading the cluster map: %w", err)
-	}
-	nodes := census.Take(ctx, c.File.Sites, c.Via)
+func (c Cluster) blobsSince(
+	ctx context.Context, m *clustermap.Snapshot, nodes census.Census, since time.Time, progress Progress,
+) (map[stripe.Blob][]source, error) {
 	var mu sync.Mutex
 	blobs := make(map[stripe.Blob][]source)
-	err = inParallel(ctx, "listing the volumes", progress, volumesAtOnce, slices.Collect(maps.Values(m.Volumes)), func(ctx context.Context, v *volume.Volume) error {
+	err := inParallel(ctx, "listing the volumes", progress, volumesAtOnce, slices.Collect(maps.Values(m.Volumes)), func(ctx context.Context, v *volume.Volume) error {
 		for after := stripe.MakeBlob(0, since, 0).Stripe(0); after != listing.End; {
 			page := c.listPage(ctx, v, c.answering(v, nodes), after, nil)
 			mu.Lock()
@@ -111,13 +121,28 @@ func (c *Copies) Follow(e catalog.Entry) {
 	if e.Object == nil || len(c.byName[n]) == 0 {
 		return
 	}
-	slices.SortFunc(c.byName[n], func(a, b *write) int { return b.compare(a) })
 	for _, own := range e.Writes() {
-		if i := slices.IndexFunc(c.byName[n], func(w *write) bool { return w.copies(e, own) }); i >= 0 {
-			e.Replace(own, c.byName[n][i].extents)
-			c.byName[n] = slices.Delete(c.byName[n], i, i+1)
+		w := bestCopy(e, own, c.byName[n])
+		if w != nil && (!w.some(source.lackedByASite) || slices.ContainsFunc(own.Extents, c.gone)) {
+			e.Replace(own, w.extents)
+			c.byName[n] = slices.DeleteFunc(c.byName[n], func(other *write) bool { return other == w })
 		}
 	}
+}
+
+// bestCopy gives the latest copy of a write that every site has, or else the latest, or nil. A site may lack one because it
+// was never finished, but also because its disks are new. So such a copy is good only in the place of an original that is gone.
+func bestCopy(e catalog.Entry, own catalog.Write, writes []*write) (best *write) {
+	copies := slices.DeleteFunc(slices.Clone(writes), func(w *write) bool {
+		return w.label.Origin == nil || !w.copies(e, own) || w.listedBy(e)
+	})
+	slices.SortFunc(copies, (*write).compare)
+	for _, w := range copies {
+		if best == nil || best.some(source.lackedByASite) || !w.some(source.lackedByASite) {
+			best = w
+		}
+	}
+	return best
 }
 
 // copies says that w was made from one of an object's writes, or from a copy of that.
@@ -127,5 +152,5 @@ func (w *write) copies(e catalog.Entry, own catalog.Write) bool {
 		return false
 	}
 	later := l.Modified == o.Modified.UnixMilli() && w.extents[0].Stripe.Blob().Time().After(first.Stripe.Blob().Time())
-	return (idOf(*l.Origin) == idOf(first) || later) && (own.Part != 0 || w.md5 == o.MD5) && !w.some(source.lackedByASite)
+	return (idOf(*l.Origin) == idOf(first) || later) && (own.Part != 0 || w.md5 == o.MD5)
 }

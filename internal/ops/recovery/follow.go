@@ -18,13 +18,11 @@ func (s *salvage) follow(ctx context.Context, e catalog.Entry, writes []*write) 
 	}
 	mended := false
 	for _, own := range e.Writes() {
-		copies := slices.DeleteFunc(slices.Clone(writes), func(w *write) bool {
-			return w.label.Origin == nil || !w.copies(e, own) || w.listedBy(e)
-		})
-		if len(copies) == 0 || !slices.ContainsFunc(own.Extents, func(x stripe.Extent) bool { return s.gone(ctx, s.volumes[x.Volume], s.nodes, x.Stripe) }) {
+		best := bestCopy(e, own, writes)
+		if best == nil || !slices.ContainsFunc(own.Extents, func(x stripe.Extent) bool { return s.gone(ctx, s.volumes[x.Volume], s.nodes, x.Stripe) }) {
 			continue
 		}
-		copied, followed := slices.MaxFunc(copies, (*write).compare).extents, s.DryRun
+		copied, followed := best.extents, s.DryRun
 		if !s.DryRun {
 			if followed, err = s.hold.Follow(ctx, e, own, copied); err != nil {
 				return err

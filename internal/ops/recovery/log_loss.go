@@ -136,10 +136,7 @@ func (c Cluster) Supersede(ctx context.Context, survey *archive.Survey, store *k
 	if err != nil {
 		return err
 	}
-	commands, err := c.outdated(ctx, store, m.Volumes)
-	if err != nil {
-		return err
-	}
+	var commands []kv.Command
 	now := c.clock(ctx).Now()
 	for g := range stripe.Group(len(c.File.Groups) - 1) {
 		namespace := meta.LedgerNamespace(g)
@@ -155,8 +152,7 @@ func (c Cluster) Supersede(ctx context.Context, survey *archive.Survey, store *k
 			commands = append(commands, kv.Command{Txn: &pb.TxnRequest{Success: []*pb.RequestOp{{Request: put}}}})
 		}
 	}
-	at := survey.Successor()
-	if err := store.Leap(consensus.Prefix{Position: at, Members: consensus.Members{Index: at.Index, Voters: nodes.Voters(c.File)}}, commands...); err != nil {
+	if err := c.Leap(ctx, survey, store, commands...); err != nil {
 		return err
 	}
 	a, err := c.Archive()
@@ -175,6 +171,20 @@ func (c Cluster) Supersede(ctx context.Context, survey *archive.Survey, store *k
 		return err
 	}
 	return clustermap.ForgetLoss(ctx, c.Map, m) // the checkpoint has it on record
+}
+
+// Leap takes an older catalog past every entry and revision of the lost log, drops what that loss has made harmful, and runs some commands.
+func (c Cluster) Leap(ctx context.Context, survey *archive.Survey, store *kv.Store, commands ...kv.Command) error {
+	m, err := clustermap.Load(ctx, c.Map)
+	if err != nil {
+		return err
+	}
+	deletes, err := c.outdated(ctx, store, m.Volumes)
+	if err != nil {
+		return err
+	}
+	at := survey.Successor()
+	return store.Leap(consensus.Prefix{Position: at, Members: consensus.Members{Index: at.Index, Voters: nodes.Voters(c.File)}}, append(deletes, commands...)...)
 }
 
 // outdated gives the deletes of catalog.Outdated.

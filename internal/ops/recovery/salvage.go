@@ -188,13 +188,21 @@ func (s *salvage) settle(ctx context.Context, writes []*write) error {
 	if writes, err = s.withoutVacated(ctx, writes); err != nil { // after the owners, so that none leaves between the two
 		return err
 	}
-	all := slices.Clone(writes)
+	all, reopened := slices.Clone(writes), make(map[string]bool)
 	for _, e := range owners {
+		if again, err := s.reopened(ctx, e, writes); err != nil {
+			return err
+		} else if again {
+			all, reopened[e.Upload.ID] = append(all, s.readParts(ctx, e)...), true
+		}
 		if e.Object != nil && slices.Contains(uploads, e.Object.Upload) { // its trace says which of those parts it was made of
 			all = append(all, s.readBlob(ctx, s.sourcesOf(e.Object.Trace))...)
 		}
 	}
 	versions, malformed := assemble(all)
+	for i, v := range versions {
+		versions[i].reopened = reopened[v.Object.Upload]
+	}
 	for range malformed {
 		s.count(&s.report.Malformed)
 	}
@@ -289,7 +297,7 @@ func (s *salvage) place(ctx context.Context, v version, owners []catalog.Entry, 
 		s.count(&s.report.Recent)
 		return nil
 	}
-	if needless, err := s.recordedElsewhere(ctx, v, owners); needless || err != nil {
+	if needless, err := s.recordedElsewhere(ctx, v, owners); needless && !v.reopened || err != nil {
 		return err
 	}
 	v.WasWriteOnce, v.Superseded = s.wasWriteOnce(v.Bucket), !best
