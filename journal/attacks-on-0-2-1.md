@@ -46,8 +46,25 @@ The record of requests covered P2 to P5, P11 to P22, P24, P27, P30, P40, P58, P6
 | the fixes of the log and of recovery, briefly | nothing | 8,300 changes beside the loss of all metadata. Deletes in a full archive. Bequests and `--accept-loss` were not tried. |
 | the fixes of repair and of gateways | [A restore forgot a donor](bug-bad-stripe-stops-a-move.md), so that fix was taken back | Repair during an upgrade from 0.2.0. Repeated completions. Detours were only read. |
 
+## On 3a25ce5b, and the fixes that followed
+
+The load was 100 to 1,400.
+
+| part | found | held |
+|---|---|---|
+| the core, checked against the promises | An accepted loss was forgotten. A read-only site stopped listings, and a hung one all writes. | About 133,000 requests, with a search for a valid order on shared keys. Two bequests. In two of eight runs the write-once bucket was not set up. |
+| clients and keys | Two false alarms about write-once data, [one](bug-packed-write-once-called-forged.md) and [the other](bug-retried-upload-warns.md). Repeated settings got 503. | 103,000 requests, 63,000 of them through an upgrade from 0.2.0. 10,000 tiny parts. Five real clients, 41 odd keys and 14 altered presigned requests. |
+| the operator's tools | Five faults after the log is lost: three in loading a backup, a skipped upload, and a rotten end. New authorities finished an upgrade. | A backup loaded after recoding. Three sites grown to seven, with drains and nine restores. |
+| the fixes of repair and of the healer's rights | A returned donor's objects were called unreadable. Vetting starved a repair under new leaders. | Moves over gaps, also with a restore. An upgrade with a site erased. Relays' kept sums, racing moves and the refusal to retire a donor were not tried. |
+| the fixes of the log and of gateways | An abandoned setting beat a later one. Two more ways to miss a rotten end. | 6,200 requests beside late, hung and read-only sites. A full archive. Lagging members, late bequests and forged fragments were not tried. |
+
 ## Leads that nobody has followed
 
+- After drains, a retired site and nine restores under load, four sites raised `unreferenced-data` for 100 MB. No object was missing.
+- A move from a dead donor was slow, and logged that stripes might be left only on its nodes, within the tolerances.
+- With about 1,000 rotten files in the log, running ledgers stayed closed for three minutes after `migrate FILE`.
+- A backup loads objects that were set aside with plain references, which may collide with a live object's.
+- Rot in a segment that was only partly stored may keep empty ledgers closed.
 - An emptied archive on tiny disks still said that it was full after 27 s, once in three runs. That was shown, and is [fixed](bug-deletes-wait-for-tidying.md), as is [a second cause](bug-long-entry-keeps-archive-full.md).
 - Packs on three sites are copied again by recoding. Simulations lost nothing after that, but [set a copy aside](bug-copy-of-a-copy-is-set-aside.md).
 - A stripe was quarantined with no fault, once, with `reclaim_after` at 2 s. See [the likely cause](suspicions-settled.md).
