@@ -80,4 +80,4 @@ The load was 100 to 1,400.
 - On 0.2.0, 9 of 16 versioned writes got 503 behind a slow ledger, and a batch of 1,000 deletes of one versioned key had 400 errors.
 - A checkpoint uses pieces of the one that it replaces. Another ledger's checkpoint could have those pruned meanwhile. That was shown, and is [fixed](bug-overlapping-checkpoints-lose-a-piece.md).
 - New healers get `PermissionDenied` from etcd members of 0.2.0 during an upgrade. Erasing was not measured then.
-- Never run: uploads of 10,000 parts, and wrong clocks.
+- Never run: uploads of 10,000 full parts, and wrong clocks.

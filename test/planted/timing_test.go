@@ -33,7 +33,7 @@ var timingBugs = slices.Concat(
 		"gone := late > awaitLimit && !r.Answers(asker)", "gone := late > lateAfter",
 		"TestAGatewayThatStallsForSecondsWastesNoBytes", "for each one planned: .*, want at most"),
 	catchers("only a site's first gateway is called", "internal/gateway/relay/peers.go",
-		"gateways := r.Cluster().Sites[site].Gateways\n", "gateways := r.Cluster().Sites[site].Gateways[:1]\n",
+		"range r.Cluster().Sites[site].Gateways {", "range r.Cluster().Sites[site].Gateways[:1] {",
 		"TestLosingAGatewayDoesNotCutItsSiteOff", "503 ServiceUnavailable"),
 	catchers("a late site is not waited for", "internal/gateway/relay/peers.go",
 		"r.table.Gone(time.Now(), p.Name, began, extraWait)", "r.table.Gone(time.Now(), p.Name, began.Add(-time.Hour), 0)",
