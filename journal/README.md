@@ -381,7 +381,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [wrong-archive-key](bug-wrong-archive-key.md) | fixed | One ledger with a wrong archive key could make the whole log on the nodes unreadable. |
 | [healer-fences-ledgers](bug-healer-fences-ledgers.md) | fixed | A healer's certificate could close the ledgers' catalog for good. |
 | [dying-gateways-raise-the-bill](bug-dying-gateways-raise-the-bill.md) | fixed | Gateways that kept dying made a site's rebuild dearer than promise 5 allows. |
-| [status-omits-repairs-calls](bug-status-omits-repairs-calls.md) | fixed | The status counted repair's pieces, but not its questions. |
+| [status-omits-repairs-calls](bug-status-omits-repairs-calls.md) | open | The status counts repair's pieces, but not its questions. |
 | [bad-stripe-stops-a-move](bug-bad-stripe-stops-a-move.md) | fixed | One stripe that could not be rebuilt kept its volume from moving to another site. |
 | [deletes-move-shares](bug-deletes-move-shares.md) | fixed | After many deletes, sites kept asking for each other's shares. |
 | [woken-gateway-passes-budget](bug-woken-gateway-passes-budget.md) | fixed | A gateway that woke from a pause passed its links' budget. |

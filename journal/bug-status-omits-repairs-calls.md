@@ -1,10 +1,10 @@
 # The status left out repair's questions
 
-**Fixed.** The status counted only the pieces that repair sends between sites. It left out questions, lists, TLS and repair's changes to the map.
+**Open.** Repair's own figure in the status counts only the pieces that it sends between sites. It leaves out questions, lists, TLS and repair's changes to the map.
 
 - **Found by:** comparing the status with the link meter in simulations. It was 2 to 3% under the meter in rebuilds of 25 to 100 MB.
 - **Cause:** a gateway counts an answer as it sends it (`Relay.answer`). Only `regrow bill` counted at the sockets.
-- **Fix:** the status has the sockets' counts too, by cause, in `billed_bytes` and in a line under repair's traffic. Changes to the map share their connections with all other metadata, and count as that.
+- **Fixed in part:** the status has the sockets' counts too, by cause, in `billed_bytes` and in a line under repair's traffic. Changes to the map share their connections with all other metadata, and count as that.
   `cross_site_bytes` still has only the pieces, since tests and operators see by it that a repair sent none.
-- **Test:** `TestTheStatusCountsAllThatRepairSends` in test/sim/traffic. It now holds the sum of all causes against the whole meter, in both directions, with the same limit, over a site's rebuild. One node's repair is too small for that, since the counts trail. For that, the simulator's etcd counts its messages as a real member does.
+- **Test:** `TestTheStatusCountsAllThatRepairSends` in test/sim/traffic is marked. `TestTheStatusBillsAllThatCrossesInASitesRebuild` holds the sum of all causes against the whole meter, in both directions, with the same limit, over a site's rebuild. One node's repair is too small for that, since the counts trail. For that, the simulator's etcd counts its messages as a real member does.
 - **Cost:** each gateway's answer for the status has about 50 bytes more. The counts trail by up to 2 s, and leave out [what the bill does](../docs/bill.md).

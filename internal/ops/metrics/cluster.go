@@ -132,7 +132,7 @@ func (out sink) repair(s *report.Status) {
 		out.gauge("repair_remaining_seconds", "Time left at the present rate, or 0 if there is no estimate.", r.SecondsLeft)
 	}
 	out.counter("repair_rebuilt_bytes_total", "Bytes of fragments rebuilt.", r.RebuiltBytes)
-	out.counter("repair_cross_site_bytes_total", "Bytes that repair sent between sites.", r.CrossSiteBytes)
+	out.counter("repair_cross_site_bytes_total", "Bytes of pieces that repair sent between sites.", r.CrossSiteBytes)
 	out.counter("repair_offloaded_bytes_total", "Bytes between sites that were added by decoding clients' reads outside a site under repair.", r.OffloadedBytes)
 	out.counter("repair_offloaded_reads_total", "Reads that were decoded outside a site under repair.", r.OffloadedReads)
 	out.counter("repair_same_site_bytes_total", "Bytes that repair sent inside sites.", r.SameSiteBytes)

@@ -11,7 +11,7 @@ import (
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
-func TestTheStatusCountsAllThatRepairSends(t *testing.T) {
+func TestTheStatusBillsAllThatCrossesInASitesRebuild(t *testing.T) {
 	labtest.Simulate(t, smallSites, func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(200e6, load.Sizes{Large: 2e6}) // so that the heartbeats of the last two seconds, by which the counts trail, are under the limit
 		read := func() (metered, counted int64) {
