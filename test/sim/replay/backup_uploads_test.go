@@ -63,7 +63,7 @@ func TestASearchFindsAnObjectWhoseUploadIsOpenAgain(t *testing.T) {
 		}
 		c.Must(u.Abort(t.Context()))
 		time.Sleep(30 * time.Second) // for the healers, who must leave its part alone
-		c.Run("check")
+		fixture.WantSetAside(t, c, load.Object{Key: "completed", Seed: 1, Size: 100e3})
 	})
 }
 
