@@ -383,6 +383,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [dying-gateways-raise-the-bill](bug-dying-gateways-raise-the-bill.md) | fixed | Gateways that kept dying made a site's rebuild dearer than promise 5 allows. |
 | [status-omits-repairs-calls](bug-status-omits-repairs-calls.md) | fixed | The status counted repair's pieces, but not its questions. |
 | [bad-stripe-stops-a-move](bug-bad-stripe-stops-a-move.md) | fixed | One stripe that could not be rebuilt kept its volume from moving to another site. |
+| [donors-objects-called-unreadable](bug-donors-objects-called-unreadable.md) | fixed | The status advised deleting objects whose last fragments were on a drained site. |
+| [donor-among-four-sites-is-removed](bug-donor-among-four-sites-is-removed.md) | fixed | With four sites, a node that had last fragments could be removed. |
 | [deletes-move-shares](bug-deletes-move-shares.md) | fixed | After many deletes, sites kept asking for each other's shares. |
 | [woken-gateway-passes-budget](bug-woken-gateway-passes-budget.md) | fixed | A gateway that woke from a pause passed its links' budget. |
 | [gateway-refuses-then-hangs](bug-gateway-refuses-then-hangs.md) | fixed | Repair waited for a gateway that refused a poll and then hung. |

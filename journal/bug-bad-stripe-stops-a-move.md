@@ -9,5 +9,5 @@
   While a volume has a gap, or too few verified holders to be read, no node outside its sites can be removed, and so no such site retired, unless `--abandon` names it (`change/last_fragments.go`).
 - **Test:** the three in test/sim/takeover/bad_stripe_test.go, one of which loses the map, and `TestRefusalsOfSites`.
 - **Tried to break it:** the steps that broke the first attempt, on real processes, twice. All 80 objects came back.
-- **Cost:** a stripe that needs its donor comes back at the next attempt, which is 1 to 16 times `dead_after` after the last, and not as soon as the donor does. Each batch with such a stripe asks every site, and waits up to 5 s for one that is cut off.
+- **Cost:** a stripe that needs its donor comes back only at an attempt at the gap, which led to [another bug](bug-donors-objects-called-unreadable.md). Each batch with such a stripe asks every site, and waits up to 5 s for one that is cut off.
   One unreadable object can keep a site from retiring that never had it. Such moves begin with `regrow upgrade finish`. There is one more call, and one more field in an order. No stored format changes.

@@ -10,7 +10,8 @@
 //     version of the object, and a quorum of the map still had the same holders. Deletes, overwrites, recoding and
 //     repair all change one of those before anything is erased, so they raise no alarm.
 //   - An object is unreadable only by what nodes said that they lack, by nodes that their healer has found dead,
-//     and by fragments whose manifest most of the stripe's positions contradict. For the status, a dead node must also have been removed.
+//     and by fragments whose manifest most of the stripe's positions contradict. For the status, a dead node must also have been removed,
+//     and every node outside the volume's sites must have said what it has.
 //   - Nothing here writes data. Only a check that reads has any discarded: rot, and what loses a dispute.
 package check
 
@@ -200,6 +201,7 @@ func (c *Checker) Run(ctx context.Context, w catalog.Walk, depth protocol.Depth,
 		if err != nil {
 			return nil, err
 		}
+		c.askDonors(ctx, found)
 		grades := make(map[catalog.Name]Grade)
 		for _, f := range found {
 			grades[f.Name] = min(f.Grade, f.Seen.proven(f.Stored, f.Seen.silent))

@@ -55,6 +55,7 @@ type Sighting struct {
 
 	dead, removed func(topology.NodeID) bool // the first includes the second
 
+	onDonors  map[stripe.ID]code.Set // see askDonors
 	outvoted  map[stripe.ID]code.Set // have a fragment, but not the one that most holders describe; also in Lacking
 	undecided map[stripe.ID]bool     // the holders differ on the manifest, and none has a majority
 }
@@ -62,8 +63,9 @@ type Sighting struct {
 func newSighting(m *clustermap.Snapshot, c *topology.Cluster) *Sighting {
 	return &Sighting{
 		Volumes: m.Volumes, Inspection: protocol.Inspection{Silent: map[volume.ID]code.Set{}, Lacking: map[stripe.ID]code.Set{}},
-		dead:    func(n topology.NodeID) bool { return m.Nodes[n].Dead || c.Node(n) == nil },
-		removed: func(n topology.NodeID) bool { return c.Node(n) == nil },
+		onDonors: map[stripe.ID]code.Set{},
+		dead:     func(n topology.NodeID) bool { return m.Nodes[n].Dead || c.Node(n) == nil },
+		removed:  func(n topology.NodeID) bool { return c.Node(n) == nil },
 	}
 }
 
@@ -103,7 +105,7 @@ func (s *Sighting) proven(o catalog.Stored, away func(*volume.Volume) code.Set) 
 				lost = lost.Minus(code.SetOf(former.Position))
 			}
 		}
-		return lost
+		return lost.Minus(s.onDonors[id])
 	}
 	grade := s.grade(o, away)
 	if grade == Unreadable && s.gradeBy(o, gone) != Unreadable {

@@ -45,6 +45,7 @@ type Patrol struct {
 	Log      *slog.Logger
 
 	demanded map[volume.ID]time.Time // nil before the first step
+	waiting  map[catalog.Name]Grade  // those of the last step, if the register did not take them all
 	alarms   rate.Sometimes
 }
 
@@ -84,8 +85,10 @@ func (p *Patrol) Step(ctx context.Context, cursor []byte) (jobs.Progress, error)
 	// One write has both what was mended and what was found, so that the list is never empty in between. While
 	// it has no room for all that is unreadable here, the pass waits, and so nothing that was found is forgotten.
 	if complete, err := p.Register.enter(ctx, grades); err != nil || !complete {
+		p.waiting = grades
 		return progress, err
 	}
+	p.waiting = nil
 	progress.Done, progress.Finished = checked, done
 	progress.Cursor, err = cbor.Marshal(walk.Place)
 	return progress, err
@@ -122,6 +125,10 @@ func (p *Patrol) regrade(ctx context.Context, objects []catalog.Stored, grades m
 		return err
 	}
 	before := maps.Clone(grades)
+	// That takes a call for each node, so it is not repeated for what is known to be lost.
+	p.askDonors(ctx, slices.DeleteFunc(slices.Clone(found), func(f Finding) bool {
+		return before[f.Name] == Unreadable || p.waiting[f.Name] == Unreadable
+	}))
 	for _, o := range objects {
 		grades[o.Name] = Whole
 	}

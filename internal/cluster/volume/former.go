@@ -23,6 +23,13 @@ func (v *Volume) Explains(p code.Position, node topology.NodeID) bool {
 	return slices.Contains(v.Former, Former{Position: p, Node: node})
 }
 
+// MayHaveLeft says whether a share of v may have moved from this process to another site. A restore of the map forgets the
+// former holders, so any node outside the volume's sites may be one.
+func (v *Volume) MayHaveLeft(n *topology.Process) bool {
+	ofAnotherShare := func(f Former) bool { return f.Node == n.ID && !v.Positions(n.Site).Has(f.Position) }
+	return n.Role == topology.Node && (v.Index(n.Site) < 0 || slices.ContainsFunc(v.Former, ofAnotherShare))
+}
+
 // formerAfter adds the nodes, by position, that these moves leave behind.
 func (v *Volume) formerAfter(moves []Move, left []topology.NodeID) []Former {
 	all := slices.Clone(v.Former)

@@ -25,6 +25,7 @@ type Core struct {
 	sites      []*health.Peer
 	unled      map[topology.SiteID]*unledSite
 	catchingUp map[topology.NodeID]time.Time // other sites' nodes, likewise
+	unheard    map[topology.SiteID]int       // see countUnheard; as of the last Tick
 	outages    map[topology.NodeID]outage
 	unverified map[volume.ID][]mark
 	lastMark   uint64
@@ -125,6 +126,7 @@ func (Tick) applyTo(c *Core) {
 	}
 	c.forgetDeparted()
 	elsewhere := c.elsewhere()
+	c.unheard = c.countUnheard(elsewhere)
 	situation := c.situation(elsewhere)
 	c.space = c.measure(situation.Volumes)
 	for i := range situation.Volumes {

@@ -62,6 +62,7 @@ type job struct {
 
 	deferred time.Time // since when it has waited for another site's repair
 	finished time.Time // when its last pass ended well
+	unheard  int       // by that pass
 }
 
 func (c *Core) jobOf(id volume.ID) *job {
@@ -166,6 +167,7 @@ func (c *Core) start(j *job) {
 	}
 	j.pass.followMoves(c.world.Volumes[j.id], c.site)
 	j.pass.entry.Started, j.pass.begun = c.now.UnixMilli(), false
+	j.pass.unheard = max(j.pass.unheard, c.unheardOutside(c.world.Volumes[j.id]))
 	c.enter(j, Listing)
 	c.advance(j)
 }
@@ -225,7 +227,7 @@ func (c *Core) swapped(j *job, err error) {
 		c.history.done = append(done[max(0, len(done)-c.tuning.RememberedJobs+1):], p.entry)
 	}
 	// It stays until the next Tick, which may find the volume in need of more.
-	*j = job{id: j.id, order: j.order, admission: j.admission, finished: c.now, failedBefore: len(j.givenUp) > 0}
+	*j = job{id: j.id, order: j.order, admission: j.admission, finished: c.now, unheard: p.unheard, failedBefore: len(j.givenUp) > 0}
 	j.order.Bytes = 0
 	c.enter(j, Waiting)
 }

@@ -105,12 +105,13 @@ func (c *Core) situation(elsewhere troubles) *schedule.Site {
 			c.describeSlots(sv)
 			sv.Claims = c.claimsOn(v)
 		}
-		sv.Due = len(v.Gaps) > 0 && (j == nil || c.now.Sub(j.finished) >= v.RetryAfter(c.deadAfter()))
+		sv.Due = c.gapDue(v, j)
 		if j != nil {
 			sv.Due, sv.Failing = sv.Due || j.state.underWay(), j.failedAttempts > 0
 			sv.Unreached, sv.GivenUp = j.unreached, j.givenUp
 			if j.pass != nil {
 				sv.Delivered = j.pass.delivered
+				j.pass.unheard = max(j.pass.unheard, c.unheardOutside(v))
 			}
 		}
 	}

@@ -152,3 +152,20 @@ func TestThePriceOfChangingSites(t *testing.T) {
 		}
 	}
 }
+
+// Three sites got a fourth, the first was drained into that, and the drain was cancelled.
+func TestADonorAmongFourSitesKeepsItsNodes(t *testing.T) {
+	for _, gap := range []bool{false, true} {
+		p := between(t, "a b c d", "a b c d")
+		v := p.Volumes[1]
+		v.Shape, v.Sites, v.Nodes = p.Was.Shape(3), v.Sites[1:], v.Nodes[v.Width():]
+		if gap {
+			withGap(p)
+		}
+		p.Is.Sites[0].Nodes = p.Is.Sites[0].Nodes[1:]
+		p.Is.Index()
+		if got := strings.Join(p.Review().Refusals, " "); strings.Contains(got, "last fragments") != gap {
+			t.Errorf("with a gap: %v, the refusals are %q", gap, got)
+		}
+	}
+}
