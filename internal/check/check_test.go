@@ -103,7 +103,11 @@ func (w *world) inspect(ctx context.Context, site topology.SiteID, q *protocol.I
 			return nil, context.DeadlineExceeded
 		}
 		has := func(id stripe.ID) bool { return !w.lacks(node, id) }
-		return &protocol.Absent{Stripes: [][]stripe.ID{slices.DeleteFunc(slices.Clone(q.Slots[0].Stripes), has)}}, nil
+		absent := new(protocol.Absent)
+		for _, slot := range q.Slots {
+			absent.Stripes = append(absent.Stripes, slices.DeleteFunc(slices.Clone(slot.Stripes), has))
+		}
+		return absent, nil
 	}
 	return Site{have, func(topology.NodeID) bool { return false }}.Inspect(ctx, q)
 }
