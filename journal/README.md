@@ -713,6 +713,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [undelete-goes-by-operators-clock](bug-undelete-goes-by-operators-clock.md) | fixed | `undelete` on a machine with a wrong clock spoiled dates. |
 | [packed-write-once-called-forged](bug-packed-write-once-called-forged.md) | fixed | Without the catalog, the status called sound write-once objects forged. |
 | [retried-upload-warns](bug-retried-upload-warns.md) | fixed | A part that was sent twice raised a write-once warning while its upload was open. |
+| [backup-merges-set-aside-references](bug-backup-merges-set-aside-references.md) | fixed | After a backup was loaded, deleting an object that was set aside erased a live one. |
 | [undelete-waits-for-silent-gateway](bug-undelete-waits-for-silent-gateway.md) | fixed | `undelete` hung while the first gateway was silent. |
 | [copy-of-a-copy-is-set-aside](bug-copy-of-a-copy-is-set-aside.md) | fixed | A write-once object that had been packed twice came back twice. |
 | [old-trust-dates-by-operators-clock](bug-old-trust-dates-by-operators-clock.md) | fixed | Commands on keys and buckets went by the operator's clock if they knew no running gateway. |

@@ -63,7 +63,7 @@ The load was 100 to 1,400.
 - After drains, a retired site and nine restores under load, four sites raised `unreferenced-data` for 100 MB. No object was missing.
 - A move from a dead donor was slow, and logged that stripes might be left only on its nodes, within the tolerances.
 - With about 1,000 rotten files in the log, running ledgers stayed closed for three minutes after `migrate FILE`.
-- A backup loads objects that were set aside with plain references, which may collide with a live object's.
+- A backup loads objects that were set aside with plain references, which may collide with a live object's. That was shown, and is [fixed](bug-backup-merges-set-aside-references.md).
 - Rot in a segment that was only partly stored may keep empty ledgers closed.
 - An emptied archive on tiny disks still said that it was full after 27 s, once in three runs. That was shown, and is [fixed](bug-deletes-wait-for-tidying.md), as is [a second cause](bug-long-entry-keeps-archive-full.md).
 - Packs on three sites are copied again by recoding. Simulations lost nothing after that, but [set a copy aside](bug-copy-of-a-copy-is-set-aside.md).

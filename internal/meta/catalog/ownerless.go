@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 
@@ -74,6 +76,15 @@ func (e Entry) ownRows(id stripe.Blob) []*keyValue {
 		e.Object.Upload = hex.EncodeToString(id[:])
 	}
 	return withSuffix(e.Rows(), id)
+}
+
+// LoadedRows are the Rows that a backup is loaded as. An object that was set aside may list another's stripes, and so keeps references
+// of its own.
+func (e Entry) LoadedRows(g stripe.Group) []*keyValue {
+	if e.Bucket != AsideBucket || e.Object == nil {
+		return e.Rows()
+	}
+	return withSuffix(e.Rows(), stripe.MakeBlob(g, e.Object.Modified, xxh3.HashString(indexKey(e.Bucket, e.Key(), e.Object.VersionID))))
 }
 
 func withSuffix(rows []*keyValue, id stripe.Blob) []*keyValue {

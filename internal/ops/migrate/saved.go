@@ -112,7 +112,7 @@ func (s *saved) read(ctx context.Context, take func(stripe.Group, []*mvccpb.KeyV
 			err := b.Read(g, func(i backup.Item) (err error) {
 				if page = append(page, catalog.ReleaseRows(g, i.Released, h.Began)...); s.contents.wants(i.Entry) {
 					copies.Follow(*i.Entry)
-					page = append(append(page, i.Entry.Rows()...), i.Entry.QueueRows(h.Began)...)
+					page = append(append(page, i.Entry.LoadedRows(g)...), i.Entry.QueueRows(h.Began)...)
 					if _, known := buckets[i.Entry.Bucket]; !known { // it was made while the backup ran
 						buckets[i.Entry.Bucket] = catalog.Bucket{Name: i.Entry.Bucket, Created: h.Began, Guessed: true, Unconfirmed: true}
 					}

@@ -8,6 +8,7 @@ import (
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/meta/catalog"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -75,5 +76,28 @@ func TestABackupFollowsPacksThatASiteOnNewDisksLacks(t *testing.T) {
 		for _, o := range objects {
 			c.Must(c.Clients[0].Get(t.Context(), o))
 		}
+	})
+}
+
+func TestABackupKeepsAnObjectApartFromItsCopyThatWasSetAside(t *testing.T) {
+	labtest.Simulate(t, fixture.SmallSites+" --reclaim-after 2s --abandon-after 20s --grace-period 1h", func(t *testing.T, c *labtest.Cluster) {
+		u := sentUpload(t, c, "twice")
+		loseChanges(t, c, func() { c.Must(u.Complete(t.Context())) })
+		time.Sleep(20 * time.Second)
+		fixture.RestoreMetadata(c, "--lost-objects")
+		c.Must(u.Complete(t.Context()))
+		loseChanges(t, c, func() {})
+		time.Sleep(20 * time.Second)
+
+		aside := fixture.ClientOf(c, catalog.AsideBucket, load.Credentials{})
+		defer aside.Close()
+		keys, err := aside.List(t.Context(), "")
+		if err != nil || len(keys) != 1 {
+			t.Fatalf("set aside are %v: %v", keys, err)
+		}
+		fixture.EditCatalog(c, func(cat *catalog.Catalog) error { return cat.ConfirmBucket(t.Context(), catalog.AsideBucket) })
+		c.Must(aside.Delete(t.Context(), keys[0]))
+		time.Sleep(30 * time.Second) // for the healers
+		c.Must(c.Clients[0].Get(t.Context(), load.Object{Key: "twice", Seed: 1, Size: 100e3}))
 	})
 }
