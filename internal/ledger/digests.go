@@ -22,6 +22,8 @@ var ErrStoreDiffers = errors.New("this ledger's store differs from the others' a
 type digest struct {
 	Index uint64 `cbor:"1,keyasint"`
 	Sum   uint64 `cbor:"2,keyasint"`
+	// Entry is the start of its hash, since a lost fork has other entries at the same indexes. 0.2.0 sends none.
+	Entry uint32 `cbor:"3,keyasint,omitempty"`
 }
 
 // digests compares this ledger's store with the others', at whichever entries they report.
@@ -71,8 +73,8 @@ func (d *digests) compare(c *comparison) {
 	if c.pending.Index == 0 || c.pending.Index > d.last.Index {
 		return
 	}
-	if own := d.own[c.pending.Index%keptDigests]; own.Index == c.pending.Index {
-		c.differs, c.made = own != c.pending, time.Now()
+	if own := d.own[c.pending.Index%keptDigests]; own.Index == c.pending.Index && (own.Entry == c.pending.Entry || c.pending.Entry == 0) {
+		c.differs, c.made = own.Sum != c.pending.Sum, time.Now()
 	}
 	c.pending = digest{}
 }
