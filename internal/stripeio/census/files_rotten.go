@@ -1,29 +1,41 @@
 package census
 
 import (
+	"slices"
+
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
-// rottenOn takes a node's word for one file in each of the slots that the map gives it.
+// mostAstray bounds the names that a node can give for slots which the map does not give it. Only the latest can end the log.
+const mostAstray = 16
+
+// rottenOn takes a node's word for one file in each slot. A map that was rebuilt from the nodes knows nothing of a slot that
+// rot has emptied. So those that the map does not give to the node count too, but for no position.
 func rottenOn(n *topology.Process, m Layout, slots []protocol.FilesOfSlot) (files []protocol.HeldFile) {
+	var astray []protocol.HeldFile
 	seen := make(map[volume.Slot]bool)
 	for _, s := range slots {
-		v, p := m.Volumes[s.Slot.Volume], code.Position(s.Slot.Position)
-		if v == nil || int(p) >= len(v.Nodes) || !holds(v, p, n) {
+		if len(s.Files) != 1 || !s.Files[0].ID.Ledger() || seen[s.Slot] {
 			continue
 		}
-		if len(s.Files) == 1 && s.Files[0].ID.Ledger() && !seen[s.Slot] {
-			files, seen[s.Slot] = append(files, protocol.HeldFile{Volume: v.ID, Entry: s.Files[0], By: code.SetOf(p)}), true
+		seen[s.Slot] = true
+		if v, p := m.Volumes[s.Slot.Volume], code.Position(s.Slot.Position); v != nil && int(p) < len(v.Nodes) && holds(v, p, n) {
+			files = append(files, protocol.HeldFile{Volume: v.ID, Entry: s.Files[0], By: code.SetOf(p)})
+		} else {
+			astray = append(astray, protocol.HeldFile{Volume: s.Slot.Volume, Entry: s.Files[0]})
 		}
 	}
-	return files
+	slices.SortFunc(astray, func(a, b protocol.HeldFile) int { return b.Entry.ID.Compare(a.Entry.ID) })
+	return append(files, astray[:min(len(astray), mostAstray)]...)
 }
 
-// RottenFiles gives those that some holder has dropped as corrupt, and that were once on enough nodes, in two sites, to be read.
+// RottenFiles gives those that nodes of two sites have dropped as corrupt, whatever the map says. It adds those that any holder
+// has dropped, and that were once on enough nodes, in two sites, to be read.
 func RottenFiles(m Layout, said map[topology.SiteID]protocol.FilesOfSite) (rotten []stripe.Ref) {
 	had := make(map[stripe.Ref]code.Set)
 	add := func(site topology.SiteID, files []protocol.HeldFile, dropped bool) {
@@ -34,14 +46,20 @@ func RottenFiles(m Layout, said map[topology.SiteID]protocol.FilesOfSite) (rotte
 			}
 		}
 	}
+	droppedIn := make(map[stripe.Ref][]topology.SiteID)
 	for site, answer := range said {
 		add(site, answer.Rotten, true)
+		for _, f := range answer.Rotten {
+			if ref := (stripe.Ref{ID: f.Entry.ID, Volume: f.Volume}); !slices.Contains(droppedIn[ref], site) {
+				droppedIn[ref] = append(droppedIn[ref], site)
+			}
+		}
 	}
 	for site, answer := range said {
 		add(site, answer.Held, false)
 	}
-	for ref, by := range had {
-		if v := m.Volumes[ref.Volume]; readable(v, by) && inSeveralSites(v, by) {
+	for ref, sites := range droppedIn {
+		if v, by := m.Volumes[ref.Volume], had[ref]; len(sites) >= lineage.Quorum || v != nil && readable(v, by) && inSeveralSites(v, by) {
 			rotten = append(rotten, ref)
 		}
 	}
