@@ -690,7 +690,9 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [bequest-undoes-changes](bug-bequest-undoes-changes.md) | fixed | A last ledger's checkpoint could undo acknowledged changes. |
 | [bequest-believes-late-word](bug-bequest-believes-late-word.md) | fixed | So could its trust in late messages, or in an old list. |
 | [rotten-log-end-opens-older-catalog](bug-rotten-log-end-opens-older-catalog.md) | fixed | Empty ledgers opened on an older catalog if the log's end had rotted. |
-| [rot-found-at-start-leaves-no-name](bug-rot-found-at-start-leaves-no-name.md) | open | They still do if the nodes meet that rot as they start. |
+| [rot-found-at-start-leaves-no-name](bug-rot-found-at-start-leaves-no-name.md) | open | They still do if the nodes lost power within seconds of writing what has rotted. |
+| [rebuilt-map-hides-a-rotten-log-end](bug-rebuilt-map-hides-a-rotten-log-end.md) | fixed | If the map was lost too, `restore` gave up a rotten end of the log unasked. |
+| [forks-digest-outvotes-a-sound-store](bug-forks-digest-outvotes-a-sound-store.md) | fixed | Ledgers that came back with a lost fork made another throw its store away. |
 | [long-entry-keeps-archive-full](bug-long-entry-keeps-archive-full.md) | fixed | One long entry of the log kept an emptied archive of tiny disks full. |
 | [accepted-loss-is-forgotten](bug-accepted-loss-is-forgotten.md) | fixed | Empty ledgers stayed closed over a loss that had been accepted. |
 | [accepted-loss-outruns-a-ledger](bug-accepted-loss-outruns-a-ledger.md) | fixed | `--accept-loss` gave up changes that a running ledger had. |

@@ -226,6 +226,11 @@ func (s *Store) replay(c *change, lengths map[segmentID]int64, dead map[position
 		if err := s.folder.try(scan.name, func(f vfs.File) error { defer uncache(f, 0, scan.size); return f.SyncData() }); err != nil {
 			s.fail(err)
 		}
+		scan.unsound = func(k key, at position) {
+			if (syncedMark{k, at}) == s.synced {
+				s.noteRotten(k)
+			}
+		}
 		r, p, err := scan.next()
 		for ; err == nil && c.err == nil; r, p, err = scan.next() {
 			if dead[p.position] {

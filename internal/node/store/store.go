@@ -12,6 +12,7 @@
 //	erased-<n>                       empty; the index's garbage up to number n may be gone from the log
 //	scrubbed-<key>                   empty; the scrub's bookmark
 //	rotten-<key>                     empty; the last segment of the ledgers' log that a slot has lost (rotten.go)
+//	synced-<key>-<id>-<offset>       empty; the last such segment that was synced, and where (synced.go)
 //	seals.a, seals.b                 two copies of the seal table (seals.go)
 //	reserve                          room that is given up for verdicts when the disk has no other (reserve.go)
 //	LOCK
@@ -44,7 +45,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"maps"
 	"slices"
@@ -145,6 +145,7 @@ type Store struct {
 	rounds rounds
 
 	turn       lock // held to change the index or the seals
+	synced     syncedMark
 	index      atomic.Pointer[index]
 	recovering atomic.Bool
 	serial     atomic.Uint64
@@ -213,7 +214,7 @@ func (s *Store) load() (err error) {
 	if s.erased, err = s.folder.erased(); err != nil {
 		return err
 	}
-	if err := s.loadRotten(); err != nil {
+	if err := errors.Join(s.loadRotten(), s.loadSynced()); err != nil {
 		return err
 	}
 	bookmarks, err := s.folder.names(scrubPrefix)
@@ -278,11 +279,7 @@ func (s *Store) SetBookmark(slot volume.Slot, id stripe.ID) error {
 	if from == to {
 		return nil
 	}
-	err := s.folder.fs.Rename(s.folder.path(name(from)), s.folder.path(name(to)))
-	if errors.Is(err, fs.ErrNotExist) {
-		return s.folder.touch(name(to))
-	}
-	return err
+	return s.folder.moveMark(name(from), name(to))
 }
 
 // Probe looks at the free space and the reserve again. If read is set, or anything is amiss, it also reads from the disk itself.
