@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/disktime"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -16,9 +17,12 @@ import (
 const onRealFiles = "--nodes-per-site 5 --racks-per-site 5 --fragments-per-site 4 --profile mbr --gateways-per-site 1"
 
 // rotTheEnd spoils every copy of the segments that record a delete, but leaves them listed. The ledgers are down.
-func rotTheEnd(t *testing.T, c *labtest.Cluster) (deleted load.Object) {
+func rotTheEnd(t *testing.T, c *labtest.Cluster) load.Object { return rotTheEndAfter(t, c, 0) }
+
+func rotTheEndAfter(t *testing.T, c *labtest.Cluster, pause time.Duration) (deleted load.Object) {
 	deleted = load.Object{Key: "deleted"}
 	c.Must(c.Clients[0].Put(t.Context(), deleted))
+	time.Sleep(pause)
 	before, _ := files(t, c)
 	c.Must(c.Clients[0].Delete(t.Context(), deleted.Key))
 	c.Lab("kill", ledgers(c)...)
@@ -70,5 +74,19 @@ func TestLedgersThatKeptTheirDisksPutARottenEndOfTheLogBack(t *testing.T) {
 		if err := c.Clients[0].Get(t.Context(), deleted); load.StatusOf(err) != 404 {
 			t.Errorf("a read of the deleted object gives %v", err)
 		}
+	})
+}
+
+// The rotten segments are all that their volume has, so a map that is rebuilt from the nodes lacks it.
+func TestARestoreOfTheMapDoesNotHideARottenEndOfTheLog(t *testing.T) {
+	labtest.Simulate(t, onRealFiles, func(t *testing.T, c *labtest.Cluster) {
+		deleted := rotTheEndAfter(t, c, disktime.Turn) // so that other volumes take the writes
+		fixture.EraseMembers(c, "catalog")
+		time.Sleep(10 * time.Second) // in which their reads have the nodes drop it
+		fixture.EraseMembers(c, "")
+		if r := fixture.RestoreMetadata(c, "--accept-loss"); len(r.Doubts) == 0 {
+			t.Errorf("a restore sees no loss, and a read of the deleted object gives %v", c.Clients[0].Get(t.Context(), deleted))
+		}
+		c.Eventually("a new object is stored", func() error { return c.Clients[0].Put(t.Context(), load.Object{Key: "after"}) })
 	})
 }
