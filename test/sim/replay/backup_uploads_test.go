@@ -8,6 +8,7 @@ import (
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -63,7 +64,13 @@ func TestASearchFindsAnObjectWhoseUploadIsOpenAgain(t *testing.T) {
 		}
 		c.Must(u.Abort(t.Context()))
 		time.Sleep(30 * time.Second) // for the healers, who must leave its part alone
-		c.Run("check")
+		operator, err := c.Sim.Admin()
+		c.Must(err)
+		defer operator.Close()
+		r, err := operator.Check(t.Context(), "", "", protocol.InIndex, func(int64) {})
+		if c.Must(err); r.Checked == 0 || len(r.Unreadable)+len(r.Unreachable) > 0 {
+			t.Errorf("the check gives %+v", r)
+		}
 	})
 }
 
