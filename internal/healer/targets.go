@@ -139,15 +139,21 @@ func (h *leader) vet(ctx context.Context, q core.List, to target, page listing.P
 			size += doubted[n].Length
 		}
 		asked.Stripes, doubted = doubted[:n], doubted[n:]
-		discarded, err := protocol.Vet.CallNode(ctx, h.client, wire.Control, to.Node, &asked)
+		answer, err := protocol.Vet.CallNode(ctx, h.client, wire.Control, to.Node, &asked)
 		if err != nil {
 			return err
 		}
-		if *discarded {
+		if answer.Discarded {
 			outdated = errors.New("it has discarded some of what it listed")
 		} else {
 			h.targets.trust(to, idsBut(asked.Stripes, nil))
 		}
+		known := 0
+		for known < len(doubted) && doubted[known].ID.Compare(answer.Through) <= 0 {
+			known++
+		}
+		h.targets.trust(to, idsBut(doubted[:known], nil))
+		doubted = doubted[known:]
 	}
 	return outdated
 }

@@ -15,12 +15,17 @@ import (
 
 // vet holds fragments that a move's target already has to the tests that rebuilt ones must pass, since any gateway may have written them.
 // It discards those that fail, and says whether there were any. Write-once ones stay: their old holder is compared before it drops them.
-func (n *node) vet(ctx context.Context, q *protocol.RebuildRequest) (*bool, error) {
+func (n *node) vet(ctx context.Context, q *protocol.RebuildRequest) (*protocol.Vetted, error) {
 	r, err := n.prepare(q)
 	if err != nil {
 		return nil, err
 	} else if len(r.Wanted) != 1 || r.Volume.Nodes[r.Wanted[0].Position] == n.Self.ID {
 		return nil, errors.New("only the target of one move is vetted")
+	}
+	slot := r.Volume.Slot(r.Wanted[0].Position)
+	known := n.markOf(slot)
+	if r.Stripes = slices.DeleteFunc(r.Stripes, known.covers); len(r.Stripes) == 0 {
+		return &protocol.Vetted{Through: known.through()}, nil
 	}
 	release, err := n.working.Take(ctx, 2*bytesOf(r.Stripes))
 	if err != nil {
@@ -31,7 +36,6 @@ func (n *node) vet(ctx context.Context, q *protocol.RebuildRequest) (*bool, erro
 	if err != nil {
 		return nil, err
 	}
-	slot := r.Volume.Slot(r.Wanted[0].Position)
 	junk = slices.DeleteFunc(junk, func(id stripe.ID) bool { return n.expendable(slot, id) != nil })
 	for _, id := range junk {
 		n.Log.Error("discarding a forged fragment that was here before its slot", "volume", slot.Volume, "stripe", id)
@@ -39,7 +43,10 @@ func (n *node) vet(ctx context.Context, q *protocol.RebuildRequest) (*bool, erro
 			return nil, err
 		}
 	}
-	return new(len(junk) > 0), nil
+	if err := n.advance(known, slot, r.Stripes); err != nil {
+		return nil, err
+	}
+	return &protocol.Vetted{Discarded: len(junk) > 0, Through: known.through()}, nil
 }
 
 func (r *rebuilding) findJunk(ctx context.Context) (junk []stripe.ID, _ error) {

@@ -101,7 +101,11 @@ func (n *node) dropUnlessVouched(s protocol.Stray) error {
 		return fmt.Errorf("%w: the node has vouched for the slot at epoch %d", store.ErrSealed, e)
 	}
 	delete(n.vouched.epochs, s.Slot)
-	return n.store.DropSlotWith(s.Slot, s.Epoch, &s.Digest)
+	if err := n.store.DropSlotWith(s.Slot, s.Epoch, &s.Digest); err != nil {
+		return err
+	}
+	n.vetted.forget(s.Slot)
+	return nil
 }
 
 // vouch gives the fingerprints of those of the fragments that are here, and sound.

@@ -71,6 +71,9 @@ func (s *Store) mend(x *index) error {
 // Recovering says that the store has no index just now. Slots may then be out of date, or empty.
 func (s *Store) Recovering() bool { return s.recovering.Load() }
 
+// Recoveries counts the times that the index was recovered, each of which may have brought back deleted fragments.
+func (s *Store) Recoveries() int64 { return s.recoveries.Load() }
+
 // replace closes x and recovers a new index, unless someone already has. It needs the upkeep lock.
 func (s *Store) replace(x *index) error {
 	if s.closed() {
@@ -170,6 +173,7 @@ func (s *Store) catchUp(fresh bool) error {
 	}
 	defer s.tablesChanged()
 	s.serial.Store(max(s.serial.Load(), uint64(x.progress.serial)))
+	s.recoveries.Add(1)
 	s.index.Store(x)
 	if fresh {
 		s.reportAll(old, x)

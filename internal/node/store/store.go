@@ -147,6 +147,7 @@ type Store struct {
 	turn       lock // held to change the index or the seals
 	index      atomic.Pointer[index]
 	recovering atomic.Bool
+	recoveries atomic.Int64
 	serial     atomic.Uint64
 	refused    atomic.Int64 // size of the last request that did not fit
 	refusedRun atomic.Int64 // and of the last such install

@@ -49,7 +49,7 @@ var (
 	Vouch    = endpoint[VouchRequest, map[stripe.ID]Fingerprint]("vouch", healer, admin) // likewise
 	Have     = endpoint[HaveRequest, Absent]("have", gateway, healer)
 	Rebuild  = endpoint[RebuildRequest, Rebuilt]("rebuild", healer)
-	Vet      = endpoint[RebuildRequest, bool]("vet", healer) // says if a move's target had junk. From release.SecondFormat on
+	Vet      = endpoint[RebuildRequest, Vetted]("vet", healer) // from release.SecondFormat on
 	Free     = endpoint[FreeRequest, Freed]("free", healer)
 	Witness  = endpoint[WitnessRequest, lineage.Testimony]("witness", gateway, healer, admin)
 	SealAll  = endpoint[SealAllRequest, wire.Empty]("seal-all", admin)
@@ -355,6 +355,12 @@ type Rebuilt struct {
 	Postponed []stripe.ID // a helper is away, and doing without it would send more between sites
 	Lacking   bool        `cbor:",omitzero"` // some helper was found to have no good fragment of each of those
 	Reason    string
+}
+
+// Vetted is what a move's target has found among the fragments that it already had.
+type Vetted struct {
+	Discarded bool      // some were junk
+	Through   stripe.ID // nothing in the slot up to here needs vetting
 }
 
 // FreeRequest deletes stripes that the catalog has recorded as dead.
