@@ -753,3 +753,8 @@ A third, `TestNodesThatRestartOneAfterAnotherAreNotDeadAndCostTheLinksNothing`, 
 that was being deleted, and asked another site for it, which promise 5 allows. We first gave it the rule of the first row. A second reader refused that, since a move's bytes could hide under it. **The first row still has that hole.**
 Its limit is now 1,023 bytes, one less than the smallest object, and none may be of offloaded reads. Another reader accepted that as **slightly weaker**: an object's fold or manifest could hide under it.
 Several segments at once would still fail it. The cure for both tests is to count the log's bytes apart where they cross.
+
+## A slow answer to `repair resume`
+
+`TestRepairInTinyStepsThroughPowerCuts` failed in 3 of 17 runs, because the repair was over before the second cut. In the run that we timed, `repair resume` answered after 5.5 s, and the repair had ended by then. We did not trace that delay.
+The test now watches the repair while the command runs. The command must still succeed, and both cuts must still meet a running repair. It then passed 20 of 20.

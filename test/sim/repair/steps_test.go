@@ -72,6 +72,7 @@ func TestRepairInTinyStepsThroughPowerCuts(t *testing.T) {
 		c.Healed()
 		c.Lab("destroy", lost)
 		var before int64
+		resumed := make(chan error, 1)
 		for cut := range 2 {
 			if awaitMoreRebuilt(t, c, site, before).RemainingBytes == 0 {
 				reconnect()
@@ -83,9 +84,13 @@ func TestRepairInTinyStepsThroughPowerCuts(t *testing.T) {
 				c.Run("repair", "pause")
 				time.Sleep(2 * time.Second)
 				before = c.Status().Repair.RebuiltBytes
-				c.Run("repair", "resume")
+				go func() { // which may return seconds after the repair has gone on
+					_, err := c.Try("repair", "resume")
+					resumed <- err
+				}()
 			}
 		}
+		c.Must(<-resumed)
 		c.Await("replaced", func(s *report.Status) bool { return fixture.Replaced(s, lost) })
 		reconnect()
 		wantEveryFragment(t, c)
