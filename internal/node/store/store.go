@@ -148,6 +148,7 @@ type Store struct {
 	synced     syncedMark
 	index      atomic.Pointer[index]
 	recovering atomic.Bool
+	recoveries atomic.Int64
 	serial     atomic.Uint64
 	refused    atomic.Int64 // size of the last request that did not fit
 	refusedRun atomic.Int64 // and of the last such install
