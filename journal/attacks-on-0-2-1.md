@@ -57,6 +57,7 @@ The load was 100 to 1,400.
 | the operator's tools | Five faults after the log is lost: three in loading a backup, a skipped upload, and a rotten end. New authorities finished an upgrade. | A backup loaded after recoding. Three sites grown to seven, with drains and nine restores. |
 | the fixes of repair and of the healer's rights | A returned donor's objects were called unreadable. Vetting starved a repair under new leaders. | Moves over gaps, also with a restore. An upgrade with a site erased. Relays' kept sums, racing moves and the refusal to retire a donor were not tried. |
 | the fixes of the log and of gateways | An abandoned setting beat a later one. Two more ways to miss a rotten end. | 6,200 requests beside late, hung and read-only sites. A full archive. Lagging members, late bequests and forged fragments were not tried. |
+| the fixes of recovery | [A loaded backup gave two objects one reference](bug-backup-merges-set-aside-references.md). New authorities still finish an upgrade if all of `pki/trust` is removed. | Three of the first scripts. Interrupted migrations from 0.1.0 and 0.1.1. Ledgers on old disks after a backup were not tried. |
 
 ## Leads that nobody has followed
 
@@ -64,6 +65,7 @@ The load was 100 to 1,400.
 - A move from a dead donor was slow, and logged that stripes might be left only on its nodes, within the tolerances.
 - With about 1,000 rotten files in the log, running ledgers stayed closed for three minutes after `migrate FILE`.
 - A backup loads objects that were set aside with plain references, which may collide with a live object's. That was shown, and is [fixed](bug-backup-merges-set-aside-references.md).
+- With a rotten log, `migrate FILE` took 51 s of its 60, however few objects it had. In a simulation, `repair resume` once took 5.5 s after a power cut.
 - Rot in a segment that was only partly stored may keep empty ledgers closed.
 - An emptied archive on tiny disks still said that it was full after 27 s, once in three runs. That was shown, and is [fixed](bug-deletes-wait-for-tidying.md), as is [a second cause](bug-long-entry-keeps-archive-full.md).
 - Packs on three sites are copied again by recoding. Simulations lost nothing after that, but [set a copy aside](bug-copy-of-a-copy-is-set-aside.md).
