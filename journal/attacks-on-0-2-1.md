@@ -66,6 +66,7 @@ The load was 100 to 1,400.
 - With about 1,000 rotten files in the log, running ledgers stayed closed for three minutes after `migrate FILE`.
 - A backup loads objects that were set aside with plain references, which may collide with a live object's. That was shown, and is [fixed](bug-backup-merges-set-aside-references.md).
 - With a rotten log, `migrate FILE` took 51 s of its 60, however few objects it had. In a simulation, `repair resume` once took 5.5 s after a power cut.
+- By reading, a gateway on an empty disk gives too low a bill while its peer is down, and `Keeper.merge` drops the old tally if the new one has outgrown it.
 - Rot in a segment that was only partly stored may keep empty ledgers closed.
 - An emptied archive on tiny disks still said that it was full after 27 s, once in three runs. That was shown, and is [fixed](bug-deletes-wait-for-tidying.md), as is [a second cause](bug-long-entry-keeps-archive-full.md).
 - Packs on three sites are copied again by recoding. Simulations lost nothing after that, but [set a copy aside](bug-copy-of-a-copy-is-set-aside.md).
