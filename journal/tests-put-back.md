@@ -46,6 +46,7 @@ These ran at load averages of 100 to 230 on 32 cores.
 | `TestRepairInTinyStepsThroughPowerCuts` | The first status after a power cut took up to 1.5 s, in which the repair could end before the second cut. Repair is now paused for that call. The cuts still meet it running, with 1.7 MB or more left, where there was as little as 0.5 in the runs that passed. |
 | The same, later | It still missed its moment, and now asks the leading healer directly how much is left. Both planted bugs that rely on it are still caught. |
 | `TestAnImageFromTheCLIKeeps700BytesAndIsStillFreed` | CI counted 51 rows, against 50. A stripe that meets a late node is written again, and the entry that releases the first attempt stays for a day, while the test pruned as after seven hours. A simulation with a paused rack gave the same 51 rows. The lab now prunes as after 25 hours. Its twin in virtual time keeps the seven, and `TestAnImageWhoseStripeWasWrittenAgainKeepsNoMoreAfterADay` has the late node. |
+| `TestThreeSiteWritesAreRecodedToFour` | Repair's count was once 12 MB ahead of the bill, a ratio of 1.0104 against 1.01. The bill trails: while bytes flowed, two runs saw it up to 70 MB behind. Checks may still flow when recoding ends, as in one run of five. The test now compares the two once the count has stood still for 3 s, with the same limit. All five then gave 0.997. |
 | The three of `internal/meta` | Not reproduced in ten runs each, with the race detector. No cause is known. |
 | `TestSmallObjectsCostTheDisksLittle` | A GET now takes 1.02 accesses, against 1.2. Its PUTs' p99 is at 392 ms of 400, and was the same in three runs. |
 | `TestAHugeObjectStreamsThroughLittleMemory` | One run took 222 MiB of 256. Nothing was changed. |

@@ -60,8 +60,8 @@ func TestThreeSiteWritesAreRecodedToFour(t *testing.T) {
 		c.Note("recoded %d bytes, and sent %d", narrow, fixture.RepairSent(s))
 		fixture.AtMost(t, "recoding's share of the budget in the busiest 5 s", fixture.Busiest(t, readings)/budget, 1.05)
 		fixture.AtMost(t, "bytes recoded per byte that the links count as repair", float64(narrow)/float64(fixture.RepairSent(s)), 1)
-		billed := billedByCause(t, c)
-		fixture.AtMost(t, "bytes that count as repair, for each billed as recoding or checks", float64(fixture.RepairSent(s))/float64(billed[bill.Recoding]+billed[bill.Checks]), 1.01)
+		sent, billed := sentOnceStill(c), billedByCause(t, c)
+		fixture.AtMost(t, "bytes that count as repair, for each billed as recoding or checks", float64(sent)/float64(billed[bill.Recoding]+billed[bill.Checks]), 1.01)
 		// Rebalancing may copy a slot meanwhile, which is one read and one write inside a site. A witness reads a byte of each stripe.
 		n := s.Repair.MovedBytes
 		witnessed := min(max(s.Repair.DiskBytes-2*n, 0), n, s.StripesByMissing[0])
@@ -139,4 +139,17 @@ func (t trickle) Read(p []byte) (int, error) {
 		p = p[:min(len(p), 16<<10)]
 	}
 	return t.Reader.Read(p)
+}
+
+// sentOnceStill gives the bytes that count as repair, when the bill has had time to catch up. Checks go on after recoding has ended.
+func sentOnceStill(c *labtest.Cluster) (sent int64) {
+	const billTrails = 3 * time.Second
+	since := time.Now()
+	c.Await("repair's count stands still", func(s *report.Status) bool {
+		if now := fixture.RepairSent(s); now != sent {
+			sent, since = now, time.Now()
+		}
+		return time.Since(since) >= billTrails
+	})
+	return sent
 }
