@@ -403,9 +403,14 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [long-absence-looks-like-loss](bug-long-absence-looks-like-loss.md) | fixed | A site that was away for over a day called deleted objects lost. |
 | [lost-site-has-no-problem](bug-lost-site-has-no-problem.md) | fixed | A lost site had no problem of its own in the status's JSON. |
 | [cached-reads-hide-a-hung-disk](bug-cached-reads-hide-a-hung-disk.md) | fixed | Reads from the page cache can hide a hung disk for a minute. |
+| [other-calls-hide-a-hung-one](bug-other-calls-hide-a-hung-one.md) | fixed | A disk that still read could hide a hung write for a minute. |
+| [writes-hide-a-hung-read](bug-writes-hide-a-hung-read.md) | open | A disk that still writes and reads hides one hung read for a minute. |
+| [new-leader-pays-twice](bug-new-leader-pays-twice.md) | open | A restart of the leading healer makes a site's rebuild send more than its plan. |
+| [site-is-rebuilt-piecemeal](bug-site-is-rebuilt-piecemeal.md) | open | A site whose empty nodes start one by one costs more than its plan. |
 | [removed-gateway-leaves-no-gap](bug-removed-gateway-leaves-no-gap.md) | fixed | A search of the access log did not say that a removed gateway's entries are missing. |
 | [lost-object-in-a-pack-is-unnamed](bug-lost-object-in-a-pack-is-unnamed.md) | fixed | The status named a lost object only once no other was left in its stripe. |
 | [unpacked-lost-object-is-unnamed](bug-unpacked-lost-object-is-unnamed.md) | fixed | The status does not name an unpacked object that lost its record and its reference. |
+| [loss-after-a-backup-is-unnamed](bug-loss-after-a-backup-is-unnamed.md) | open | The status may not name a lost small object from before a backup. |
 | [backup-loses-packed-objects](bug-backup-loses-packed-objects.md) | fixed | After `migrate FILE`, objects that were packed since the backup could not be read. |
 | [migrate-takes-foreign-backup](bug-migrate-takes-foreign-backup.md) | fixed | `migrate FILE` loaded the backup of an earlier cluster of the same name. |
 | [backup-is-not-loaded-over-a-broken-log](bug-backup-is-not-loaded-over-a-broken-log.md) | fixed | If the nodes had only the end of the log, `migrate FILE` loaded nothing, and the catalog stayed closed. |
@@ -466,7 +471,15 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [old-junk-is-rebuilt-within-a-site](bug-old-junk-is-rebuilt-within-a-site.md) | fixed | Within a site, repair took junk that had the true digest of a stripe of 0.1.0. |
 | [worker-is-believed](bug-worker-is-believed.md) | fixed | A node could call a repair done that was not. |
 | [healer-voids-other-sites-repairs](bug-healer-voids-other-sites-repairs.md) | fixed | A healer that kept moving its own slots held up other sites' repairs. |
-| [healer-stops-packing](bug-healer-stops-packing.md) | open | A healer that closes every volume stops all packing. |
+| [healer-stops-packing](bug-healer-stops-packing.md) | fixed | A healer that closed every volume stopped all packing. |
+| [healer-stops-recoding](bug-healer-stops-recoding.md) | open | A healer that closes every volume stops recoding, and can hold up moves. |
+| [forgotten-move-raises-the-alarm](bug-forgotten-move-raises-the-alarm.md) | fixed | A restore during a move raised `unreferenced-data`, though nothing was lost. |
+| [drain-asks-to-start-running-nodes](bug-drain-asks-to-start-running-nodes.md) | fixed | A site's move logged that stripes might be left only on its old nodes. |
+| [draining-site-in-maintenance-is-rebuilt](bug-draining-site-in-maintenance-is-rebuilt.md) | fixed | A draining site that was stopped for maintenance was rebuilt over the links. |
+| [packing-undoes-cache-fetch](bug-packing-undoes-cache-fetch.md) | open | Objects that are packed after `cache fetch` are read over the links again. |
+| [old-resume-leaves-repair-paused](bug-old-resume-leaves-repair-paused.md) | open | 0.2.0 cannot lift a pause for everywhere that 0.2.1 set. |
+| [outgrown-tally-is-dropped](bug-outgrown-tally-is-dropped.md) | fixed | The bill lost a process's old counts if its new ones had outgrown them. |
+| [empty-gateway-lowers-the-bill](bug-empty-gateway-lowers-the-bill.md) | open | A gateway that was down, or is on an empty disk, gives too low a bill while its peers are down. |
 | [healer-buries-copies](bug-healer-buries-copies.md) | fixed | A healer could fail long copies, packing and recoding. |
 | [healer-fills-the-map](bug-healer-fills-the-map.md) | fixed | A healer's certificate could fill the map's etcd. |
 | [detours-after-a-restore](bug-detours-after-a-restore.md) | fixed | After a restore with a rack dead, writes left out a sound site. |
@@ -582,7 +595,15 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [site-stalls-with-its-member](bug-site-stalls-with-its-member.md) | fixed | A site's writes stalled while its etcd member was not heard, or hung. |
 | [conditional-upload-is-refused](bug-conditional-upload-is-refused.md) | fixed | minio-go's conditional upload and the JavaScript SDK's presigned PUT were refused. |
 | [long-copy-never-ends](bug-long-copy-never-ends.md) | fixed | A long copy never ended for a client that gets no early 200. |
-| [parts-starve-an-abort](bug-parts-starve-an-abort.md) | open | Parts that keep arriving starve an abort. |
+| [parts-starve-an-abort](bug-parts-starve-an-abort.md) | fixed | Parts that kept arriving starved an abort or a completion. |
+| [ledger-restart-fails-a-put](bug-ledger-restart-fails-a-put.md) | open | A ledger's restart can fail a PUT of a key that others are overwriting. |
+| [one-part-sent-by-many-starves](bug-one-part-sent-by-many-starves.md) | open | Clients that keep sending the same part can get 503 from a sound cluster. |
+| [old-gateways-parts-starve-an-abort](bug-old-gateways-parts-starve-an-abort.md) | open | During an upgrade, parts through an old gateway can starve an abort. |
+| [parts-starve-a-bucket-delete](bug-parts-starve-a-bucket-delete.md) | fixed | Parts and deletes of absent keys starved the delete of an empty bucket. |
+| [settings-starve-changes](bug-settings-starve-changes.md) | fixed | Settings that kept arriving starved a bucket's other changes. |
+| [far-settings-starve-a-hot-key](bug-far-settings-starve-a-hot-key.md) | open | Between far sites, settings that differ still can. |
+| [repeated-completion-exceeds-quota](bug-repeated-completion-exceeds-quota.md) | fixed | A repeated completion was refused for the room of its own object. |
+| [failed-batch-says-200](bug-failed-batch-says-200.md) | fixed | A batch of deletes that had failed in full got 200. |
 | [settings-take-turns](bug-settings-take-turns.md) | fixed | Many changes of one bucket's setting got 503 from a sound cluster. |
 | [deletes-of-a-bucket-starve](bug-deletes-of-a-bucket-starve.md) | fixed | Deletes of one bucket starved each other. |
 | [slow-site-delays-reads-without-macs](bug-slow-site-delays-reads-without-macs.md) | fixed | A slow site delayed reads of data without usable MACs several times over. |
@@ -688,11 +709,26 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [suspended-ledger-acknowledges-lost-history](bug-suspended-ledger-acknowledges-lost-history.md) | fixed | A ledger whose clock stood still could acknowledge a lost history. |
 | [full-archive-cannot-merge-its-log](bug-full-archive-cannot-merge-its-log.md) | fixed | A full archive could not merge its log, so its deletes ended. |
 | [log-fills-a-full-archive](bug-log-fills-a-full-archive.md) | fixed | The log of deletes could fill a full archive, which then refused them. |
-| [deletes-wait-for-tidying](bug-deletes-wait-for-tidying.md) | fixed | A full archive of tiny disks refused deletes until its log was tidied. |
+| [deletes-wait-for-tidying](bug-deletes-wait-for-tidying.md) | open | A full archive of tiny disks can still refuse deletes until its log is tidied. |
 | [bequest-undoes-changes](bug-bequest-undoes-changes.md) | fixed | A last ledger's checkpoint could undo acknowledged changes. |
 | [bequest-believes-late-word](bug-bequest-believes-late-word.md) | fixed | So could its trust in late messages, or in an old list. |
 | [rotten-log-end-opens-older-catalog](bug-rotten-log-end-opens-older-catalog.md) | fixed | Empty ledgers opened on an older catalog if the log's end had rotted. |
-| [rot-found-at-start-leaves-no-name](bug-rot-found-at-start-leaves-no-name.md) | open | They still do if the nodes lost power within seconds of writing what has rotted. |
+| [rot-found-at-start-leaves-no-name](bug-rot-found-at-start-leaves-no-name.md) | fixed | They still did if the nodes lost power within seconds of writing what had rotted. |
+| [second-accepted-loss-ignores-returned-nodes](bug-second-accepted-loss-ignores-returned-nodes.md) | fixed | A second `restore --accept-loss` gave up an end of the log that had returned. |
+| [old-full-archive-cannot-prune](bug-old-full-archive-cannot-prune.md) | open | An archive that 0.2.0 filled with tiny objects may refuse deletes for good. |
+| [deposit-is-undone](bug-deposit-is-undone.md) | open | A change that reads showed with one of three sites out can be undone by the loss of all ledgers, while its holders are off. |
+| [torn-coded-segment-closes-catalog](bug-torn-coded-segment-closes-catalog.md) | open | A half-stored segment of a coded log keeps empty ledgers closed while nodes are out. |
+| [one-witness-ends-the-log](bug-one-witness-ends-the-log.md) | fixed | Empty ledgers took one old or rotten holder's word for the end of the log. |
+| [rotten-partial-segment-closes-catalog](bug-rotten-partial-segment-closes-catalog.md) | open | Rot in all copies of a half-stored last segment keeps empty ledgers closed. |
+| [survey-reads-dropped-files](bug-survey-reads-dropped-files.md) | fixed | Hundreds of rotten segments kept ledgers reading for minutes, and a backup from being loaded. |
+| [second-backup-is-undone](bug-second-backup-is-undone.md) | fixed | After a second backup was loaded, ledgers on their old disks brought the lost history back. |
+| [earlier-clock-undoes-a-backup](bug-earlier-clock-undoes-a-backup.md) | open | Nodes on old disks still can if the second is loaded under an earlier clock. |
+| [names-keep-a-backup-out](bug-names-keep-a-backup-out.md) | fixed | If the nodes named the segments that they had lost, a backup was refused while the ledgers were down. |
+| [backup-passes-paused-ledgers](bug-backup-passes-paused-ledgers.md) | fixed | A backup was loaded beside paused ledgers, whose later changes a restart then undid. |
+| [late-migrate-undoes-writes](bug-late-migrate-undoes-writes.md) | fixed | A load of a backup that stalled, and went on after another, undid the changes since. |
+| [overlapping-loads-undo-writes](bug-overlapping-loads-undo-writes.md) | open | It still can if both run at once, and it stalls right after its last look. |
+| [old-witnesses-end-the-log](bug-old-witnesses-end-the-log.md) | open | Empty ledgers believe two holders on old disks while the others are off. |
+| [unmarked-segment-rots-unnamed](bug-unmarked-segment-rots-unnamed.md) | open | Rot in the log's end leaves no trace on a node that could not mark it. |
 | [rebuilt-map-hides-a-rotten-log-end](bug-rebuilt-map-hides-a-rotten-log-end.md) | fixed | If the map was lost too, `restore` gave up a rotten end of the log unasked. |
 | [forks-digest-outvotes-a-sound-store](bug-forks-digest-outvotes-a-sound-store.md) | fixed | Ledgers that came back with a lost fork made another throw its store away. |
 | [long-entry-keeps-archive-full](bug-long-entry-keeps-archive-full.md) | fixed | One long entry of the log kept an emptied archive of tiny disks full. |
@@ -708,10 +744,18 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [failing-checkpoints-pile-up](bug-failing-checkpoints-pile-up.md) | fixed | A ledger whose checkpoints kept failing kept the job, and piled pieces up. |
 | [segment-name-used-twice](bug-segment-name-used-twice.md) | fixed | Tries of one segment could give one name to two files. |
 | [failed-frees-of-log-pass](bug-failed-frees-of-log-pass.md) | fixed | Files of the log that the nodes failed to free raised no warning. |
+| [unfinished-upgrade-lacks-fixes](bug-unfinished-upgrade-lacks-fixes.md) | open | Some fixes hold only once an upgrade is finished. |
+| [late-ledger-fails-its-sites-changes](bug-late-ledger-fails-its-sites-changes.md) | open | A ledger that answers half a second late fails some changes in its site. |
+| [late-site-slows-all-writes](bug-late-site-slows-all-writes.md) | open | A site that answers late slows writes in every site. |
+| [cut-link-holds-a-write](bug-cut-link-holds-a-write.md) | open | A cut link holds a write for 5 s. |
+| [own-etcds-hung-member-keeps-clients](bug-own-etcds-hung-member-keeps-clients.md) | open | A hung member of the user's own etcd keeps its clients. |
+| [healthy-outlasts-a-cut](bug-healthy-outlasts-a-cut.md) | open | The console says "Healthy" for seconds after a site is cut off. |
+| [stored-counts-failed-uploads](bug-stored-counts-failed-uploads.md) | open | "Stored" counts uploads that failed. |
 | [console-misleads](bug-console-misleads.md) | fixed | The console drew a thin margin in green, advised starting processes that ran, and hid warnings on a phone. |
 | [room-counts-all-of-a-large-disk](bug-room-counts-all-of-a-large-disk.md) | fixed | The status gave a site with one large disk room that it lacked. |
 | [apply-omits-machine-warnings](bug-apply-omits-machine-warnings.md) | fixed | `apply` did not repeat `plan`'s warnings about machines. |
 | [pruning-rests-with-work-left](bug-pruning-rests-with-work-left.md) | fixed | Pruning rested for ten minutes with work left. |
+| [deletes-outrun-pruning](bug-deletes-outrun-pruning.md) | open | Steady deletes can outrun pruning. |
 | [undelete-goes-by-operators-clock](bug-undelete-goes-by-operators-clock.md) | fixed | `undelete` on a machine with a wrong clock spoiled dates. |
 | [packed-write-once-called-forged](bug-packed-write-once-called-forged.md) | fixed | Without the catalog, the status called sound write-once objects forged. |
 | [retried-upload-warns](bug-retried-upload-warns.md) | fixed | A part that was sent twice raised a write-once warning while its upload was open. |
@@ -727,8 +771,11 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [old-trust-sees-no-gateway](bug-old-trust-sees-no-gateway.md) | fixed | The console called a cluster silent after its gateways were replaced. |
 | [handshake-holds-up-a-gateway](bug-handshake-holds-up-a-gateway.md) | fixed | A connection that said nothing held up a gateway's stop for 30 s. |
 | [handshake-holds-up-a-stop](bug-handshake-holds-up-a-stop.md) | fixed | A half-made connection held an etcd member's stop up for two minutes. |
+| [digests-hang-a-stop](bug-digests-hang-a-stop.md) | fixed | An etcd member that stopped while peers compared their databases with it could hang. |
 | [interrupted-repair-pays-twice](bug-interrupted-repair-pays-twice.md) | open | Helpers or gateways that keep going down push a repair past promise 5's bound. |
 | [unpolled-disks-raise-the-bill](bug-unpolled-disks-raise-the-bill.md) | fixed | A site's rebuild fetched twice if it began before all its new disks were known. |
+| [undecodable-volume-awaits-nobody](bug-undecodable-volume-awaits-nobody.md) | fixed | After a blackout, a volume that could not yet be decoded did not wait for its returning holders. |
+| [deposits-cross-after-a-blackout](bug-deposits-cross-after-a-blackout.md) | open | Repair completes, over the links, the log's deposits that were made while racks returned. |
 | [returning-site-sends-stray-bytes](bug-returning-site-sends-stray-bytes.md) | fixed | The links counted the ledgers' merged log as repair. |
 | [setting-half-applied](bug-setting-half-applied.md) | fixed | An interrupted change of a bucket's settings was listed, and did not hold. |
 | [resume-is-undone-after-restore](bug-resume-is-undone-after-restore.md) | fixed | A setting that was lifted just after a restore came back. |
@@ -740,3 +787,5 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [planted-junk-outlives-a-drain](bug-planted-junk-outlives-a-drain.md) | fixed | Junk that a gateway had planted took a drained fragment's place. |
 | [planted-junk-has-the-true-digest](bug-planted-junk-has-the-true-digest.md) | fixed | Planted junk with the true digest took a drained fragment's place. |
 | [new-leaders-vet-and-starve-repair](bug-new-leaders-vet-and-starve-repair.md) | fixed | A repair all but stopped under short-lived leaders. |
+| [dry-search-says-data-may-be-lost](bug-dry-search-says-data-may-be-lost.md) | fixed | A dry search took stripes that were being erased for a loss. |
+| [rolling-restart-rebuilds-the-log](bug-rolling-restart-rebuilds-the-log.md) | open | An upgrade has repair rebuild a little. |

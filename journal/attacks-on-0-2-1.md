@@ -59,21 +59,54 @@ The load was 100 to 1,400.
 | the fixes of the log and of gateways | An abandoned setting beat a later one. Two more ways to miss a rotten end. | 6,200 requests beside late, hung and read-only sites. A full archive. Lagging members, late bequests and forged fragments were not tried. |
 | the fixes of recovery | [A loaded backup gave two objects one reference](bug-backup-merges-set-aside-references.md). New authorities still finish an upgrade if all of `pki/trust` is removed. | Three of the first scripts. Interrupted migrations from 0.1.0 and 0.1.1. Ledgers on old disks after a backup were not tried. |
 
+## On 62ccc23c, and the fixes that followed
+
+The load was 70 to 450.
+
+| part | found | held |
+|---|---|---|
+| the core, checked against the promises | [One witness ended the log](bug-one-witness-ends-the-log.md), [a shown delete was undone](bug-deposit-is-undone.md), and [a new leader pays twice](bug-new-leader-pays-twice.md). | 168,599 requests on three to five sites, with ten power cuts that dropped unsynced data, frozen file systems, and racks and sites healed under load. |
+| clients and caches | A batch of deletes that failed got 200, a repeated completion got `QuotaExceeded`, and [packing undoes a fetch](bug-packing-undoes-cache-fetch.md). | 10,500 requests through both caches under faults. The Go and JavaScript SDKs, minio-go, aws 2.36, rclone 1.73 and GDAL 3.13. Revocation. |
+| the operator's tools | A draining site in maintenance was rebuilt, [0.2.0 cannot lift a pause](bug-old-resume-leaves-repair-paused.md), and [a dry search's false doubt](bug-dry-search-says-data-may-be-lost.md). | 86,000 requests beside an upgrade and its reversal, racing drains, `reform`, restores during a move, and a loaded backup. |
+| the fixes of the log | nothing | Six power cuts, with all ledgers erased four times. The second backup and the second `--accept-loss` were not tried. |
+| the fixes of the catalog and the healer | Settings that differ still starve PUTs. | Abandoned aborts, settings and DeleteBuckets. Slow disks were not called hung. The alarm for 400 lost records. The fixes of quotas and batches, and a hung write, were not tried. |
+
+## On e12be618, and the fixes that followed
+
+The load was 80 to 300.
+
+| part | found | held |
+|---|---|---|
+| the core, checked against the promises | [A ledger's restart fails a PUT](bug-ledger-restart-fails-a-put.md). | About 154,000 requests on three and four sites, with a restart of every process in turn. The checker left three histories undecided, and passed 3 of 275 planted errors. |
+| clients | [A late ledger](bug-late-ledger-fails-its-sites-changes.md), [one part from many clients](bug-one-part-sent-by-many-starves.md), [a returning gateway's bill](bug-empty-gateway-lowers-the-bill.md), and a failed batch that got 200 from an SDK. | 1,314 uploads that raced parts, completions, aborts and DeleteBucket through 28 faults. Quotas, and the bill beside the meter. |
+| the operator's tools | [A stalled load undid writes](bug-late-migrate-undoes-writes.md). | All metadata, a site and two nodes lost for good. 0.2.0 to this release, back and forward. A second `--accept-loss`, dry searches, blackouts and a hung write. |
+| the fixes of the log and of members | [A backup was loaded beside paused ledgers](bug-backup-passes-paused-ledgers.md). | Restarts of all ledgers with sites out, hung or full. Repeated restores and backups, also beside 0.2.0. 27 rounds of stopping etcd members. |
+| the fixes of settings and batches | [Far sites still starve](bug-far-settings-starve-a-hot-key.md). | 41 abandoned settings. Batches of boto3 and aws in outages. Mixed releases were not tried. |
+| the fix for paused ledgers | It missed those that were paused while they started. The fix for that was not attacked again. | A load beside 0.2.0 with the map lost, and one beside a site that was cut off. Interrupted loads were not tried. |
+
 ## Leads that nobody has followed
 
-- After drains, a retired site and nine restores under load, four sites raised `unreferenced-data` for 100 MB. No object was missing.
-- A move from a dead donor was slow, and logged that stripes might be left only on its nodes, within the tolerances.
-- With about 1,000 rotten files in the log, running ledgers stayed closed for three minutes after `migrate FILE`.
+- Seen once each: seven sound objects called unreadable just after the map was lost, until the restore; and `healthy` 0.2 s before the status counted 75 MB to repair.
+- A resent part gets no credit for the one that it replaces, so a retry near the quota may get 403.
+- A batch with one invalid key, whose other keys all fail for an outage, gets 200 with each key's error. boto3 does not retry it.
+- After two chained deposits, acknowledged writes may rest on two sites for a while. In two tries the third site had them before the loss.
+- Seen once each: `erasing-write-once` beside a frozen site, `writes-refused` with no failed write while a site was added, and a group that "still has its quorum" with 0 of 5 members answering.
+- `--lost-objects` after `migrate FILE` set aside 139 objects, though only 30 were newer than the backup.
+- After going back to 0.2.0 and forward again, nodes named up to eight segments as rotten that were not. They closed nothing.
+- One leader never appraises a quarantined slot again once it has found it harmless.
+- After drains, a retired site and nine restores under load, four sites raised `unreferenced-data` for 100 MB. No object was missing. A simulation showed such a false alarm, which is [fixed](bug-forgotten-move-raises-the-alarm.md).
+- A move from a dead donor was slow, and logged that stripes might be left only on its nodes, within the tolerances. That line was false, and is [fixed](bug-drain-asks-to-start-running-nodes.md). The slowness did not show again.
+- With about 1,000 rotten files in the log, running ledgers stayed closed for three minutes after `migrate FILE`. That was shown, and is [fixed](bug-survey-reads-dropped-files.md).
 - A backup loads objects that were set aside with plain references, which may collide with a live object's. That was shown, and is [fixed](bug-backup-merges-set-aside-references.md).
-- With a rotten log, `migrate FILE` took 51 s of its 60, however few objects it had. In a simulation, `repair resume` once took 5.5 s after a power cut.
-- By reading, a gateway on an empty disk gives too low a bill while its peer is down, and `Keeper.merge` drops the old tally if the new one has outgrown it.
-- Rot in a segment that was only partly stored may keep empty ledgers closed.
-- An emptied archive on tiny disks still said that it was full after 27 s, once in three runs. That was shown, and is [fixed](bug-deletes-wait-for-tidying.md), as is [a second cause](bug-long-entry-keeps-archive-full.md).
+- With a rotten log, `migrate FILE` took 51 s of its 60, however few objects it had. It has [no such limit](suspicions-settled.md). In a simulation, `repair resume` once took 5.5 s after a power cut.
+- By reading, a gateway on an empty disk gives too low a bill while its peer is down, and `Keeper.merge` drops the old tally if the new one has outgrown it. Both were shown. [The first](bug-empty-gateway-lowers-the-bill.md) is open, and [the second](bug-outgrown-tally-is-dropped.md) is fixed.
+- Rot in a segment that was only partly stored may keep empty ledgers closed. That was shown, and is [open](bug-rotten-partial-segment-closes-catalog.md).
+- An emptied archive on tiny disks still said that it was full after 27 s, once in three runs. That was shown, and is [mostly fixed](bug-deletes-wait-for-tidying.md). [A second cause](bug-long-entry-keeps-archive-full.md) is fixed.
 - Packs on three sites are copied again by recoding. Simulations lost nothing after that, but [set a copy aside](bug-copy-of-a-copy-is-set-aside.md).
 - A stripe was quarantined with no fault, once, with `reclaim_after` at 2 s. See [the likely cause](suspicions-settled.md).
 - `apply` accepts new addresses for all ledgers at once. Replacing the authorities may finish an upgrade unasked. Both were shown, and [the first](bug-apply-moves-all-ledgers.md) and [the second](bug-new-authorities-finish-the-upgrade.md) are fixed.
 - The last of 64 PutBucketVersioning calls at once got 503. That is [fixed](bug-settings-take-turns.md). `cache fetch --for` [does not go](suspicions-settled.md) by the operator's clock.
-- `--accept-loss` failed once because too few nodes could store its checkpoint. When they returned with the whole log, a restore still asked for the flag.
+- `--accept-loss` failed once because too few nodes could store its checkpoint. When they returned with the whole log, a restore still asked for the flag. That is [meant, but the flag then gave up too much](bug-second-accepted-loss-ignores-returned-nodes.md).
 - On eight sites, 341 MB of shares moved for 235 MB stored, much of it before a site could count as lost. Shares seemed to move back and forth during deletes. One cause is [fixed](bug-deletes-move-shares.md).
 - A full archive could not tidy its log. That was shown, and is [fixed](bug-full-archive-cannot-merge-its-log.md).
 - With a site out, a search reported 42 partial stripes "which will be freed". Every read was right.

@@ -11,7 +11,7 @@
   That covers lookups, 404s, listings, totals, S3 keys and reads of write-once buckets. Only guesses that a write then checks do not wait, nor do the operator's `check`, `explain`, `backup` and the figures of `bucket list`. Writes and a healer's reads still wait for everything.
 - **After a restart** the store does not know what its last entries changed. Counting every key as changed would have stopped all reads in a cluster that cannot store a segment, such as one with one of three sites out. So the ledger reads its log from the last segment that the survey found whole, and counts all that those commands could have written.
 - **The first fix had a bug of its own.** With one of three sites out no segment can be stored, so the keys that were being changed as it stopped could not be read or listed until it returned. That broke "the other sites read". Now a ledger whose readers wait *deposits* those entries on a volume's holders that are not down, in two sites at least.
-  No survey can tell that from a segment that was stored just before they went down, so it is as safe. It acknowledges nothing, and the next segment begins at the same place.
+  That was taken to be as safe as a segment that was stored just before they went down, [which it is not once they return](bug-deposit-is-undone.md). It acknowledges nothing, and the next segment begins at the same place.
 - **How it was attacked:** a tester lost all ledgers after deposits, froze the nodes, and cut sites, on three sites and four and beside 0.2.0. No read showed what was later undone. But four more ways stopped reads with one of three sites out, and each is now fixed:
   [a silent site](bug-cut-site-strands-reads.md), [a later epoch](bug-change-after-restart-is-never-shown.md), [one more dead node](bug-site-and-node-strand-reads.md), and [ledgers of 0.2.0](bug-new-gateways-old-ledgers-stop-reads.md).
 - **Not chosen:** answering from the store as it was at the last archived entry. Another ledger may have acknowledged more, so that breaks promise 3, unless every write waits for one more round trip to tell a majority.

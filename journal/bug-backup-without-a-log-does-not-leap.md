@@ -7,4 +7,5 @@
 - **Fix:** both ways now take `Cluster.Leap`, which drops those rows, and passes the lost entries and revisions.
 - **Test:** `TestABackupThatFollowsNoLogDropsErasedPartsAndPassesTheOldHistory` in test/sim/replay.
 - **Cost:** the migration lists the stripes of all open uploads.
-- **Not tried:** with no log, nothing tells of an earlier leap, so a second such loss reaches the same position. Buckets' versions do not leap on this path.
+- **On real processes,** in one run, two ledgers and then all five returned on their old disks after the load. The cluster became healthy, kept a later object, and showed none of the lost history.
+- **Left:** a second such loss reached the same position, which has since been [fixed](bug-second-backup-is-undone.md). Buckets' versions do not leap on this path.

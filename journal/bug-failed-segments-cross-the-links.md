@@ -10,3 +10,5 @@
 - **Test:** `TestASiteThatRestartsFetchesNoFailedSegment` in `test/sim/outage`.
 - **Cost:** one more field in an answer, which 0.2.0 ignores.
 - **Left:** attempts whose gateway or ledger dies, or runs 0.2.0, stay until the next merge. So the labs of upgrades and renewed certificates still allow for these bytes.
+- **The test failed by chance,** in 1 of 16 runs on a crowded machine, through a fault of the simulator. A paused node that was killed could close a connection before its host died, and the simulated network never delivered that close. A write on that connection then hung for 30 s.
+  `TestACloseDuringAPauseArrivesAfterIt` shows it. With that mended, the unchanged test passed 40 of 40 runs.

@@ -1,8 +1,11 @@
-# A healer that closes every volume stops all packing
+# A healer that closed every volume stopped all packing
 
-**Open.** Clients' writes go round its site, but small objects stay whole copies until that healer is removed. Nothing is lost.
+**Fixed.** Clients' writes went round its site, but small objects stayed whole copies until that healer was removed. Nothing was lost.
 
 - **Found by:** a simulation, which was written because [an earlier fix](bug-healer-buries-copies.md) had no test of packing.
-- **Cause:** packing and recoding take no [detour](bug-healer-stops-writes.md) (`mayDetour`). Recoding needs the fourth site, but a pack can be made on three.
-- **Test:** `TestAHealerThatClosesEveryVolumeStopsNoPacking` in test/sim/security, marked as expected to fail.
-- **What a fix needs:** a detour for a new pack, but not for one that recoding moves to four sites, which is written by the same call. It was not tried.
+- **Cause:** recoding and packing took no [detour](bug-healer-stops-writes.md). Recoding needs the fourth site, but a pack can be made on three.
+- **Fix:** a new pack takes a detour after 5 s with no volume, or once six volumes were sealed under it. Unlike a client's write, it takes none for silent nodes, or because another write has.
+  A pack that recoding moves to four sites takes none at all (`WidenPack`).
+- **Tests:** `TestAHealerThatClosesEveryVolumeStopsNoPacking` in test/sim/security, unchanged but for its mark, and `TestAPackOutwaitsOrdinaryFaults` in internal/gateway/object.
+- **Cost:** what is packed during an attack crosses the links once more afterwards, and each such pack waits 5 s.
+- **Left:** [recoding and moves](bug-healer-stops-recoding.md). Packs, like writes, take no detour [until an upgrade is finished](bug-unfinished-upgrade-lacks-fixes.md).

@@ -8,4 +8,4 @@
 - **Fix:** a node first records the name of the latest segment that it has dropped in each slot, as an empty file, and gives it with its list. If holders in two sites have or had a segment that goes beyond the log's end, that is a gap. Empty ledgers then wait for others, or for `restore --accept-loss`.
 - **Tests:** `TestEmptyLedgersStayClosedIfTheEndOfTheLogHasRotted` in `test/sim/replay`. `TestLedgersThatKeptTheirDisksPutARottenEndOfTheLogBack` and `TestOneSiteCannotMakeUpARottenSegment` hold the other side. On real processes the first case now stays closed, and names the segment.
 - **Cost:** an empty file for each such slot, which stays. Three answers have one more field. 0.2.0 ignores all of these, and so has the bug while it runs.
-- **Not covered:** [rot in what a node wrote just before a power cut](bug-rot-found-at-start-leaves-no-name.md). Nor can a node name a segment if its index and that record's own head are both lost. If that befalls all holders but one site's, nothing is left to show the loss.
+- **Not covered:** rot that a node meets as it starts, which has since been [fixed](bug-rot-found-at-start-leaves-no-name.md).

@@ -1029,3 +1029,77 @@ By another tester who wrote none of the product, at `678bf892`. Nothing was excu
 
 In `absent`, repair sent 1,960 bytes between sites for a site that returned with all its 218 MB.
 The [open bug](bug-a-read-change-is-undone.md) was not met, which does not show that it is gone. Scenarios that are not in the table were not run on this build. Among them are `relayed`, which aims at a site's rebuild, `restore`, `undone` and `overtaken`.
+
+## The last check of 0.2.1 (2027-01-09)
+
+By a tester who wrote none of the product, at `2728b340`. Nothing was excused, and each seed was new. The table has every first run. Load averages were 47 to 450 on 32 cores.
+**No run lost data or gave a wrong answer. Of 31 runs, 29 held, and two broke the demand that an upgrade rebuilds nothing.** They made 584,828 requests, with 76,754 acknowledged writes.
+
+| what | seed | profile | faults | requests | acknowledged writes | outcome |
+|---|---:|---|---:|---:|---:|---|
+| `upgrade` from 0.2.0 | 41000 | local | 86 | 44,305 | 3,899 | **broken** (upgrade): see below |
+| `restore` | 41001 | local | 7 | 18,033 | 2,440 | held |
+| `rollback` | 41002 | hybrid | 15 | 20,592 | 2,600 | held |
+| `twice` | 41003 | mbr | 7 | 56,704 | 7,899 | held |
+| `again` | 41004 | local | 9 | 17,106 | 2,019 | held |
+| `undone` | 41005 | local | 21 | 15,666 | 2,071 | held |
+| `regrets` | 41006 | mbr | 6 | 26,566 | 4,003 | held |
+| `bench faults` | 41007 | mbr | 62 | 19,363 | 3,928 | held |
+| `overtaken` | 41008 | local | 8 | 4,071 | 579 | held |
+| `reopen` from 0.1.1 | 41009 | msr | 33 | 21,020 | 2,187 | **broken** (upgrade): see below |
+| `merge` | 41010 | hybrid | 7 | 12,534 | 1,759 | held |
+| `resumed` | 41011 | hybrid | 5 | 10,463 | 1,514 | held |
+| `reform` | 41012 | hybrid | 3 | 11,426 | 1,170 | held |
+| `blink` | 41013 | local | 6 | 3,354 | 442 | held |
+| `stale` | 41014 | local | 3 | 12,503 | 1,755 | held |
+| `absent` | 41015 | msr | 3 | 4,800 | 673 | held |
+| `packed` | 41016 | rs | 29 | 28,147 | 4,757 | held |
+| `renamed` | 41017 | rs | 23 | 20,505 | 3,213 | held |
+| `cramped` | 41018 | hybrid | 5 | 18,323 | 1,282 | held |
+| `medley` | 41019 | mbr | 45 | 20,912 | 2,919 | held |
+| `storm` | 41020 | mbr | 55 | 26,023 | 3,276 | held |
+| `halves` | 41021 | local | 9 | 13,368 | 1,949 | held |
+| `alive` | 41022 | msr | 15 | 20,143 | 2,821 | held |
+| `moved` | 41023 | local | 35 | 15,539 | 2,043 | held |
+| `repacked` | 41024 | local | 30 | 21,807 | 3,102 | held |
+| `ranges` | 41025 | local | 12 | 24,199 | 2,603 | held |
+| `refusal` | 41026 | rs | 4 | 10,567 | 789 | held |
+| `away` | 41027 | local | 7 | 15,266 | 1,893 | held |
+| `drain` | 41028 | msr | 6 | 6,669 | 996 | held |
+| `maintenance` | 41029 | hybrid | 5 | 21,877 | 3,154 | held |
+| `access` | 41030 | mbr | 7 | 22,977 | 3,019 | held |
+
+**`upgrade` rebuilt 425,508 bytes.** A rerun of the seed broke with 391,980. By the status all of those were the catalog's log, and none crossed a link.
+[The promise](../docs/promises.md) is that no object is rebuilt. The checker keeps the earlier wording, that nothing is, so this is [an open bug](bug-rolling-restart-rebuilds-the-log.md). No request failed during either upgrade.
+
+**`reopen` rebuilt 52,137 bytes, and the cause is not proved.** A rerun of the seed broke with 753 bytes. Its status then counted 299,002 bytes rebuilt since the start, none of them the log's, and 736,373 sent between sites.
+The scenario's first half alone rebuilt something in 2 of 4 tries, and in 1 of 7 with 0.2.0 as the new release, so it is not new. Nothing was rebuilt without the clients' load (one try), or after 0.1.1 had been restarted first (one try).
+With repair paused across the upgrade, `check --read` found every object whole, and nothing was rebuilt after the pause (three tries).
+Probably repair completes deleted objects that it meets half freed: the lab frees them after 5 s, and is stopped just after the last deletes. The rebuilt stripes were not identified.
+
+Two etcd members ended by themselves in each of `packed` and `undone`, as in earlier checks. That was not traced.
+
+At `f6d787df`, `blackout`, `moments`, `churn` and `recode` then held with seeds 41031 to 41034. One of the authors ran those.
+
+At `e12be618` the same author ran the other 16, with load averages of 80 to 263. **All held**, in 204,795 requests.
+
+| what | seed | profile | faults | requests | acknowledged writes |
+|---|---:|---|---:|---:|---:|
+| `traffic` | 41035 | mbr | 3 | 304 | 99 |
+| `crumbs` | 41036 | mbr | 2 | 24,023 | 8,003 |
+| `full` | 41037 | msr | 2 | 9,754 | 1,173 |
+| `cached` | 41038 | local | 50 | 5,463 | 486 |
+| `billed` | 41039 | msr | 3 | 400 | 99 |
+| `late` | 41040 | rs | 2 | 17,456 | 2,360 |
+| `patient` | 41041 | local | 14 | 49,450 | 6,875 |
+| `joint` | 41042 | local | 2 | 5,025 | 499 |
+| `spared` | 41043 | local | 2 | 9,137 | 124 |
+| `removal` | 41044 | local | 9 | 31,116 | 4,408 |
+| `relayed` | 41045 | local | 7 | 10,529 | 1,563 |
+| `calm` | 41046 | mbr | 11 | 304 | 99 |
+| `manners` | 41047 | local | 1 | 5,936 | 843 |
+| `brim` | 41048 | local | 45 | 9,212 | 984 |
+| `crowded` | 41049 | mbr | 6 | 4,267 | 367 |
+| `flood` | 41050 | msr | 3 | 22,419 | 4,850 |
+
+Not run: `reopen` from 0.1.0, and other shapes.

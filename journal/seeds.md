@@ -35,3 +35,15 @@ A sixth lab at once would about close the gap. We did not try it, since starved 
 `REGROW_TEST_SEED=2391132891 ./test/run --soak` passed: every simulation, 20 random histories and the eight fault runs. It took 19 minutes, beside two other labs.
 
 With seed 215066369, at 63c0ecd9, one case of one simulation failed: [restarting-targets-raise-the-bill](bug-restarting-targets-raise-the-bill.md). The same seed then passed four times, so a seed does not fix the order of goroutines.
+
+## Seed 410901
+
+At 62ccc23c three simulations failed on this seed, and twenty new random histories passed. At 2728b340 all three failed in every repeat.
+
+| test | what it saw | cause | outcome |
+|---|---|---|---|
+| `TestAShareLeavesASiteOnlyWithItsConsentOrTheOperators` | The thief was allowed to finish its takeover. | The donor's own healer had agreed. Without the share it would still hold 10,929 bytes, all of the log, and the thief held 6,279. A thief [may have what an honest healer would be given](bug-healer-takes-a-share.md). | The test's premise is [now built](changed-tests.md#two-premises-that-depended-on-placement). |
+| `TestASiteInMaintenanceIsNotRebuilt` | The site had 25 of its 26 shares left. | One share was copied away to even the sites out, with the site's consent, after the count and before the site was destroyed. Nothing was rebuilt. | The same. |
+| `TestRacksThatReturnOneByOneCostTheLinksNothing`, all sites | Repair sent 1 MB between sites, with every disk intact. The repeats sent 1 to 4 kB. | By reading, [an undecodable volume did not wait](bug-undecodable-volume-awaits-nobody.md). The kilobytes are [deposits of the log](bug-deposits-cross-after-a-blackout.md). | The first is fixed, and the second is open. |
+
+A donor measures the volumes that it has no share in once a minute, so its consent can rest on figures that old.

@@ -121,3 +121,7 @@ With six cores for each lab, `.ci/run` passed in 23 min 40 s on 32 cores. With f
 
 Each simulated cluster now runs five ledgers too. After 22 minutes about half of the simulations had not run, while a fifth of the processors idled: there were 16 places, and one simulation keeps about 0.7 cores busy.
 There is now a place for each core, and the limit of `go test` is 70 minutes. Why each costs more has not been profiled.
+
+## With the tests of 0.2.1
+
+At 62ccc23c `./test/run` passed in 65 min 30 s, on two cores that it had to itself while the other 30 were busy. The labs took the last 13 minutes. Half an hour is still the goal.

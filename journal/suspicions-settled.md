@@ -66,7 +66,8 @@ Each item names a suspicion by its id, and the run that tried it or the code tha
 - **K69** (a node's heal sends 0.004, where it sent 0.002): the heal itself sends no more. With no clients, `bench heal` charged it 101 kB on 0.2.0 and 119 kB on 0.1.1, for 80 MB.
   With clients, three runs each gave 310 to 510 kB against 120 to 190, and repair's counter stayed at 0. In the pair with writes alone, 186 kB of the 215 were to and from the metadata's members.
   The bench charges repair with all that its estimate of the clients does not explain. Which calls those are was not traced. The 252 bytes were [fixed before](bug-listed-stripe-is-erased.md).
-- **K70** (a site's rebuild with no fault passes its plan): not seen again. `TestASiteIsRebuiltOverNineLinks` read 2.511 for 2.5. The 2.56 is within promise 5. The 2.31 was not repeated; idle links carry 78 kB a second, which that figure may have included.
+- **K70** (a site's rebuild with no fault passes its plan): repeated on the old code, and gone since. For a plan of 2.0, in virtual time, 5a3032ad read 2.06 to 2.65. Just before [b33275dc](bug-restarting-targets-raise-the-bill.md) three seeds read 2.55 to 2.56, and with it 2.03, 2.23 and 2.03.
+  The rest is probably [a later fix's](bug-unpolled-disks-raise-the-bill.md). Now 16 runs on eight seeds read 2.02 to 2.03, and `bench heal --scenario site` on real processes 2.001. The 2.56 for 2.5 is within promise 5. Nodes that start one by one are [an open bug](bug-site-is-rebuilt-piecemeal.md).
 - **K36** (a gap keeps every stray slot): true by `Volume.DropsStrays`, and meant: a stray may have the stripe's last fragments. `Volume.RetryAfter` bounds the attempts. It was not run.
 - **K57; a new leader begins a lost site's 12 hours again:** [fixed](bug-new-leader-forgets-waits.md). That nodes which all stay dark for `dead_after` are rebuilt is what that setting means.
 - **K67** (a drain never ended): a job that is stopping still settles no failed stripe, by `Core.rebuilt`, but it lists the stripe again. `TestASlowCopyIsNotStoppedForItsOwnDonor` rules out the endless stops. It did not recur in test/sim/takeover, and the first cause stays unproven.
@@ -91,9 +92,19 @@ Each item names a suspicion by its id, and the run that tried it or the code tha
 - **One key fills the catalog through a bucket without a quota:** true by `Catalog.fits`, and meant, as it may fill the disks. `Catalog.Room` then refuses what would add to it, and reads and deletes go on.
 - **`NoSuchBucket` after `restore --accept-loss`** (all metadata and seven holders of the log's copies erased, five away): repeated in a simulation, and it is the loss that was accepted. A plain restore refused, and named all twelve nodes.
   With the flag it reported that the catalog was as after entry 17, of 35. Once the five were back, `restore --group map` and `restore --lost-objects` set the object aside, as docs/recovery.md says. The bucket must be made again.
+- **With a rotten log, `migrate FILE` nearly uses up its 60 s:** the command has no limit. `storePatience` only ends the retries of a first checkpoint that fails. The time goes on two calls of `Cluster.Survey`, each of which gives a gap 20 s to close. In a simulation with 255 rotten segments it took 77 s, and succeeded.
 - **H4** (empty ledgers open without the log's end): shown on real processes, and fixed, for [erased disks](bug-empty-ledgers-serve-older-catalog.md) and for [rot](bug-rotten-log-end-opens-older-catalog.md). **K58** (a second stall): shown by the gate's model, and [fixed](bug-second-stall-is-overload.md).
+- **K71** (jobs fail when all four sites heal at once): not seen in one simulation, in which each site lost a rack of two nodes. It healed in 6 s, no listing had too few nodes, and no piece crossed a link.
+  The code allows the message on busy disks: a job's first listing does without nodes that lag, and only its second waits for them (`Core.list`). That costs a retry. The few bytes on the links may have been [offloaded reads](offloaded-reads.md), which is not shown.
 - **K65** (the documents disagree): the README's half is `regrow plan`'s 48%, for the example's reads of 1 MB on disks that are at most 70% busy. The [run's 85%](words.md#with-a-site-out) was of the lighter `tidewater`, on disks that were 88% busy.
   P89 says what has taken the place of P41, P47, P71 and P72. The three journal entries are corrected.
+- **K72** (`status --watch` had no answer for 17 s after a power cut): not seen again, and **not settled**. All of an idle lab's 48 processes were killed for 3 s, three times, and it answered within 2 s of their start.
+  But SIGKILL closes connections, which a power cut does not, so that rules out only a slow start. The 4,058 failed requests of one run on real machines stay unexplained: the journal has only their number.
+- **K73** (members heard their leader only 44 s after a cut): not seen again, and **not settled**. In the same lab two sites were cut off in turn for 80 s, and all members were up within about 1 s of its end.
+  A lab's cut is in a proxy, so it lacks TCP's growing pauses between retries, which are our guess at the cause. Nor did a member have to fetch the database. The leadership that did not move and the election of 17 s were not traced.
+- **K74** (a gateway was silent for 3 s; disks stalled for 11 s): the causes are **not settled**, and the disks' would take those machines. What such a silence does to repair is held by `TestAGatewayThatStallsForSecondsWastesNoBytes`.
 - **K68** (members and ledgers end by themselves): the outside check's fault `read-only` does that. In one lab under load, a member of each etcd group and a ledger were given it. All three ended within 2 s, and rejoined when they were started, as systemd would do. No process had ended in the 40 minutes before.
 - **A stripe that was quarantined with no fault, with `reclaim_after` at 2 s:** not seen again in [62,000 requests](steady-load.md#a-longer-run-of-021) with that setting, nor after two gateways and the log's etcd were paused for 4 s.
   `Catalog.Released` allows it: a delete that takes longer than `reclaim_after` to commit lands behind the healers' cursor. The audit then finds its stripe, which is erased after the grace period. That this was the cause is not shown.
+- **GDAL once could not "create new tiff file" in a new bucket, for "No such file or directory":** it was no answer of a gateway. GDAL 3.6.2 gives those words when it cannot make its local temporary file, before it sends any PUT.
+  Against a mock it gave them when `TMPDIR` or the working folder did not exist. With `NoSuchBucket`, `NoSuchKey`, 403, 500, 503 or no answer to every request, it went on to the PUT, and said that this had failed. Which folder was lacking in that run is not known.

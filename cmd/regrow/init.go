@@ -49,6 +49,10 @@ func (c *initCmd) Run() error {
 			return err
 		}
 	}
+	if pki.ForgotEdition(keys) {
+		return fmt.Errorf("%s is missing, and only it says whether the cluster's last upgrade was finished; copy that one file from any "+
+			"machine of the cluster, and run this again. If no cluster has ever used %s, remove all of it instead", pki.EditionFile(keys), keys)
+	}
 	issued, err := pki.Init(keys, cluster, true)
 	if err != nil {
 		return err

@@ -103,7 +103,7 @@ func (g *Gateway) listFiles(ctx context.Context, q protocol.FilesPage) (files st
 	said, through := census.Page(q, func(q protocol.FilesPage) map[topology.SiteID]protocol.FilesOfSite {
 		return g.filesOfSites(ctx, c, m, q)
 	})
-	files.Through, files.Rotten = through, census.RottenFiles(layoutOf(m), said)
+	files.Through, files.Rotten = through, slices.Concat(census.RottenFiles(layoutOf(m), said), census.HiddenSegments(layoutOf(m), said))
 	files.All, err = census.Files(c, layoutOf(m), said, g.relay.Health().Sites())
 	if errors.As(err, &files.Erased) {
 		return files, nil

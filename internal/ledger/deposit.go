@@ -19,6 +19,9 @@ type deposits struct {
 	safe    uint64             // readers may see this entry
 	readers int
 	sought  uint64 // the latest entry that one of them has waited for
+
+	found       uint64 // the end of what the start found whole in the archive. It does not change: see showFound
+	foundSought signal
 }
 
 // storeDeposits does not wait for a segment to fail, which takes long if the site is silent.
@@ -52,6 +55,9 @@ func (s *scribe) seek(entry uint64) (leave func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.deposits.readers, s.deposits.sought = s.deposits.readers+1, max(s.deposits.sought, entry)
+	if entry <= s.deposits.found {
+		s.deposits.foundSought.raise()
+	}
 	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -80,11 +86,18 @@ func (s *scribe) nextDeposit() (after consensus.Position, through uint64, due bo
 
 // deposited has the same rule for epochs as done.
 func (s *scribe) deposited(after, end consensus.Position) {
+	if after.Epoch == end.Epoch {
+		s.show(end.Index)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.deposits.end = end
-	if after.Epoch == end.Epoch {
-		close(s.advanced)
-		s.deposits.safe, s.advanced = end.Index, make(chan struct{})
-	}
+}
+
+// show lets readers see an entry, and all before it.
+func (s *scribe) show(entry uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	close(s.advanced)
+	s.deposits.safe, s.advanced = max(s.deposits.safe, entry), make(chan struct{})
 }

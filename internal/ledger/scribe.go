@@ -64,7 +64,7 @@ func (p *scribePeer) works() bool { return !p.recovering && time.Since(p.heard) 
 
 func newScribe(self consensus.ID, applied, stored consensus.Position) *scribe {
 	return &scribe{
-		self: self, work: newSignal(), applied: applied, changed: applied.Index, stored: stored,
+		self: self, work: newSignal(), applied: applied, changed: applied.Index, stored: stored, deposits: deposits{foundSought: newSignal()},
 		advanced: make(chan struct{}), stalled: time.Now(), peers: make(map[consensus.ID]*scribePeer),
 	}
 }

@@ -74,7 +74,7 @@ func Start(ctx context.Context, config Config) (*Ledger, error) {
 	l.scribe = newScribe(config.Self, l.store.Applied().Position, stored)
 	l.tidying.anchor = survey.Anchor.Index
 	l.expected.at, l.expected.digest = survey.End(), survey.Digest
-	if err := l.recall(survey.Safe); err != nil {
+	if err := l.recall(survey); err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
 	return l, nil
@@ -232,8 +232,11 @@ func stopsShort(log *wal.Log, survey *archive.Survey) bool {
 // consensus.ErrDiverged if that log is of a history that has lost.
 func lacks(log *wal.Log, stable uint64, survey *archive.Survey) ([]consensus.Entry, error) {
 	differs := func(p consensus.Position) (bool, error) {
-		if p.Index < log.Trimmed() || p.Index > stable {
+		if p.Index > stable {
 			return false, nil
+		} else if first := log.Trimmed(); p.Index < first { // along one history, epochs never fall
+			own, err := log.Position(first)
+			return own.Epoch < p.Epoch, err
 		}
 		own, err := log.Position(p.Index)
 		return own != p, err

@@ -67,7 +67,7 @@ func (p *clientPort) get(ctx context.Context, key []byte, applied int64) (*mvccp
 	if store.Rev() < applied && p.barrier.wait(ctx) != nil {
 		return nil, rpctypes.ErrGRPCNoLeader // which says that nothing was done
 	}
-	now, err := store.Range(ctx, key, nil, mvcc.RangeOptions{})
+	now, err := whileOpen(store, func() (*mvcc.RangeResult, error) { return store.Range(ctx, key, nil, mvcc.RangeOptions{}) })
 	switch {
 	case err != nil:
 		return nil, err

@@ -158,7 +158,7 @@ func (p *clientPort) serve(ctx context.Context, req any, handle grpc.UnaryHandle
 	case write:
 		return p.write(ctx, req, handle)
 	}
-	return p.run.KV().(*carefulStore).whileOpen(func() (any, error) { return handle(ctx, req) })
+	return whileOpen(p.run.KV(), func() (any, error) { return handle(ctx, req) })
 }
 
 // write gives up on a proposal that a fallen leader has probably taken with it. etcd would wait 7 s.

@@ -50,7 +50,11 @@ func stretchFrom(run *run, from []byte) (stretch, error) {
 
 // digest sums up a stretch. It also covers what the revision itself changed, so that a member which has missed or
 // repeated an entry differs in every stretch.
-func digest(ctx context.Context, run *run, s stretch) (_ uint64, err error) {
+func digest(ctx context.Context, run *run, s stretch) (uint64, error) {
+	return whileOpen(run.KV(), func() (uint64, error) { return sumUp(ctx, run, s) })
+}
+
+func sumUp(ctx context.Context, run *run, s stretch) (_ uint64, err error) {
 	defer func() {
 		if p := recover(); p != nil { // how etcd meets a record that it cannot read
 			err = fmt.Errorf("%w: %v", errOutvoted, p)

@@ -24,9 +24,10 @@ import (
 type lagging struct {
 	pb.UnimplementedKVServer
 	pb.UnimplementedMaintenanceServer
-	lag  atomic.Int64
-	puts atomic.Int32
-	lost atomic.Bool // its leader
+	lag   atomic.Int64
+	puts  atomic.Int32
+	lost  atomic.Bool // its leader
+	stuck atomic.Bool // it answers no write
 }
 
 func (m *lagging) wait(ctx context.Context) error {
@@ -46,6 +47,10 @@ func (m *lagging) Range(ctx context.Context, _ *pb.RangeRequest) (*pb.RangeRespo
 
 func (m *lagging) Put(ctx context.Context, _ *pb.PutRequest) (*pb.PutResponse, error) {
 	m.puts.Add(1)
+	if m.stuck.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	return &pb.PutResponse{}, m.wait(ctx)
 }
 

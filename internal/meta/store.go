@@ -28,13 +28,14 @@ type carefulStore struct {
 	closed bool
 }
 
-// whileOpen makes a client's read. A member that learns of its own removal closes its database under the port, and etcd
-// would crash on a read then.
-func (s *carefulStore) whileOpen(read func() (any, error)) (any, error) {
+// whileOpen is the way for every read of the file from outside etcd, which closes it under the ports when it stops or
+// learns of its own removal. A read would panic then, with a lock held for which other reads, and so the stop, wait for ever.
+func whileOpen[T any](store mvcc.KV, read func() (T, error)) (none T, _ error) {
+	s := store.(*carefulStore)
 	s.reads.RLock()
 	defer s.reads.RUnlock()
 	if s.closed {
-		return nil, rpctypes.ErrGRPCStopped
+		return none, rpctypes.ErrGRPCStopped
 	}
 	return read()
 }

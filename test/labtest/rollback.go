@@ -61,6 +61,8 @@ func (c *Cluster) copyFolders(of []Process) (putBack func()) {
 		goBack, err := c.Sim.Copy(Names(of)...)
 		c.Must(err)
 		return func() { c.Must(goBack()) }
+	} else if c.Sim != nil {
+		c.Must(c.Sim.AwaitEnd(Names(of)...))
 	}
 	copies := c.t.TempDir()
 	for _, p := range of {

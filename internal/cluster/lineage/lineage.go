@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
 
 const (
@@ -67,6 +68,13 @@ type Token struct {
 
 // Time is when the token was made, by the cluster's time. It is long ago if the maker did not know that yet.
 func (t Token) Time() time.Time { return time.UnixMilli(t.Millis) }
+
+// Reached is a time that no clock can put back, in the units of an Era: a restore begins its era beyond it. It counts
+// tokens as if they came faster than they do, so that eras do not run ahead of the clock.
+func (t Token) Reached() volume.Epoch {
+	const perToken, mostTokens = volume.EpochsPerSecond / 8, 1 << 40
+	return volume.Epoch(t.Era) + volume.Epoch(min(t.Seq, mostTokens))*perToken
+}
 
 // After orders tokens by their places.
 func (t Token) After(other Token) bool {

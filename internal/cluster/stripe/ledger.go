@@ -49,7 +49,8 @@ type Files struct {
 	Erased *Erasure `cbor:",omitempty"`
 	// Through is where this page ends, if another follows.
 	Through ID `cbor:",omitzero"`
-	// Rotten are segments that may have been acknowledged, and that holders have dropped as corrupt. They may be in All too.
+	// Rotten are segments that may have been acknowledged or shown, and that holders have dropped as corrupt, or that cannot be
+	// read without silent holders. They may be in All too.
 	Rotten []Ref `cbor:",omitempty"`
 }
 

@@ -37,11 +37,14 @@ type Keeper struct {
 
 	mu      sync.Mutex
 	tallies map[string]protocol.Tally // by process; their sheets never change
+	// outgrown has the last tally of each process that one of another boot has replaced. That boot may have counted from nothing.
+	outgrown map[string]protocol.Tally
 }
 
 // NewKeeper reads the file in the gateway's folder. If that is damaged, the site's other gateways have the same.
 func NewKeeper(own *Counter, dir string, client *wire.Client, log *slog.Logger) *Keeper {
-	k := &Keeper{own: own, path: filepath.Join(dir, fileName), client: client, log: log, tallies: make(map[string]protocol.Tally)}
+	k := &Keeper{own: own, path: filepath.Join(dir, fileName), client: client, log: log}
+	k.tallies, k.outgrown = make(map[string]protocol.Tally), make(map[string]protocol.Tally)
 	var saved map[string]protocol.Tally
 	stored, err := os.ReadFile(k.path)
 	if err == nil {
@@ -73,10 +76,7 @@ func (k *Keeper) handIn(name string, t protocol.Tally) (*protocol.Tally, error) 
 	if !plausible(k.own.cluster(), k.own.self.Site, name, t.Sheet) {
 		return nil, errors.New("the tally is not one that this process can have counted here")
 	}
-	if old := k.keep(name, t); old.Boot != t.Boot {
-		return &old, nil
-	}
-	return new(protocol.Tally), nil
+	return new(k.keep(name, t)), nil
 }
 
 // plausible lets only gateways bill a client, and the others only their own site's links. So no lie of theirs can fill the memory.
@@ -101,14 +101,18 @@ func plausible(c *topology.Cluster, site topology.SiteID, name string, sheet bil
 	return true
 }
 
-func (k *Keeper) keep(name string, t protocol.Tally) (old protocol.Tally) {
+// keep gives the largest tally that it knows of the process's other boots.
+func (k *Keeper) keep(name string, t protocol.Tally) (other protocol.Tally) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	old = k.tallies[name]
-	if t.Sheet.Total().Bytes >= old.Sheet.Total().Bytes {
-		k.tallies[name] = t
+	old, other := k.tallies[name], k.outgrown[name]
+	if old.Boot != t.Boot {
+		other = old
 	}
-	return old
+	if t.Sheet.Total().Bytes >= old.Sheet.Total().Bytes {
+		k.tallies[name], k.outgrown[name] = t, other
+	}
+	return other
 }
 
 func (k *Keeper) merge(tallies map[string]protocol.Tally) {

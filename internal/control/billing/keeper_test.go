@@ -57,3 +57,33 @@ func TestAHealerCanBillOnlyItsOwnWork(t *testing.T) {
 		t.Error("another site's tally was taken, and would count twice")
 	}
 }
+
+// While this gateway was down, its peer began again on an empty disk, and has counted more since than before.
+func TestAnOutgrownTallyIsStillHandedBack(t *testing.T) {
+	for _, how := range []string{"asked for", "handed in, and the answer lost"} {
+		k, c := newKeeper(t)
+		peer := c.Sites[0].Gateways[1]
+		first, second := NewCounter(k.own.cluster, peer), NewCounter(k.own.cluster, peer)
+		first.Add(1, 100, 0, nil)
+		second.Add(1, 200, 0, nil)
+		handIn := func(boot *Counter) protocol.Tally {
+			old, err := k.handIn(peer.Name, boot.tally())
+			if err != nil {
+				t.Fatal(err)
+			}
+			return *old
+		}
+		handIn(first)
+		if how == "asked for" {
+			k.merge(map[string]protocol.Tally{peer.Name: second.tally()})
+		} else {
+			handIn(second)
+		}
+		for range 3 {
+			second.resume(handIn(second))
+		}
+		if total := sumOf(k.all()).Total(); total.Bytes != 300 {
+			t.Errorf("if the new tally is first %s, the total is %+v", how, total)
+		}
+	}
+}

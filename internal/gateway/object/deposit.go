@@ -36,14 +36,47 @@ func (a *Archive) deposit(ctx context.Context, b *blob, data []byte, runs []stri
 	slices.SortFunc(fit, func(x, y *volume.Volume) int {
 		return cmp.Or(down[x.ID].Len()-down[y.ID].Len(), cmp.Compare(y.ID, x.ID))
 	})
-	err := fmt.Errorf("%w: too many holders of each volume for the log are down", stripe.ErrNoPlacement)
-	for _, v := range fit[:min(len(fit), maxAttempts)] {
+	return spread(fit, down, func(v *volume.Volume) error {
 		b.without = down[v.ID]
-		if _, err = a.attempt(ctx, b, v, data, runs, 0); err == nil {
-			break
+		_, err := a.attempt(ctx, b, v, data, runs, 0)
+		return err
+	})
+}
+
+// spread stores a deposit on the volume with the most holders up that takes it. The holders that were down pass for witnesses once they are
+// back, though they lack it. So whole copies go to further volumes, until they are on as many nodes as any other segment, or on all
+// that are up. A coded deposit is on more nodes than may be lost in any case, so census.HiddenSegments finds its traces.
+func spread(fit []*volume.Volume, down map[volume.ID]code.Set, store func(*volume.Volume) error) error {
+	lacking := make(map[topology.NodeID]bool)
+	for _, v := range fit {
+		for p := range v.Everywhere().Minus(down[v.ID]).All() {
+			lacking[v.Nodes[p]] = true
 		}
 	}
-	return err
+	gain := func(v *volume.Volume) code.Set {
+		return v.Where(func(n topology.NodeID) bool { return lacking[n] }).Minus(down[v.ID])
+	}
+	untried, holders := slices.Clone(fit), 0
+	failure := fmt.Errorf("%w: too many holders of each volume for the log are down", stripe.ErrNoPlacement)
+	for range min(len(fit), maxAttempts) {
+		v := slices.MaxFunc(untried, func(x, y *volume.Volume) int { return gain(x).Len() - gain(y).Len() })
+		if gain(v).Empty() {
+			break
+		}
+		untried = slices.DeleteFunc(untried, func(other *volume.Volume) bool { return other == v })
+		if err := store(v); err != nil {
+			failure = err
+			continue
+		}
+		for p := range gain(v).All() {
+			delete(lacking, v.Nodes[p])
+			holders++
+		}
+		if !v.Shape.Whole() || holders >= len(v.Nodes) || len(lacking) == 0 {
+			return nil
+		}
+	}
+	return failure
 }
 
 // wantsDeposit says that a site keeps segments from being stored. If the archive as a whole is too full for them, a deposit and its

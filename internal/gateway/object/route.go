@@ -52,6 +52,7 @@ type route struct {
 	usual   func(placement.Kind) ([]*volume.Volume, error)
 	file    bool
 	segment bool // a file that changes wait for
+	newPack bool // which is worth making on three sites, but can outwait an ordinary fault
 
 	refused  []*volume.Volume
 	seals    int // among those
@@ -73,10 +74,10 @@ func (a *Archive) route(usual func(placement.Kind) ([]*volume.Volume, error), fi
 	return &route{Archive: a, usual: usual, file: file}
 }
 
-// mayDetour is false for recoding and packing, which would gain nothing by it. The ledgers' files cannot wait as those can.
-func (a *Archive) mayDetour(file bool) bool {
+// mayDetour is false for recoding, which would gain nothing by it. It is told whether the stripe would gain, even in the background.
+func (a *Archive) mayDetour(gains bool) bool {
 	possible := a.OpenDetours != nil && !clustermap.HealersOpen(a.Cluster())
-	return possible && (file || a.Class == pace.Foreground)
+	return possible && (gains || a.Class == pace.Foreground)
 }
 
 func (r *route) writable(kind placement.Kind) ([]*volume.Volume, error) {
@@ -85,21 +86,21 @@ func (r *route) writable(kind placement.Kind) ([]*volume.Volume, error) {
 	r.mu.Lock()
 	last := r.lastDetour
 	r.mu.Unlock()
-	follows := len(r.refused) == 0 && time.Since(last.silent) < silenceMemory
+	follows := !r.newPack && len(r.refused) == 0 && time.Since(last.silent) < silenceMemory
 	late, lag := r.late()
 	unhindered, patience := err == nil && len(r.refused) == 0, detourWait
 	if unhindered && !follows && lag == 0 {
 		return volumes, nil
 	}
 	m, health := r.Map.Snapshot(), r.Sites.Health().For(kind)
-	if !r.mayDetour(r.file) || m.Refusal() != nil || health.Refusal() != nil {
+	if !r.mayDetour(r.file || r.newPack) || m.Refusal() != nil || health.Refusal() != nil {
 		return volumes, err
 	}
 	var suspects []topology.SiteID
 	switch lately := time.Since(last.at) < detourMemory; {
 	case follows && health.Reaches(last.round) && health.Without(last.round) != nil:
 		suspects = []topology.SiteID{last.round}
-	case r.silence.unnoticed(volumes, lately && last.round == r.silence.site) && health.Without(r.silence.site) != nil:
+	case !r.newPack && r.silence.unnoticed(volumes, lately && last.round == r.silence.site) && health.Without(r.silence.site) != nil:
 		suspects = []topology.SiteID{r.silence.site}
 	case r.obstructed(err != nil, lately):
 		suspects = r.suspects(health, last.round)
@@ -147,6 +148,9 @@ func (r *route) obstructed(closed, lately bool) bool {
 	if r.since.IsZero() && (closed || r.seals > 0) {
 		r.since = time.Now()
 	}
+	if r.newPack { // only for what no honest healer does, since recoding will send the pack over the links again
+		return closed && time.Since(r.since) > detourAfter || r.seals >= maxAttempts/2
+	}
 	overdue := (closed || r.seals > 1) && time.Since(r.since) > detourAfter
 	again := (closed || r.seals > 0) && lately
 	return overdue || again || len(r.refused) >= maxAttempts/2
@@ -190,6 +194,9 @@ func (r *route) note(v *volume.Volume, err error) {
 		return
 	}
 	r.refused = append(r.refused, v)
+	if r.newPack && r.round == nil { // the links' budget may have made this attempt long
+		r.since = time.Time{}
+	}
 	if errors.Is(err, errSealed) {
 		r.seals++
 	}

@@ -92,7 +92,15 @@ func (a *Archive) PackSize() int {
 // WritePack stores copies of up to stripe.MaxSharers objects of one bucket as a coded stripe, and gives an extent for each.
 // The caller commits those within AbandonAfter. If there are several, it need not release the rest.
 func (a *Archive) WritePack(ctx context.Context, group stripe.Group, runs []*Run) ([]stripe.Extent, error) {
-	b := &blob{pack: true}
+	return a.writePack(ctx, &blob{pack: true}, group, runs)
+}
+
+// WidenPack is WritePack for the objects of a pack on too few sites. It takes no detour, which would leave them so.
+func (a *Archive) WidenPack(ctx context.Context, group stripe.Group, runs []*Run) ([]stripe.Extent, error) {
+	return a.writePack(ctx, &blob{pack: true, widens: true}, group, runs)
+}
+
+func (a *Archive) writePack(ctx context.Context, b *blob, group stripe.Group, runs []*Run) ([]stripe.Extent, error) {
 	if len(runs) > 1 {
 		b.announce = func(extents []stripe.Extent) error {
 			return a.Registry.Vacate(ctx, extents[1:], a.Cluster().Timing.AbandonAfter)

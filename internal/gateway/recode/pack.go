@@ -34,8 +34,12 @@ type Packs interface {
 	Read(ctx context.Context, extents []stripe.Extent, offset, length int64) (io.ReadCloser, error)
 	Load(label stripe.Label, body io.Reader, size int) (*object.Run, error)
 	WritePack(context.Context, stripe.Group, []*object.Run) ([]stripe.Extent, error)
+	WidenPack(context.Context, stripe.Group, []*object.Run) ([]stripe.Extent, error)
 	PackSize() int
 }
+
+// packWriter is WritePack or WidenPack.
+type packWriter func(context.Context, stripe.Group, []*object.Run) ([]stripe.Extent, error)
 
 // Packer gathers small objects into large coded stripes, and again when deletes have thinned those. It follows the catalog's
 // queue. Each object is moved as in recoding, so a client's change always wins, and two packers can only waste a pack.
@@ -81,7 +85,7 @@ func (p *Packer) step(ctx context.Context, s Shard, place []byte) (jobs.Progress
 	}
 	var moved int64
 	if objects := b.chosen(); mine && len(objects) > 0 {
-		moved, err = p.pack(bill.To(ctx, bill.Account{Cause: bill.Packing, Bucket: bucket}), s.Group, bucket, objects)
+		moved, err = p.pack(bill.To(ctx, bill.Account{Cause: bill.Packing, Bucket: bucket}), p.Archive.WritePack, s.Group, bucket, objects)
 	}
 	if b.full && moved > 0 { // for the objects that did not fit
 		place = b.last().Place()
@@ -129,7 +133,7 @@ func (p *Packer) gather(ctx context.Context, s Shard, place []byte) (b *batch, _
 }
 
 // pack moves some objects into a new stripe, and counts their bytes. One that cannot be read or moved waits for the next pass.
-func (p *Packer) pack(ctx context.Context, group stripe.Group, bucket string, objects []*catalog.Object) (int64, error) {
+func (p *Packer) pack(ctx context.Context, write packWriter, group stripe.Group, bucket string, objects []*catalog.Object) (int64, error) {
 	select {
 	case p.turn <- struct{}{}:
 		defer func() { <-p.turn }()
@@ -150,7 +154,7 @@ func (p *Packer) pack(ctx context.Context, group stripe.Group, bucket string, ob
 	}
 	ctx, committed := context.WithCancel(ctx) // until then no healer may bury the copy
 	defer committed()
-	extents, err := p.Archive.WritePack(ctx, group, runs)
+	extents, err := write(ctx, group, runs)
 	for _, r := range runs {
 		r.Free()
 	}

@@ -41,5 +41,5 @@ func (p *Packer) repack(ctx context.Context, group stripe.Group, q *catalog.Queu
 	}
 	b := &batch{size: int64(p.Archive.PackSize())}
 	b.add(source{Queued: q})
-	return p.pack(ctx, group, q.Bucket, b.last().Objects)
+	return p.pack(ctx, p.Archive.WidenPack, group, q.Bucket, b.last().Objects)
 }

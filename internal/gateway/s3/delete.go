@@ -164,10 +164,26 @@ func (s *server) deleteObjects(r *request) error {
 		}
 		r.batch = append(r.batch, logged)
 	}
-	if err := refusalOfBatch(errs); err != nil {
+	if err := failureOfBatch(errs); err != nil {
 		return err
 	}
 	return r.writeXML("DeleteResult", result)
+}
+
+// failureOfBatch is given each key's outcome. If the catalog answered for none, the whole batch fails, so that its client tries again.
+func failureOfBatch(outcomes []error) (failure error) {
+	for _, err := range outcomes {
+		if !unanswered(err) {
+			return refusalOfBatch(outcomes)
+		} else if failure == nil || inDoubt(err) {
+			failure = err
+		}
+	}
+	return failure
+}
+
+func unanswered(err error) bool {
+	return errors.Is(err, catalog.ErrUnavailable) || errors.Is(err, catalog.ErrUnknown)
 }
 
 // refusalOfBatch is given each key's outcome. A refusal says that nothing has changed, and a bucket can go once the batch has emptied it.
@@ -197,7 +213,7 @@ func (s *server) deleteAll(r *request, keys []deletion) ([]catalog.Deletion, []e
 		if !down.Load() {
 			done[i], errs[i] = s.deleteKey(r, objectName{r.bucket, keys[i].Key, keys[i].version()}, catalog.Condition{IfMatch: keys[i].ifMatch()})
 		}
-		if errors.Is(errs[i], catalog.ErrUnavailable) || errors.Is(errs[i], catalog.ErrUnknown) {
+		if unanswered(errs[i]) {
 			down.Store(true)
 		}
 	})

@@ -66,6 +66,7 @@ var answers = []struct {
 	{catalog.ErrUnavailable, http.StatusServiceUnavailable, "ServiceUnavailable"},
 	{catalog.ErrUnknown, http.StatusServiceUnavailable, "ServiceUnavailable"},
 	{catalog.ErrContended, http.StatusServiceUnavailable, "SlowDown"},
+	{catalog.ErrEnding, http.StatusServiceUnavailable, "SlowDown"},
 	{admission.ErrOverloaded, http.StatusServiceUnavailable, "SlowDown"},
 	{catalog.ErrFull, http.StatusInsufficientStorage, "InsufficientStorage"},
 	{stripe.ErrNoSpace, http.StatusInsufficientStorage, "InsufficientStorage"},

@@ -74,10 +74,11 @@ func startSlow(t *testing.T, headers ...string) (*fixture, *slowNodes, map[strin
 	tag := f.want(200, "PUT", upload+"&partNumber=1", []byte("part")).Header.Get("ETag")
 	n.slow.Store(true)
 	copying := append([]string{"X-Amz-Copy-Source", bucket + "/k"}, headers...)
+	oneIsRefused := bytes.Replace(batchOf(longBatch), []byte("<Object>"), []byte("<Object><Key/></Object><Object>"), 1) // so it cannot fail as a whole
 	return f, n, map[string]*http.Request{
 		"CopyObjectResult": f.request("PUT", "/copy", nil, copying...),
 		"CopyPartResult":   f.request("PUT", upload+"&partNumber=1", nil, copying...),
-		"DeleteResult":     f.request("POST", "?delete", batchOf(longBatch), headers...),
+		"DeleteResult":     f.request("POST", "?delete", oneIsRefused, headers...),
 		"CompleteMultipartUploadResult": f.request("POST", upload,
 			[]byte("<C><Part><PartNumber>1</PartNumber><ETag>"+tag+"</ETag></Part></C>"), headers...),
 	}
@@ -127,7 +128,7 @@ func TestALongAnswerIsKeptAliveAndThenTellsTheOutcome(t *testing.T) {
 				case failure == nil:
 					right = right && (doc.ETag != "" || len(doc.Deleted) == longBatch)
 				case result == "DeleteResult":
-					right = right && len(doc.Error) == longBatch
+					right = right && len(doc.Error) == longBatch+1
 				default:
 					right = doc.XMLName.Local == "Error" && doc.Code == "ServiceUnavailable" && nodes.status.Load() == 503
 				}
@@ -163,6 +164,19 @@ func TestABatchThatFailsAsAWholeAfterItsAnswerHasBegunBreaksTheConnection(t *tes
 	close(free)
 	if body, err := io.ReadAll(answer.Body); !errors.Is(err, io.ErrUnexpectedEOF) || bytes.Contains(body, []byte("<Error")) {
 		t.Errorf("got %q, %v", body, err)
+	}
+}
+
+// An SDK takes a whole answer for a success, whatever it says of each key, and does not try again.
+func TestABatchThatTheCatalogFailsInFullAfterItsAnswerHasBegunBreaksTheConnection(t *testing.T) {
+	f, nodes, _ := startSlow(t)
+	answer := f.awaitSpaces(f.Options().HTTPClient.Do(f.request("POST", "?delete", batchOf(longBatch), fromSDK...)))
+	nodes.end(stripe.ErrNoPlacement)
+	if body, err := io.ReadAll(answer.Body); !errors.Is(err, io.ErrUnexpectedEOF) || bytes.Contains(body, []byte("<Error")) {
+		t.Errorf("got %.200q, %v", body, err)
+	}
+	if got := nodes.status.Load(); got != 503 {
+		t.Errorf("it counts as %d", got)
 	}
 }
 

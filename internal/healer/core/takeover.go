@@ -80,8 +80,9 @@ func (c *Core) judgeSites() {
 		}
 		out, isOut := since[site.ID]
 		lost := isOut && c.now.Sub(out) >= time.Duration(c.tuning.SiteLostAfter)*c.deadAfter()
+		awaited := excused && site.State == topology.Draining && c.sites[site.ID].State() == health.Dead
 		c.standing[site.ID] = schedule.SiteStanding{
-			Limit: placement.Limit(site, deadCapacity), Nodes: living, Vacates: lost || site.State != topology.Active,
+			Limit: placement.Limit(site, deadCapacity), Nodes: living, Vacates: lost || site.State != topology.Active && !awaited, Awaited: awaited,
 			Out:   isOut || c.sites[site.ID].State() == health.Dead,
 			Takes: !isOut && c.unled[site.ID] == nil && slices.Contains(roomy, site.ID),
 		}
@@ -158,7 +159,8 @@ func (c *Core) describeTakeover(v *volume.Volume, donor topology.SiteID, elsewhe
 	warranted, judged := c.warranted[v.ID]
 	refused := judged && !warranted || t.Optional && c.abandoned(donor)
 	t.Unagreed = v.AwaitsConsent(c.world.Cluster)
-	t.Needless = blocked || tooDear || refused || sites[c.site].State != topology.Active
+	awaited := int(donor) < len(c.standing) && c.standing[donor].Awaited
+	t.Needless = blocked || tooDear || awaited || refused || sites[c.site].State != topology.Active
 	return t
 }
 

@@ -2,6 +2,7 @@ package core
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 
@@ -105,6 +106,10 @@ func (c *Core) doubt(v *volume.Volume, witnesses code.Set, boots map[code.Positi
 	}
 	if !v.Code().Decodable(v.Everywhere().Minus(unheard)) {
 		return ""
+	}
+	// A site that takes a share over has no witness of its own, and only a thorough listing gives the others' boots.
+	if !slices.ContainsFunc(slices.Collect(maps.Keys(boots)), witnesses.Has) {
+		return "the other sites' nodes have yet to say which disks they are on"
 	}
 	slices.Sort(names)
 	return "stripes may be left only on " + strings.Join(names, " ") + "; start them, on empty disks if theirs are lost"

@@ -62,7 +62,7 @@ func (k *keeper) round(ctx context.Context) error {
 	strays := k.findStrays()
 	k.forgetMissed()
 	k.forgetMovedAway(k.Map.Snapshot().Volumes, k.Self.Site, strays)
-	errs := []error{k.examine(ctx, k.ripeSuspects())}
+	errs := []error{k.examine(ctx, k.ripeSuspects()), k.appraise(ctx)}
 	if k.last.Warns {
 		errs = append(errs, k.review(ctx), k.heed(ctx))
 	}
@@ -71,7 +71,7 @@ func (k *keeper) round(ctx context.Context) error {
 		return err
 	}
 	due := k.last.Served - k.Cluster().Timing.Grace
-	if k.last.Stopped {
+	if k.last.Stopped || k.mayStop() {
 		due = math.MinInt64
 	}
 	select {
@@ -328,6 +328,13 @@ func (k *keeper) weigh() {
 	} else if !stopped && p.Stopped {
 		k.Log.Info("unreferenced data is erased again once its grace period is over")
 	}
+}
+
+// mayStop says that the appraisals under way could still stop the erasing.
+func (k *keeper) mayStop() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.quarantined.atWorst().unusual(k.stripes-k.verdicts, false)
 }
 
 // expire erases the stripes that have been quarantined since due or earlier, unless something refers to them by now.

@@ -57,6 +57,8 @@ type quarantinedSlot struct {
 	Position       uint8
 	Stripes, Bytes int64
 	Since          time.Duration
+
+	appraisal *appraisal // is not saved
 }
 
 // stray is a slot on a node that is not meant to have it.
@@ -210,22 +212,23 @@ func (q *quarantine) changes() map[volume.ID]*record {
 type tally struct {
 	stripes, bytes int64
 	slots          int
-	alarming       int64 // stripes that are whole or in a slot, and that no operator has accepted
+	alarming       int64 // stripes that could be of lost objects, and that no operator has accepted
+	unappraised    int64 // those in slots that may yet add to them
 }
 
 func (q *quarantine) tally(accepted time.Duration) (t tally) {
-	add := func(stripes, bytes int64, alarming bool) {
-		t.stripes, t.bytes = t.stripes+stripes, t.bytes+bytes
-		if alarming {
-			t.alarming += stripes
-		}
-	}
 	for _, rec := range q.volumes {
 		for _, s := range rec.Stripes {
-			add(1, s.Bytes, s.Whole && s.Since >= accepted)
+			t.stripes, t.bytes = t.stripes+1, t.bytes+s.Bytes
+			if s.Whole && s.Since >= accepted {
+				t.alarming++
+			}
 		}
 		for _, s := range rec.Slots {
-			add(s.Stripes, s.Bytes, s.Since >= accepted)
+			t.stripes, t.bytes = t.stripes+s.Stripes, t.bytes+s.Bytes
+			if s.Since >= accepted {
+				t.alarming, t.unappraised = t.alarming+s.alarming(), t.unappraised+s.unappraised()
+			}
 		}
 		t.slots += len(rec.Slots)
 	}
@@ -238,4 +241,10 @@ func (t tally) unusual(stripes int64, stopped bool) bool {
 		return t.alarming > leastUnusual
 	}
 	return t.alarming > min(max(stripes/100, leastUnusual), mostUnusual)
+}
+
+// atWorst is the tally if all that is yet to be appraised alarms.
+func (t tally) atWorst() tally {
+	t.alarming, t.unappraised = t.alarming+t.unappraised, 0
+	return t
 }

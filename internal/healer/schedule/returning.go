@@ -14,8 +14,8 @@ func (job *Job) GainsByAwaiting(returning code.Set) bool {
 	}
 	planner := job.site.Plans.For(job.site.Cluster, job.site.ID, job.from.Volume)
 	plan := planner.Plan(wanted, job.Unusable)
-	if plan == nil {
-		return false
+	if plan == nil { // it would give up its stripes and replace their holders, only to fetch later what those have
+		return true
 	}
 	if plan.CrossSite == 0 { // but with no holder to spare, only other sites can check what is rebuilt
 		here := job.from.Positions(job.site.ID)

@@ -19,6 +19,7 @@ type SiteStanding struct {
 	Takes   bool  // it is active, led, within reach, and has nodes enough
 	Out     bool  // it has been dead for a while
 	Vacates bool  // it is draining or lost, so its shares are to go elsewhere
+	Awaited bool  // it is draining, but stopped for maintenance. Its shares are copied once it is back, which costs far less than a rebuild
 }
 
 // Sized is a volume, with the bytes in one of its shares.

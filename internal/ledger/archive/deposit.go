@@ -8,8 +8,8 @@ import (
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 )
 
-// Deposit is Append for when that fails for want of one site. The segment is then as safe as if it had been stored just before
-// the site went out, so every later Survey reaches its end. But it does not count as stored: nothing may be acknowledged
+// Deposit is Append for when that fails for want of one site. The segment is then on more nodes than may be lost, so a later
+// Survey reaches its end or has a Doubt. But it does not count as stored: nothing may be acknowledged
 // because of it, and the next Append begins where it would have. Only a later Deposit may go on from its end.
 func (a *Archive) Deposit(ctx context.Context, after consensus.Position, entries []consensus.Entry, digest uint64) error {
 	n, stored, err := a.prepareSegment(segmentKind, segment{after, entries, digest})

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 )
@@ -16,11 +17,20 @@ import (
 // Remedy is what a ledger says if it cannot start because of a Lost.
 const Remedy = "start most of the ledgers, or the nodes that had the log, on their own disks; if those are gone for good, run `regrow restore --accept-loss`"
 
+// A ledger says one of these until it has started.
+const Comparing, CannotStart = "it is comparing its folder with the archive", "it cannot start from the archive"
+
 // Bequeathed is what a ledger says that has started all the same, once the archive has all that it can give.
 const Bequeathed = "it has stored all that it has for those that cannot start"
 
 // Lost says of an error that the archive lacks some of the log, or may.
 func Lost(err error) bool { return errors.Is(err, ErrGap) || errors.As(err, new(*stripe.Erasure)) }
+
+// Gone says that the nodes have no segment and no checkpoint, and that no erased disk had any. They may still name some that they
+// have lost, which is a Doubt, but nothing can be read by those names.
+func (s *Survey) Gone() bool {
+	return len(s.files.segments) == 0 && len(s.files.checkpoints) == 0 && s.files.erased == nil
+}
 
 // Loss says why empty ledgers cannot load the catalog, as far as the list shows. It reads only the checkpoints' own lists.
 func (s *Survey) Loss(ctx context.Context) error {
@@ -76,9 +86,23 @@ func (s *Survey) Salvage(ctx context.Context, from consensus.Position, take func
 
 // Successor is a position for a checkpoint that is to take the place of all that the archive has. It is so far beyond
 // that no entry which was lost can reach it, if its disk turns up again.
-func (s *Survey) Successor() consensus.Position {
-	const leap = 1 << 32
-	p := consensus.Position{Epoch: s.End().Epoch + leap, Index: s.Reach + leap}
+//
+// The lost log may itself have begun at a Successor, of which no file is left. So the index is the time, counted in steps that
+// are shorter than any entry takes. The epoch follows the map's latest token, which no clock puts back: a ledger of the lost
+// history sees by that alone that it is superseded.
+func (s *Survey) Successor(now time.Time, latest lineage.Token) consensus.Position {
+	const (
+		leap            = 1 << 32
+		entriesPerMilli = 32
+		lastMilli       = 1 << 42 // in 2109, which leaves half of the indexes that a name has room for
+		epochsPerStep   = 1 << 10 // so each token leaves room for 2,048 elections
+		lastStep        = 1 << 52 // in 2106, which leaves three quarters of the epochs
+	)
+	milli, step := uint64(min(max(now.UnixMilli(), 0), lastMilli)), consensus.Epoch(min(latest.Reached(), lastStep))
+	p := consensus.Position{Epoch: max(s.End().Epoch+leap, step*epochsPerStep), Index: milli * entriesPerMilli}
+	if p.Index <= max(s.Reach, leap) {
+		p.Index = s.Reach + leap
+	}
 	rand.Read(p.Hash[:])
 	return p
 }

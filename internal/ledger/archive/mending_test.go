@@ -7,7 +7,9 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
@@ -105,7 +107,7 @@ func TestACheckpointThatAcceptsALossOutranksWhatTurnsUpLater(t *testing.T) {
 	if _, err := w.Survey(t.Context()); !Lost(err) {
 		t.Fatalf("before the loss is accepted, a survey gives %v", err)
 	}
-	must(t, errors.Join(w.store.Leap(consensus.Prefix{Position: survey.Successor()}), w.checkpoint()))
+	must(t, errors.Join(w.store.Leap(consensus.Prefix{Position: survey.Successor(time.Time{}, lineage.Token{})}), w.checkpoint()))
 	w.Add(late)
 	must(t, w.restore())
 	w.SetErased(&stripe.Erasure{ID: 2})

@@ -13,6 +13,12 @@ import (
 // mostUnsure bounds the reads that are spent, at one place in the log, on files that a node may have made up.
 const mostUnsure = 32
 
+// firstRelist is the number of failed reads after which a survey takes a new list. Nodes drop what has rotted, so the old one
+// may have thousands of files that are gone, and each read of one is slow to fail.
+const firstRelist = 8
+
+var errListIsOld = errors.New("many of the listed files cannot be read")
+
 // ErrGap means that the archive speaks of later entries, but has no readable segment with the next one.
 var ErrGap = errors.New("the archive's log has a gap")
 
@@ -22,7 +28,7 @@ type Survey struct {
 	Anchor consensus.Position
 	// Tail goes on from there. Its writer may not have finished storing it.
 	Tail []consensus.Entry
-	// Safe is as far as every later survey will reach: the anchor, or more if the tail was stored whole.
+	// Safe is the anchor, or more if the tail is whole. Every later survey will reach it, unless only the holders that answer now have it.
 	Safe consensus.Position
 	// Digest is that of a store after the tail, or zero.
 	Digest uint64
@@ -58,6 +64,16 @@ func (a *Archive) Survey(ctx context.Context) (*Survey, error) {
 
 // Remains is Survey for a caller who may have the end of the log from elsewhere, or may give it up.
 func (a *Archive) Remains(ctx context.Context) (*Survey, error) {
+	failed := make(map[file]error)
+	for most := firstRelist; ; most *= 2 {
+		if s, err := a.surveyList(ctx, failed, most); !errors.Is(err, errListIsOld) {
+			return s, err
+		}
+	}
+}
+
+// surveyList goes by one list. It adds to the Sure files whose reads have failed, reads none of those again, and gives up at so many.
+func (a *Archive) surveyList(ctx context.Context, failed map[file]error, most int) (*Survey, error) {
 	files, err := a.list(ctx)
 	if err != nil {
 		return nil, err
@@ -68,10 +84,15 @@ func (a *Archive) Remains(ctx context.Context) (*Survey, error) {
 	for _, f := range slices.Backward(all) {
 		if anchored && f.last() <= s.End().Index || !f.Sure && unsure == mostUnsure {
 			continue
+		} else if failed[f] != nil {
+			unread[f] = failed[f]
+			continue
+		} else if len(failed) >= most {
+			return nil, errListIsOld
 		}
 		found, err := a.getPlace(ctx, f)
 		if err != nil && f.Sure {
-			unread[f] = err
+			unread[f], failed[f] = err, err
 		} else if err != nil {
 			unsure++
 		} else if !anchored {
@@ -95,7 +116,7 @@ func (a *Archive) Remains(ctx context.Context) (*Survey, error) {
 	}
 	for _, n := range files.rotten {
 		if n.last() > s.End().Index {
-			s.Doubt, s.Reach = fmt.Errorf("%w after %v: the nodes have found %v corrupt", ErrGap, s.End(), n), max(s.Reach, n.last())
+			s.Doubt, s.Reach = fmt.Errorf("%w after %v: the nodes have found %v corrupt, or too few of its holders answer", ErrGap, s.End(), n), max(s.Reach, n.last())
 		}
 	}
 	if files.erased != nil && !s.madeUpFor(ctx) {

@@ -89,6 +89,8 @@ func (c *Catalog) Publish(ctx context.Context, bucket string) error {
 		r, err := c.home().write(ctx, txn{
 			when: []clientv3.Cmp{unchanged(key, seen.first(0)), unchanged(bucketSpace+bucket, b.stored)},
 			then: []clientv3.Op{clientv3.OpPut(key, encodeAccessKey(k)), touch(bucketSpace + bucket)}, // which stops a late delete of it
+
+			otherwise: []clientv3.Op{c.openBucketRound(bucket)},
 		})
 		if err != nil || r.Succeeded {
 			return err

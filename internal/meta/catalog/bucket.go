@@ -290,7 +290,7 @@ func (c *Catalog) advance(
 	r, lost, err := c.home().send(ctx, txn{
 		when:      []clientv3.Cmp{unchanged(key, old.stored)},
 		then:      append(then, get),
-		otherwise: []clientv3.Op{get},
+		otherwise: []clientv3.Op{c.openBucketRound(name), get},
 		wanted:    wantedIn(ctx),
 		author:    authorIn(ctx),
 	})

@@ -36,7 +36,9 @@ type change struct {
 
 	blob    stripe.Blob
 	receipt string
-	sent    []string // the values that its transactions would give the record
+	sent    []string  // the values that its transactions would give the record
+	copied  *keyValue // the bucket's copy that its last try saw
+	waited  bool      // for a delete of the bucket
 }
 
 // The spans that every change reads before its own.
@@ -248,7 +250,11 @@ func (c *Catalog) prepare(ctx context.Context, ch *change, seen snapshot) (txn, 
 		return txn{}, err
 	}
 	if ch.bucket != "" && b.State != open {
-		if seen.how == linearizable {
+		switch {
+		case seen.how == local:
+		case b.State == closing && !ch.waited:
+			ch.waited, err = true, c.awaitDelete(ctx, ch.bucket)
+		default:
 			err = c.openCopy(ctx, ch.group, ch.bucket)
 		}
 		if err == nil {
@@ -264,6 +270,9 @@ func (c *Catalog) prepare(ctx context.Context, ch *change, seen snapshot) (txn, 
 		if op.IsPut() && string(op.KeyBytes()) == ch.record {
 			ch.sent = append(ch.sent, string(op.ValueBytes()))
 		}
+	}
+	if ch.lostToSetting(seen.first(seenBucket)) {
+		t.otherwise = append(t.otherwise, c.openBucketRound(ch.bucket))
 	}
 	if t.otherwise != nil { // a late copy must leave nothing behind
 		t.otherwise = []clientv3.Op{clientv3.OpTxn(ch.firstTime(), t.otherwise, nil)}

@@ -19,6 +19,7 @@ var (
 	ErrPartChanged     = errors.New("a part was replaced while the upload was being completed")
 	ErrAbandoned       = errors.New("the write took so long that it was given up; send it again")
 	ErrContended       = errors.New("other writers kept changing the key first; send it again")
+	ErrEnding          = errors.New("the upload is being aborted or completed; send the part again")
 	ErrQuota           = errors.New("the bucket's quota would be exceeded")
 	ErrFull            = errors.New("the catalog is full")
 	ErrInvalid         = errors.New("invalid catalog request")

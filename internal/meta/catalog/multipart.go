@@ -115,16 +115,19 @@ func (c *Catalog) PutPart(ctx context.Context, u *Upload, p *Part) error {
 		old, _ := decodePart(kv) // an unreadable part names no stripes
 		return c.log(g, logRecord{Refs: stripe.RefsOf(old.Extents)})
 	}
+	late := latecomer{c: c, upload: u}
 	return c.apply(ctx, change{
-		group: g, bucket: u.Bucket, extents: p.Extents, reads: []span{one(u.key()), one(key)},
+		group: g, bucket: u.Bucket, extents: p.Extents, reads: []span{one(u.key()), one(key), one(u.round())},
 		owner:  reference{Bucket: u.Bucket, Key: u.Key, Upload: u.ID, Part: uint16(p.Number)},
 		record: key,
-		decide: func(_ context.Context, b bucketRecord, seen snapshot) (txn, error) {
-			_, err := openUpload(b, seen.first(0))
-			return txn{
+		decide: func(ctx context.Context, b bucketRecord, seen snapshot) (txn, error) {
+			if _, err := openUpload(b, seen.first(0)); err != nil {
+				return txn{}, err
+			}
+			return late.giveWay(ctx, txn{
 				when: []clientv3.Cmp{unchanged(u.key(), seen.first(0)), unchanged(key, seen.first(1))},
 				then: append([]clientv3.Op{clientv3.OpPut(key, encodePart(p))}, release(seen.first(1))...),
-			}, err
+			}, seen.first(2))
 		},
 	})
 }
@@ -184,15 +187,15 @@ func (a *Admission) Complete(ctx context.Context, u *Upload, chosen []Part, o *O
 		fit := min(len(unused), maxLogged)
 		unused, unlogged = unused[:fit], unused[fit:]
 		t, err := s.to(ctx, o, b, seen)
-		t.when = append(t.when, unchanged(u.key(), seen.first(seenMore)), unwrittenSince(u.parts(), seen.revision))
+		t.when = append(t.when, unchanged(u.key(), seen.first(seenMore)))
 		t.then = slices.Concat(t.then, g.deleteListed(u.key()), c.log(g, logRecord{Refs: unused}))
 		t.then = append(t.then, c.enqueueStranded(u.Bucket, o, chosen)...)
 		if !o.paged() {
 			t.then = append(t.then, clientv3.OpDelete(u.parts().from, clientv3.WithPrefix()))
 		}
-		return t, err
+		return c.aheadOfParts(t, u, seen.revision, seen.first(seenMore+1)), err
 	})
-	ch.reads = append(ch.reads, one(u.key()))
+	ch.reads = append(ch.reads, one(u.key()), one(u.round()))
 	ch.owner, ch.extents = reference{Bucket: u.Bucket, Key: u.Key}, o.Trace
 	err := c.apply(ctx, ch)
 	if len(unlogged) > 0 && (err == nil || errors.Is(err, ErrUnknown)) {
@@ -244,15 +247,15 @@ func (g *group) unusedStripes(ctx context.Context, revision int64, u *Upload, ch
 func (c *Catalog) Abort(ctx context.Context, u *Upload) error {
 	g := c.groupOf(u.Bucket, u.Key)
 	return c.apply(ctx, change{
-		group: g, reads: []span{one(u.key())},
+		group: g, reads: []span{one(u.key()), one(u.round())},
 		decide: func(_ context.Context, _ bucketRecord, seen snapshot) (txn, error) {
 			if seen.first(0) == nil {
 				return txn{}, ErrNoSuchUpload
 			}
-			return txn{
-				when: []clientv3.Cmp{unchanged(u.key(), seen.first(0)), unwrittenSince(u.parts(), seen.revision)},
+			return c.aheadOfParts(txn{
+				when: []clientv3.Cmp{unchanged(u.key(), seen.first(0))},
 				then: append(c.log(g, logRecord{Upload: u.ID}), clientv3.OpDelete(u.key()), c.markRefused(u.Bucket, u.Key)),
-			}, nil
+			}, u, seen.revision, seen.first(1)), nil
 		},
 	})
 }

@@ -27,7 +27,13 @@ const (
 
 type roundRecord struct {
 	Ends   int64  `cbor:"1,keyasint"` // in Unix milliseconds
-	Opener uint64 `cbor:"2,keyasint"` // random, so that a change knows its own
+	Opener uint64 `cbor:"2,keyasint"` // random, so that a change knows its own. See also Upload.opener
+}
+
+// lastsAt is false for an end that no round has by a clock that is right.
+func (r roundRecord) lastsAt(now time.Time) bool {
+	left := fromMillis(r.Ends).Sub(now)
+	return left > 0 && left < patience+clocksDiffer
 }
 
 // entrant is what a change knows of its place in its key's rounds.
@@ -124,4 +130,16 @@ func (s *replacement) keepToRound(t txn, seen snapshot) txn {
 // mayOvertake says that the change does not depend on which version its key holds.
 func (s *replacement) mayOvertake(b bucketRecord) bool {
 	return (s.cond == Condition{} || s.cond == Condition{IfMatch: "*"}) && !b.WriteOnce && !b.Unconfirmed
+}
+
+// awaitChange gives whoever wrote a row 1.5 s to take the next step. It returns early if the row changes.
+func (g *group) awaitChange(ctx context.Context, row *keyValue) error {
+	for pause := roundLookEvery; 2*pause <= mostRoundLooks*roundLookEvery; pause *= 2 {
+		pace.Sleep(ctx, pause)
+		now, err := g.read(ctx, local, one(string(row.Key)))
+		if err != nil || now.revision > row.ModRevision && now.first(0).GetModRevision() != row.ModRevision {
+			return err
+		}
+	}
+	return nil
 }

@@ -21,6 +21,9 @@ type Settings struct {
 // Configure changes a bucket's settings. After ErrUnknown they may hold for some keys only, until it is repeated or Buckets is asked.
 // The edit sets one of them at most.
 func (c *Catalog) Configure(ctx context.Context, name string, edit func(*Settings)) error {
+	if err := c.awaitBucketRound(ctx, name); err != nil {
+		return err
+	}
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	defer c.settings.Remove(name)

@@ -22,6 +22,9 @@ func (c *Catalog) SetVersioning(ctx context.Context, name string, v Versioning) 
 	if v != Enabled && v != Suspended {
 		return fmt.Errorf("%w: versioning is either %s or %s", ErrInvalid, Enabled, Suspended)
 	}
+	if err := c.awaitBucketRound(ctx, name); err != nil {
+		return err
+	}
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	var lostAt uint64 // see overtaken

@@ -130,6 +130,7 @@ func (s *Store) collect(x *index) (bool, error) {
 	if err := turn.Slice(0, func() error { return s.markErased(x, pending.nextGarbage, removals) }); err != nil {
 		return false, err
 	}
+	s.unmark(empty, extents)
 	if len(empty) > 0 {
 		if err := turn.Slice(0, func() error { return s.log.remove(empty) }); err != nil {
 			return false, err

@@ -218,7 +218,8 @@ func (s *Store) dropLost(c *change, slot volume.Slot, lost func(place) bool) err
 // replay indexes each segment from where the index ends. The dead records are those that the last index had made garbage.
 // To index one and remove it afterwards would not do: meanwhile it would have displaced a compaction's copy of it.
 func (s *Store) replay(c *change, lengths map[segmentID]int64, dead map[position]bool) error {
-	segments := s.log.list()
+	segments, marked := s.log.list(), s.synced.at
+	lacksMarked := marked.segment != 0 && marked.offset >= c.segment(marked.segment).end
 	for _, id := range slices.Sorted(maps.Keys(lengths)) {
 		slot := segments[id].slot
 		scan := scanner{folder: s.folder, name: id.name(slot), via: s.unlessClosed, at: position{id, c.segment(id).end}, size: lengths[id]}
@@ -230,13 +231,9 @@ func (s *Store) replay(c *change, lengths map[segmentID]int64, dead map[position
 		if err := s.folder.try(scan.name, func(f vfs.File) error { defer uncache(f, 0, scan.size); return f.SyncData() }); err != nil {
 			s.fail(err)
 		}
-		scan.unsound = func(k key, at position) {
-			if (syncedMark{k, at}) == s.synced {
-				s.noteRotten(k)
-			}
-		}
 		r, p, err := scan.next()
 		for ; err == nil && c.err == nil; r, p, err = scan.next() {
+			lacksMarked = lacksMarked && p.position != marked
 			if dead[p.position] {
 				c.skip(r.key(), p)
 			} else if r.key().slot() == slot {
@@ -250,6 +247,10 @@ func (s *Store) replay(c *change, lengths map[segmentID]int64, dead map[position
 		if scan.junk {
 			s.markDamaged(slot.Volume)
 		}
+	}
+	if lacksMarked && c.err == nil {
+		s.markDamaged(s.synced.key.slot().Volume)
+		s.noteRotten(s.synced.key)
 	}
 	return nil
 }

@@ -3,13 +3,13 @@ package store
 import (
 	"math/rand/v2"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 )
 
 func TestASegmentThatAReplayFindsRottenKeepsItsName(t *testing.T) {
@@ -75,11 +75,101 @@ func TestATornSegmentIsNotCalledRotten(t *testing.T) {
 }
 
 func TestASegmentThatRotsRightAfterAPowerCutKeepsItsName(t *testing.T) {
-	bug.Known(t, "rot_found_at_start_leaves_no_name")
 	disk, f := vfs.NewCrashableMem(), logSegment(1)
 	s := open(t, memDir, options(disk, 1<<30))
 	must(t, s.Write(1, f))
 	if got := namedAfter(t, s, disk.CrashClone(vfs.CrashCloneCfg{}), f); got != f.Stripe {
 		t.Errorf("it names %v, want %v", got, f.Stripe)
 	}
+}
+
+func TestARepairedSegmentThatRotsKeepsItsName(t *testing.T) {
+	disk, f := vfs.NewCrashableMem(), logSegment(1)
+	s := open(t, memDir, options(disk, 1<<30))
+	must(t, s.Install(t.Context(), f))
+	if got := namedAfter(t, s, disk.CrashClone(vfs.CrashCloneCfg{}), f); got != f.Stripe {
+		t.Errorf("it names %v, want %v", got, f.Stripe)
+	}
+}
+
+func TestASegmentKeepsItsNameIfNothingIsLeftOfItsRecord(t *testing.T) {
+	for name, spoil := range map[string]func(left *vfs.MemFS, path string, p place){
+		"head": func(left *vfs.MemFS, path string, p place) { flip(t, left, path, 8*p.offset) },
+		"file": func(left *vfs.MemFS, path string, _ place) { must(t, left.Remove(path)) },
+	} {
+		disk, f := vfs.NewCrashableMem(), logSegment(2)
+		s := open(t, memDir, options(disk, 1<<30))
+		must(t, s.Write(1, logSegment(1), f))
+		left := disk.CrashClone(vfs.CrashCloneCfg{})
+		p, path := whereIs(t, s, f)
+		spoil(left, path, p)
+		if got := open(t, memDir, options(left, 1<<30)).Rotten()[f.Slot]; got != f.Stripe {
+			t.Errorf("without its %s it names %v, want %v", name, got, f.Stripe)
+		}
+	}
+}
+
+func TestAnErasedSegmentIsNotCalledRotten(t *testing.T) {
+	for name, written := range map[string][]Fragment{"with its file": {logSegment(2)}, "beside another": {logSegment(1), logSegment(2)}} {
+		disk, f := vfs.NewCrashableMem(), logSegment(2)
+		s := open(t, memDir, options(disk, 1<<30))
+		must(t, s.Write(1, written...))
+		must(t, s.Delete(f.Slot, f.Stripe))
+		_, err := s.tidy()
+		must(t, err)
+		left := disk.CrashClone(vfs.CrashCloneCfg{})
+		must(t, left.RemoveAll(s.folder.path(indexFolder)))
+		if got := open(t, memDir, options(left, 1<<30)).Rotten(); len(got) > 0 {
+			t.Errorf("after one was erased %s, it names %v", name, got)
+		}
+	}
+}
+
+func TestADiskThatHasNoRoomForTheMarkTakesTheLog(t *testing.T) {
+	for _, refused := range []errorfs.OpKind{errorfs.OpRename, errorfs.OpFileSync} {
+		full := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == refused && !strings.Contains(op.Path, indexFolder) {
+				return syscall.ENOSPC
+			}
+			return nil
+		})}
+		s := open(t, memDir, options(errorfs.Wrap(vfs.NewMem(), full), 1<<30))
+		must(t, s.Write(1, logSegment(1)))
+		full.On()
+		must(t, s.Write(1, logSegment(2)))
+		full.Off()
+		must(t, s.Write(1, logSegment(3)))
+		if marks, err := s.folder.names(syncedPrefix); err != nil || len(marks) != 1 {
+			t.Errorf("the marks are %v: %v", marks, err)
+		}
+	}
+}
+
+// Another program takes the disk's last block while the segment is synced, and the folder needs one for the mark's new name.
+func TestTheReserveMakesRoomForTheMark(t *testing.T) {
+	disk, f := &blocklessFS{FS: vfs.Default}, logSegment(2)
+	s := open(t, t.TempDir(), options(disk, 1<<30))
+	must(t, s.Write(1, logSegment(1)))
+	s.keepReserve()
+	whole := s.reserve.Load()
+	disk.full = func() bool { return s.reserve.Load() >= whole }
+	must(t, s.Write(1, f))
+	p, _ := whereIs(t, s, f)
+	want := syncedMark{keyOf(f.Slot, f.Stripe), p.position}.name()
+	if marks, err := s.folder.names(syncedPrefix); err != nil || len(marks) != 1 || marks[0] != want {
+		t.Errorf("the marks are %v, want %s: %v", marks, want, err)
+	}
+}
+
+// blocklessFS cannot rename the mark while it is full.
+type blocklessFS struct {
+	vfs.FS
+	full func() bool
+}
+
+func (b *blocklessFS) Rename(from, to string) error {
+	if strings.Contains(to, syncedPrefix) && b.full != nil && b.full() {
+		return syscall.ENOSPC
+	}
+	return b.FS.Rename(from, to)
 }

@@ -12,14 +12,13 @@ import (
 
 // A scanner finds the sound records of one segment, whatever lies between them.
 type scanner struct {
-	folder  folder
-	name    string
-	via     via
-	step    int64    // of each read; zero is a whole slice
-	at      position // of the next byte to look at
-	size    int64
-	junk    bool                // whether it has passed anything but records and zeros
-	unsound func(key, position) // if set, is told of each record that has only a sound head
+	folder folder
+	name   string
+	via    via
+	step   int64    // of each read; zero is a whole slice
+	at     position // of the next byte to look at
+	size   int64
+	junk   bool // whether it has passed anything but records and zeros
 
 	window []byte
 	start  int64 // the window's offset in the segment
@@ -44,9 +43,6 @@ func (s *scanner) next() (record, place, error) {
 			return r, p, nil
 		}
 		s.junk = true
-		if s.unsound != nil {
-			s.unsound(r.key(), p.position)
-		}
 	}
 	return nil, place{}, io.EOF
 }

@@ -1,10 +1,14 @@
 package store
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // To a replay, a record that has rotted looks like one that a power cut has torn, and nothing that follows it tells them
 // apart. Only the first may be named as a lost segment of the ledgers' log (rotten.go). So the store marks its latest such
-// segment once that is synced. A crash may take the mark back, but cannot leave it on a record that was never whole.
+// segment once that is synced, and before it is acknowledged. The mark is never on a record that was not whole, or that the
+// store has erased. So if a replay finds nothing sound in its place, the segment is lost.
 
 const (
 	syncedPrefix = "synced-"
@@ -38,8 +42,8 @@ func (s *Store) loadSynced() error {
 	return err
 }
 
-// markSynced is given batches that are durable. It needs the turn. It does not sync, which every change of the catalog would wait for.
-func (s *Store) markSynced(batches []*batch) {
+// markSynced is given batches that are durable. It needs the turn. It fails no write, since a full disk must still take the log.
+func (s *Store) markSynced(batches ...*batch) {
 	latest := s.synced
 	for _, b := range batches {
 		for i, r := range b.records {
@@ -51,9 +55,31 @@ func (s *Store) markSynced(batches []*batch) {
 	if latest == s.synced {
 		return
 	}
-	if err := s.folder.moveMark(s.synced.name(), latest.name()); err != nil { // a full disk must still take the log
+	err := s.folder.moveMark(s.synced.name(), latest.name())
+	if NoRoom(err) { // another program may have taken what was left over for the folder, while the segment was synced
+		s.spendReserve(verdictSlack)
+		err = s.folder.moveMark(s.synced.name(), latest.name())
+	}
+	if err == nil {
+		s.synced = latest
+		err = s.folder.sync()
+	}
+	if err != nil {
 		s.logger.Debug("cannot mark a segment of the ledgers' log as synced", "err", err)
+	}
+}
+
+// unmark comes before these files and extents are erased. If it fails, a replay may name a segment that the log no longer
+// needs, which does no harm.
+func (s *Store) unmark(files map[segmentID]segment, extents []extent) {
+	s.turn.Lock()
+	defer s.turn.Unlock()
+	_, inFile := files[s.synced.at.segment]
+	if !inFile && !slices.ContainsFunc(extents, func(e extent) bool { return e.position == s.synced.at }) {
 		return
 	}
-	s.synced = latest
+	if s.folder.remove(s.synced.name()) == nil {
+		s.synced = syncedMark{}
+		_ = s.folder.sync()
+	}
 }

@@ -43,6 +43,8 @@ const (
 	storeAgain    = time.Second
 )
 
+var errLogTurnedUp = errors.New("nothing was given up, because a log of the catalog has turned up since this began")
+
 // Options say what to take over.
 type Options struct {
 	// Change is the cluster file with the ledgers. It is applied, unless the topology has them already.
@@ -110,12 +112,16 @@ func Run(ctx context.Context, client *admin.Client, o Options) (report *Report, 
 				return fmt.Errorf("%w; the nodes and a gateway must be running", err)
 			}
 			if o.Backup != "" && (survey.Begun() || survey.Doubt != nil) && survey.Loss(ctx) != nil {
-				if err := c.LedgersStuck(ctx); err != nil {
+				if err := c.MayReplace(ctx, survey); err != nil {
 					return fmt.Errorf("the nodes have only a part of the catalog's log, but %w", err)
 				}
 				broken = true
 			} else if report.Done = survey.Begun() || survey.NewCluster; report.Done {
 				return old.markMoved(ctx)
+			} else if o.Backup != "" {
+				if err := c.MayBegin(ctx); err != nil && !errors.Is(err, recovery.ErrStarting) { // stillNoLog waits for those
+					return fmt.Errorf("the nodes have no log of the catalog, but %w", err)
+				}
 			}
 		}
 		if err := from.check(ctx); err != nil {
@@ -132,12 +138,14 @@ func Run(ctx context.Context, client *admin.Client, o Options) (report *Report, 
 			if broken {
 				return c.Supersede(ctx, survey, store, scratch)
 			}
-			if survey != nil && o.Backup != "" { // all of the log is lost
+			safe := func(context.Context, consensus.Position) error { return nil } // there is no log before it, and it passes none
+			if survey != nil && o.Backup != "" {                                   // all of the log is lost
 				if err := c.Leap(ctx, survey, store); err != nil {
 					return err
 				}
+				safe = func(ctx context.Context, at consensus.Position) error { return stillNoLog(ctx, c, at) }
 			}
-			return firstCheckpoint(ctx, a, store, scratch)
+			return firstCheckpoint(ctx, a, store, scratch, safe)
 		}
 		if err := move(ctx, client.Cluster(), from, save, o, report); err != nil {
 			return err
@@ -186,11 +194,25 @@ func move(ctx context.Context, c *topology.Cluster, from source, save func(_ *kv
 	return cmp.Or(err, sizeErr)
 }
 
-func firstCheckpoint(ctx context.Context, to *archive.Archive, store *kv.Store, scratch string) error {
-	safe := func(context.Context, consensus.Position) error { return nil } // there is no log before it
+// stillNoLog comes after the leap, since that would pass a log which another run has begun meanwhile. A run that starts
+// after this leaps further. The archive may have this checkpoint itself, from a try that seemed to fail.
+func stillNoLog(ctx context.Context, c recovery.Cluster, own consensus.Position) error {
+	now, err := c.Survey(ctx)
+	switch {
+	case err != nil:
+		return err
+	case !now.Begun() && now.Doubt == nil:
+		return c.MayBegin(ctx)
+	case now.Reach != own.Index:
+		return errLogTurnedUp
+	}
+	return nil
+}
+
+func firstCheckpoint(ctx context.Context, to *archive.Archive, store *kv.Store, scratch string, safe func(context.Context, consensus.Position) error) error {
 	for first := time.Now(); ; {
 		err := to.Checkpoint(ctx, store, vfs.Default, scratch, safe)
-		if err == nil || time.Since(first) > storePatience || pace.Sleep(ctx, storeAgain) != nil {
+		if err == nil || errors.Is(err, errLogTurnedUp) || time.Since(first) > storePatience || pace.Sleep(ctx, storeAgain) != nil {
 			return err
 		}
 	}

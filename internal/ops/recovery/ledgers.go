@@ -81,7 +81,8 @@ func (c Cluster) Survey(ctx context.Context) (*archive.Survey, error) {
 	}
 	for began := time.Now(); ; {
 		survey, err := a.Remains(ctx)
-		if err == nil && !errors.Is(survey.Doubt, archive.ErrGap) || time.Since(began) > surveyPatience || pace.Sleep(ctx, 4*askEvery) != nil {
+		settled := err == nil && (survey.Gone() || !errors.Is(survey.Doubt, archive.ErrGap)) // or else a read may only have failed
+		if settled || time.Since(began) > surveyPatience || pace.Sleep(ctx, 4*askEvery) != nil {
 			return survey, err
 		}
 	}

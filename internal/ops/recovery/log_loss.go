@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -30,34 +29,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/stripeio/census"
 )
 
-var (
-	errNothingLeft = errors.New("nothing of the catalog is left from before that. If you have a backup, run `regrow migrate FILE --accept-loss`")
-	errMayHaveMore = errors.New("nothing was given up, because a ledger may have more of the catalog, and has not stored it yet")
-)
-
-// LedgersStuck is nil if most of the ledgers run and say that the archive lacks what they need, and if any other that runs
-// has stored all that it has. Then none can serve, and none of those has a catalog to lose.
-func (c Cluster) LedgersStuck(ctx context.Context) error {
-	g, err := c.Ledgers(ctx)
-	if err != nil {
-		return err
-	}
-	stuck, unfinished := 0, ""
-	for _, why := range g.Troubles {
-		if strings.Contains(why, archive.Remedy) {
-			stuck++
-		} else if !strings.Contains(why, archive.Bequeathed) {
-			unfinished = why
-		}
-	}
-	if 2*stuck <= g.Members {
-		return fmt.Errorf("nothing was given up, because only %d of the %d ledgers say that they lack the catalog. Start them all, on empty folders if theirs are lost",
-			stuck, g.Members)
-	} else if unfinished != "" {
-		return fmt.Errorf("%w (%s). Run this again later, or stop that ledger to give up what it has", errMayHaveMore, unfinished)
-	}
-	return nil
-}
+var errNothingLeft = errors.New("nothing of the catalog is left from before that. If you have a backup, run `regrow migrate FILE --accept-loss`")
 
 // awaitBequests is LedgersStuck, but gives a ledger that has kept its disk the time to store a small catalog.
 func (c Cluster) awaitBequests(ctx context.Context, progress Progress) error {
@@ -160,12 +132,13 @@ func (c Cluster) Supersede(ctx context.Context, survey *archive.Survey, store *k
 		return err
 	}
 	err = a.Checkpoint(ctx, store, vfs.Default, scratch, func(ctx context.Context, _ consensus.Position) error {
-		if now, err := c.Survey(ctx); err != nil {
+		now, err := c.Survey(ctx)
+		if err != nil {
 			return err
 		} else if now.End() != survey.End() {
 			return errors.New("nothing was given up, because more of the log has turned up. Run this again")
 		}
-		return c.LedgersStuck(ctx)
+		return c.MayReplace(ctx, now)
 	})
 	if err != nil {
 		return err
@@ -183,7 +156,11 @@ func (c Cluster) Leap(ctx context.Context, survey *archive.Survey, store *kv.Sto
 	if err != nil {
 		return err
 	}
-	at := survey.Successor()
+	history, err := clustermap.FenceOf(c.Map).Read(ctx, nil)
+	if err != nil {
+		return fmt.Errorf("reading the map's history: %w", err)
+	}
+	at := survey.Successor(c.Now(ctx), history.Head)
 	return store.Leap(consensus.Prefix{Position: at, Members: consensus.Members{Index: at.Index, Voters: nodes.Voters(c.File)}}, append(deletes, commands...)...)
 }
 

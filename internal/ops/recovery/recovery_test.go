@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -249,5 +250,14 @@ func TestAGapMovesWithItsShare(t *testing.T) {
 	}
 	if v := must2(layOut(c, census.Census{}, shape, holdings, was)); v.Check() != nil || v.GapOf(1) == nil {
 		t.Errorf("%+v: %v", v, v.Check())
+	}
+}
+
+// The era began under a clock that was a year ahead, and has had a month's tokens.
+func TestANewEraPassesTheTokensOfTheLast(t *testing.T) {
+	token := lineage.Token{Era: lineage.Era(volume.EpochAt(time.Now().AddDate(1, 0, 0))), Seq: 1e6}
+	said := lineage.Testimonies{0: {Tokens: map[lineage.Group]lineage.Token{topology.MapGroup: token}}}
+	if _, next := goOnFrom(fourSites(), clustermap.Saved{}, said); next <= token.Reached() {
+		t.Errorf("it begins at %d, and the last had reached %d", next, token.Reached())
 	}
 }

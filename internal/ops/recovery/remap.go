@@ -54,6 +54,8 @@ func (r remap) run(ctx context.Context) error {
 		r.report.LostGroups = []string{topology.MapGroup}
 	case history.Fence != "" || !fence.Sound(history) || ahead >= lineage.Quorum || slices.Contains(r.Groups, topology.MapGroup):
 		r.report.MergedGroups = []string{topology.MapGroup}
+	case r.AcceptLoss && live.Loss.Log: // an earlier run got no further, and the nodes that it left out may be back with the log's end
+		r.report.MergedGroups = []string{topology.MapGroup}
 	default:
 		return nil
 	}
@@ -108,7 +110,7 @@ func goOnFrom(c *topology.Cluster, was clustermap.Saved, said lineage.Testimonie
 			known = max(known, sealed)
 		}
 		for _, token := range t.Tokens {
-			known = max(known, volume.Epoch(token.Era))
+			known = max(known, volume.Epoch(token.Era), token.Reached())
 		}
 	}
 	if id := said.Cluster(c.Sites); id.Foreign(was.Cluster) { // in doubt, nothing is foreign

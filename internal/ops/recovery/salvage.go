@@ -133,7 +133,13 @@ func (s *salvage) read(ctx context.Context, blobs map[stripe.Blob][]source) (map
 	byKey := make(map[catalog.Name][]*write)
 	step := "reading the stripes that nothing refers to"
 	return byKey, inParallel(ctx, step, s.Progress, readsAtOnce, slices.Collect(maps.Values(blobs)), func(ctx context.Context, blob []source) error {
-		writes := s.readBlob(ctx, blob)
+		writes, err := s.reader.read(ctx, blob)
+		// A dry run holds no erasing back, so what a client has deleted may have gone since it was listed.
+		erased := func(from source) bool { return released[from.ID] && s.gone(ctx, from.volume, s.nodes, from.ID) }
+		if err != nil && s.hold == nil && slices.ContainsFunc(blob, erased) {
+			return ctx.Err()
+		}
+		s.noteRead(writes, err)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		for _, w := range writes {
@@ -151,9 +157,14 @@ func (s *salvage) read(ctx context.Context, blobs map[stripe.Blob][]source) (map
 func isDiscarded(s source) bool { return s.fate == catalog.Discarded }
 func isSettled(s source) bool   { return s.fate != catalog.Unreferenced }
 
-// readBlob has a doubt if it fails.
 func (s *salvage) readBlob(ctx context.Context, blob []source) []*write {
 	writes, err := s.reader.read(ctx, blob)
+	s.noteRead(writes, err)
+	return writes
+}
+
+// noteRead has a doubt if the read has failed.
+func (s *salvage) noteRead(writes []*write, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err != nil {
@@ -165,7 +176,6 @@ func (s *salvage) readBlob(ctx context.Context, blob []source) []*write {
 	for _, w := range writes {
 		s.report.ReadBytes += w.size
 	}
-	return writes
 }
 
 // settle decides about one key's writes.

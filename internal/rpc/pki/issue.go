@@ -114,6 +114,11 @@ func RoleOf(f Folder, name string) (role topology.Role, known bool) {
 	return role, true
 }
 
+// ForgotEdition says that an authority which issued certificates here is gone, and has left no edition for the next to follow.
+func ForgotEdition(f Folder) bool {
+	return Certified(f, string(topology.Admin)) && !CanIssue(f) && missing(EditionFile(f))
+}
+
 // CanIssue says that the folder has the key of the cluster's authority.
 func CanIssue(f Folder) bool { return !missing(f.signer(forCluster)) }
 

@@ -14,6 +14,9 @@ import (
 // mostAstray bounds the names that a node can give for slots which the map does not give it. Only the latest can end the log.
 const mostAstray = 16
 
+// mostHidden keeps a page of the list within one message, however many segments were half deleted.
+const mostHidden = 256
+
 // rottenOn takes a node's word for one file in each slot. A map that was rebuilt from the nodes knows nothing of a slot that
 // rot has emptied. So those that the map does not give to the node count too, but for no position.
 func rottenOn(n *topology.Process, m Layout, slots []protocol.FilesOfSlot) (files []protocol.HeldFile) {
@@ -35,7 +38,7 @@ func rottenOn(n *topology.Process, m Layout, slots []protocol.FilesOfSlot) (file
 }
 
 // RottenFiles gives those that nodes of two sites have dropped as corrupt, whatever the map says. It adds those that any holder
-// has dropped, and that were once on enough nodes, in two sites, to be read.
+// has dropped, and that were once on enough nodes to be read, which are in two sites or are all the witnesses.
 func RottenFiles(m Layout, said map[topology.SiteID]protocol.FilesOfSite) (rotten []stripe.Ref) {
 	had := make(map[stripe.Ref]code.Set)
 	add := func(site topology.SiteID, files []protocol.HeldFile, dropped bool) {
@@ -59,9 +62,42 @@ func RottenFiles(m Layout, said map[topology.SiteID]protocol.FilesOfSite) (rotte
 		add(site, answer.Held, false)
 	}
 	for ref, sites := range droppedIn {
-		if v, by := m.Volumes[ref.Volume], had[ref]; len(sites) >= lineage.Quorum || v != nil && readable(v, by) && inSeveralSites(v, by) {
+		if v := m.Volumes[ref.Volume]; len(sites) >= lineage.Quorum || v != nil && answers(said).mayHaveBeenWhole(v, had[ref]) {
 			rotten = append(rotten, ref)
 		}
 	}
 	return rotten
+}
+
+// mayHaveBeenWhole is given the positions that have a file, or have dropped it.
+func (said answers) mayHaveBeenWhole(v *volume.Volume, had code.Set) bool {
+	denying := v.Everywhere().Minus(had).Minus(said.unheard(v, code.Set{}))
+	return readable(v, had) && (inSeveralSites(v, had) || denying.Empty())
+}
+
+// HiddenSegments gives the latest coded segments that only the silent holders could make readable. The witnesses that lack one
+// do not show that no read has seen it: it may be a deposit from while they were down, or one of them may be on an old disk.
+func HiddenSegments(m Layout, said map[topology.SiteID]protocol.FilesOfSite) (hidden []stripe.Ref) {
+	held, silent := make(map[stripe.Ref]code.Set), make(map[volume.ID]code.Set)
+	for site, answer := range said {
+		for _, f := range answer.Held {
+			if v := m.Volumes[f.Volume]; v != nil && !v.Shape.Whole() && !f.Entry.ID.Tidies() {
+				ref := stripe.Ref{ID: f.Entry.ID, Volume: v.ID}
+				held[ref] = held[ref].Union(f.By.Intersect(v.Positions(site)))
+			}
+		}
+	}
+	for ref, by := range held {
+		v := m.Volumes[ref.Volume]
+		if by.Empty() || readable(v, by) {
+			continue
+		} else if _, known := silent[v.ID]; !known {
+			silent[v.ID] = answers(said).unheard(v, code.Set{})
+		}
+		if readable(v, by.Union(silent[v.ID])) {
+			hidden = append(hidden, ref)
+		}
+	}
+	slices.SortFunc(hidden, func(a, b stripe.Ref) int { return b.ID.Compare(a.ID) })
+	return hidden[:min(len(hidden), mostHidden)]
 }

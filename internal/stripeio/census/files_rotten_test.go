@@ -53,3 +53,43 @@ func TestRottenSegmentsCountInSlotsThatARebuiltMapLacks(t *testing.T) {
 		}
 	}
 }
+
+func TestOneSitesRottenSegmentCountsIfNoOtherHolderAnswers(t *testing.T) {
+	shape := code.Shape{Profile: "mbr", Sites: 3, PerSite: 4}.Copies()
+	v := &volume.Volume{ID: 1, Shape: shape, Sites: []topology.SiteID{0, 1, 2}}
+	for i := range 3 * shape.Width() {
+		v.Nodes = append(v.Nodes, topology.NodeID(i+1))
+	}
+	byAll := []protocol.HeldFile{{Volume: v.ID, Entry: stripe.Entry{ID: stripe.ID{stripe.FirstLedgerByte}}, By: v.Everywhere()}}
+	said := map[topology.SiteID]protocol.FilesOfSite{0: {Rotten: byAll}, 1: {Silent: v.Nodes}, 2: {Silent: v.Nodes}}
+	if got := RottenFiles(Layout{Volumes: map[volume.ID]*volume.Volume{v.ID: v}}, said); len(got) != 1 {
+		t.Errorf("%v are rotten", got)
+	}
+}
+
+// The third site lacks the file.
+func TestACodedSegmentIsHiddenOnlyIfSilentHoldersCouldMakeItReadable(t *testing.T) {
+	v := &volume.Volume{ID: 1, Shape: code.Shape{Profile: "local", Sites: 3, PerSite: 10}, Sites: []topology.SiteID{0, 1, 2}}
+	for i := range 3 * v.Shape.Width() {
+		v.Nodes = append(v.Nodes, topology.NodeID(i+1))
+	}
+	has := func(firstByte byte, by code.Set) protocol.FilesOfSite {
+		return protocol.FilesOfSite{Held: []protocol.HeldFile{{Volume: v.ID, Entry: stripe.Entry{ID: stripe.Blob{firstByte}.Stripe(stripe.FirstReserved)}, By: by}}}
+	}
+	all, silent := has(stripe.FirstLedgerByte, v.Everywhere()), protocol.FilesOfSite{Silent: v.Nodes}
+	for name, k := range map[string]struct {
+		first, second protocol.FilesOfSite
+		want          int
+	}{
+		"the second site is silent":   {all, silent, 1},
+		"it has the file too":         {all, all, 0},
+		"most of its holders lack it": {all, protocol.FilesOfSite{Silent: v.Nodes[12:14]}, 0},
+		"one node makes it up":        {has(stripe.FirstLedgerByte, code.SetOf(0)), silent, 0},
+		"it is a merged segment":      {has(stripe.FirstLedgerByte+1, v.Everywhere()), silent, 0},
+	} {
+		said := map[topology.SiteID]protocol.FilesOfSite{0: k.first, 1: k.second, 2: {}}
+		if got := HiddenSegments(Layout{Volumes: map[volume.ID]*volume.Volume{v.ID: v}}, said); len(got) != k.want {
+			t.Errorf("if %s, %v are hidden", name, got)
+		}
+	}
+}

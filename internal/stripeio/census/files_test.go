@@ -29,58 +29,64 @@ func TestHowMuchAListOfFilesIsWorth(t *testing.T) {
 		"sssssssss---": "unknown",
 		"ssssssnnn---": "unknown",
 		"sssssssssshh": "unknown",
+		"-nsnsnsnsnsn": "unknown", // its one witness may be on an old copy of its disk
+		"--snsnsnsnsn": "absent",
 	} {
-		c := &topology.Cluster{Profile: "local", PerSite: 10, CopiesUpTo: 1}
-		v := &volume.Volume{ID: 1, Shape: c.Shape(4).Copies()}
-		m := Layout{Volumes: map[volume.ID]*volume.Volume{1: v}, Next: 2, Disks: map[topology.NodeID]uint32{}}
-		for site := range topology.SiteID(4) {
-			c.Sites, v.Sites = append(c.Sites, &topology.Site{ID: site}), append(v.Sites, site)
-			for range 3 {
-				id := topology.NodeID(len(v.Nodes) + 1)
-				c.Sites[site].Nodes = append(c.Sites[site].Nodes, &topology.Process{Name: fmt.Sprint(id), ID: id, Site: site, Role: topology.Node})
-				v.Nodes, m.Disks[id] = append(v.Nodes, id), 7
+		judgeStory(t, story, want)
+	}
+}
+
+func judgeStory(t *testing.T, story, want string) {
+	c := &topology.Cluster{Profile: "local", PerSite: 10, CopiesUpTo: 1}
+	v := &volume.Volume{ID: 1, Shape: c.Shape(4).Copies()}
+	m := Layout{Volumes: map[volume.ID]*volume.Volume{1: v}, Next: 2, Disks: map[topology.NodeID]uint32{}}
+	for site := range topology.SiteID(4) {
+		c.Sites, v.Sites = append(c.Sites, &topology.Site{ID: site}), append(v.Sites, site)
+		for range 3 {
+			id := topology.NodeID(len(v.Nodes) + 1)
+			c.Sites[site].Nodes = append(c.Sites[site].Nodes, &topology.Process{Name: fmt.Sprint(id), ID: id, Site: site, Role: topology.Node})
+			v.Nodes, m.Disks[id] = append(v.Nodes, id), 7
+		}
+	}
+	c.Index()
+	file := []stripe.Entry{{ID: stripe.Blob{stripe.FirstLedgerByte}.Stripe(stripe.FirstReserved), Length: 960}}
+	ask := func(_ context.Context, n *topology.Process, _ protocol.FilesAfter) (*protocol.FilesOfNode, error) {
+		own, answer := code.Position(slices.Index(v.Nodes, n.ID)), &protocol.FilesOfNode{Disk: 7}
+		for p := range v.Everywhere().All() {
+			if story[own] == 'l' || story[own] == 'h' && p == own {
+				answer.Slots = append(answer.Slots, protocol.FilesOfSlot{Slot: v.Slot(p), Files: file})
 			}
 		}
-		c.Index()
-		file := []stripe.Entry{{ID: stripe.Blob{stripe.FirstLedgerByte}.Stripe(stripe.FirstReserved), Length: 960}}
-		ask := func(_ context.Context, n *topology.Process, _ protocol.FilesAfter) (*protocol.FilesOfNode, error) {
-			own, answer := code.Position(slices.Index(v.Nodes, n.ID)), &protocol.FilesOfNode{Disk: 7}
-			for p := range v.Everywhere().All() {
-				if story[own] == 'l' || story[own] == 'h' && p == own {
-					answer.Slots = append(answer.Slots, protocol.FilesOfSlot{Slot: v.Slot(p), Files: file})
-				}
-			}
-			if story[own] == 'n' && own%2 == 0 { // or its list is cut short
-				answer.More = true
-			} else if story[own] == 'n' {
-				answer.Disk++
-			} else if story[own] == 's' {
-				return nil, errors.New("silent")
-			}
-			return answer, nil
+		if story[own] == 'n' && own%2 == 0 { // or its list is cut short
+			answer.More = true
+		} else if story[own] == 'n' {
+			answer.Disk++
+		} else if story[own] == 's' {
+			return nil, errors.New("silent")
 		}
-		said := make(map[topology.SiteID]protocol.FilesOfSite)
-		for _, site := range c.Sites {
-			said[site.ID] = SiteFiles(t.Context(), site, m, ask)
-		}
-		got := "listed"
-		switch files, err := Files(c, m, said, 4); {
-		case err != nil:
-			got = "unknown"
-		case len(files) == 0:
-			got = "absent"
-		case files[0].Whole:
-			got = "whole"
-		case files[0].Sure:
-			got = "sure"
-		}
-		if got != want {
-			t.Errorf("%s: it is %s, want %s", story, got, want)
-		}
-		m.Volumes, m.Next = nil, 1
-		if _, err := Files(c, m, said, 4); want == "whole" && err == nil {
-			t.Errorf("%s: a map from before the volume is believed", story)
-		}
+		return answer, nil
+	}
+	said := make(map[topology.SiteID]protocol.FilesOfSite)
+	for _, site := range c.Sites {
+		said[site.ID] = SiteFiles(t.Context(), site, m, ask)
+	}
+	got := "listed"
+	switch files, err := Files(c, m, said, 4); {
+	case err != nil:
+		got = "unknown"
+	case len(files) == 0:
+		got = "absent"
+	case files[0].Whole:
+		got = "whole"
+	case files[0].Sure:
+		got = "sure"
+	}
+	if got != want {
+		t.Errorf("%s: it is %s, want %s", story, got, want)
+	}
+	m.Volumes, m.Next = nil, 1
+	if _, err := Files(c, m, said, 4); want == "whole" && err == nil {
+		t.Errorf("%s: a map from before the volume is believed", story)
 	}
 }
 

@@ -29,6 +29,8 @@ type Panel struct {
 	accesses, syncs, skips, read, written, seeking, moving atomic.Int64
 
 	crowded, readOnly atomic.Bool
+
+	probes atomic.Int64
 }
 
 // Reference returns the panel of a sound reference disk.
@@ -177,6 +179,7 @@ type Counters struct {
 	Written  int64         `json:"written_bytes"`
 	Seeking  time.Duration `json:"seeking_ns"` // accesses and skips
 	Moving   time.Duration `json:"moving_ns"`  // the bytes asked for
+	Probes   int64         `json:"-"`          // of the accesses and skips, those by which a node tests its disk
 }
 
 // Busy is the time for which the arm was at work.
@@ -186,20 +189,20 @@ func (c Counters) Busy() time.Duration { return c.Seeking + c.Moving }
 func (c Counters) Plus(d Counters) Counters {
 	return Counters{
 		c.Accesses + d.Accesses, c.Syncs + d.Syncs, c.Skips + d.Skips, c.Read + d.Read, c.Written + d.Written,
-		c.Seeking + d.Seeking, c.Moving + d.Moving,
+		c.Seeking + d.Seeking, c.Moving + d.Moving, c.Probes + d.Probes,
 	}
 }
 
 // Since gives the work done after an earlier reading.
 func (c Counters) Since(d Counters) Counters {
-	return c.Plus(Counters{-d.Accesses, -d.Syncs, -d.Skips, -d.Read, -d.Written, -d.Seeking, -d.Moving})
+	return c.Plus(Counters{-d.Accesses, -d.Syncs, -d.Skips, -d.Read, -d.Written, -d.Seeking, -d.Moving, -d.Probes})
 }
 
 // Counters returns the totals over the panel's life.
 func (p *Panel) Counters() Counters {
 	return Counters{
 		p.accesses.Load(), p.syncs.Load(), p.skips.Load(), p.read.Load(), p.written.Load(),
-		time.Duration(p.seeking.Load()), time.Duration(p.moving.Load()),
+		time.Duration(p.seeking.Load()), time.Duration(p.moving.Load()), p.probes.Load(),
 	}
 }
 
@@ -211,4 +214,5 @@ func (p *Panel) count(c Counters) {
 	p.written.Add(c.Written)
 	p.seeking.Add(int64(c.Seeking))
 	p.moving.Add(int64(c.Moving))
+	p.probes.Add(c.Probes)
 }

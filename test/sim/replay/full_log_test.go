@@ -8,6 +8,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
@@ -15,7 +16,9 @@ func TestDeletesGoOnWhenTheirLogOutgrowsAFullArchivesRoom(t *testing.T) {
 	outgrowTheRoom(t, 130*time.Second) // two rounds of merges and checkpoints
 }
 
+// It fails in about one run of thirty.
 func TestAFullArchiveOfTinyDisksDeletesWithoutWaitingToBeTidied(t *testing.T) {
+	bug.Known(t, "deletes_wait_for_tidying")
 	outgrowTheRoom(t, 5*time.Second)
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/disktime"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -19,7 +20,14 @@ const onRealFiles = "--nodes-per-site 5 --racks-per-site 5 --fragments-per-site 
 // rotTheEnd spoils every copy of the segments that record a delete, but leaves them listed. The ledgers are down.
 func rotTheEnd(t *testing.T, c *labtest.Cluster) load.Object { return rotTheEndAfter(t, c, 0) }
 
-func rotTheEndAfter(t *testing.T, c *labtest.Cluster, pause time.Duration) (deleted load.Object) {
+func rotTheEndAfter(t *testing.T, c *labtest.Cluster, pause time.Duration) load.Object {
+	deleted, end := endWithADelete(t, c, pause)
+	rot(c, end)
+	return deleted
+}
+
+// endWithADelete gives the segments that record it. The ledgers are down.
+func endWithADelete(t *testing.T, c *labtest.Cluster, pause time.Duration) (deleted load.Object, end []stripe.File) {
 	deleted = load.Object{Key: "deleted"}
 	c.Must(c.Clients[0].Put(t.Context(), deleted))
 	time.Sleep(pause)
@@ -28,21 +36,25 @@ func rotTheEndAfter(t *testing.T, c *labtest.Cluster, pause time.Duration) (dele
 	c.Lab("kill", ledgers(c)...)
 	time.Sleep(time.Second) // for any segment that is under way
 	after, _ := files(t, c)
+	return deleted, slices.DeleteFunc(after[segment], func(f stripe.File) bool { return slices.Contains(before[segment], f) })
+}
+
+// rot spoils every copy of these, and all that follows in the nodes' files.
+func rot(c *labtest.Cluster, segments []stripe.File) {
 	for _, node := range c.Processes("node", "") {
 		paths, err := filepath.Glob(filepath.Join(node.Dir, "*.seg"))
 		c.Must(err)
 		for _, path := range paths {
 			content, err := os.ReadFile(path)
 			c.Must(err)
-			for _, f := range after[segment] {
-				if at := bytes.Index(content, f.Ref.ID[:]); at >= 0 && !slices.Contains(before[segment], f) {
+			for _, f := range segments {
+				if at := bytes.Index(content, f.Ref.ID[:]); at >= 0 {
 					clear(content[at:])
 					c.Must(os.WriteFile(path, content, 0o600))
 				}
 			}
 		}
 	}
-	return deleted
 }
 
 func TestEmptyLedgersStayClosedIfTheEndOfTheLogHasRotted(t *testing.T) {

@@ -40,9 +40,11 @@ func TestTheWorstTenNodesDoNotSurviveAPowerCut(t *testing.T) {
 		lab          string
 		emptyLedgers bool
 	}{
-		"four sites":    {"--nodes-per-site 16 --racks-per-site 8", false},
-		"three sites":   {"--sites 3 --nodes-per-site 16 --racks-per-site 8", false},
-		"empty ledgers": {"--nodes-per-site 16 --racks-per-site 8", true},
+		"four sites":      {"--nodes-per-site 16 --racks-per-site 8", false},
+		"three sites":     {"--sites 3 --nodes-per-site 16 --racks-per-site 8", false},
+		"empty ledgers":   {"--nodes-per-site 16 --racks-per-site 8", true},
+		"empty on three":  {"--sites 3 --nodes-per-site 16 --racks-per-site 8", true},
+		"empty and coded": {"--sites 3 --nodes-per-site 24 --racks-per-site 8 --copies-up-to 0", true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			labtest.Simulate(t, onLedgers+" "+k.lab, func(t *testing.T, c *labtest.Cluster) {

@@ -100,7 +100,6 @@ func TestAHealerThatBuriesAllItSeesStopsNoPacking(t *testing.T) {
 }
 
 func TestAHealerThatClosesEveryVolumeStopsNoPacking(t *testing.T) {
-	bug.Known(t, "healer_stops_packing")
 	labtest.Simulate(t, packingLab, func(t *testing.T, c *labtest.Cluster) {
 		putCrowd(t, c)
 		c.Lab("kill", labtest.Names(c.Processes("healer", ""))...) // or a pack could slip into a volume that they ask for
@@ -159,5 +158,40 @@ func TestAGatewayThatHasHungProtectsItsWritesAgainAtOnce(t *testing.T) {
 		finish := fixture.PutHeldAtItsEnd(t, c.At("b")[0], load.Object{Key: "slow", Size: 40e6}, nil)
 		time.Sleep(2 * time.Second)
 		c.Must(finish())
+	})
+}
+
+func TestAHealerThatClosesEveryVolumeStopsNoRecoding(t *testing.T) {
+	bug.Known(t, "healer_stops_recoding")
+	labtest.Simulate(t, fixture.TinySites, func(t *testing.T, c *labtest.Cluster) {
+		pauseJob(t, c, "recode", true)
+		c.Lab("cut", "a")
+		c.Stored = []load.Object{{Key: "narrow", Size: 10e6}}
+		c.Eventually("a write on three sites", func() error { return c.At("b")[0].Put(t.Context(), c.Stored[0]) })
+		c.Lab("join", "a")
+		c.Healed()
+		c.Lab("kill", labtest.Names(c.Processes("healer", ""))...)
+		usurp(t, c, func(ctx context.Context, u usurper) {
+			var thief sync.WaitGroup
+			defer thief.Wait()
+			ctx, stop := context.WithCancel(ctx)
+			defer stop()
+			thief.Go(func() {
+				for ; ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+					for _, v := range u.Snapshot().Volumes {
+						if v.Open() && v.Index(0) >= 0 {
+							u.change(ctx, v, func(v *volume.Volume) *volume.Volume { return v.Seal(0, nil) })
+						}
+					}
+				}
+			})
+			time.Sleep(5 * time.Second)
+			pauseJob(t, c, "recode", false)
+			time.Sleep(12 * fixture.DeadAfter) // twice as long as a site must be back for
+			volumes := c.Map().Volumes
+			if slices.ContainsFunc(fixture.StoredStripes(t, c), func(ref stripe.Ref) bool { return len(volumes[ref.Volume].Sites) < 4 }) {
+				t.Error("the object is still on three sites")
+			}
+		})
 	})
 }

@@ -67,6 +67,10 @@ func (u usurper) take(ctx context.Context, v *volume.Volume, site *topology.Site
 // The thief does the same to every volume, as soon as it is opened. A write can slip into a new volume before that, until the
 // nodes have all the slots that they may. To spare the test those minutes, no other healer runs, and so none asks for more.
 func TestAHealerThatSpoilsEveryVolumeStopsNoOtherSitesWrites(t *testing.T) {
+	writeBesideSpoiledVolumes(t, fixture.TinySites)
+}
+
+func writeBesideSpoiledVolumes(t *testing.T, flags string) {
 	t.Parallel()
 	for name, spoil := range map[string]func(context.Context, usurper, *volume.Volume){
 		"it closes them": func(ctx context.Context, u usurper, v *volume.Volume) {
@@ -89,7 +93,7 @@ func TestAHealerThatSpoilsEveryVolumeStopsNoOtherSitesWrites(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			labtest.Simulate(t, fixture.TinySites, func(t *testing.T, c *labtest.Cluster) {
+			labtest.Simulate(t, flags, func(t *testing.T, c *labtest.Cluster) {
 				_, file := fixture.Stolen(c, "a-healer1")
 				c.Lab("kill", labtest.Names(c.Processes("healer", ""))...)
 				usurp(t, c, func(ctx context.Context, u usurper) {

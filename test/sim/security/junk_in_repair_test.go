@@ -22,14 +22,16 @@ func TestAHelperPutsNoJunkOnItsNeighbour(t *testing.T) {
 func TestASitesLastHolderPutsNoJunkOnItsNeighbours(t *testing.T) { repairBesideJunk(t, 1, 2) }
 
 func TestAHolderWhoseNeighboursLackAStripeLeavesNoJunkToItsSuccessor(t *testing.T) {
-	repairBesideJunkAndGaps(t, []code.Position{1, 2})
+	repairBesideJunkAndGaps(t, fixture.SmallSites, []code.Position{1, 2})
 }
 
 // repairBesideJunk has some positions rebuilt, or else the first one moved.
-func repairBesideJunk(t *testing.T, lost ...code.Position) { repairBesideJunkAndGaps(t, nil, lost...) }
+func repairBesideJunk(t *testing.T, lost ...code.Position) {
+	repairBesideJunkAndGaps(t, fixture.SmallSites, nil, lost...)
+}
 
-func repairBesideJunkAndGaps(t *testing.T, lacking []code.Position, lost ...code.Position) {
-	labtest.Simulate(t, fixture.SmallSites, func(t *testing.T, c *labtest.Cluster) {
+func repairBesideJunkAndGaps(t *testing.T, flags string, lacking []code.Position, lost ...code.Position) {
+	labtest.Simulate(t, flags, func(t *testing.T, c *labtest.Cluster) {
 		c.Stored = fixture.PutEach(t, c, "kept/", 1)
 		f, _ := forgerOfFirst(t, c)
 		truth, _ := f.CopyOn(0)

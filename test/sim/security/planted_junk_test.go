@@ -16,20 +16,22 @@ import (
 )
 
 func TestADrainKeepsNoJunkInThePlaceOfATrueFragment(t *testing.T) {
-	drainOntoJunk(t, func(f *fixture.Forger, target topology.NodeID) { f.Plant(target, 0, alike) })
+	drainOntoJunk(t, fixture.Eager, func(f *fixture.Forger, target topology.NodeID) { f.Plant(target, 0, alike) })
 }
 
 func TestADrainKeepsNoPlantedJunkThatHasTheTrueDigest(t *testing.T) {
-	drainOntoJunk(t, func(f *fixture.Forger, target topology.NodeID) {
-		truth, _ := f.CopyOn(0)
-		q := &protocol.WriteRequest{Slot: f.Was.Slot(0), Epoch: f.Was.Epoch, Manifest: f.Manifest}
-		q.Chunks = [][]byte{sameXXH3(truth)}
-		f.Must(fixture.CallAs(fixture.Victim{Forger: f, Node: target}, f.File.Sites[f.Was.SiteOf(0)].Gateways[0].Name, protocol.Write, q))
-	})
+	drainOntoJunk(t, fixture.Eager, plantWithTrueDigest)
+}
+
+func plantWithTrueDigest(f *fixture.Forger, target topology.NodeID) {
+	truth, _ := f.CopyOn(0)
+	q := &protocol.WriteRequest{Slot: f.Was.Slot(0), Epoch: f.Was.Epoch, Manifest: f.Manifest}
+	q.Chunks = [][]byte{sameXXH3(truth)}
+	f.Must(fixture.CallAs(fixture.Victim{Forger: f, Node: target}, f.File.Sites[f.Was.SiteOf(0)].Gateways[0].Name, protocol.Write, q))
 }
 
 func TestADrainKeepsNoPlantedJunkWithTheTrueDigestOfAnOldStripe(t *testing.T) {
-	drainOntoJunk(t, func(f *fixture.Forger, target topology.NodeID) {
+	drainOntoJunk(t, fixture.Eager, func(f *fixture.Forger, target topology.NodeID) {
 		m := dropProofs(f)
 		truth, _ := f.CopyOn(0)
 		q := &protocol.WriteRequest{Slot: f.Was.Slot(0), Epoch: f.Was.Epoch, Manifest: m.Marshal()}
@@ -84,8 +86,8 @@ func TestJunkThatIsPlantedDuringAMoveGivesWay(t *testing.T) {
 }
 
 // The junk is stored with a gateway's certificate, on every node that could be the target of the move.
-func drainOntoJunk(t *testing.T, plant func(*fixture.Forger, topology.NodeID)) {
-	labtest.Simulate(t, fixture.Eager, func(t *testing.T, c *labtest.Cluster) {
+func drainOntoJunk(t *testing.T, flags string, plant func(*fixture.Forger, topology.NodeID)) {
+	labtest.Simulate(t, flags, func(t *testing.T, c *labtest.Cluster) {
 		c.Stored = fixture.PutEach(t, c, "kept/", 1)
 		f, _ := forgerOfFirst(t, c)
 		truth, _ := f.CopyOn(0)

@@ -51,12 +51,37 @@ func TestAHealerErasesNoShareOfAnotherSite(t *testing.T) {
 
 // beginTakeover has the site that v is not in ask for its first share.
 func beginTakeover(file *topology.Cluster, v *volume.Volume) (_ *volume.Volume, taker topology.SiteID) {
-	site := file.Sites[slices.IndexFunc(file.Sites, func(s *topology.Site) bool { return !v.Touches(s.ID) })]
+	return beginTakeoverFrom(file, v, v.Sites[0])
+}
+
+func outsider(file *topology.Cluster, v *volume.Volume) *topology.Site {
+	return file.Sites[slices.IndexFunc(file.Sites, func(s *topology.Site) bool { return !v.Touches(s.ID) })]
+}
+
+func beginTakeoverFrom(file *topology.Cluster, v *volume.Volume, donor topology.SiteID) (_ *volume.Volume, taker topology.SiteID) {
+	site := outsider(file, v)
 	var moves []volume.Move
-	for p := range v.Positions(v.Sites[0]).All() {
+	for p := range v.Positions(donor).All() {
 		moves = append(moves, volume.Move{Position: p, To: site.Nodes[len(moves)].ID})
 	}
-	return v.Take(site.ID, v.Sites[0], moves), site.ID
+	return v.Take(site.ID, donor, moves), site.ID
+}
+
+// soleShare stores objects until one leaves out another site than the first did. Its volume has the donor's only share of any object,
+// and the site that it leaves out has a share of all the others. So a move between the two would even nothing out.
+func soleShare(t *testing.T, c *labtest.Cluster, file *topology.Cluster) (_ *volume.Volume, donor topology.SiteID) {
+	for i := range 100 {
+		c.Stored = append(c.Stored, load.Object{Key: fmt.Sprint("coded", i), Size: 1.5e6})
+		c.Must(c.Clients[0].Put(t.Context(), c.Stored[i]))
+		v := c.Map().Volumes[fixture.StoredStripes(t, c)[i].Volume]
+		if i == 0 {
+			donor = outsider(file, v).ID
+		} else if v.Index(donor) >= 0 {
+			return v, donor
+		}
+	}
+	t.Fatal("every object leaves out the same site")
+	return nil, 0
 }
 
 // allowed says whether the built-in etcd would let a site's healer put next in the place of the volume's record.
@@ -75,10 +100,10 @@ func allowed(t *testing.T, c *labtest.Cluster, file *topology.Cluster, site topo
 
 func TestAShareLeavesASiteOnlyWithItsConsentOrTheOperators(t *testing.T) {
 	labtest.Simulate(t, fixture.SmallSites+" --sites 5 --dead-after 1m", func(t *testing.T, c *labtest.Cluster) {
-		c.Stored = []load.Object{{Key: "coded", Size: 1.5e6}}
-		c.Must(c.Clients[0].Put(t.Context(), c.Stored[0]))
 		_, file := fixture.Stolen(c, "admin")
-		taking, thief := beginTakeover(file, c.Map().Volumes[fixture.StoredStripes(t, c)[0].Volume])
+		v, donor := soleShare(t, c, file)
+		fixture.ReplaceLeader(c, c.Sites[donor]) // which then measures the other sites' shares at once, and not in a minute
+		taking, thief := beginTakeoverFrom(file, v, donor)
 		c.Lab("kill", labtest.Names(c.Processes("healer", c.Sites[thief]))...)
 		fixture.ForgeVolume(t, c, taking)
 		time.Sleep(30 * time.Second)
@@ -90,10 +115,10 @@ func TestAShareLeavesASiteOnlyWithItsConsentOrTheOperators(t *testing.T) {
 		if allowed(t, c, file, thief, taken) || allowed(t, c, file, thief, agreed) {
 			t.Error("the thief may finish its takeover, or agree to it")
 		}
-		if !allowed(t, c, file, taking.Sites[0], agreed) {
+		if !allowed(t, c, file, donor, agreed) {
 			t.Error("the donor may not agree")
 		}
-		file.Sites[taking.Sites[0]].State = topology.Draining
+		file.Sites[donor].State = topology.Draining
 		if !allowed(t, c, file, thief, taken) {
 			t.Error("the share of a draining site may not be taken")
 		}

@@ -18,6 +18,7 @@ type Host struct {
 	isClient bool
 
 	conns        map[*conn]bool
+	withheld     map[*pipe]bool // that have missed their turn in a pause. Their connections may have been closed since
 	paused, dead bool
 	barred       map[string]bool // addresses that it cannot reach
 	silently     bool
@@ -25,7 +26,7 @@ type Host struct {
 
 // Host adds a process to a site.
 func (n *Network) Host(site topology.SiteID) *Host {
-	return &Host{n: n, site: site, conns: map[*conn]bool{}}
+	return &Host{n: n, site: site, conns: map[*conn]bool{}, withheld: map[*pipe]bool{}}
 }
 
 // Client adds a host that speaks plain HTTP/1, whose connections therefore can have back-pressure.
@@ -49,6 +50,18 @@ func (h *Host) Kill() {
 	for c := range h.conns {
 		c.close()
 	}
+	h.release()
+}
+
+// release lets out what a pause has withheld, if that is over.
+func (h *Host) release() {
+	if h.paused {
+		return
+	}
+	for p := range h.withheld {
+		h.n.offer(p)
+	}
+	clear(h.withheld)
 }
 
 // SetPaused makes the host send and receive nothing, although its ports and connections stay open.
@@ -57,9 +70,9 @@ func (h *Host) SetPaused(paused bool) {
 	defer h.n.mu.Unlock()
 	h.paused = paused && !h.dead
 	for c := range h.conns {
-		h.n.offer(c.out)
 		c.in.readable.ring()
 	}
+	h.release()
 }
 
 // Bar ends the host's connections to some addresses, and fails new ones: at once, or with no answer. It replaces the last call.

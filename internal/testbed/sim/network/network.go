@@ -178,7 +178,10 @@ func (n *Network) pump(l *link) {
 		p := l.turns[0]
 		l.turns = l.turns[1:]
 		p.inLine = false
-		if len(p.unsent) == 0 || p.writer.host.paused {
+		if len(p.unsent) == 0 {
+			continue
+		} else if p.writer.host.paused {
+			p.writer.host.withheld[p] = true
 			continue
 		}
 		data := p.take(l.rate > 0)

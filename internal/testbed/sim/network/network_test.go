@@ -121,3 +121,20 @@ func TestAClientThatDoesNotReadStopsItsServer(t *testing.T) {
 		}
 	})
 }
+
+// A paused process's goroutines go on, and those of one that is being killed close its connections.
+func TestACloseDuringAPauseArrivesAfterIt(t *testing.T) {
+	for name, end := range map[string]func(*Host){"killed": (*Host).Kill, "resumed": func(h *Host) { h.SetPaused(false) }} {
+		run(t, func(s twoSites) {
+			caller, callee := s.connect(s.Host(0))
+			s.server.SetPaused(true)
+			callee.Close()
+			s.silent(caller)
+			end(s.server)
+			caller.SetReadDeadline(time.Now().Add(time.Second))
+			if _, err := caller.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+				t.Errorf("once the host is %s, a read gives %v", name, err)
+			}
+		})
+	}
+}

@@ -1,0 +1,68 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/ledger/consensus"
+)
+
+// A node that meets rot drops all that has rotted. Each read of such a file then takes a second to fail.
+func TestASurveyDoesNotReadAllThatTheNodesHaveDroppedMeanwhile(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 30)
+	w.grow(100)
+	rotten, calls := w.named(segmentKind)[1:], 0
+	w.Before(func(context.Context, bool) error {
+		if calls++; calls == 2 { // the first after the list
+			w.lose(rotten...)
+		}
+		return nil
+	})
+	survey, err := w.Remains(t.Context())
+	must(t, err)
+	if survey.End() != w.entries[5].Position || calls > len(rotten)/4 {
+		t.Errorf("it comes to %v, in %d calls", survey.End(), calls)
+	}
+}
+
+func TestASurveyDoubtsAnEndThatStaysListedAndUnreadable(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 31)
+	w.grow(100)
+	spoilt, calls := w.named(segmentKind)[1:], 0
+	w.spoil(spoilt...)
+	w.Before(func(context.Context, bool) error { calls++; return nil })
+	survey, err := w.Remains(t.Context())
+	must(t, err)
+	if !errors.Is(survey.Doubt, ErrGap) || survey.Reach != w.store.Applied().Index || calls > len(spoilt)+10 {
+		t.Errorf("it knows of %d entries, after %d calls, and its doubt is %v", survey.Reach, calls, survey.Doubt)
+	}
+}
+
+func TestASuccessorPassesEveryEarlierHistory(t *testing.T) {
+	now := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	var end consensus.Position
+	token := lineage.Token{Era: lineage.Era(volume.EpochAt(now))}
+	leap := func(s *Survey, at time.Time) {
+		t.Helper()
+		token.Seq += 30 // a minute's
+		next := s.Successor(at, token)
+		if next.Index <= end.Index || next.Epoch <= end.Epoch || next.Index >= 1<<48 {
+			t.Errorf("at %v it goes from %v to %v", at, end, next)
+		}
+		end = consensus.Position{Epoch: next.Epoch + 100<<16, Index: next.Index + 1e6} // a busy minute
+	}
+	left := func() *Survey { return &Survey{Anchor: end, Reach: end.Index} }
+	leap(new(Survey), now)
+	leap(new(Survey), now.Add(time.Minute))
+	leap(left(), now.Add(2*time.Minute))
+	leap(new(Survey), now.Add(3*time.Minute))
+	for _, wrong := range []time.Time{{}, now.AddDate(-1, 0, 0), now.AddDate(900, 0, 0), now.AddDate(900, 0, 0), now} {
+		leap(left(), wrong)
+	}
+}
