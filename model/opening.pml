@@ -1,5 +1,5 @@
 /*
- * Gateways open volumes: internal/meta/clustermap/create.go and access.go. README.md says what is checked.
+ * Gateways open volumes: internal/clustermap/create.go and access.go. README.md says what is checked.
  *
  * Two gateways lay out volumes by the map as they once saw it. The healer of site 0 is stolen, and an operator drains site 3.
  */

@@ -1,6 +1,6 @@
 /*
  * One volume, one stripe and three sites: the write, seal, list, rebuild, swap, commit and reclaim
- * protocol of internal/cluster/volume, internal/healer and internal/meta/catalog. README.md says what is checked
+ * protocol of internal/cluster/volume, internal/healer and internal/catalog. README.md says what is checked
  * and what is left out.
  *
  * Each site has one position and two nodes, and any two fragments decode. Any process may pause

@@ -1,6 +1,6 @@
 /*
  * One etcd group that is started on an old copy, one change and three sites: the rules of
- * internal/cluster/lineage and internal/meta/fence, and the restore. README.md says what is checked.
+ * internal/cluster/lineage and internal/etcd/fence, and the restore. README.md says what is checked.
  *
  * The change is the commit of a stripe if ERASING is 1, and otherwise the giving out of an id or an epoch.
  *

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"github.com/regrow-archive/regrow/internal/base/units"
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/ops/admin"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )

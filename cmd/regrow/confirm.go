@@ -8,7 +8,7 @@ import (
 	"os"
 	"strings"
 
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/catalog"
 )
 
 // consent is the flag of a command that cannot be undone.

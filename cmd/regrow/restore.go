@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"github.com/regrow-archive/regrow/internal/base/units"
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
 )
 

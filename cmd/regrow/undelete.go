@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/base/units"
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/ops/admin"
 	"github.com/regrow-archive/regrow/internal/ops/undelete"
 )

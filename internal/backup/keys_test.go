@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/catalog"
 )
 
 func TestOnlyItsOwnRootKeyOpensABackupsKeys(t *testing.T) {

@@ -14,16 +14,16 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/base/random"
+	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/clustermap"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdtest"
 	"github.com/regrow-archive/regrow/internal/jobs"
 	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
-	"github.com/regrow-archive/regrow/internal/meta/clustermap"
-	"github.com/regrow-archive/regrow/internal/meta/metatest"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
@@ -64,7 +64,7 @@ func start(t *testing.T) *world {
 	w.cluster.Index()
 	w.Checker = &Checker{Cluster: func() *topology.Cluster { return w.cluster }, Catalog: catalog.New([]*clientv3.Client{ledgertest.Start(t)}), Map: w, Inspect: w.inspect}
 	w.Catalog.SetPatience(5 * time.Minute) // a busy machine must fail no commit
-	w.register = Register{clustermap.New(metatest.Start(t), slog.Default()).Records()}
+	w.register = Register{clustermap.New(etcdtest.Start(t), slog.Default()).Records()}
 	w.lose()
 	w.must(w.Catalog.Format(t.Context()))
 	w.must(w.Catalog.CreateBucket(t.Context(), bucket, false))

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/meta"
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
 // connected is nil unless this gateway is on the losing side of a partition. It takes two signs: a catalog without a leader may

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
-	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/clustermap"
 )
 
 func pauseKey(job string) string { return clustermap.PausedJobs + job }

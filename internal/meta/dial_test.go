@@ -22,7 +22,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/meta/metatest"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdtest"
 	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/route"
@@ -262,7 +262,7 @@ func plainClient(t *testing.T, raw *clientv3.Client, group string) *clientv3.Cli
 }
 
 func TestGroupsShareExternalEndpoints(t *testing.T) {
-	raw := metatest.Start(t)
+	raw := etcdtest.Start(t)
 	a, b := plainClient(t, raw, "a"), plainClient(t, raw, "b")
 	must(a.Put(t.Context(), "k", "v"))
 	if n := must(b.Delete(t.Context(), "", clientv3.WithFromKey())).Deleted; n != 0 {
@@ -274,7 +274,7 @@ func TestGroupsShareExternalEndpoints(t *testing.T) {
 }
 
 func TestCallersNeverSeeChecksums(t *testing.T) {
-	raw := metatest.Start(t)
+	raw := etcdtest.Start(t)
 	transcript := func(c *clientv3.Client) string {
 		ctx := t.Context()
 		var out strings.Builder
@@ -311,7 +311,7 @@ func TestCallersNeverSeeChecksums(t *testing.T) {
 
 func TestBadChecksumIsAnError(t *testing.T) {
 	t.Parallel()
-	raw := metatest.Start(t)
+	raw := etcdtest.Start(t)
 	client := plainClient(t, raw, "a")
 	must(client.Put(t.Context(), "k", "v"))
 	stored := must(raw.Get(t.Context(), "test/a/k")).Kvs[0].Value

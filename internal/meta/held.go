@@ -5,7 +5,7 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/regrow-archive/regrow/internal/meta/access"
+	"github.com/regrow-archive/regrow/internal/etcd/access"
 )
 
 // call makes one attempt. A ledger says in the header that a call is applied and waits for the archive, and only a stream shows

@@ -21,10 +21,10 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/ledger/client"
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
 // holdsRot says whether a record in a member's database fails its checksum, or has another revision than it is filed under.

@@ -17,7 +17,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/internal/testbed/sim"
 )

@@ -68,7 +68,7 @@ var bugs = []bug{{
 	pkg:  clusters, test: "TestRepairInTinyStepsThroughPowerCuts", says: "fragments are missing",
 }, {
 	name: "a stale catalog read",
-	file: "internal/meta/catalog/version.go",
+	file: "internal/catalog/version.go",
 	old:  "c.readInBucket(ctx, linearizable, bucket, key, one(objectKey(bucket, key)))",
 	new:  "c.readInBucket(ctx, local, bucket, key, one(objectKey(bucket, key)))",
 	pkg:  clusters, test: "TestPromisesHoldUnderFaults/mbr", says: "linearizable: no order explains",

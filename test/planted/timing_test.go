@@ -44,7 +44,7 @@ var timingBugs = slices.Concat(
 	catchers("a full archive is called unavailable", "internal/cluster/placement/placement.go",
 		"stripe.ErrNoSpace, h.Sites()", "stripe.ErrNoPlacement, h.Sites()",
 		"TestFullDisks", "want 507 from a full cluster"),
-	catchers("a site that is cut off reads its own catalog", "internal/meta/catalog/version.go",
+	catchers("a site that is cut off reads its own catalog", "internal/catalog/version.go",
 		"c.readInBucket(ctx, linearizable, bucket, key, one(objectKey(bucket, key)))",
 		"c.readInBucket(ctx, local, bucket, key, one(objectKey(bucket, key)))",
 		"TestOneSiteCutOff", "read of a new key: got 404"),

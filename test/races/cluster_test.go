@@ -23,14 +23,14 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/clustermap"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdtest"
 	"github.com/regrow-archive/regrow/internal/healer"
 	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
-	"github.com/regrow-archive/regrow/internal/meta/clustermap"
-	"github.com/regrow-archive/regrow/internal/meta/metatest"
 	"github.com/regrow-archive/regrow/internal/node"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
@@ -87,7 +87,7 @@ func start(t *testing.T, o options) *cluster {
 		o.shape = code.Shape{Profile: "mbr", Sites: 4, PerSite: 3}
 	}
 	c := &cluster{
-		t: t, ctx: t.Context(), dir: t.TempDir(), etcd: metatest.Start(t), ledger: ledgertest.Start(t), full: layOut(o),
+		t: t, ctx: t.Context(), dir: t.TempDir(), etcd: etcdtest.Start(t), ledger: ledgertest.Start(t), full: layOut(o),
 		want: map[string][]byte{}, running: map[string]func(){},
 	}
 	_, err := pki.Init(pki.Beside(filepath.Join(c.dir, "cluster.yaml")), c.full, false)

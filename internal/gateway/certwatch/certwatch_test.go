@@ -13,8 +13,8 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/meta/clustermap"
-	"github.com/regrow-archive/regrow/internal/meta/metatest"
+	"github.com/regrow-archive/regrow/internal/clustermap"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdtest"
 )
 
 // serve opens a port that demands a client's certificate, and whose own has so many days left.
@@ -41,7 +41,7 @@ func TestTheCertificatesInUseAreWarnedOfUntilTheyAreRenewed(t *testing.T) {
 	c := &topology.Cluster{Sites: []*topology.Site{{Nodes: []*topology.Process{node}, Gateways: []*topology.Process{gateway}}}}
 	w := Watch{
 		Cluster: func() *topology.Cluster { return c }, HTTPS: true,
-		Records: clustermap.New(metatest.Start(t), slog.Default()).Records(),
+		Records: clustermap.New(etcdtest.Start(t), slog.Default()).Records(),
 	}
 	for _, step := range []struct {
 		node, s3 time.Duration

@@ -9,7 +9,7 @@ import (
 
 	"github.com/versity/versitygw/s3api/utils"
 
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/catalog"
 )
 
 // Summer takes a checksum of all that is added to it.

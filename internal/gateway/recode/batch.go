@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
 // This file decides what is packed, with no I/O.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
 func coded(objects int, size, vacant int64) source {

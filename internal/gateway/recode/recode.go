@@ -30,11 +30,11 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/jobs"
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
 const (

@@ -3,9 +3,9 @@ package recode
 import (
 	"context"
 
+	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/bill"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
 // Parts that arrive together share a stripe. If some are then replaced or left out, the others keep their room in use.

@@ -7,8 +7,8 @@ import (
 	"hash"
 	"io"
 
+	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
 // partSums are found by the first of an object's copies, while the others wait.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
 // inNarrowPack says that an object shares a coded stripe on three sites. To copy it alone would make whole copies of it again.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/clustermap"
 )
 
 func newPeer() *peer { return &peer{Process: &topology.Process{Name: "peer"}} }

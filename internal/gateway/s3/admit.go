@@ -5,8 +5,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/gateway/admission"
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
 // A request's allowance is about twice what a busy cluster of spinning disks takes. See journal/overload.md.

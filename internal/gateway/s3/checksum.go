@@ -16,8 +16,8 @@ import (
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 
+	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/gateway/checksum"
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
 var b64 = base64.StdEncoding

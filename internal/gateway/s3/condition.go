@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/catalog"
 )
 
 // preconditions are a read's conditional headers.

@@ -8,7 +8,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/catalog"
 )
 
 // maxCORSBytes is less than S3's 64 KiB, since the rules are in the bucket's record. It holds about 60 origins.

@@ -6,8 +6,8 @@ import (
 	"net/http"
 	"sync/atomic"
 
+	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/logbook"
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
 const maxBatch = 1000

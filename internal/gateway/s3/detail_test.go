@@ -12,8 +12,8 @@ import (
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
+	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/logbook"
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
 func TestAnEmptyVersionIDNamesNoVersion(t *testing.T) {

@@ -11,9 +11,9 @@ import (
 	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/s3err"
 
+	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/gateway/admission"
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
 var (

@@ -23,11 +23,11 @@ import (
 	"github.com/aws/smithy-go"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/gateway/admission"
 	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
 const (

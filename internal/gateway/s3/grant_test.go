@@ -14,8 +14,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
 // answers demands a status for each request, written as "METHOD path [header value]...", made with a key.

@@ -16,11 +16,11 @@ import (
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/ledger/etcdapi"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
 	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
 // slowNodes are a ledger that applies changes, and answers none until the test says how the storing of its log has gone.

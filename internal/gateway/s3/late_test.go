@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/catalog"
 )
 
 // A change that is on its way applies only to the record that it saw.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/catalog"
 )
 
 // checkRoom is for an object or a part.

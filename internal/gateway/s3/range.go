@@ -8,7 +8,7 @@ import (
 
 	"github.com/versity/versitygw/s3err"
 
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/catalog"
 )
 
 // span is the bytes of an object that are wanted.

@@ -11,8 +11,8 @@ import (
 
 	"github.com/versity/versitygw/s3err"
 
+	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
 // maxRereads bounds how often a read starts again because its object was replaced under it.

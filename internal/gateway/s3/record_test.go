@@ -9,8 +9,8 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 
+	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/logbook"
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
 func TestEveryRequestIsRecordedBeforeItsAnswer(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/catalog"
 )
 
 type target int

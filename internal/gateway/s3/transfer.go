@@ -10,8 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
 // A client that gets no early answer may time out before a copy is done, and try again. So the copy's bytes go on moving without it,

@@ -7,7 +7,7 @@ import (
 
 	"google.golang.org/grpc/metadata"
 
-	"github.com/regrow-archive/regrow/internal/meta/access"
+	"github.com/regrow-archive/regrow/internal/etcd/access"
 )
 
 func TestAReadWaitsForTheArchiveOnlyOnceNoLedgerCanBeOld(t *testing.T) {

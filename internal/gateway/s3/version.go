@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/catalog"
 )
 
 const (

@@ -16,15 +16,15 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/clustermap"
 	"github.com/regrow-archive/regrow/internal/control/clock"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdtest"
 	"github.com/regrow-archive/regrow/internal/ledger/client"
 	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
-	"github.com/regrow-archive/regrow/internal/meta/clustermap"
-	"github.com/regrow-archive/regrow/internal/meta/metatest"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/stripeio/listing"
 )
@@ -66,7 +66,7 @@ func (s *site) must(err error) {
 // newSite stores objects of two stripes each, in volumes of which eight are open at a time. It gives the stripes
 // of every 1,000th, which is not committed.
 func newSite(tb testing.TB, objects, volumes int) (s *site, uncommitted []stripe.Ref) {
-	ctx, etcd, log := tb.Context(), metatest.Start(tb), slog.New(slog.DiscardHandler)
+	ctx, etcd, log := tb.Context(), etcdtest.Start(tb), slog.New(slog.DiscardHandler)
 	s = &site{KVClient: clientv3.RetryKVClient(ledgertest.Start(tb)), tb: tb, lists: make(map[volume.ID][]stripe.ID)}
 	cat := catalog.New([]*clientv3.Client{{KV: client.NewKV(s, nil, "catalog/")}})
 	cat.SetPatience(5 * time.Minute) // thousands of commits fill it, and a busy machine must not fail them

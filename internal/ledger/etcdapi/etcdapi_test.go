@@ -17,10 +17,10 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/regrow-archive/regrow/internal/etcd/etcdtest"
 	"github.com/regrow-archive/regrow/internal/ledger/etcdapi"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
 	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
-	"github.com/regrow-archive/regrow/internal/meta/metatest"
 )
 
 var requests = flag.Int64("requests", 1200, "how many random commands to compare with etcd")
@@ -78,7 +78,7 @@ func eventsUntil(t *testing.T, changes clientv3.WatchChan, revision int64) (even
 
 func TestALedgerAnswersAsEtcdDoes(t *testing.T) {
 	t.Parallel()
-	ctx, etcd, ledger := t.Context(), metatest.Start(t), ledgertest.Start(t)
+	ctx, etcd, ledger := t.Context(), etcdtest.Start(t), ledgertest.Start(t)
 	watch := func(c *clientv3.Client) []clientv3.WatchChan {
 		return []clientv3.WatchChan{
 			c.Watch(ctx, "\x00", clientv3.WithFromKey(), clientv3.WithRev(1), clientv3.WithPrevKV()),

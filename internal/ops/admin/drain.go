@@ -11,7 +11,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/outlook"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/clustermap"
 )
 
 // Drained is the outcome of starting or ending a drain.

@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 
+	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/check"
-	"github.com/regrow-archive/regrow/internal/meta/access"
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/etcd/access"
 	"github.com/regrow-archive/regrow/internal/ops/explain"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )

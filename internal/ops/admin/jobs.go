@@ -10,8 +10,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/clustermap"
 	"github.com/regrow-archive/regrow/internal/jobs"
-	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 )
 
 // PauseJob pauses or resumes one of the gateways' background jobs.

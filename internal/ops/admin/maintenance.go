@@ -13,7 +13,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/maintenance"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/meta/clustermap"
+	"github.com/regrow-archive/regrow/internal/clustermap"
 )
 
 // leaveLimit is how long writes may take to leave the nodes of a new window.

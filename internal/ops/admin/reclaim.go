@@ -9,8 +9,8 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/check"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/clustermap"
 	"github.com/regrow-archive/regrow/internal/healer/reclaim"
-	"github.com/regrow-archive/regrow/internal/meta/clustermap"
 )
 
 // ResumeErasing accepts that the unreferenced data which a site holds is not wanted. An empty name means every

@@ -3,7 +3,7 @@ package migrate
 import (
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/catalog"
 )
 
 // contents is what a first reading of a backup has shown. A group's uploads come before its objects.

@@ -3,7 +3,7 @@ package migrate
 import (
 	"testing"
 
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/catalog"
 )
 
 func TestAnUploadThatWasCompletedDuringTheBackupIsNotOpen(t *testing.T) {

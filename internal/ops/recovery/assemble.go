@@ -6,8 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
 // version is an object of which every byte was found.

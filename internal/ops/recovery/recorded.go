@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
 // lacksReference says that a record lists one of some writes, and that no reference keeps that alive for it. A write is

@@ -14,8 +14,8 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
-	"github.com/regrow-archive/regrow/internal/meta/clustermap"
-	"github.com/regrow-archive/regrow/internal/meta/fence"
+	"github.com/regrow-archive/regrow/internal/clustermap"
+	"github.com/regrow-archive/regrow/internal/etcd/fence"
 	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/stripeio/census"
 )

@@ -3,8 +3,8 @@ package recovery
 import (
 	"context"
 
+	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
 )
 
 // reopened says that an open upload may have been completed all the same: it has a trace from before the catalog lost changes.

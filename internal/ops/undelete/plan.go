@@ -5,7 +5,7 @@ import (
 	"reflect"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/meta/catalog"
+	"github.com/regrow-archive/regrow/internal/catalog"
 )
 
 // mostMarkers bounds what is remembered of one key. Under more, its version is copied.

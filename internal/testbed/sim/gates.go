@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/etcd/access"
 	"github.com/regrow-archive/regrow/internal/meta"
-	"github.com/regrow-archive/regrow/internal/meta/access"
 	"github.com/regrow-archive/regrow/internal/role"
 	"github.com/regrow-archive/regrow/internal/testbed/sim/etcd"
 )

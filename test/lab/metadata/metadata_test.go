@@ -8,14 +8,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/meta/metatest"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdtest"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
 func TestExternalEtcd(t *testing.T) {
-	endpoint := "http://" + metatest.Start(t).Endpoints()[0]
+	endpoint := "http://" + etcdtest.Start(t).Endpoints()[0]
 	c := labtest.Start(t, "--etcd", endpoint, "--catalog-groups", "2")
 	if members := c.Processes("meta", ""); len(members) > 0 {
 		t.Fatalf("the lab runs its own etcd too: %v", labtest.Names(members))

@@ -14,7 +14,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
-	"github.com/regrow-archive/regrow/internal/meta/metatest"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdtest"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -22,7 +22,7 @@ import (
 
 // onExternalEtcd starts a lab. copyGroup gives what puts a group's keys back by writing them, so the revision never falls.
 func onExternalEtcd(t *testing.T) (_ *labtest.Cluster, copyGroup func(name string) (rollBack func())) {
-	etcd := metatest.Start(t)
+	etcd := etcdtest.Start(t)
 	c := labtest.Start(t, append(strings.Fields(fixture.SmallAndEager), "--etcd", "http://"+etcd.Endpoints()[0])...)
 	keysOf := func(group string) []*mvccpb.KeyValue {
 		r, err := etcd.Get(t.Context(), "\x00", clientv3.WithFromKey())

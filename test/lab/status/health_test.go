@@ -16,8 +16,8 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdtest"
 	"github.com/regrow-archive/regrow/internal/meta"
-	"github.com/regrow-archive/regrow/internal/meta/metatest"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -70,7 +70,7 @@ func TestAGroupWithoutItsQuorumIsNotHealthy(t *testing.T) {
 
 func TestAnExternalGroupWarnsBeforeItIsFullAndIsNotHealthyAfter(t *testing.T) {
 	const quota = 8 << 20
-	etcd := metatest.Start(t, func(c *embed.Config) { c.QuotaBackendBytes = quota })
+	etcd := etcdtest.Start(t, func(c *embed.Config) { c.QuotaBackendBytes = quota })
 	c := labtest.Start(t, "--etcd", "http://"+etcd.Endpoints()[0])
 	if g := c.Healed().Metadata[2]; g.Members != 1 || g.MembersUp != 1 || g.Quota != quota {
 		t.Errorf("%+v", g)
@@ -113,7 +113,7 @@ func onAFullEtcd(t *testing.T) (*labtest.Cluster, load.Object) {
 		}
 		return answer, err
 	}
-	etcd := metatest.Start(t, func(c *embed.Config) {
+	etcd := etcdtest.Start(t, func(c *embed.Config) {
 		c.QuotaBackendBytes, c.GRPCAdditionalServerOptions = 4<<20, []grpc.ServerOption{grpc.ChainUnaryInterceptor(tellNoQuota)}
 	})
 	c, ctx := labtest.Start(t, append(strings.Fields(fixture.SmallAndSlowToFree), "--etcd", "http://"+etcd.Endpoints()[0])...), t.Context()

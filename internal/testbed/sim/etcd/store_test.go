@@ -7,7 +7,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/regrow-archive/regrow/internal/meta/metatest"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdtest"
 )
 
 // requests draws transactions on a few keys.
@@ -80,7 +80,7 @@ func withoutHeaders(r *pb.TxnResponse) *pb.TxnResponse {
 }
 
 func TestTheStoreAnswersAsEtcdDoes(t *testing.T) {
-	etcd, s, random := pb.NewKVClient(metatest.Start(t).ActiveConnection()), newStore(), rand.New(rand.NewPCG(1, 1))
+	etcd, s, random := pb.NewKVClient(etcdtest.Start(t).ActiveConnection()), newStore(), rand.New(rand.NewPCG(1, 1))
 	for range 2000 {
 		q := requests{random, s.revision}.txn(1)
 		want, err := etcd.Txn(t.Context(), q)

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/etcd/access"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
-	"github.com/regrow-archive/regrow/internal/meta/access"
 )
 
 // A ledger adds up its rows' weights in the step that writes them. So usage is always exact, and nothing is ever recounted.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/meta/access"
+	"github.com/regrow-archive/regrow/internal/etcd/access"
 )
 
 // TombstonesLast is how long after its blob's date a tombstone is kept.

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/meta/fence"
+	"github.com/regrow-archive/regrow/internal/etcd/fence"
 )
 
 // This file gives the rows that ledgers begin with, from a catalog in etcd or from a backup of one. It is all that must go on knowing those.

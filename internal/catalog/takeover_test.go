@@ -10,7 +10,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/regrow-archive/regrow/internal/meta/metatest"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdtest"
 )
 
 func encodeBundle(refs []bundled) string {
@@ -21,7 +21,7 @@ func encodeBundle(refs []bundled) string {
 // The rows are laid out in etcd as 0.1.1 did: with samples, a tally, and most references in a bundle.
 func TestLedgersAreGivenEveryRowThatTheyNeed(t *testing.T) {
 	t.Parallel()
-	w, old := start(t, 1), OldGroup{KV: metatest.Start(t), Of: 1}
+	w, old := start(t, 1), OldGroup{KV: etcdtest.Start(t), Of: 1}
 	w.dropRows(exactSinceKey, accountedKey) // which 0.1.1 never had
 	for i := range 20 {
 		w.image(fmt.Sprint("image-", i))

@@ -1,5 +1,5 @@
-// Package metatest gives other packages' tests a real etcd: one plain member, in process.
-package metatest
+// Package etcdtest gives other packages' tests a real etcd: one plain member, in process.
+package etcdtest
 
 import (
 	"net/url"

@@ -9,7 +9,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/meta/access"
+	"github.com/regrow-archive/regrow/internal/etcd/access"
 )
 
 // change is one write on behalf of a client, to be applied at most once.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/base/units"
-	"github.com/regrow-archive/regrow/internal/meta/access"
+	"github.com/regrow-archive/regrow/internal/etcd/access"
 )
 
 // Usage is what a bucket holds, in the sizes that clients see. Uploads count once they are completed.

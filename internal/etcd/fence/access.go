@@ -5,7 +5,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/meta/access"
+	"github.com/regrow-archive/regrow/internal/etcd/access"
 )
 
 // HealerRules are what a site's healer may do to the history. It speaks only for its own site, and takes back no fence and no

@@ -1,4 +1,4 @@
-package metatest
+package etcdtest
 
 import "testing"
 

@@ -14,7 +14,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/meta/metatest"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdtest"
 )
 
 const founded = "founded"
@@ -49,7 +49,7 @@ func (w *world) must(err error) {
 
 func start(t *testing.T) *world {
 	t.Parallel()
-	w := &world{T: t, etcd: metatest.Start(t), cluster: new(topology.Cluster), held: map[*topology.Process]lineage.Token{}}
+	w := &world{T: t, etcd: etcdtest.Start(t), cluster: new(topology.Cluster), held: map[*topology.Process]lineage.Token{}}
 	w.group = New(w.etcd, "state/", "log/")
 	_, err := w.etcd.Put(t.Context(), founded, "")
 	w.must(err)

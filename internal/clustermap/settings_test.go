@@ -9,7 +9,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/maintenance"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/meta/metatest"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdtest"
 )
 
 // group is a map with no volumes.
@@ -19,7 +19,7 @@ type group struct {
 }
 
 func startGroup(t *testing.T, s Saved) group {
-	g := group{t, metatest.Start(t)}
+	g := group{t, etcdtest.Start(t)}
 	s.NextVolume = 1
 	g.must(Restore(t.Context(), g.etcd, s))
 	return g

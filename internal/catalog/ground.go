@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/regrow-archive/regrow/internal/meta/access"
+	"github.com/regrow-archive/regrow/internal/etcd/access"
 )
 
 // errUndone ends an operation that has read changes which the ledgers have lost since.
