@@ -30,7 +30,7 @@ func (c *Catalog) Account(ctx context.Context, at Accounting) (next Accounting, 
 	if int(at.Group) >= len(c.groups) {
 		at = Accounting{}
 	}
-	ctx, g := withFooting(ctx), c.groups[at.Group]
+	ctx, g := withReadCursor(ctx), c.groups[at.Group]
 	seen, err := g.read(ctx, local, one(exactSinceKey), one(accountedKey), one(marksSinceKey))
 	if err != nil {
 		return at, nil, false, err

@@ -137,5 +137,5 @@ func (c *Catalog) eachGroup(f func(*group) error) error {
 
 // bound limits an operation of several calls to the patience of one, and keeps them to one history.
 func (c *Catalog) bound(ctx context.Context) (context.Context, context.CancelFunc) {
-	return c.home().within(withFooting(ctx), c.home().patience)
+	return c.home().within(withReadCursor(ctx), c.home().patience)
 }

@@ -63,7 +63,7 @@ func (c *Catalog) apply(ctx context.Context, ch change) error {
 	var inDoubt bool // some transaction went unanswered
 	for err == nil || errors.Is(err, errUndone) {
 		if err != nil {
-			footingIn(ctx).restart(access.Ground{})
+			readCursorIn(ctx).restart(access.ReadPosition{})
 			seen, err = g.read(ctx, linearizable, spans...)
 			continue
 		}
@@ -186,7 +186,7 @@ func (g *group) followUp(ctx context.Context) {
 
 func (ch *change) firstGuess(ctx context.Context) (snapshot, error) {
 	if ch.guess != nil {
-		footingIn(ctx).restart(ch.guess.ground)
+		readCursorIn(ctx).restart(ch.guess.position)
 		return *ch.guess, nil
 	}
 	return ch.group.read(ctx, local, ch.spans()...)

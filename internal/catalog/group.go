@@ -86,13 +86,13 @@ func gets(how consistency, spans []span) []clientv3.Op {
 // snapshot holds the spans of one read, as they all were at one revision.
 type snapshot struct {
 	revision int64
-	ground   access.Ground
+	position access.ReadPosition
 	how      consistency
 	spans    []*etcdserverpb.ResponseOp
 }
 
 func snapshotOf(r *clientv3.TxnResponse, how consistency) snapshot {
-	return snapshot{r.Header.Revision, access.GroundIn(r.Header), how, r.Responses}
+	return snapshot{r.Header.Revision, access.PositionIn(r.Header), how, r.Responses}
 }
 
 func (s snapshot) all(i int) []*keyValue { return s.spans[i].GetResponseRange().GetKvs() }
@@ -212,7 +212,7 @@ func (g *group) repeat(ctx context.Context, t txn) (_ *clientv3.TxnResponse, los
 			}
 			awaited++
 			copies.Go(func() {
-				r, err := cmp.Or(t.via, g.kv).Txn(footingIn(ctx).call(ctx)).If(t.when...).Then(t.then...).Else(t.otherwise...).Commit()
+				r, err := cmp.Or(t.via, g.kv).Txn(readCursorIn(ctx).call(ctx)).If(t.when...).Then(t.then...).Else(t.otherwise...).Commit()
 				answers <- answer{r, err}
 			})
 		}
@@ -222,7 +222,7 @@ func (g *group) repeat(ctx context.Context, t txn) (_ *clientv3.TxnResponse, los
 			awaited, err = awaited-1, a.err
 			switch {
 			case err == nil:
-				footingIn(ctx).advance(access.GroundIn(a.Header))
+				readCursorIn(ctx).advance(access.PositionIn(a.Header))
 				return a.TxnResponse, lost || awaited > 0, nil
 			case errors.Is(err, access.ErrUndone):
 				return nil, lost || awaited > 0, errUndone

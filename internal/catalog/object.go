@@ -90,7 +90,7 @@ func (c *Catalog) Admit(ctx context.Context, bucket, key string, cond Condition)
 			return err
 		}
 		if copied, err := decodeBucket(seen.first(seenMore)); old == nil && err == nil && copied.State == open {
-			a.guess = &snapshot{revision: seen.revision, ground: seen.ground, how: local, spans: append(make([]*etcdserverpb.ResponseOp, seenOwn), seen.spans[:seenMore]...)}
+			a.guess = &snapshot{revision: seen.revision, position: seen.position, how: local, spans: append(make([]*etcdserverpb.ResponseOp, seenOwn), seen.spans[:seenMore]...)}
 			a.guess.spans[seenBucket] = seen.spans[seenMore]
 		}
 		return cmp.Or(cond.check(b, old), c.Room(bucket, key))

@@ -41,7 +41,7 @@ func (c *Catalog) prune(ctx context.Context, pages int) error {
 	now := c.now()
 	var unfinished atomic.Bool
 	err := c.eachGroup(func(g *group) error {
-		ctx := withFooting(ctx)
+		ctx := withReadCursor(ctx)
 		if err := c.expireUploads(ctx, g, now); err != nil {
 			return err
 		}

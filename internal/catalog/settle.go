@@ -170,7 +170,7 @@ func (c *Catalog) eachBatch(
 	}
 	for i, blobs := range byGroup {
 		for some := range slices.Chunk(blobs, size) {
-			all.Go(func() error { return f(withFooting(ctx), c.groups[i], batch{some, asked}) })
+			all.Go(func() error { return f(withReadCursor(ctx), c.groups[i], batch{some, asked}) })
 		}
 	}
 	return ownerless, all.Wait()

@@ -13,7 +13,7 @@ import (
 
 const depositEvery = 250 * time.Millisecond
 
-// deposits are a scribe's.
+// deposits are an archiver's.
 type deposits struct {
 	end     consensus.Position // the next goes on from here, unless more has been stored since
 	safe    uint64             // readers may see this entry
@@ -27,7 +27,7 @@ type deposits struct {
 // storeDeposits does not wait for a segment to fail, which takes long if the site is silent.
 func (l *Ledger) storeDeposits(ctx context.Context) error {
 	for pace.Sleep(ctx, depositEvery) == nil {
-		after, through, due := l.scribe.nextDeposit()
+		after, through, due := l.archiver.nextDeposit()
 		if !due || !l.Connected() {
 			continue
 		} else if through == after.Index { // it takes one more entry to make an epoch's first one safe
@@ -43,7 +43,7 @@ func (l *Ledger) storeDeposits(ctx context.Context) error {
 		end := entries[len(entries)-1].Position
 		limited, cancel := context.WithTimeout(ctx, segmentLimit)
 		if l.config.Archive.Deposit(limited, after, entries, l.digests.at(end.Index)) == nil && l.confirmHistory(limited) == nil {
-			l.scribe.deposited(after, end)
+			l.archiver.deposited(after, end)
 		}
 		cancel()
 	}
@@ -51,7 +51,7 @@ func (l *Ledger) storeDeposits(ctx context.Context) error {
 }
 
 // seek counts a reader that waits for an entry, until leave is called.
-func (s *scribe) seek(entry uint64) (leave func()) {
+func (s *archiver) seek(entry uint64) (leave func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.deposits.readers, s.deposits.sought = s.deposits.readers+1, max(s.deposits.sought, entry)
@@ -66,13 +66,13 @@ func (s *scribe) seek(entry uint64) (leave func()) {
 }
 
 // shows says whether readers may see an entry.
-func (s *scribe) shows(entry uint64) (safe bool, advanced <-chan struct{}) {
+func (s *archiver) shows(entry uint64) (safe bool, advanced <-chan struct{}) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return entry <= max(s.archived.Index, s.deposits.safe), s.advanced
 }
 
-func (s *scribe) nextDeposit() (after consensus.Position, through uint64, due bool) {
+func (s *archiver) nextDeposit() (after consensus.Position, through uint64, due bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	d := s.deposits
@@ -85,7 +85,7 @@ func (s *scribe) nextDeposit() (after consensus.Position, through uint64, due bo
 }
 
 // deposited has the same rule for epochs as done.
-func (s *scribe) deposited(after, end consensus.Position) {
+func (s *archiver) deposited(after, end consensus.Position) {
 	if after.Epoch == end.Epoch {
 		s.show(end.Index)
 	}
@@ -95,7 +95,7 @@ func (s *scribe) deposited(after, end consensus.Position) {
 }
 
 // show lets readers see an entry, and all before it.
-func (s *scribe) show(entry uint64) {
+func (s *archiver) show(entry uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	close(s.advanced)

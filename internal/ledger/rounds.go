@@ -33,7 +33,7 @@ func (l *Ledger) awaitRound(ctx context.Context) error {
 }
 
 func (l *Ledger) outgrowsRoom(ctx context.Context) bool {
-	if l.config.TidyAfter == nil || l.tidying.grown.Load() < leastGrowth || !l.Connected() || !l.scribe.tidies() {
+	if l.config.TidyAfter == nil || l.tidying.grown.Load() < leastGrowth || !l.Connected() || !l.archiver.tidies() {
 		return false
 	}
 	most := l.config.TidyAfter(ctx)

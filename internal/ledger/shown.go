@@ -21,8 +21,8 @@ func (l *Ledger) AwaitSafe(ctx context.Context, entry uint64) error {
 	if l.config.Archive == nil {
 		return nil
 	}
-	defer l.scribe.seek(entry)()
-	return l.awaitScribe(ctx, func() (bool, <-chan struct{}) { return l.scribe.shows(entry) })
+	defer l.archiver.seek(entry)()
+	return l.awaitArchiver(ctx, func() (bool, <-chan struct{}) { return l.archiver.shows(entry) })
 }
 
 // recall lets a ledger that has just started answer for the keys which have not changed since the archive's anchor, even if it
@@ -37,7 +37,7 @@ func (l *Ledger) recall(survey *archive.Survey) error {
 		return err
 	}
 	l.store.Settle(max(l.log.Trimmed(), anchor))
-	l.scribe.deposits.found = found
+	l.archiver.deposits.found = found
 	room := mostRecalledBytes
 	return l.store.Recall(func(after uint64) ([]consensus.Entry, error) {
 		if room <= 0 {
@@ -45,7 +45,7 @@ func (l *Ledger) recall(survey *archive.Survey) error {
 		}
 		entries, err := l.log.Stable(after, readAtOnce)
 		room -= readAtOnce
-		l.scribe.remember(entries)
+		l.archiver.remember(entries)
 		return entries, err
 	})
 }
@@ -67,15 +67,15 @@ func (l *Ledger) ownIndex(p consensus.Position) (uint64, error) {
 // done, it is shown all the same, since acknowledged changes must be readable while nothing can be written.
 func (l *Ledger) showFound(ctx context.Context) error {
 	select {
-	case <-l.scribe.deposits.foundSought:
+	case <-l.archiver.deposits.foundSought:
 	case <-ctx.Done():
 		return nil
 	}
 	limited, cancel := context.WithTimeout(ctx, foundPatience)
 	defer cancel()
 	// It waits as a reader of its own, because the others may leave too soon.
-	if found := l.scribe.deposits.found; l.AwaitSafe(limited, found) != nil && ctx.Err() == nil {
-		l.scribe.show(found)
+	if found := l.archiver.deposits.found; l.AwaitSafe(limited, found) != nil && ctx.Err() == nil {
+		l.archiver.show(found)
 	}
 	return nil
 }

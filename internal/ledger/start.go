@@ -71,7 +71,7 @@ func Start(ctx context.Context, config Config) (*Ledger, error) {
 			return nil, errors.Join(err, l.Close())
 		}
 	}
-	l.scribe = newScribe(config.Self, l.store.Applied().Position, stored)
+	l.archiver = newArchiver(config.Self, l.store.Applied().Position, stored)
 	l.tidying.anchor = survey.Anchor.Index
 	l.expected.at, l.expected.digest = survey.End(), survey.Digest
 	if err := l.recall(survey); err != nil {
@@ -296,7 +296,7 @@ func (l *Ledger) rejoin(ctx context.Context) error {
 	for fine := time.Now(); pace.Sleep(ctx, rejoinEvery) == nil; {
 		status := l.consensus.Load()
 		voters := status.Members.Voters
-		unsure := status.Recovering && !status.Connected && 2*l.scribe.hears(voters) > len(voters)
+		unsure := status.Recovering && !status.Connected && 2*l.archiver.hears(voters) > len(voters)
 		if !unsure && !status.Stranded {
 			fine = time.Now()
 		}

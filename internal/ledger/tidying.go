@@ -68,9 +68,9 @@ func (l *Ledger) tidy(ctx context.Context, checkpointDue signal) error {
 				l.config.Log.Warn("cannot store this ledger's catalog in the archive, for the others", "error", err)
 			}
 		}
-		if !l.scribe.tidies() {
+		if !l.archiver.tidies() {
 			lastErr, stuck = nil, false
-			l.scribe.setUntidy(false)
+			l.archiver.setUntidy(false)
 			l.tidying.err.Store(nil)
 			l.tidying.checkpoint.Store(nil)
 			_ = l.config.Archive.Recount(ctx) // or else it runs out of room, and says so
@@ -91,7 +91,7 @@ func (l *Ledger) tidy(ctx context.Context, checkpointDue signal) error {
 			l.tidying.checkpoint.Store(nil)
 		}
 		stuck = err != nil && !due
-		l.scribe.setUntidy(stuck || l.tidying.rests())
+		l.archiver.setUntidy(stuck || l.tidying.rests())
 		if err == nil {
 			l.tidying.err.Store(nil)
 			if tidied, last = safe, time.Now(); !due {
@@ -125,7 +125,7 @@ func (l *Ledger) storeCheckpoints(ctx context.Context, due signal) error {
 			l.tidying.grown.Add(int64(size))
 		} else if ctx.Err() == nil {
 			l.tidying.checkpoint.Store(&failure{err, time.Now()})
-			l.scribe.setUntidy(true)
+			l.archiver.setUntidy(true)
 			l.config.Log.Warn("cannot store a checkpoint of the catalog in the archive", "error", err)
 		}
 		select {

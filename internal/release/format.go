@@ -14,6 +14,7 @@ type Format uint16
 const (
 	FirstFormat  Format = 1 // is that of 0.2.0. Earlier releases state none
 	SecondFormat Format = 2 // is that of 0.2.1
+	ThirdFormat  Format = 3 // is that of 0.3.0
 )
 
 // Formats is a range of formats, with both ends. The zero value is that of a release before 0.2.0.
@@ -23,7 +24,7 @@ type Formats struct {
 }
 
 // supported is a string so that a test can link a later release's.
-var supported = "1-2"
+var supported = "1-3"
 
 // Supported are the formats at which this program can work. It reads what was stored at any earlier one.
 var Supported = ParseFormats(supported)

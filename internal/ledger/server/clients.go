@@ -28,7 +28,7 @@ func (s *server) serveCatalog(ctx context.Context, l net.Listener) error {
 		if err := door.Check(ctx, request); err != nil {
 			return nil, err
 		}
-		return s.grounded(ctx, request, handle)
+		return s.checkPosition(ctx, request, handle)
 	}
 	port := s.port(grpc.UnaryInterceptor(check), grpc.StreamInterceptor(door.CheckStream))
 	etcdapi.Register(port, showing{s.ledger})

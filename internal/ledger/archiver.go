@@ -29,8 +29,8 @@ type news struct {
 	Untidy   bool    `cbor:"4,keyasint,omitempty"` // it has failed to tidy, so the next should try
 }
 
-// scribe knows how much of the log is in the archive, and decides when this ledger stores more. It does no I/O.
-type scribe struct {
+// archiver knows how much of the log is in the archive, and decides when this ledger stores more. It does no I/O.
+type archiver struct {
 	self consensus.ID
 	work signal
 
@@ -50,27 +50,27 @@ type scribe struct {
 	waiting  int
 	wanted   uint64
 	wantedAt time.Time
-	peers    map[consensus.ID]*scribePeer
+	peers    map[consensus.ID]*archiverPeer
 }
 
-type scribePeer struct {
+type archiverPeer struct {
 	news
 	ahead      news // the first that was beyond what this ledger had applied. The latest may always be
 	recovering bool
 	heard      time.Time
 }
 
-func (p *scribePeer) works() bool { return !p.recovering && time.Since(p.heard) < peerSilentAfter }
+func (p *archiverPeer) works() bool { return !p.recovering && time.Since(p.heard) < peerSilentAfter }
 
-func newScribe(self consensus.ID, applied, stored consensus.Position) *scribe {
-	return &scribe{
+func newArchiver(self consensus.ID, applied, stored consensus.Position) *archiver {
+	return &archiver{
 		self: self, work: newSignal(), applied: applied, changed: applied.Index, stored: stored, deposits: deposits{foundSought: newSignal()},
-		advanced: make(chan struct{}), stalled: time.Now(), peers: make(map[consensus.ID]*scribePeer),
+		advanced: make(chan struct{}), stalled: time.Now(), peers: make(map[consensus.ID]*archiverPeer),
 	}
 }
 
 // begin comes before entries are applied, since readers see them from then on.
-func (s *scribe) begin(entries []consensus.Entry) {
+func (s *archiver) begin(entries []consensus.Entry) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, e := range entries {
@@ -84,7 +84,7 @@ func (s *scribe) begin(entries []consensus.Entry) {
 	}
 }
 
-func (s *scribe) finish(entries []consensus.Entry) {
+func (s *archiver) finish(entries []consensus.Entry) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, e := range entries {
@@ -97,7 +97,7 @@ func (s *scribe) finish(entries []consensus.Entry) {
 }
 
 // remember takes entries from before the start, so that a peer's word on them can be believed.
-func (s *scribe) remember(entries []consensus.Entry) {
+func (s *archiver) remember(entries []consensus.Entry) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, e := range entries {
@@ -107,12 +107,12 @@ func (s *scribe) remember(entries []consensus.Entry) {
 	}
 }
 
-func (s *scribe) hear(from consensus.ID, n news, recovering bool) {
+func (s *archiver) hear(from consensus.ID, n news, recovering bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	p := s.peers[from]
 	if p == nil {
-		p = new(scribePeer)
+		p = new(archiverPeer)
 		s.peers[from] = p
 	}
 	p.news, p.recovering, p.heard = n, recovering, time.Now()
@@ -120,7 +120,7 @@ func (s *scribe) hear(from consensus.ID, n news, recovering bool) {
 }
 
 // believe takes a peer's word on the archive, if they have the same history.
-func (s *scribe) believe(p *scribePeer) {
+func (s *archiver) believe(p *archiverPeer) {
 	for _, n := range []news{p.ahead, p.news} {
 		if own := s.recent[n.Archived%keptPositions]; own.Index == n.Archived && [8]byte(own.Hash[:]) == n.Hash {
 			s.advance(own)
@@ -131,7 +131,7 @@ func (s *scribe) believe(p *scribePeer) {
 	}
 }
 
-func (s *scribe) advance(to consensus.Position) {
+func (s *archiver) advance(to consensus.Position) {
 	if to.Index > s.stored.Index {
 		s.stored = to
 	}
@@ -142,21 +142,21 @@ func (s *scribe) advance(to consensus.Position) {
 }
 
 // adds says whether a segment would reach beyond the one that is being confirmed.
-func (s *scribe) adds(end consensus.Position) bool {
+func (s *archiver) adds(end consensus.Position) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return end.Index > s.landed
 }
 
 // confirms notes that a segment is on the nodes, until it is done.
-func (s *scribe) confirms(end consensus.Position) {
+func (s *archiver) confirms(end consensus.Position) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.landed = end.Index
 }
 
 // done takes the outcome of this ledger's segment.
-func (s *scribe) done(after, end consensus.Position, err error) {
+func (s *archiver) done(after, end consensus.Position, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.landed = 0
@@ -170,18 +170,18 @@ func (s *scribe) done(after, end consensus.Position, err error) {
 	}
 }
 
-func (s *scribe) news() news {
+func (s *archiver) news() news {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return news{s.archived.Index, [8]byte(s.archived.Hash[:]), s.offers(), s.untidy}
 }
 
-func (s *scribe) offers() bool {
+func (s *archiver) offers() bool {
 	return s.failure == nil && (s.waiting > 0 || time.Since(s.wantedAt) < offerLasts)
 }
 
 // lower counts the ledgers that come before this one and are at work, and those of them that offer to store.
-func (s *scribe) lower() (working, offering int) {
+func (s *archiver) lower() (working, offering int) {
 	for id, p := range s.peers {
 		if id < s.self && p.works() {
 			working++
@@ -194,7 +194,7 @@ func (s *scribe) lower() (working, offering int) {
 }
 
 // tidies says that each lower ledger is away, or has failed to tidy.
-func (s *scribe) tidies() bool {
+func (s *archiver) tidies() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for id, p := range s.peers {
@@ -205,7 +205,7 @@ func (s *scribe) tidies() bool {
 	return true
 }
 
-func (s *scribe) setUntidy(untidy bool) (was bool) {
+func (s *archiver) setUntidy(untidy bool) (was bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	was, s.untidy = s.untidy, untidy
@@ -213,7 +213,7 @@ func (s *scribe) setUntidy(untidy bool) (was bool) {
 }
 
 // hears counts the ledgers that run, with this one, out of some.
-func (s *scribe) hears(some []consensus.ID) (n int) {
+func (s *archiver) hears(some []consensus.ID) (n int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, id := range some {
@@ -225,7 +225,7 @@ func (s *scribe) hears(some []consensus.ID) (n int) {
 }
 
 // next gives the entries that this ledger is to store now, if there are any.
-func (s *scribe) next() (after consensus.Position, through uint64, due bool) {
+func (s *archiver) next() (after consensus.Position, through uint64, due bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	working, offering := s.lower()
@@ -243,14 +243,14 @@ func (s *scribe) next() (after consensus.Position, through uint64, due bool) {
 }
 
 // lacksEntry says that all is stored, but that it takes one more segment to make it safe.
-func (s *scribe) lacksEntry() bool {
+func (s *archiver) lacksEntry() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.applied.Index <= s.stored.Index && max(s.changed, s.wanted) > s.archived.Index
 }
 
 // join counts a call that waits for an entry, or for the last change if that is later. It is over once leave is called.
-func (s *scribe) join(index uint64) (wanted uint64, leave func()) {
+func (s *archiver) join(index uint64) (wanted uint64, leave func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if wanted = max(index, s.changed); wanted <= s.archived.Index {
@@ -265,13 +265,13 @@ func (s *scribe) join(index uint64) (wanted uint64, leave func()) {
 	}
 }
 
-func (s *scribe) progress() (archived consensus.Position, advanced <-chan struct{}, failure error) {
+func (s *archiver) progress() (archived consensus.Position, advanced <-chan struct{}, failure error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.archived, s.advanced, s.failure
 }
 
-func (s *scribe) refusal() error {
+func (s *archiver) refusal() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.waiting >= mostCalls {
