@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"sync"
 	"time"
 
@@ -21,12 +22,34 @@ const (
 	keptPositions   = 1 << 14
 )
 
+var errTwoSites = errors.New("only two sites can store it")
+
 // news is what a ledger tells the others of the archive, with each report.
 type news struct {
-	Archived uint64  `cbor:"1,keyasint,omitempty"`
-	Hash     [8]byte `cbor:"2,keyasint"` // the start of that entry's
-	Offers   bool    `cbor:"3,keyasint,omitempty"`
-	Untidy   bool    `cbor:"4,keyasint,omitempty"` // it has failed to tidy, so the next should try
+	Archived  uint64  `cbor:"1,keyasint,omitempty"`
+	Hash      [8]byte `cbor:"2,keyasint"` // the start of that entry's
+	Offers    bool    `cbor:"3,keyasint,omitempty"`
+	Untidy    bool    `cbor:"4,keyasint,omitempty"` // it has failed to tidy, so the next should try
+	Shown     uint64  `cbor:"5,keyasint,omitempty"` // unless it is Archived
+	ShownHash [8]byte `cbor:"6,keyasint,omitzero"`
+}
+
+// cursor is how far the log is on the nodes.
+type cursor struct {
+	stored consensus.Position // the next segment goes on from here
+	safe   consensus.Position // no other history can take its place: see package archive
+}
+
+// reach says whether the safe entry has moved.
+func (c *cursor) reach(to consensus.Position, safe bool) bool {
+	if to.Index > c.stored.Index {
+		c.stored = to
+	}
+	if !safe || to.Index <= c.safe.Index {
+		return false
+	}
+	c.safe = to
+	return true
 }
 
 // archiver knows how much of the log is in the archive, and decides when this ledger stores more. It does no I/O.
@@ -38,16 +61,16 @@ type archiver struct {
 	applied  consensus.Position
 	recent   [keptPositions]consensus.Position // by index
 	changed  uint64                            // the last entry that an answer may depend on
-	stored   consensus.Position                // the next segment goes on from here
+	archived cursor                            // in three sites or more, which acknowledgements wait for
+	shown    cursor                            // in two or more, which readers wait for
 	landed   uint64                            // the end of the segment that is being confirmed, or zero
-	archived consensus.Position                // no fork can lose it: see package archive
-	advanced chan struct{}                     // is closed when that moves, or a deposit is safe
-	stalled  time.Time                         // since when it has been short of changed, and has not moved
+	advanced chan struct{}                     // is closed when a safe entry moves
+	stalled  time.Time                         // since when archived has been short of changed, and has not moved
 	failure  error                             // of the last segment, unless archived has moved since
 	untidy   bool
-	deposits deposits
 
-	waiting  int
+	waiting  int // for archived
+	readers  int // who wait for shown
 	wanted   uint64
 	wantedAt time.Time
 	peers    map[consensus.ID]*archiverPeer
@@ -64,7 +87,7 @@ func (p *archiverPeer) works() bool { return !p.recovering && time.Since(p.heard
 
 func newArchiver(self consensus.ID, applied, stored consensus.Position) *archiver {
 	return &archiver{
-		self: self, work: newSignal(), applied: applied, changed: applied.Index, stored: stored, deposits: deposits{foundSought: newSignal()},
+		self: self, work: newSignal(), applied: applied, changed: applied.Index, archived: cursor{stored: stored}, shown: cursor{stored: stored},
 		advanced: make(chan struct{}), stalled: time.Now(), peers: make(map[consensus.ID]*archiverPeer),
 	}
 }
@@ -75,8 +98,8 @@ func (s *archiver) begin(entries []consensus.Entry) {
 	defer s.mu.Unlock()
 	for _, e := range entries {
 		// A new epoch is made safe unasked, since only that tells a ledger which history has won.
-		if len(e.Data) > 0 || e.Epoch > s.archived.Epoch {
-			if s.changed <= s.archived.Index {
+		if len(e.Data) > 0 || e.Epoch > s.archived.safe.Epoch {
+			if s.changed <= s.archived.safe.Index {
 				s.stalled = time.Now()
 			}
 			s.changed = max(s.changed, e.Index)
@@ -121,9 +144,16 @@ func (s *archiver) hear(from consensus.ID, n news, recovering bool) {
 
 // believe takes a peer's word on the archive, if they have the same history.
 func (s *archiver) believe(p *archiverPeer) {
+	own := func(index uint64, hash [8]byte) (consensus.Position, bool) {
+		at := s.recent[index%keptPositions]
+		return at, at.Index == index && [8]byte(at.Hash[:]) == hash
+	}
 	for _, n := range []news{p.ahead, p.news} {
-		if own := s.recent[n.Archived%keptPositions]; own.Index == n.Archived && [8]byte(own.Hash[:]) == n.Hash {
-			s.advance(own)
+		if at, same := own(n.Archived, n.Hash); same {
+			s.advance(at, true, true)
+		}
+		if at, same := own(n.Shown, n.ShownHash); same {
+			s.advance(at, true, false)
 		}
 	}
 	if p.ahead.Archived <= s.applied.Index {
@@ -131,13 +161,15 @@ func (s *archiver) believe(p *archiverPeer) {
 	}
 }
 
-func (s *archiver) advance(to consensus.Position) {
-	if to.Index > s.stored.Index {
-		s.stored = to
+// advance notes that the log is durable up to a position.
+func (s *archiver) advance(to consensus.Position, safe, threeSites bool) {
+	moved := s.shown.reach(to, safe)
+	if threeSites && s.archived.reach(to, safe) {
+		moved, s.stalled, s.failure = true, time.Now(), nil
 	}
-	if to.Index > s.archived.Index {
+	if moved {
 		close(s.advanced)
-		s.archived, s.advanced, s.stalled, s.failure = to, make(chan struct{}), time.Now(), nil
+		s.advanced = make(chan struct{})
 	}
 }
 
@@ -155,25 +187,31 @@ func (s *archiver) confirms(end consensus.Position) {
 	s.landed = end.Index
 }
 
-// done takes the outcome of this ledger's segment.
+// done takes the outcome of this ledger's segment. The error is errTwoSites if it is durable, but only there.
 func (s *archiver) done(after, end consensus.Position, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.landed = 0
 	s.work.raise()
-	if s.failure = err; err != nil && s.archived.Index >= end.Index {
+	if err == nil && after.Index > s.archived.stored.Index { // it goes on from one that only two sites have
+		err = errTwoSites
+	}
+	if s.failure = err; s.archived.safe.Index >= end.Index {
 		s.failure = nil
-	} else if err == nil && after.Epoch == end.Epoch {
-		s.advance(end)
-	} else if err == nil && end.Index > s.stored.Index {
-		s.stored = end
+	} else if err == nil || errors.Is(err, errTwoSites) {
+		s.advance(end, after.Epoch == end.Epoch, err == nil)
 	}
 }
 
 func (s *archiver) news() news {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return news{s.archived.Index, [8]byte(s.archived.Hash[:]), s.offers(), s.untidy}
+	archived, shown := s.archived.safe, s.shown.safe
+	n := news{Archived: archived.Index, Hash: [8]byte(archived.Hash[:]), Offers: s.offers(), Untidy: s.untidy}
+	if shown != archived {
+		n.Shown, n.ShownHash = shown.Index, [8]byte(shown.Hash[:])
+	}
+	return n
 }
 
 func (s *archiver) offers() bool {
@@ -224,36 +262,69 @@ func (s *archiver) hears(some []consensus.ID) (n int) {
 	return n
 }
 
-// next gives the entries that this ledger is to store now, if there are any.
-func (s *archiver) next() (after consensus.Position, through uint64, due bool) {
+// plan is the next segment. It may end sooner.
+type plan struct {
+	after   consensus.Position
+	through uint64
+	// orTwoSites says that it has changes which no reader may see yet.
+	orTwoSites bool
+}
+
+// next gives the entries that this ledger is to store now, if there are any. Readers come first. What only two sites have
+// is then stored again, once a third takes it.
+func (s *archiver) next() (p plan, due bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	p = plan{after: s.archived.stored, through: s.applied.Index}
+	if s.changed > s.shown.safe.Index && s.applied.Index > s.shown.stored.Index {
+		p.after, p.orTwoSites = s.shown.stored, true
+	}
 	working, offering := s.lower()
-	pending, stalled := max(s.changed, s.wanted) > max(s.archived.Index, s.landed), time.Since(s.stalled)
+	pending, stalled := max(s.changed, s.wanted) > max(s.archived.safe.Index, s.landed), time.Since(s.stalled)
 	switch {
-	case s.applied.Index <= s.stored.Index:
-	case s.applied.Index-max(s.stored.Index, s.landed) > idleEntries*uint64(1+working):
+	case s.applied.Index <= p.after.Index:
+	case s.applied.Index-max(p.after.Index, s.landed) > idleEntries*uint64(1+working):
 		due = offering == 0 || stalled > takeOverAfter
-	case s.waiting > 0 && stalled > takeOverAfter, s.offers() && offering == 0, s.failure != nil:
+	case s.waiting+s.readers > 0 && stalled > takeOverAfter, s.offers() && offering == 0, s.failure != nil:
 		due = pending
 	default:
 		due = pending && stalled > idleAfter*time.Duration(1+working)
 	}
-	return s.stored, s.applied.Index, due
+	return p, due
 }
 
 // lacksEntry says that all is stored, but that it takes one more segment to make it safe.
 func (s *archiver) lacksEntry() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.applied.Index <= s.stored.Index && max(s.changed, s.wanted) > s.archived.Index
+	lacks := func(c cursor, wanted uint64) bool { return s.applied.Index <= c.stored.Index && wanted > c.safe.Index }
+	return lacks(s.archived, max(s.changed, s.wanted)) || lacks(s.shown, s.changed)
+}
+
+// read counts a reader that waits for an entry, until leave is called.
+func (s *archiver) read() (leave func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.readers++
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.readers--
+	}
+}
+
+// shows says whether readers may see an entry.
+func (s *archiver) shows(entry uint64) (safe bool, advanced <-chan struct{}) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return entry <= s.shown.safe.Index, s.advanced
 }
 
 // join counts a call that waits for an entry, or for the last change if that is later. It is over once leave is called.
 func (s *archiver) join(index uint64) (wanted uint64, leave func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if wanted = max(index, s.changed); wanted <= s.archived.Index {
+	if wanted = max(index, s.changed); wanted <= s.archived.safe.Index {
 		return wanted, func() {}
 	}
 	s.waiting, s.wanted = s.waiting+1, max(s.wanted, wanted)
@@ -268,7 +339,7 @@ func (s *archiver) join(index uint64) (wanted uint64, leave func()) {
 func (s *archiver) progress() (archived consensus.Position, advanced <-chan struct{}, failure error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.archived, s.advanced, s.failure
+	return s.archived.safe, s.advanced, s.failure
 }
 
 func (s *archiver) refusal() error {

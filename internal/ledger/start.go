@@ -4,27 +4,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/ledger/archive"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
-	"github.com/regrow-archive/regrow/internal/ledger/lsm"
 	"github.com/regrow-archive/regrow/internal/ledger/wal"
 )
 
 const (
-	// While condemnedFile is there, the log and the store beside it are not to be used.
-	condemnedFile = "condemned"
-	loadingFolder = "loading"
-
 	// trustAfter is how long the ledgers get to recover from each other. Nothing is lost if it is cut short.
 	trustAfter  = 2 * time.Second
 	rejoinEvery = 500 * time.Millisecond
@@ -42,9 +35,8 @@ var (
 // Start is Open for a ledger with an archive, whose folder may be empty, old, damaged or of a history that was lost. It
 // first gives the folder all that the archive has. It may be broken off at any point, and after an error may be tried again.
 func Start(ctx context.Context, config Config) (*Ledger, error) {
-	_, err := config.FS.Stat(config.path(condemnedFile))
-	condemned := err == nil
-	if !condemned && !errors.Is(err, os.ErrNotExist) {
+	condemned, err := isThere(config, condemnedFile)
+	if err != nil {
 		return nil, err
 	}
 	survey, err := config.Archive.Remains(ctx)
@@ -65,16 +57,15 @@ func Start(ctx context.Context, config Config) (*Ledger, error) {
 	if err != nil {
 		return nil, err
 	}
-	stored := survey.Anchor
-	if trimmed := l.log.Trimmed(); trimmed > stored.Index { // it was safe then. If the archive has lost it, a checkpoint falls due
-		if stored, err = l.log.Position(trimmed); err != nil {
-			return nil, errors.Join(err, l.Close())
-		}
+	// What it has trimmed was safe then. If the archive has lost that, a checkpoint falls due.
+	stored, err := l.log.Position(max(survey.Durable, l.log.Trimmed()))
+	if err == nil {
+		l.archiver = newArchiver(config.Self, l.store.Applied().Position, stored)
+		l.tidying.anchor = survey.Durable
+		l.expected.at, l.expected.digest = survey.End(), survey.Digest
+		err = l.recall(stored.Index)
 	}
-	l.archiver = newArchiver(config.Self, l.store.Applied().Position, stored)
-	l.tidying.anchor = survey.Anchor.Index
-	l.expected.at, l.expected.digest = survey.End(), survey.Digest
-	if err := l.recall(survey); err != nil {
+	if err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
 	return l, nil
@@ -92,7 +83,7 @@ func prepare(ctx context.Context, c Config, survey *archive.Survey, condemned bo
 		return unusable
 	}
 	c.Log.Warn("loading the catalog from the archive", "reason", unusable, "end", survey.End())
-	if err := replace(ctx, c, survey); err != nil {
+	if err := replace(ctx, c, survey, errors.Is(unusable, consensus.ErrDiverged)); err != nil {
 		return fmt.Errorf("%w (%w)", err, unusable)
 	}
 	return nil
@@ -101,77 +92,13 @@ func prepare(ctx context.Context, c Config, survey *archive.Survey, condemned bo
 // Mendable says, of the error that Run has given, whether Start can put it right. Call it once the ledger is closed.
 func Mendable(config Config, err error) bool {
 	if damaged(err) || errors.Is(err, ErrStoreDiffers) {
-		return condemn(config) == nil
+		return condemn(config, !damaged(err)) == nil
 	}
 	return errors.Is(err, errBehind) || errors.Is(err, consensus.ErrDiverged)
 }
 
 func damaged(err error) bool {
 	return errors.Is(err, kv.ErrDamaged) || errors.Is(err, wal.ErrDamaged) || pebble.IsCorruptionError(err)
-}
-
-func (c Config) path(name string) string { return c.FS.PathJoin(c.Dir, name) }
-
-func condemn(c Config) error {
-	if err := c.FS.MkdirAll(c.Dir, 0o700); err != nil {
-		return err
-	}
-	f, err := c.FS.Create(c.path(condemnedFile), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close(), lsm.SyncDir(c.FS, c.Dir))
-}
-
-// replace builds a store and a log from the archive, beside the ledger's own. Those may be the last copy of something, so
-// they stay until that has succeeded.
-func replace(ctx context.Context, c Config, survey *archive.Survey) error {
-	if survey.Doubt != nil {
-		return survey.Doubt
-	} else if !survey.Begun() && !survey.NewCluster {
-		return ErrNoLog
-	}
-	beside := c
-	beside.Dir = c.path(loadingFolder)
-	err := inTurn(
-		func() error { return errors.Join(c.FS.RemoveAll(c.path(checkpointFolder)), c.FS.RemoveAll(beside.Dir)) },
-		func() error { return survey.Load(ctx, c.FS, beside.path(StoreFolder), c.Log) },
-		func() error { return catchUpLoaded(ctx, beside, survey) },
-	)
-	if errors.Is(err, syscall.ENOSPC) && (othersServe(ctx, c) || survey.Rehearse(ctx) == nil) {
-		// Then they are no last copy, and the next try needs their room.
-		err = errors.Join(err, c.FS.RemoveAll(beside.Dir), discard(c))
-	}
-	if err != nil {
-		return errors.Join(err, c.FS.RemoveAll(beside.Dir))
-	}
-	return inTurn(
-		func() error { return discard(c) },
-		func() error { return c.FS.Rename(beside.path(logFolder), c.path(logFolder)) },
-		func() error { return c.FS.Rename(beside.path(StoreFolder), c.path(StoreFolder)) },
-		func() error { return lsm.SyncDir(c.FS, beside.Dir) }, // or a power cut could leave them in both places
-		func() error { return c.FS.RemoveAll(beside.Dir) },
-		func() error { return lsm.SyncDir(c.FS, c.Dir) },
-		func() error { return c.FS.Remove(c.path(condemnedFile)) },
-		func() error { return lsm.SyncDir(c.FS, c.Dir) },
-	)
-}
-
-func discard(c Config) error {
-	return inTurn(
-		func() error { return condemn(c) },
-		func() error { return c.FS.RemoveAll(c.path(logFolder)) },
-		func() error { return c.FS.RemoveAll(c.path(StoreFolder)) },
-	)
-}
-
-func inTurn(steps ...func() error) error {
-	for _, step := range steps {
-		if err := step(); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // catchUp adds to the folder's log what it lacks of the archive's. The error is errUnusable if only replace can help.

@@ -24,6 +24,14 @@ func (id ID) Merged() bool { return id[0] == FirstLedgerByte+1 && id.Reserved() 
 // ErrMergeTooLong asks for a shorter one.
 var ErrMergeTooLong = errors.New("the archive is too full for a merged segment of this length")
 
+// Need is what the ledgers ask for when they store such a stripe.
+type Need struct {
+	// Urgent says that clients wait for the file. So it goes first, and may use the room that full disks keep.
+	Urgent bool
+	// OrTwoSites allows a volume of two sites, if no more can take the file.
+	OrTwoSites bool
+}
+
 // File is such a stripe, as a census has found it.
 type File struct {
 	_      struct{} `cbor:",toarray"`

@@ -71,11 +71,9 @@ var ErrUnreadable = errors.New("it is damaged, or was encrypted with another arc
 
 // Storage holds files that never change. It must be safe for concurrent use.
 type Storage interface {
-	// Put returns once the file is durable. If it fails, the file may be listed all the same.
-	// Clients wait for an urgent one, so it goes first, and may use the room that full disks keep.
-	Put(ctx context.Context, name stripe.Blob, content []byte, urgent bool) error
-	// Deposit is an urgent Put that leaves out the nodes which are down. The file is listed as any other while that lasts.
-	Deposit(ctx context.Context, name stripe.Blob, content []byte) error
+	// Put returns once every holder of one volume has synced the file, which makes it durable. It says whether that volume has
+	// only two sites. If it fails, the file may be listed all the same.
+	Put(ctx context.Context, name stripe.Blob, content []byte, need stripe.Need) (twoSites bool, _ error)
 	// Failed gives the attempts that came before a Put which has succeeded, each once. It may miss some.
 	Failed() []stripe.Ref
 	Get(context.Context, stripe.File) ([]byte, error)
@@ -247,11 +245,17 @@ func (a *Archive) seal(n name, value any) []byte {
 }
 
 func (a *Archive) put(ctx context.Context, n name, value any) error {
+	_, err := a.store(ctx, n, value, false)
+	return err
+}
+
+func (a *Archive) store(ctx context.Context, n name, value any, orTwoSites bool) (twoSites bool, err error) {
 	a.tally.added.Add(1)
-	if err := a.storage.Put(ctx, stripe.Blob(n), a.seal(n, value), n.kind() == segmentKind); err != nil {
-		return fmt.Errorf("store %v: %w", n, err)
+	need := stripe.Need{Urgent: n.kind() == segmentKind, OrTwoSites: orTwoSites}
+	if twoSites, err = a.storage.Put(ctx, stripe.Blob(n), a.seal(n, value), need); err != nil {
+		return false, fmt.Errorf("store %v: %w", n, err)
 	}
-	return nil
+	return twoSites, nil
 }
 
 func (a *Archive) get(ctx context.Context, f file, into any) error {

@@ -49,6 +49,18 @@ func (a *Archive) Append(ctx context.Context, after consensus.Position, entries 
 	return a.putSegment(ctx, segmentKind, segment{after, entries, digest})
 }
 
+// AppendOrTwoSites is Append, but settles for a volume of two sites while no third can take the segment. That is as durable, so
+// readers may see the entries and later segments may go on from them. But none of them may be acknowledged because of it.
+func (a *Archive) AppendOrTwoSites(
+	ctx context.Context, after consensus.Position, entries []consensus.Entry, digest uint64,
+) (twoSites bool, _ error) {
+	n, stored, err := a.prepareSegment(segmentKind, segment{after, entries, digest})
+	if err != nil {
+		return false, err
+	}
+	return a.store(ctx, n, stored, true)
+}
+
 func (a *Archive) putSegment(ctx context.Context, k kind, s segment) error {
 	n, stored, err := a.prepareSegment(k, s)
 	if err != nil {

@@ -28,8 +28,8 @@ type Survey struct {
 	Anchor consensus.Position
 	// Tail goes on from there. Its writer may not have finished storing it.
 	Tail []consensus.Entry
-	// Safe is the anchor, or more if the tail is whole. Every later survey will reach it, unless only the holders that answer now have it.
-	Safe consensus.Position
+	// Durable is the index after which the log must be stored again before anything rests on it. It is at most the anchor's.
+	Durable uint64
 	// Digest is that of a store after the tail, or zero.
 	Digest uint64
 	// NewCluster says that an empty archive has lost nothing.
@@ -97,14 +97,11 @@ func (a *Archive) surveyList(ctx context.Context, failed map[file]error, most in
 			unsure++
 		} else if !anchored {
 			s.Anchor, s.Tail, s.Digest, anchored = found.After, found.Entries, found.Digest, true
-			s.Safe = s.Anchor
-			s.secure(f, found)
 		} else if rest, joins := found.from(s.Anchor); joins {
 			s.Tail, s.Digest = rest.Entries, rest.Digest
-			s.secure(f, found)
 		}
 	}
-	s.Reach = s.End().Index
+	s.Reach, s.Durable = s.End().Index, files.beforeDeposits(s.Anchor.Index)
 	for f, err := range unread {
 		if f.last() <= s.End().Index {
 			continue
@@ -134,13 +131,19 @@ func (s *Survey) madeUpFor(ctx context.Context) bool {
 	})
 }
 
-// secure takes the segment that has given the tail.
-func (s *Survey) secure(f file, of segment) {
-	for _, e := range s.Tail {
-		if f.Whole && e.Epoch == of.After.Epoch {
-			s.Safe = e.Position
+// beforeDeposits goes back from an index past the segments that some holders lack. Release 0.2.1 stored such deposits while a
+// site was out, and named later ones after their ends.
+func (l listing) beforeDeposits(index uint64) uint64 {
+	whole := those(slices.Concat(l.segments, l.checkpoints), isWhole)
+	for _, f := range slices.Backward(l.segments) {
+		if f.index() >= index || f.last() < index {
+			continue
+		} else if slices.ContainsFunc(whole, func(w file) bool { return w.last() == index || w.index() < index && index < w.last() }) {
+			break
 		}
+		index = f.index()
 	}
+	return index
 }
 
 // getPlace reads a checkpoint as a segment with no entries.

@@ -16,13 +16,14 @@ var ErrStopped = errors.New("the storage has stopped")
 
 // Storage is an archive.Storage in memory. The zero value is that of a new cluster.
 type Storage struct {
-	mu     sync.Mutex
-	files  map[stripe.Blob]Stored
-	used   bool
-	before func(ctx context.Context, put bool) error
-	other  *Storage
-	erased *stripe.Erasure
-	Sent   int // bytes
+	mu      sync.Mutex
+	files   map[stripe.Blob]Stored
+	used    bool
+	before  func(ctx context.Context, put bool) error
+	other   *Storage
+	erased  *stripe.Erasure
+	siteOut bool
+	Sent    int // bytes
 }
 
 // Stored is one of its files.
@@ -97,19 +98,25 @@ func (s *Storage) call(ctx context.Context, put bool, do func() error) error {
 }
 
 // Put is part of archive.Storage.
-func (s *Storage) Put(ctx context.Context, name stripe.Blob, content []byte, _ bool) error {
-	return s.call(ctx, true, func() error {
+func (s *Storage) Put(ctx context.Context, name stripe.Blob, content []byte, need stripe.Need) (twoSites bool, err error) {
+	err = s.call(ctx, true, func() error {
 		if s.other != nil {
-			return errors.Join(s.other.Put(ctx, name, content, false), ErrStopped)
+			_, err := s.other.Put(ctx, name, content, need)
+			return errors.Join(err, ErrStopped)
+		} else if twoSites = s.siteOut; twoSites && !need.OrTwoSites {
+			return ErrStopped
 		}
 		s.add(map[stripe.Blob]Stored{name: {Content: content}})
 		return nil
 	})
+	return twoSites, err
 }
 
-// Deposit is part of archive.Storage. This one has no sites to leave out.
-func (s *Storage) Deposit(ctx context.Context, name stripe.Blob, content []byte) error {
-	return s.Put(ctx, name, content, true)
+// SetSiteOut has it take only the files for which two sites will do.
+func (s *Storage) SetSiteOut(out bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.siteOut = out
 }
 
 // Failed is part of archive.Storage. This one makes one attempt.
