@@ -145,18 +145,18 @@ func sitePolynomial(m int, x byte) byte {
 
 // possibleShapes lists every shape of a profile, but for those with a Word. The tests check each of them by rank.
 func possibleShapes(profile string) []Shape {
-	sizes, extras := []int{3, 4, 5, 8, 10, 15, 16}, 0
+	sizes, extras, leastSites := []int{3, 4, 5, 8, 10, 15, 16}, 0, 3
 	switch profile {
 	case "local": // Clay's nodes pair up
 		sizes, extras = []int{4, 8, 10, 20}, mostExtra
 	case "rs": // is the yardstick of every other
 		sizes = append(sizes, 20)
 	case copies:
-		sizes = []int{3, 4, 5, 6, 7, 8, 10, 15, 16}
+		sizes, leastSites = []int{3, 4, 5, 6, 7, 8, 10, 15, 16}, 2
 	}
 	var shapes []Shape
 	for _, m := range sizes {
-		for sites := 3; sites <= MaxSites; sites++ {
+		for sites := leastSites; sites <= MaxSites; sites++ {
 			for extra := range extras + 1 {
 				switch s := (Shape{Profile: profile, Sites: sites, PerSite: m, Extra: extra}); {
 				case sites*s.Width() > MaxFragments:

@@ -37,8 +37,7 @@ func (g *Gateway) serveFiles(background *object.Archive) {
 		} else if q.Urgent {
 			to = g.archive
 		}
-		failed, err := to.WriteFile(ctx, q)
-		return &protocol.FileStored{Failed: failed}, err
+		return to.WriteFile(ctx, q)
 	})
 	protocol.GetFile.Handle(g.server, func(ctx context.Context, q *protocol.GetFileRequest) (*protocol.FileContent, error) {
 		content, err := g.archive.ReadFile(ctx, q)

@@ -122,7 +122,7 @@ func New(c Config) *Gateway {
 		return object.New(object.Config{
 			Cluster: c.Cluster, Map: c.Map, Sites: g.relay, Registry: g.S3.Catalog, Class: class, Dispute: g.disputes.Add, Log: c.Log,
 			Secret: pki.MACSecret(c.S3.RootAccess, c.S3.RootSecret), Discard: g.discard, Disk: g.diskCache, Seed: c.Seed.For("archive", class),
-			Writes: &g.writes, OpenDetours: g.opener.wantDetours,
+			Writes: &g.writes, OpenDetours: g.opener.wantDetours, OpenInTwoSites: g.opener.wantTwoSites,
 			Lacking: g.newLacking(),
 		})
 	}

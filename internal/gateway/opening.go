@@ -27,18 +27,13 @@ const (
 // opener lays out and opens volumes. They lie in every site, so a healer only says when.
 type opener struct {
 	*Gateway
-	rng     *rand.Rand
-	pace    *rate.Limiter
-	detours chan wantedDetours
-}
-
-type wantedDetours struct {
-	kind  placement.Kind
-	round []topology.SiteID // none for the usual volumes
+	rng    *rand.Rand
+	pace   *rate.Limiter
+	wanted chan func(context.Context) // openings that writes wait for
 }
 
 func (g *Gateway) newOpener() *opener {
-	o := &opener{g, g.Seed.For("placement").Rand(), rate.NewLimiter(rate.Every(openingPause), openingsInARow), make(chan wantedDetours)}
+	o := &opener{g, g.Seed.For("placement").Rand(), rate.NewLimiter(rate.Every(openingPause), openingsInARow), make(chan func(context.Context))}
 	protocol.Open.Handle(g.server, o.serve)
 	return o
 }
@@ -60,10 +55,33 @@ func (o *opener) serve(ctx context.Context, q *protocol.OpenRequest) (_ *bool, e
 	return new(len(opened) > 0), o.create(ctx, m, opened)
 }
 
-// wantDetours returns at once. Writes ask again for as long as they wait.
+// wantDetours has volumes opened that each leave out one of some sites, or the usual ones if it is given none.
 func (o *opener) wantDetours(kind placement.Kind, round []topology.SiteID) {
+	o.want(func(ctx context.Context) {
+		m := o.Map.Snapshot()
+		opened := o.relay.Health().For(kind).OpenDetours(round, m.Volumes, m.NextVolume, o.rng)
+		if len(round) == 0 {
+			_, _ = o.serve(ctx, &protocol.OpenRequest{Kind: kind}) // the write asks again
+		} else if len(opened) > 0 {
+			err := o.create(ctx, m, opened)
+			o.Log.Warn("no volume takes writes, so this gateway opens some that each leave out a site", "error", err)
+		}
+	})
+}
+
+func (o *opener) wantTwoSites() {
+	o.want(func(ctx context.Context) {
+		m := o.Map.Snapshot()
+		if err := o.create(ctx, m, o.relay.Health().OpenInTwoSites(m.Volumes, m.NextVolume, o.rng)); err != nil {
+			o.Log.Warn("cannot open volumes for the ledgers' log in the two sites that are left", "error", err)
+		}
+	})
+}
+
+// want returns at once, and does nothing if another opening is under way. Writes ask again for as long as they wait.
+func (o *opener) want(opening func(context.Context)) {
 	select {
-	case o.detours <- wantedDetours{kind, round}:
+	case o.wanted <- opening:
 	default:
 	}
 }
@@ -73,15 +91,8 @@ func (o *opener) run(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case want := <-o.detours:
-			m := o.Map.Snapshot()
-			opened := o.relay.Health().For(want.kind).OpenDetours(want.round, m.Volumes, m.NextVolume, o.rng)
-			if len(want.round) == 0 {
-				_, _ = o.serve(ctx, &protocol.OpenRequest{Kind: want.kind}) // the write asks again
-			} else if len(opened) > 0 {
-				err := o.create(ctx, m, opened)
-				o.Log.Warn("no volume takes writes, so this gateway opens some that each leave out a site", "error", err)
-			}
+		case opening := <-o.wanted:
+			opening(ctx)
 			pace.Sleep(ctx, random.Duration(o.rng, openingPause/2))
 		}
 	}

@@ -28,7 +28,12 @@ func (g *Gateway) newRecoder(archive recode.Archive) *recode.Recoder {
 
 func (g *Gateway) narrow(id volume.ID) bool {
 	v := g.Map.Snapshot().Volumes[id]
-	return v != nil && len(v.Sites) < placement.FullWidth(g.Cluster())
+	return v != nil && needsRecoding(g.Cluster(), v)
+}
+
+// needsRecoding says that a volume's objects are on too few sites. One of two sites has no objects, but only the ledgers' log.
+func needsRecoding(c *topology.Cluster, v *volume.Volume) bool {
+	return len(v.Sites) >= topology.LeastSites && len(v.Sites) < placement.FullWidth(c)
 }
 
 // recodeShards gives the work to the sites that stayed in the last outage, since they have half of
@@ -37,7 +42,7 @@ func (g *Gateway) recodeShards() []jobs.Shard {
 	c := g.Cluster()
 	var last *volume.Volume
 	for _, v := range g.Map.Snapshot().Volumes {
-		if len(v.Sites) < placement.FullWidth(c) && (last == nil || v.ID > last.ID) {
+		if needsRecoding(c, v) && (last == nil || v.ID > last.ID) {
 			last = v
 		}
 	}

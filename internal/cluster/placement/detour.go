@@ -3,7 +3,6 @@ package placement
 import (
 	"maps"
 	"math/rand/v2"
-	"slices"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -30,10 +29,7 @@ func (h *Health) Without(site topology.SiteID) *Health {
 func (h *Health) OpenDetours(sites []topology.SiteID, volumes map[volume.ID]*volume.Volume, next volume.ID, rng *rand.Rand) (opened []*volume.Volume) {
 	for _, site := range sites {
 		detour := h.Without(site)
-		if detour == nil {
-			continue
-		}
-		if open, _ := detour.Writable(volumes); slices.ContainsFunc(open, func(v *volume.Volume) bool { return !v.Full }) {
+		if detour == nil || detour.hasRoom(volumes) {
 			continue
 		}
 		others := maps.Clone(volumes) // those that the site has spoilt must not use up the nodes' slots

@@ -1,8 +1,8 @@
 // Package placement decides which volumes take writes, and which nodes make up a new one.
 //
 // A write goes to four sites whenever four can take it, to three while one is out, and otherwise
-// nowhere. Inside a site a volume lies on the racks as its Layout says, so that the site
-// can rebuild any rack by itself. Within that, Score chooses the nodes.
+// nowhere. Only the ledgers' log may go to two: see InTwoSites. Inside a site a volume lies on the racks as its Layout says,
+// so that the site can rebuild any rack by itself. Within that, Score chooses the nodes.
 // However the volumes came to lie, those that take writes give no node over three slots more than its share of them.
 //
 // Small objects go to volumes of whole copies, on the same sites. Few volumes of each kind take writes at a time, so that many
@@ -32,6 +32,8 @@ type Health struct {
 	width     int               // of the profile: a site takes no write of any size without so many nodes
 	whole     bool              // its answers are about volumes of whole copies
 	in        []topology.SiteID // reachable, and with enough nodes that answer
+
+	least, most int // sites that a write may go to
 }
 
 // NewHealth takes a view of each site that can be reached.
@@ -48,6 +50,7 @@ func NewHealth(c *topology.Cluster, views map[topology.SiteID]View) *Health {
 // newHealth is told how to count the nodes in maintenance, and the broken ones.
 func newHealth(c *topology.Cluster, views map[topology.SiteID]View, maintenance, ifBroken trouble) *Health {
 	h := &Health{cluster: c, reachable: views, trouble: make(map[topology.NodeID]trouble), width: c.PerSite}
+	h.least, h.most = leastSites, mostSites
 	if cd, err := code.New(h.shape(FullWidth(c))); err == nil {
 		h.width = cd.Width()
 	}
@@ -111,6 +114,18 @@ func (h *Health) ForLog() *Health { return h.despiteFull(LogKind(h.cluster), spe
 func (h *Health) ForTidying(k Kind) *Health { return h.despiteFull(k, broken) }
 
 func (h *Health) despiteFull(k Kind, unless trouble) *Health {
+	other := h.ignoringFull(k, unless)
+	for sites := h.Sites(); sites >= leastSites; sites-- {
+		other.in, other.width = h.in, other.shape(sites).Width()
+		if other.in = other.Roomy(); len(other.in) >= sites {
+			break
+		}
+	}
+	return other
+}
+
+// ignoringFull counts no node as full, unless it has another trouble too.
+func (h *Health) ignoringFull(k Kind, unless trouble) *Health {
 	other := h.For(k)
 	other.trouble = make(map[topology.NodeID]trouble, len(h.trouble))
 	for n, t := range h.trouble {
@@ -118,12 +133,6 @@ func (h *Health) despiteFull(k Kind, unless trouble) *Health {
 			t &^= full
 		}
 		other.trouble[n] = t
-	}
-	for sites := h.Sites(); sites >= leastSites; sites-- {
-		other.in, other.width = h.in, other.shape(sites).Width()
-		if other.in = other.Roomy(); len(other.in) >= sites {
-			break
-		}
 	}
 	return other
 }
@@ -173,11 +182,6 @@ func (h *Health) Trouble(v *volume.Volume) (isDown, isSlow code.Set) {
 	return isDown, isSlow
 }
 
-// Spent gives the positions of a volume whose nodes take not even the ledgers' log, since their disks are full or read-only.
-func (h *Health) Spent(v *volume.Volume) code.Set {
-	return v.Where(func(n topology.NodeID) bool { return h.trouble[n]&spent != 0 })
-}
-
 // Bottlenecks gives the positions of a volume whose disks repair is waiting for. Reads leave them out, unless that
 // would send more between sites.
 func (h *Health) Bottlenecks(v *volume.Volume) (s code.Set) {
@@ -193,7 +197,7 @@ func (h *Health) Bottlenecks(v *volume.Volume) (s code.Set) {
 func FullWidth(c *topology.Cluster) int { return c.Width() }
 
 // Sites is how many sites a write goes to now.
-func (h *Health) Sites() int { return min(len(h.in), mostSites) }
+func (h *Health) Sites() int { return min(len(h.in), h.most) }
 
 // How good a volume is for writing, best first.
 const (
@@ -230,7 +234,7 @@ func (h *Health) grade(v *volume.Volume, shape code.Shape) int {
 // Writable gives the best of the volumes that take writes, by id, or says why none does. Of more than are wanted,
 // as after trouble, or than one of their nodes should have, the later ones wait until the earlier are full.
 func (h *Health) Writable(volumes map[volume.ID]*volume.Volume) ([]*volume.Volume, error) {
-	if len(h.in) < leastSites {
+	if len(h.in) < h.least {
 		return nil, h.Refusal()
 	}
 	var byGrade [unwritable + 1][]*volume.Volume
@@ -272,14 +276,14 @@ func (h *Health) uncrowded(volumes []*volume.Volume, shape code.Shape) (taken []
 
 // Refusal says why not even a new volume could take a write, or is nil.
 func (h *Health) Refusal() error {
-	if len(h.in) < leastSites {
+	if len(h.in) < h.least {
 		return fmt.Errorf("%w: it needs %d sites with %d nodes that answer in each, and has %d",
-			stripe.ErrNoPlacement, leastSites, h.width, len(h.in))
+			stripe.ErrNoPlacement, h.least, h.width, len(h.in))
 	}
 	sound := slices.DeleteFunc(slices.Clone(h.in), func(s topology.SiteID) bool { return len(h.nodes(s, gone|broken)) < h.width })
-	if len(sound) < leastSites {
+	if len(sound) < h.least {
 		return fmt.Errorf("%w: it needs %d sites with %d nodes whose disks can be written in each, and has %d",
-			stripe.ErrNoPlacement, leastSites, h.width, len(sound))
+			stripe.ErrNoPlacement, h.least, h.width, len(sound))
 	}
 	if roomy := h.Roomy(); len(roomy) < h.Sites() {
 		return fmt.Errorf("%w: a write needs %d sites with %d nodes that have room in each, and has %d; "+

@@ -44,9 +44,9 @@ func TestWritesWaitForFailedWritesButNotForLateReads(t *testing.T) {
 		}
 		a.blame(first, code.SetOf(0), a.Sites.Peers().Late)
 		expect("one has a late node", first)
-		a.judge(first, 0, []protocol.Outcome{protocol.Stalled}, code.Set{})
+		a.judge(first, 0, []protocol.Outcome{protocol.Stalled})
 		expect("one failed a write", second)
-		a.judge(second, 0, []protocol.Outcome{protocol.Stalled}, code.Set{})
+		a.judge(second, 0, []protocol.Outcome{protocol.Stalled})
 		expect("both did", nil)
 		time.Sleep(2 * health.Memory)
 		expect("later", first)

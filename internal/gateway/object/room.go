@@ -35,6 +35,23 @@ func (a *Archive) forLog(tidies bool) func(placement.Kind) ([]*volume.Volume, er
 	}
 }
 
+// forLogOrTwoSites is forLog for a segment that may go to two sites. It has such a volume opened if there is none.
+func (a *Archive) forLogOrTwoSites(kind placement.Kind) ([]*volume.Volume, error) {
+	volumes, err := a.forLog(false)(kind)
+	snapshot := a.Map.Snapshot()
+	if err == nil || snapshot.Refusal() != nil {
+		return volumes, err
+	}
+	two := a.Sites.Health().InTwoSites()
+	if two == nil {
+		return nil, err
+	}
+	if volumes, err = two.Writable(snapshot.Volumes); err != nil || volumes[0].Full {
+		a.OpenInTwoSites()
+	}
+	return volumes, err
+}
+
 // forPacks is Writable, but uses the room that a full site keeps for packs if it must.
 func (a *Archive) forPacks(kind placement.Kind) ([]*volume.Volume, error) {
 	volumes, err := a.Writable(kind)

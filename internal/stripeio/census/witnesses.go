@@ -107,6 +107,9 @@ func possibleShapes(cluster *topology.Cluster, known []code.Shape) []code.Shape 
 	for sites := 3; cluster.CopiesUpTo > 0 && sites <= placement.FullWidth(cluster); sites++ {
 		shapes = append(shapes, cluster.Shape(sites).Copies())
 	}
+	if shape, possible := placement.TwoSiteShape(cluster); possible {
+		shapes = append(shapes, shape)
+	}
 	return shapes
 }
 
