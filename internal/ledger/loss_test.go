@@ -113,7 +113,7 @@ func TestALedgerKeepsItsFolderUntilAnotherHasLoaded(t *testing.T) {
 			return l.log.End().Index
 		}
 		before := end()
-		must(t, condemn(config))
+		must(t, condemn(config, false))
 		if _, err := Start(t.Context(), config); !errors.Is(err, archive.ErrGap) || end() != before {
 			t.Errorf("its log ended with entry %d, and ends with %d after a start that gave: %v", before, end(), err)
 		}

@@ -14,7 +14,7 @@ func TestADamagedLedgerReloadsWithNoRoomForTwoStores(t *testing.T) {
 		m := v.machines[3]
 		v.checkpointed()
 		v.halt(m)
-		must(t, condemn(m.config))
+		must(t, condemn(m.config, false))
 		disk := ledgertest.NewSmallDisk(m.config.FS, 0)
 		disk.Size.Store(disk.Used() + 200<<10)
 		m.config.FS = disk
@@ -36,7 +36,7 @@ func TestAllLedgersReloadWithNoRoomForTwoStores(t *testing.T) {
 		v.checkpointed()
 		v.halt(v.machines...)
 		for _, m := range v.machines {
-			must(t, condemn(m.config))
+			must(t, condemn(m.config, false))
 			disk := ledgertest.NewSmallDisk(m.config.FS, 0)
 			disk.Size.Store(disk.Used() + 200<<10)
 			m.config.FS = disk
@@ -60,7 +60,7 @@ func TestALedgerWithNoRoomKeepsItsFolderWhileTheArchiveCannotBeRead(t *testing.T
 		v.halt(v.machines...)
 		segments := v.segments()
 		v.lose(segments[:len(segments)-1]...)
-		must(t, condemn(m.config))
+		must(t, condemn(m.config, false))
 		disk := ledgertest.NewSmallDisk(m.config.FS, 0)
 		used := disk.Used()
 		disk.Size.Store(used + 200<<10)

@@ -35,7 +35,7 @@ func TestAReplayNeedsNoMoreRoomThanRunningDoes(t *testing.T) {
 				case "empty":
 					m.config.FS = vfs.NewCrashableMem()
 				case "condemned":
-					must(t, condemn(m.config))
+					must(t, condemn(m.config, false))
 				}
 				m.config.FS, m.config.LogBytes = ledgertest.NewSmallDisk(m.config.FS, diskBytes), diskBytes/16
 				l, err := Start(t.Context(), m.config) // which cannot reach the others

@@ -19,11 +19,11 @@ const pieceByte = stripe.FirstLedgerByte + 3
 
 type noPieces struct{ *ledgertest.Storage }
 
-func (s noPieces) Put(ctx context.Context, name stripe.Blob, content []byte, urgent bool) error {
+func (s noPieces) Put(ctx context.Context, name stripe.Blob, content []byte, need stripe.Need) (bool, error) {
 	if name[0] == pieceByte {
-		return ledgertest.ErrStopped
+		return false, ledgertest.ErrStopped
 	}
-	return s.Storage.Put(ctx, name, content, urgent)
+	return s.Storage.Put(ctx, name, content, need)
 }
 
 func TestTheNextLedgerStoresTheCheckpointIfTheFirstCannot(t *testing.T) {

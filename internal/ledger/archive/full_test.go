@@ -16,11 +16,11 @@ type cramped struct {
 	room atomic.Int64
 }
 
-func (s *cramped) Put(ctx context.Context, name stripe.Blob, content []byte, urgent bool) error {
+func (s *cramped) Put(ctx context.Context, name stripe.Blob, content []byte, need stripe.Need) (bool, error) {
 	if s.room.Add(-1) < 0 {
-		return stripe.ErrNoSpace
+		return false, stripe.ErrNoSpace
 	}
-	return s.Storage.Put(ctx, name, content, urgent)
+	return s.Storage.Put(ctx, name, content, need)
 }
 
 func TestACheckpointThatDoesNotFitGivesItsRoomBack(t *testing.T) {
@@ -45,11 +45,11 @@ type withLongEntry struct {
 	index uint64
 }
 
-func (s withLongEntry) Put(ctx context.Context, blob stripe.Blob, content []byte, urgent bool) error {
+func (s withLongEntry) Put(ctx context.Context, blob stripe.Blob, content []byte, need stripe.Need) (bool, error) {
 	if n := name(blob); n.kind() == mergedKind && n.index() < s.index && s.index <= n.last() {
-		return stripe.ErrMergeTooLong
+		return false, stripe.ErrMergeTooLong
 	}
-	return s.Storage.Put(ctx, blob, content, urgent)
+	return s.Storage.Put(ctx, blob, content, need)
 }
 
 func TestAnEntryThatIsTooLongToMergeHoldsUpNoOther(t *testing.T) {

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
+	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 )
 
 // A node that meets rot drops all that has rotted. Each read of such a file then takes a second to fail.
@@ -65,4 +67,29 @@ func TestASuccessorPassesEveryEarlierHistory(t *testing.T) {
 	for _, wrong := range []time.Time{{}, now.AddDate(-1, 0, 0), now.AddDate(900, 0, 0), now.AddDate(900, 0, 0), now} {
 		leap(left(), wrong)
 	}
+}
+
+// Release 0.2.1 stored such segments on some of their holders, and named the second after the end of the first.
+func TestDepositsAreStoredAgainAndThenDeleted(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 34)
+	w.grow(4)
+	deposits := w.named(segmentKind)[2:]
+	w.edit(func(files map[stripe.Blob]ledgertest.Stored) {
+		for _, n := range deposits {
+			files[n] = ledgertest.Stored{Content: files[n].Content, Torn: true}
+		}
+	})
+	survey, err := w.Survey(t.Context())
+	must(t, err)
+	if survey.End() != w.entries[20].Position || survey.Durable != 10 {
+		t.Errorf("the log ends with %v, and is durable up to entry %d", survey.End(), survey.Durable)
+	}
+	w.segment(11, 20)
+	w.grow(1)
+	w.mustTidy()
+	if left := w.named(segmentKind); len(left) != 1 {
+		t.Errorf("%d segments are left", len(left))
+	}
+	must(t, w.restore())
 }

@@ -28,8 +28,9 @@ type Storage struct {
 
 // Stored is one of its files.
 type Stored struct {
-	Content []byte
-	Torn    bool // it is listed as one node's word would be
+	Content  []byte
+	Torn     bool // it is listed as one node's word would be
+	TwoSites bool
 }
 
 // Before has every later call begin with f, unless that is nil.
@@ -106,7 +107,7 @@ func (s *Storage) Put(ctx context.Context, name stripe.Blob, content []byte, nee
 		} else if twoSites = s.siteOut; twoSites && !need.OrTwoSites {
 			return ErrStopped
 		}
-		s.add(map[stripe.Blob]Stored{name: {Content: content}})
+		s.add(map[stripe.Blob]Stored{name: {Content: content, TwoSites: twoSites}})
 		return nil
 	})
 	return twoSites, err

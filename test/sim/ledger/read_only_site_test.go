@@ -9,7 +9,7 @@ import (
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
-// Those nodes still answer, so they tell the new ledgers that they do not have the deposit.
+// Those nodes still answer, so they tell the new ledgers that they do not have the segment.
 func TestAChangeThatWasUnderWayWhenOneOfThreeSitesTurnedReadOnlyIsShownAndStays(t *testing.T) {
 	for name, flags := range map[string]string{"copies": "", "coded": " --copies-up-to 0", "one disk": " --copies-up-to 0 --nodes-per-site 3 --racks-per-site 3"} {
 		t.Run(name, func(t *testing.T) {

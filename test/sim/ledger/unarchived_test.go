@@ -79,7 +79,7 @@ func TestAChangeThatWasUnderWayWhenOneOfThreeSitesStoppedIsShownAndStays(t *test
 	}
 }
 
-// The disks of a second site take no writes, so not even a deposit can be made.
+// The disks of a second site take no writes, so not even two sites can store the segment.
 func TestAChangeThatCannotBeStoredIsShownToNobodyAndHoldsUpNoOtherKey(t *testing.T) {
 	labtest.Simulate(t, fixture.TinySites+" --sites 3", func(t *testing.T, c *labtest.Cluster) {
 		setReadOnly := func(readOnly bool) {

@@ -12,7 +12,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
 	"github.com/regrow-archive/regrow/internal/stripeio/census"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -84,11 +83,7 @@ func costsTheLinksNothing(t *testing.T, sites ...string) {
 
 func TestRacksThatReturnOneByOneCostTheLinksNothing(t *testing.T) {
 	t.Run("one site", func(t *testing.T) { costsTheLinksNothing(t, "c") })
-}
-
-func TestRacksThatReturnInAllSitesCostTheLinksNothing(t *testing.T) {
-	bug.Known(t, "deposits_cross_after_a_blackout")
-	costsTheLinksNothing(t, "a", "b", "c", "d")
+	t.Run("all sites", func(t *testing.T) { costsTheLinksNothing(t, "a", "b", "c", "d") })
 }
 
 func TestRacksThatReturnInAllSitesCostTheLinksNoMoreThanTheLog(t *testing.T) {

@@ -43,8 +43,8 @@ func holdersOfLatest(t *testing.T, c *labtest.Cluster) []string {
 
 const threeSites = "--sites 3 --nodes-per-site 16 --gateways-per-site 1 --dead-after 1h"
 
-// depositDelete has reads show a delete that only two sites have.
-func depositDelete(t *testing.T, c *labtest.Cluster) load.Object {
+// showDeleteFromTwoSites has reads show a delete that only two sites have.
+func showDeleteFromTwoSites(t *testing.T, c *labtest.Cluster) load.Object {
 	doomed, _ := strandDelete(t, c, nil)
 	c.Eventually("the delete", isGone(t, c.Clients[0], doomed))
 	return doomed
@@ -58,21 +58,21 @@ func loseLedgers(c *labtest.Cluster, off []string) {
 	time.Sleep(20 * time.Second)
 }
 
-func TestADepositOutlastsAnyTenNodes(t *testing.T) {
+func TestAChangeThatTwoSitesShowOutlastsAnyTenNodes(t *testing.T) {
 	labtest.Simulate(t, threeSites, func(t *testing.T, c *labtest.Cluster) {
-		doomed := depositDelete(t, c)
-		time.Sleep(150 * time.Second) // tidying must not take its further copies for needless
+		doomed := showDeleteFromTwoSites(t, c)
+		time.Sleep(150 * time.Second) // tidying must not take that segment for needless
 		holders := holdersOfLatest(t, c)
 		loseLedgers(c, holders[:min(10, len(holders))])
 		c.Eventually("the delete stands", isGone(t, c.Clients[0], doomed))
 	})
 }
 
-func TestACodedDepositIsNotUndoneWhileAnotherSitesNodesAreOff(t *testing.T) {
+func TestAChangeThatTwoSitesShowIsNotUndoneWhileOneOfThemIsOff(t *testing.T) {
 	for name, count := range map[string]int{"ten": 10, "all": 16} {
 		t.Run(name, func(t *testing.T) {
 			labtest.Simulate(t, threeSites+" --copies-up-to 0", func(t *testing.T, c *labtest.Cluster) {
-				doomed, off := depositDelete(t, c), c.Nodes("b")[:count]
+				doomed, off := showDeleteFromTwoSites(t, c), c.Nodes("b")[:count]
 				loseLedgers(c, off)
 				if err := c.Clients[0].Get(t.Context(), doomed); load.StatusOf(err) != http.StatusServiceUnavailable {
 					t.Fatalf("a read of the deleted key gives %v", err)
@@ -107,5 +107,50 @@ func TestAChangeThatRestartedLedgersShowFromTwoSitesOutlastsTenNodes(t *testing.
 		loseLedgers(c, holders[:min(10, len(holders))])
 		staysGone(t, c, doomed)
 		c.Eventually("the delete stands", isGone(t, c.Clients[0], doomed))
+	})
+}
+
+// staysGone is content with a closed catalog.
+func staysGone(t *testing.T, c *labtest.Cluster, doomed load.Object) {
+	for began := time.Now(); time.Since(began) < 2*time.Minute; time.Sleep(time.Second) {
+		if keys, _ := c.Clients[0].List(t.Context(), doomed.Key); len(keys) > 0 {
+			t.Fatal("an object that reads had shown deleted is back")
+		}
+	}
+}
+
+func TestAChangeThatTwoSitesShowIsNotUndoneWhileAllItsHoldersAreOff(t *testing.T) {
+	labtest.Simulate(t, threeSites, func(t *testing.T, c *labtest.Cluster) {
+		doomed := showDeleteFromTwoSites(t, c)
+		loseLedgers(c, holdersOfLatest(t, c))
+		staysGone(t, c, doomed)
+	})
+}
+
+// The other sites' disks take no writes when the ledgers restart, so the segment stays on eight nodes.
+func TestAChangeThatRestartedLedgersCannotStoreAgainIsNotShown(t *testing.T) {
+	labtest.Simulate(t, threeSites, func(t *testing.T, c *labtest.Cluster) {
+		doomed := deleteInTwoSites(t, c)
+		for _, node := range slices.Concat(c.Nodes("a"), c.Nodes("b")) {
+			c.Sim.Disk(node).SetReadOnly(true)
+		}
+		c.Lab("start", ledgersOf(c, "a", "b")...)
+		for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(time.Second) {
+			if err := c.Clients[0].Get(t.Context(), doomed); load.StatusOf(err) != http.StatusServiceUnavailable {
+				t.Fatalf("a read of the key gives %v", err)
+			}
+		}
+	})
+}
+
+// The holders that run are all in one site. They list the segment, and then cannot give it.
+func TestAChangeThatTwoSitesShowIsNotUndoneWhileItsLastHoldersCannotGiveIt(t *testing.T) {
+	labtest.Simulate(t, threeSites, func(t *testing.T, c *labtest.Cluster) {
+		doomed := showDeleteFromTwoSites(t, c)
+		for _, node := range c.Nodes("b") {
+			c.Sim.Disk(node).SetFailed(true)
+		}
+		loseLedgers(c, c.Nodes("a"))
+		staysGone(t, c, doomed)
 	})
 }
