@@ -43,14 +43,13 @@ var layers = []struct {
 	{pure, "healer/schedule healer/progress ops/forecast ops/monitor"},
 	{pure, "healer/core ops/change"},
 
-	{edge, "base/detach etcd/access gateway/diskcache gateway/underway"},
+	{edge, "base/detach etcd/access etcd/ledgerapi gateway/diskcache gateway/underway"},
 	{edge, "etcd/fence node/queue node/witness ledger/lsm"},
 	{edge, "ledger/kv"},
-	{edge, "ledger/client"},
 	{edge, "base/atomicfile rpc/route rpc/failover ops/web node/store catalog ops/metrics ledger/wal"},
 	{edge, "rpc/pki meta/disk ops/explain ops/undelete logbook gateway/checksum ledger/etcdapi ledger/archive"},
-	{edge, "ledger rpc/wire meta gateway/s3 ops/console"},
-	{edge, "rpc/protocol"},
+	{edge, "ledger rpc/wire etcd/etcdport gateway/s3 ops/console"},
+	{edge, "rpc/protocol etcd/etcdclient meta"},
 	{edge, "control/billing control/clock control/edition stripeio/gather stripeio/listing stripeio/census clustermap"},
 	{edge, "jobs ledger/nodes"},
 	{edge, "backup gateway/dispute"},
@@ -128,6 +127,18 @@ func TestImportsRunOneWay(t *testing.T) {
 			}
 			if strings.HasPrefix(name, "code") && strings.HasPrefix(path, module+"internal/") {
 				t.Errorf("%s is for others to import, but imports %s", name, path)
+			}
+		}
+	}
+}
+
+// The roles that keep the metadata are built on its clients and records, which know nothing of them.
+func TestTheMetadatasClientsImportNoneOfItsServers(t *testing.T) {
+	client, server := regexp.MustCompile(`^(etcd/|catalog$|clustermap$)`), regexp.MustCompile(`^(ledger|meta)(/|$)`)
+	for name, paths := range imports(t) {
+		for _, path := range paths {
+			if client.MatchString(name) && server.MatchString(shortName(path)) {
+				t.Errorf("%s imports %s", name, shortName(path))
 			}
 		}
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/meta"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdclient"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/keys"
 )
@@ -63,7 +63,7 @@ func (c *benchCatalogCmd) Run(ctx context.Context) error {
 	}
 	var groups []*clientv3.Client
 	for _, group := range cluster.Groups[1:] {
-		client, err := meta.Dial(cluster, group, topology.SiteID(site), identity, slog.New(slog.DiscardHandler))
+		client, err := etcdclient.Dial(cluster, group, topology.SiteID(site), identity, slog.New(slog.DiscardHandler))
 		if err != nil {
 			return err
 		}

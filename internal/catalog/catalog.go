@@ -75,7 +75,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/ledger/client"
+	"github.com/regrow-archive/regrow/internal/etcd/ledgerapi"
 )
 
 // Catalog is safe for concurrent use. No call waits more than about five seconds for a group that
@@ -97,12 +97,12 @@ type Catalog struct {
 	stranded func([]stripe.Extent) map[stripe.ID]bool // optional: see WithStranded
 }
 
-// New returns the catalog kept in these groups. Each KV must be a client.KV, and their number and order must never change.
+// New returns the catalog kept in these groups. Each KV must be a ledgerapi.KV, and their number and order must never change.
 func New(groups []*clientv3.Client) *Catalog {
 	c := &Catalog{now: time.Now, draw: rand.Uint64, bulk: make(chan struct{}, bulkAtOnce)}
 	for i, store := range groups {
 		stamp := encode(stampRecord{Group: i, Of: len(groups)})
-		ledger := store.KV.(client.KV)
+		ledger := store.KV.(ledgerapi.KV)
 		g := &group{
 			id: stripe.Group(i), kv: ledger.Weighing(Weight), ledger: ledger, leases: store.Lease, stamp: stamp, patience: patience,
 			memory: new(memory), floor: new(atomic.Int64),

@@ -18,8 +18,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/etcd/access"
-	"github.com/regrow-archive/regrow/internal/ledger/client"
-	"github.com/regrow-archive/regrow/internal/ledger/kv"
+	"github.com/regrow-archive/regrow/internal/etcd/ledgerapi"
 )
 
 const (
@@ -37,7 +36,7 @@ type keyValue = mvccpb.KeyValue
 type group struct {
 	id       stripe.Group
 	kv       clientv3.KV
-	ledger   client.KV
+	ledger   ledgerapi.KV
 	via      clientv3.KV // optional; see through
 	leases   clientv3.Lease
 	stamp    string // what the group must say that it is
@@ -228,7 +227,7 @@ func (g *group) repeat(ctx context.Context, t txn) (_ *clientv3.TxnResponse, los
 				return nil, lost || awaited > 0, errUndone
 			case errors.Is(err, access.ErrSpared), errors.Is(err, access.ErrRationed):
 				return nil, lost || awaited > 0, err
-			case errors.Is(err, rpctypes.ErrRequestTooLarge), errors.Is(err, rpctypes.ErrTooManyOps), errors.Is(err, kv.ErrTooBroad):
+			case errors.Is(err, rpctypes.ErrRequestTooLarge), errors.Is(err, rpctypes.ErrTooManyOps), errors.Is(err, ledgerapi.ErrTooBroad):
 				return nil, lost || awaited > 0, fmt.Errorf("%w: %v", ErrInvalid, err)
 			case errors.Is(err, rpctypes.ErrCompacted): // which is for good
 				return nil, lost || awaited > 0, fmt.Errorf("%w: group %d: %v", ErrUnavailable, g.id, err)

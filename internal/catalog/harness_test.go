@@ -17,7 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/ledger/client"
+	"github.com/regrow-archive/regrow/internal/etcd/ledgerapi"
 	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 )
 
@@ -109,7 +109,7 @@ func (w *world) open(groups int, deliver func(*call) (*pb.TxnResponse, error)) *
 	var clients []*clientv3.Client
 	for i := range groups {
 		raw, prefix := network{pb.NewKVClient(w.etcd.ActiveConnection()), deliver}, fmt.Sprintf("%s%d/", w.prefix, i)
-		clients = append(clients, &clientv3.Client{KV: client.NewKV(raw, w.etcd, prefix), Lease: w.etcd})
+		clients = append(clients, &clientv3.Client{KV: ledgerapi.NewKV(raw, w.etcd, prefix), Lease: w.etcd})
 	}
 	return New(clients).waiting(5 * time.Minute)
 }

@@ -2,18 +2,19 @@ package catalog
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/etcd/access"
-	"github.com/regrow-archive/regrow/internal/ledger/kv"
+	"github.com/regrow-archive/regrow/internal/etcd/ledgerapi"
 )
 
 // A ledger adds up its rows' weights in the step that writes them. So usage is always exact, and nothing is ever recounted.
 
 // Weight is what a row adds to a total: an object's or a version's size to its bucket's, and a part's to its upload's. Other rows have none.
 // A record that cannot be read has no size.
-func Weight(key, value []byte) kv.Weight {
+func Weight(key, value []byte) ledgerapi.Weight {
 	type sized struct {
 		Size uint64 `cbor:"1,keyasint"` // as in objectRecord and partRecord
 		Rank int64  `cbor:"11,keyasint"`
@@ -26,21 +27,24 @@ func Weight(key, value []byte) kv.Weight {
 	case space == partSpace && len(key) > len(partSpace)+uploadIDLen:
 		account = len(partSpace) + uploadIDLen
 	default:
-		return kv.Weight{}
+		return ledgerapi.Weight{}
 	}
 	r, _ := decode[sized](value)
 	if space == objectSpace && r.Rank != 0 { // a copy
-		return kv.Weight{}
+		return ledgerapi.Weight{}
 	}
-	return kv.Weight{Account: account, Amount: r.Size}
+	return ledgerapi.Weight{Account: account, Amount: r.Size}
 }
 
 func usageIn(total *keyValue) (Usage, error) {
 	if total == nil {
 		return Usage{}, nil
 	}
-	t, err := kv.TotalIn(total)
-	return Usage{int64(t.Keys), int64(t.Amount)}, err
+	t, sound := ledgerapi.DecodeTotal(string(total.Key), total.Value)
+	if !sound {
+		return Usage{}, fmt.Errorf("the ledger's total of %q cannot be read", t.Account)
+	}
+	return Usage{int64(t.Keys), int64(t.Amount)}, nil
 }
 
 func (g *group) totals() *group { return g.through(g.ledger.Totalling()) }

@@ -12,7 +12,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/regrow-archive/regrow/internal/ledger/client"
+	"github.com/regrow-archive/regrow/internal/etcd/ledgerapi"
 )
 
 // No write has reached a gateway for an hour, and then several come together.
@@ -32,7 +32,7 @@ func TestAQuotaIsNotJudgedByAnOldFigure(t *testing.T) {
 			}
 			return r, nil
 		}}
-		c := New([]*clientv3.Client{{KV: client.NewKV(ledger, nil, "")}})
+		c := New([]*clientv3.Client{{KV: ledgerapi.NewKV(ledger, nil, "")}})
 		for _, step := range []struct {
 			used  int64
 			delay time.Duration

@@ -26,6 +26,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/clustermap"
 	"github.com/regrow-archive/regrow/internal/control/billing"
 	"github.com/regrow-archive/regrow/internal/control/clock"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdclient"
 	"github.com/regrow-archive/regrow/internal/etcd/fence"
 	"github.com/regrow-archive/regrow/internal/gateway/admission"
 	"github.com/regrow-archive/regrow/internal/gateway/certwatch"
@@ -39,7 +40,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/gateway/underway"
 	"github.com/regrow-archive/regrow/internal/jobs"
 	"github.com/regrow-archive/regrow/internal/logbook"
-	"github.com/regrow-archive/regrow/internal/meta"
 	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/failover"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
@@ -53,7 +53,7 @@ type Config struct {
 	Cluster  func() *topology.Cluster
 	Self     *topology.Process
 	Identity *pki.Identity
-	Groups   meta.Conns // in the order of the cluster file
+	Groups   etcdclient.Conns // in the order of the cluster file
 	Map      *clustermap.Map
 	S3       s3.Options // with the catalog and the keys; the gateway adds the rest
 	Wall     clock.Wall

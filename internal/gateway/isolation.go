@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/regrow-archive/regrow/internal/catalog"
-	"github.com/regrow-archive/regrow/internal/meta"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdclient"
 )
 
 // connected is nil unless this gateway is on the losing side of a partition. It takes two signs: a catalog without a leader may
@@ -17,7 +17,7 @@ func (g *Gateway) connected() error {
 			reached++
 		}
 	}
-	if 2*reached > len(sites) || slices.ContainsFunc(g.Groups[1:], (*meta.Conn).Led) {
+	if 2*reached > len(sites) || slices.ContainsFunc(g.Groups[1:], (*etcdclient.Conn).Led) {
 		return nil
 	}
 	return fmt.Errorf("%w: this site is cut off from the others; try a gateway of another", catalog.ErrUnavailable)

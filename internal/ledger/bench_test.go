@@ -22,6 +22,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/regrow-archive/regrow/internal/etcd/ledgerapi"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
 	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
@@ -157,7 +158,7 @@ func lookUp(b *testing.B, store *kv.Store, name func(int) string, n int) {
 func list(b *testing.B, store *kv.Store, name func(int) string, prefix, delimiter string) {
 	for full := 0; full < 50; {
 		q := &pb.RangeRequest{Key: []byte(objectPrefix + name(rand.IntN(*objects))), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(prefix)), Limit: 1000}
-		kv.Fold(q, len(prefix), delimiter)
+		ledgerapi.Fold(q, len(prefix), delimiter)
 		page, err := store.Read(ledgertest.Txn(q))
 		must(b, err)
 		if page.Responses[0].GetResponseRange().Count == q.Limit {

@@ -19,7 +19,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
-	"github.com/regrow-archive/regrow/internal/ledger/client"
+	"github.com/regrow-archive/regrow/internal/etcd/ledgerapi"
 	"github.com/regrow-archive/regrow/internal/ledger/etcdapi"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
 	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
@@ -73,7 +73,7 @@ func record(t testing.TB, name func(int) string, n, together int, visit func(fir
 	var workers sync.WaitGroup
 	for worker := range runtime.GOMAXPROCS(0) {
 		r, now := &recorder{ledger: ledgertest.Alone(t)}, time.Unix(1.8e9, 0)
-		c := catalog.New([]*clientv3.Client{{KV: client.NewKV(r, nil, "")}}).WithClock(clock{&now})
+		c := catalog.New([]*clientv3.Client{{KV: ledgerapi.NewKV(r, nil, "")}}).WithClock(clock{&now})
 
 		must(t, c.Format(t.Context()))
 		must(t, c.CreateBucket(t.Context(), bucket, false))

@@ -12,6 +12,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/etcd/access"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdport"
 )
 
 // HealerRules give all that a site's healers may do to a group's keys.
@@ -19,7 +20,7 @@ type HealerRules func(topology.SiteID) []access.Rule
 
 // Gate gives the gate of one healer to a group, but for its Get.
 func (rules HealerRules) Gate(c *topology.Cluster, g *topology.Group, healer *topology.Process) access.Gate {
-	return access.Gate{Caller: healer.Name, Rules: rules(healer.Site), Namespace: namespaceOf(c, g), Unwrap: withoutChecksum}
+	return access.Gate{Caller: healer.Name, Rules: rules(healer.Site), Namespace: etcdport.Namespace(c, g), Unwrap: etcdport.WithoutChecksum}
 }
 
 // callers decides what a certificate may ask of a member.

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdclient"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
@@ -39,7 +40,7 @@ func TestTheCertificateOfARemovedGatewayOpensNoMember(t *testing.T) {
 	must(g.dial(0).Put(t.Context(), "secret", "of an S3 key"))
 
 	use := func(name string) (read, write error) {
-		client := must(Dial(g.cluster, g.cluster.Groups[0], 2, must(pki.Load(pki.Beside(g.file()), name)), slog.New(slog.DiscardHandler)))
+		client := must(etcdclient.Dial(g.cluster, g.cluster.Groups[0], 2, must(pki.Load(pki.Beside(g.file()), name)), slog.New(slog.DiscardHandler)))
 		defer client.Close()
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 		defer cancel()
@@ -62,7 +63,7 @@ func TestAGatewayThatIsRemovedLosesTheConnectionsThatItHas(t *testing.T) {
 	g.setGateways("thief")
 	g.start(everyone...)
 	g.awaitServing(everyone...)
-	conn := must(endpointsOf(g.cluster, &topology.Group{Members: g.members[2:3]}, 2, must(pki.Load(pki.Beside(g.file()), "thief"))))[0].conn
+	conn := must(etcdclient.DialMember(g.cluster, g.members[2], 2, must(pki.Load(pki.Beside(g.file()), "thief"))))
 	defer conn.Close()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()

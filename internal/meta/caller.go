@@ -14,6 +14,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdport"
 	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/route"
 )
@@ -34,7 +35,7 @@ type caller struct {
 	client *http.Client
 }
 
-func newCaller(file func() *topology.Cluster, from topology.SiteID, peers func() []*topology.Process, creds *credentials) *caller {
+func newCaller(file func() *topology.Cluster, from topology.SiteID, peers func() []*topology.Process, creds *etcdport.Credentials) *caller {
 	dial := func(ctx context.Context, _, addr string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 		defer cancel()
@@ -48,7 +49,7 @@ func newCaller(file func() *topology.Cluster, from topology.SiteID, peers func()
 		if err != nil {
 			return nil, err
 		}
-		secure := tls.Client(conn, creds.client(name))
+		secure := tls.Client(conn, creds.Client(name))
 		if err := secure.HandshakeContext(ctx); err != nil {
 			conn.Close()
 			return nil, err

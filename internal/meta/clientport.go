@@ -10,24 +10,23 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
-	"go.etcd.io/etcd/server/v3/etcdserver/txn"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdport"
 )
 
 const (
 	maxWrites    = 4096
 	drainTimeout = 4 * time.Second
-	grpcWindow   = 4 << 20 // a fixed window also spares gRPC's pings, which measure the link
 )
 
 // clientPort stands between clients and etcd's own gRPC services.
 type clientPort struct {
 	run     *run
 	callers callers
-	door    Door
+	door    etcdport.Door
 	barrier *barrier
 	lags    atomic.Bool
 	closing context.Context
@@ -39,8 +38,8 @@ func serveClients(r *run, listener net.Listener, config *tls.Config, c callers) 
 	closing, refuse := context.WithCancel(ctx)
 	port := &clientPort{run: r, callers: c, closing: closing}
 	port.barrier = newBarrier(ctx, r.untilNewLeader(r.readIndex), r.untilNewLeader(r.commitNothing))
-	port.door = Door{c.latest, port.admit}
-	server := v3rpc.Server(r.EtcdServer, config, port.call, PortOptions(
+	port.door = etcdport.Door{Latest: c.latest, Admit: port.admit}
+	server := v3rpc.Server(r.EtcdServer, config, port.call, etcdport.ServerOptions(
 		grpc.ChainStreamInterceptor(port.door.CheckStream, port.endWithPort, port.holdStream),
 		grpc.UnaryInterceptor(callUnseated), grpc.StreamInterceptor(streamUnseated), // these come before etcd's own
 	)...)
@@ -91,10 +90,10 @@ func (p *clientPort) call(ctx context.Context, req any, _ *grpc.UnaryServerInfo,
 	if _, probe := req.(*pb.StatusRequest); probe {
 		p.door.StateFormats(ctx)
 		if p.lags.Load() {
-			_ = grpc.SetHeader(ctx, metadata.Pairs(lagHeader, "")) // which fails only once it is sent
+			_ = grpc.SetHeader(ctx, metadata.Pairs(etcdport.LagHeader, "")) // which fails only once it is sent
 		}
 		if p.run.hung() {
-			_ = grpc.SendHeader(ctx, metadata.Pairs(hungHeader, "")) // which fails only if the client has gone
+			_ = grpc.SendHeader(ctx, metadata.Pairs(etcdport.HungHeader, "")) // which fails only if the client has gone
 		}
 		if err := p.holdWhile(ctx, func() bool { return p.run.hung() || p.run.unheard() }); err != nil {
 			return nil, err
@@ -146,8 +145,8 @@ func (s heldStream) SendMsg(m any) error {
 }
 
 func (p *clientPort) serve(ctx context.Context, req any, handle grpc.UnaryHandler) (any, error) {
-	switch kindOf(req) {
-	case linearizableRead:
+	switch etcdport.KindOf(req) {
+	case etcdport.LinearizableRead:
 		if p.run.Lead() == 0 {
 			return nil, rpctypes.ErrGRPCNoLeader
 		}
@@ -155,7 +154,7 @@ func (p *clientPort) serve(ctx context.Context, req any, handle grpc.UnaryHandle
 			return nil, rpctypes.ErrGRPCLeaderChanged
 		}
 		makeSerializable(req)
-	case write:
+	case etcdport.Write:
 		return p.write(ctx, req, handle)
 	}
 	return whileOpen(p.run.KV(), func() (any, error) { return handle(ctx, req) })
@@ -249,35 +248,6 @@ func (r *run) untilNewLeader(request func(context.Context) error) func(context.C
 }
 
 // kind says what a request needs of a member, and whether it may be sent twice.
-type kind int
-
-const (
-	localRead kind = iota
-	linearizableRead
-	write
-)
-
-func kindOf(req any) kind {
-	switch r := req.(type) {
-	case *pb.StatusRequest:
-		return localRead
-	case *pb.RangeRequest:
-		if r.Serializable {
-			return localRead
-		}
-		return linearizableRead
-	case *pb.TxnRequest:
-		switch {
-		case !txn.IsTxnReadonly(r):
-			return write
-		case txn.IsTxnSerializable(r):
-			return localRead
-		}
-		return linearizableRead
-	}
-	return write
-}
-
 func makeSerializable(req any) {
 	switch r := req.(type) {
 	case *pb.RangeRequest:

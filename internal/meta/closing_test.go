@@ -14,6 +14,7 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdport"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
@@ -49,7 +50,7 @@ func TestAMemberStopsWhilePeersAskForDigests(t *testing.T) {
 	g.stock(1)
 	all := stretch{Revision: must(g.dialMember(0).Get(t.Context(), "any")).Header.Revision}
 	neighbour := g.members[4]
-	creds := must(loadCredentials(must(pki.Load(pki.Beside(g.file()), neighbour.Name))))
+	creds := must(etcdport.LoadCredentials(must(pki.Load(pki.Beside(g.file()), neighbour.Name))))
 	peer := newCaller(g.topology(), neighbour.Site, nil, creds)
 
 	var answers atomic.Int32

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdport"
 	"github.com/regrow-archive/regrow/internal/meta/guard"
 )
 
@@ -207,7 +208,7 @@ func (m *member) confirm(ctx context.Context, run *run, s stretch) (alike []stri
 		if strikes >= 2 && (!run.current.Load() || m.spared(ctx)) {
 			return nil, errOutvoted
 		}
-		if pace.Sleep(ctx, min(time.Duration(1+strikes)*retryPause, scrubEvery)) != nil {
+		if pace.Sleep(ctx, min(time.Duration(1+strikes)*retryPause, etcdport.ScrubEvery)) != nil {
 			return nil, ctx.Err()
 		}
 	}

@@ -22,6 +22,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdclient"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdport"
 	"github.com/regrow-archive/regrow/internal/etcd/etcdtest"
 	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
@@ -102,7 +104,7 @@ func TestMinorityAnswersWithErrors(t *testing.T) {
 func TestPausedLeaderWakesWithNoStaleAnswer(t *testing.T) {
 	g, l := busyGroup(t)
 	leader := g.leader()
-	stuck := must(endpointsOf(g.cluster, &topology.Group{Members: g.members[leader : leader+1]}, 0, g.admin()))[0].conn
+	stuck := must(etcdclient.DialMember(g.cluster, g.members[leader], 0, g.admin()))
 	defer stuck.Close()
 	read := &pb.RangeRequest{Key: []byte("test/map/k")}
 	must(pb.NewKVClient(stuck).Range(t.Context(), read))
@@ -148,7 +150,7 @@ func TestAHushedMemberHoldsWritesBack(t *testing.T) {
 	g.awaitServing(everyone...)
 	client := g.dialMember(1)
 	must(client.Put(t.Context(), "before", ""))
-	peer := newCaller(g.topology(), 0, nil, must(loadCredentials(must(pki.Load(pki.Beside(g.file()), "m0")))))
+	peer := newCaller(g.topology(), 0, nil, must(etcdport.LoadCredentials(must(pki.Load(pki.Beside(g.file()), "m0")))))
 	began := time.Now()
 	must(call[uint64](t.Context(), peer, "m1", "hush", deadline, struct{}{}))
 	_, err := client.Put(t.Context(), "during", "")
@@ -201,24 +203,24 @@ func TestOnlyTheRightCertificatesOpenThePorts(t *testing.T) {
 	t.Parallel()
 	g := startGroup(t, 0)
 	target, node := g.members[0], must(pki.Load(pki.Beside(g.file()), "node"))
-	if _, err := Dial(g.cluster, g.cluster.Groups[0], 0, node, slog.Default()); err == nil {
+	if _, err := etcdclient.Dial(g.cluster, g.cluster.Groups[0], 0, node, slog.Default()); err == nil {
 		t.Error("a node has a certificate for etcd")
 	}
-	admin := must(loadCredentials(g.admin()))
+	admin := must(etcdport.LoadCredentials(g.admin()))
 	asNode := node.Client(target.Name)
-	asNode.RootCAs = admin.roots
+	asNode.RootCAs = admin.Roots
 	for _, c := range []struct {
 		who          string
 		config       *tls.Config
 		client, peer bool
 	}{
-		{"a member", must(loadCredentials(must(pki.Load(pki.Beside(g.file()), "m1")))).client(target.Name), true, true},
-		{"an operator", admin.client(target.Name), true, false},
+		{"a member", must(etcdport.LoadCredentials(must(pki.Load(pki.Beside(g.file()), "m1")))).Client(target.Name), true, true},
+		{"an operator", admin.Client(target.Name), true, false},
 		{"a node", asNode, false, false},
-		{"nobody", &tls.Config{ServerName: target.Name, RootCAs: admin.roots}, false, false},
-		{"another cluster", foreign(t, target.Name, admin.roots), false, false},
+		{"nobody", &tls.Config{ServerName: target.Name, RootCAs: admin.Roots}, false, false},
+		{"another cluster", foreign(t, target.Name, admin.Roots), false, false},
 	} {
-		conn := must(connect(route.Local(target.Addr), grpccreds.NewTLS(c.config), stating(release.Supported)))
+		conn := must(etcdport.Dial(route.Local(target.Addr), grpccreds.NewTLS(c.config), etcdport.Stating(release.Supported)))
 		_, err := pb.NewKVClient(conn).Range(t.Context(), &pb.RangeRequest{Key: []byte("k")})
 		if conn.Close(); (err == nil) != c.client {
 			t.Errorf("%s at the client port: %v", c.who, err)
@@ -235,7 +237,7 @@ func TestOnlyTheRightCertificatesOpenThePorts(t *testing.T) {
 }
 
 func foreign(t *testing.T, target string, roots *x509.CertPool) *tls.Config {
-	config := must(loadCredentials(must(pki.Load(pki.Beside(newGroup(t, 0).file()), "m1")))).client(target)
+	config := must(etcdport.LoadCredentials(must(pki.Load(pki.Beside(newGroup(t, 0).file()), "m1")))).Client(target)
 	config.RootCAs = roots
 	return config
 }
@@ -256,7 +258,7 @@ func TestExternalEndpointsOverTLS(t *testing.T) {
 // plainClient reaches the test's own etcd as an external one, with no certificate.
 func plainClient(t *testing.T, raw *clientv3.Client, group string) *clientv3.Client {
 	g := &topology.Group{Name: group, Endpoints: []string{"http://" + raw.Endpoints()[0]}}
-	client := must(ConnectEtcd(&topology.Cluster{Name: "test"}, g, 0, &pki.Identity{}, slog.New(slog.DiscardHandler))).Client
+	client := must(etcdclient.ConnectEtcd(&topology.Cluster{Name: "test"}, g, 0, &pki.Identity{}, slog.New(slog.DiscardHandler))).Client
 	t.Cleanup(func() { client.Close() })
 	return client
 }

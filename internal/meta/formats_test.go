@@ -1,20 +1,15 @@
 package meta
 
 import (
-	"context"
 	"fmt"
-	"log/slog"
-	"net"
 	"strings"
 	"testing"
-	"testing/synctest"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	grpccreds "google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/test/bufconn"
 
+	"github.com/regrow-archive/regrow/internal/etcd/etcdport"
 	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/route"
 )
@@ -22,13 +17,13 @@ import (
 func TestAMemberServesOnlyClientsOfItsFormats(t *testing.T) {
 	t.Parallel()
 	g := startGroup(t, 0)
-	target, admin := g.members[0], must(loadCredentials(g.admin()))
+	target, admin := g.members[0], must(etcdport.LoadCredentials(g.admin()))
 	for want, agent := range map[string]grpc.DialOption{
 		"the caller runs a release before 0.2.0": grpc.EmptyDialOption{},
-		"the caller needs format 900":            stating(release.Formats{Oldest: 900, Newest: 901}),
-		"<nil>":                                  stating(release.Formats{Oldest: 1, Newest: 901}),
+		"the caller needs format 900":            etcdport.Stating(release.Formats{Oldest: 900, Newest: 901}),
+		"<nil>":                                  etcdport.Stating(release.Formats{Oldest: 1, Newest: 901}),
 	} {
-		conn := must(connect(route.Local(target.Addr), grpccreds.NewTLS(admin.client(target.Name)), agent))
+		conn := must(etcdport.Dial(route.Local(target.Addr), grpccreds.NewTLS(admin.Client(target.Name)), agent))
 		defer conn.Close()
 		_, put := pb.NewKVClient(conn).Put(t.Context(), &pb.PutRequest{Key: []byte("k")})
 		watch := must(pb.NewWatchClient(conn).Watch(t.Context()))
@@ -38,23 +33,6 @@ func TestAMemberServesOnlyClientsOfItsFormats(t *testing.T) {
 			t.Errorf("a put got %v and a watch %v, want %q", put, watched, want)
 		}
 	}
-}
-
-func TestAClientWritesNothingToAMemberThatStatesNoFormats(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		old, server, port := new(lagging), grpc.NewServer(), bufconn.Listen(1<<16)
-		pb.RegisterKVServer(server, old)
-		pb.RegisterMaintenanceServer(server, old)
-		go server.Serve(port)
-		t.Cleanup(server.Stop)
-		dial := func(ctx context.Context, _ string) (net.Conn, error) { return port.DialContext(ctx) }
-		e := &endpoint{member: true, local: true, conn: must(connect("member", insecure.NewCredentials(), grpc.WithContextDialer(dial)))}
-		client := pb.NewKVClient(newRouter(t.Context(), "map", []*endpoint{e}, slog.New(slog.DiscardHandler)))
-		_, err := client.Put(t.Context(), &pb.PutRequest{Key: []byte("k")})
-		if old.puts.Load() > 0 || !strings.Contains(fmt.Sprint(err), "runs a release before 0.2.0") {
-			t.Errorf("it has taken %d puts: %v", old.puts.Load(), err)
-		}
-	})
 }
 
 func TestAMemberIsBarredByItsGroupsFormatButNotByAPeerThatIsLeftBehind(t *testing.T) {

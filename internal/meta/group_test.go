@@ -25,6 +25,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdclient"
 	"github.com/regrow-archive/regrow/internal/meta/guard"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/route"
@@ -136,8 +137,8 @@ func runUnguarded(ctx context.Context, c Config) error {
 	if err != nil {
 		return err
 	}
-	go m.peerServer().Serve(m.tls.listenToPeers(peers))
-	serveClients(run, clients, m.tls.server(), callers{group: m.group, latest: m.Latest})
+	go m.peerServer().Serve(listenToPeers(peers, m.tls))
+	serveClients(run, clients, m.tls.Server(), callers{group: m.group, latest: m.Latest})
 	<-ctx.Done()
 	return nil
 }
@@ -329,8 +330,7 @@ func (g *group) admin() *pki.Identity { return must(pki.Load(pki.Beside(g.file()
 
 // status asks one member directly. It is nil unless that member serves.
 func (g *group) status(i int) *pb.StatusResponse {
-	alone := &topology.Group{Members: g.members[i : i+1]}
-	conn := must(endpointsOf(g.cluster, alone, g.members[i].Site, g.admin()))[0].conn
+	conn := must(etcdclient.DialMember(g.cluster, g.members[i], g.members[i].Site, g.admin()))
 	defer conn.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
 	defer cancel()
@@ -378,7 +378,7 @@ func (g *group) dialMember(i int) *clientv3.Client {
 }
 
 func (g *group) dialGroup(group *topology.Group, site topology.SiteID) *clientv3.Client {
-	client := must(ConnectEtcd(g.cluster, group, site, g.admin(), slog.New(slog.DiscardHandler))).Client
+	client := must(etcdclient.ConnectEtcd(g.cluster, group, site, g.admin(), slog.New(slog.DiscardHandler))).Client
 	g.t.Cleanup(func() { client.Close() })
 	return client
 }

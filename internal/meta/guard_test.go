@@ -17,6 +17,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdclient"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdport"
 	"github.com/regrow-archive/regrow/internal/meta/disk"
 	"github.com/regrow-archive/regrow/internal/meta/guard"
 )
@@ -24,7 +26,7 @@ import (
 const testRTT = 30 * time.Millisecond
 
 // longEnough is the time given to a member to do what it must not: its wait, and an election or two.
-const longEnough = patience + 2*askTimeout + 3*electionTimeout
+const longEnough = patience + 2*askTimeout + 3*etcdport.ElectionTimeout
 
 func busyGroup(t *testing.T) (*group, *load) {
 	t.Parallel()
@@ -349,7 +351,7 @@ func TestFlippedBitInARunningLeader(t *testing.T) {
 	client := g.dial(g.members[leader].Site)
 	must(client.Put(t.Context(), "canary", canary))
 	l.advance(0, 1, 2, 3)
-	raw := must(endpointsOf(g.cluster, &topology.Group{Members: g.members[leader : leader+1]}, 0, g.admin()))[0].conn
+	raw := must(etcdclient.DialMember(g.cluster, g.members[leader], 0, g.admin()))
 	defer raw.Close()
 	var id uint64
 	g.await("the member serves the flipped value", func() bool {

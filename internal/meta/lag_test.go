@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdport"
 )
 
 func TestAnIdleMemberSoonSaysThatItLagsAndSoonTakesThatBack(t *testing.T) {
@@ -25,7 +26,7 @@ func TestAnIdleMemberSoonSaysThatItLagsAndSoonTakesThatBack(t *testing.T) {
 		go watchLag(t.Context(), newBarrier(t.Context(), readIndex, commit), &lags)
 		for _, want := range []bool{false, true, false} {
 			cut.Store(want)
-			time.Sleep(lagAfter + 2*probeEvery)
+			time.Sleep(lagAfter + 2*etcdport.ProbeEvery)
 			for range 100 {
 				if lags.Load() != want {
 					t.Fatalf("cut off: %v, lags: %v", want, !want)

@@ -13,11 +13,12 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdport"
 	"github.com/regrow-archive/regrow/internal/meta/guard"
 )
 
 // A leader that steps down waits this long for the writes under way, and then for its heir.
-const hushTimeout, moveTimeout = 2 * time.Second, 2 * electionTimeout
+const hushTimeout, moveTimeout = 2 * time.Second, 2 * etcdport.ElectionTimeout
 
 var (
 	errNotLeader = errors.New("it is not the leader")

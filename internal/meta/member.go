@@ -1,5 +1,5 @@
-// Package meta runs the embedded etcd members that hold the cluster map and the catalog, and connects
-// to them or to the user's own.
+// Package meta runs the embedded etcd members. One group of them holds the cluster map, and another orders the ledgers' log.
+// Their clients are in package etcdclient.
 //
 // A member owns both of its ports, and etcd runs behind them only when package guard allows it:
 //
@@ -30,6 +30,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdport"
 	"github.com/regrow-archive/regrow/internal/meta/disk"
 	"github.com/regrow-archive/regrow/internal/meta/guard"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
@@ -57,7 +58,7 @@ type member struct {
 	Config
 	group    *topology.Group
 	folder   disk.Folder
-	tls      *credentials
+	tls      *etcdport.Credentials
 	pairFile *pairFile
 	caller   *caller
 
@@ -99,7 +100,7 @@ func Run(ctx context.Context, c Config) error {
 	}
 	server := m.peerServer()
 	defer server.Close()
-	go server.Serve(m.tls.listenToPeers(listener))
+	go server.Serve(listenToPeers(listener, m.tls))
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go m.watchProgress(ctx)
@@ -135,10 +136,10 @@ func newMember(c Config) (*member, error) {
 		m.listed[p.Name] = true
 	}
 	var err error
-	if m.tls, err = loadCredentials(c.Identity); err != nil {
+	if m.tls, err = etcdport.LoadCredentials(c.Identity); err != nil {
 		return nil, err
 	}
-	m.pairFile = &pairFile{pair: m.tls.pair}
+	m.pairFile = &pairFile{pair: m.tls.Pair}
 	if err := m.pairFile.refresh(); err != nil {
 		return nil, err
 	}

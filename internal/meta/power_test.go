@@ -9,7 +9,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdclient"
 )
 
 // withholdCloses makes dead members look as if their power was cut: a process that has dialled one learns
@@ -75,7 +75,7 @@ func TestAMemberTurnsClientsAwayWhileANewLeaderDoesNotListen(t *testing.T) {
 	moveTo := func(i int, id uint64) {
 		g.await("it leads", func() bool {
 			leader := g.leader()
-			conn := must(endpointsOf(g.cluster, &topology.Group{Members: g.members[leader : leader+1]}, 0, g.admin()))[0].conn
+			conn := must(etcdclient.DialMember(g.cluster, g.members[leader], 0, g.admin()))
 			defer conn.Close()
 			ctx, cancel := context.WithTimeout(t.Context(), moveTimeout)
 			defer cancel()

@@ -13,11 +13,7 @@ import (
 //
 // A hung member is late, and does not fail. Clients and peers then do without it if they can, and wait if every disk has stalled.
 
-const (
-	hungAfter = 5 * time.Second
-	// hungHeader goes ahead of an answer that is held back, so that the status can tell a hung member from a stopped one.
-	hungHeader = "regrow-hung"
-)
+const hungAfter = 5 * time.Second
 
 var errHung = errors.New("its disk does not answer")
 

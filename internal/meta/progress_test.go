@@ -13,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdclient"
 	"github.com/regrow-archive/regrow/internal/testbed/syncs"
 )
 
@@ -88,7 +89,7 @@ func TestTheStatusNamesAMemberWhoseDiskHangs(t *testing.T) {
 	g := startGroup(t, 0)
 	hung := g.leader()
 	stopped := (hung + 1) % len(everyone)
-	conn := must(Connect(g.cluster, g.cluster.Groups[0], 0, g.admin(), slog.New(slog.DiscardHandler)))
+	conn := must(etcdclient.Connect(g.cluster, g.cluster.Groups[0], 0, g.admin(), slog.New(slog.DiscardHandler)))
 	defer conn.Close()
 	g.stop(stopped)
 	g.hangDisk(hung)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/etcd/access"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdclient"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
@@ -27,7 +28,7 @@ func TestAHealerDoesNotFillTheMapsGroup(t *testing.T) {
 	g.start(everyone...)
 	g.awaitServing(everyone...)
 	as := func(name string, site topology.SiteID) *clientv3.Client {
-		client := must(Dial(g.cluster, g.cluster.Groups[0], site, must(pki.Load(pki.Beside(g.file()), name)), slog.New(slog.DiscardHandler)))
+		client := must(etcdclient.Dial(g.cluster, g.cluster.Groups[0], site, must(pki.Load(pki.Beside(g.file()), name)), slog.New(slog.DiscardHandler)))
 		t.Cleanup(func() { client.Close() })
 		return client
 	}

@@ -15,14 +15,15 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdport"
 	"github.com/regrow-archive/regrow/internal/meta/disk"
 	"github.com/regrow-archive/regrow/internal/meta/guard"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
 const (
-	reformTimeout = 30 * time.Minute    // to load and to copy a full database
-	settleFor     = 5 * electionTimeout // for members to give up on a leader that has just gone, and for slow ones to answer
+	reformTimeout = 30 * time.Minute             // to load and to copy a full database
+	settleFor     = 5 * etcdport.ElectionTimeout // for members to give up on a leader that has just gone, and for slow ones to answer
 )
 
 // ErrViable says that a group needs no re-forming.
@@ -31,7 +32,7 @@ var ErrViable = errors.New("it has a leader, or enough members to elect one")
 // Reform has the member that knows most, among those that answer, start a group again as its only voter, and names it.
 // The group is then fenced, since it may lack the last changes. The other members join it as they do after losing a disk.
 func Reform(ctx context.Context, c *topology.Cluster, g *topology.Group, id *pki.Identity) (survivor string, _ error) {
-	creds, err := loadCredentials(id)
+	creds, err := etcdport.LoadCredentials(id)
 	if err != nil {
 		return "", err
 	}
@@ -188,7 +189,7 @@ func (m *member) replayAndFence(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	return m.Fence(ctx, namespace.NewKV(clientv3.NewKVFromKVClient(transactor{server: server}, nil), namespaceOf(m.Cluster, m.group)))
+	return m.Fence(ctx, namespace.NewKV(clientv3.NewKVFromKVClient(transactor{server: server}, nil), etcdport.Namespace(m.Cluster, m.group)))
 }
 
 // transactor is a client of a server in this process, for transactions alone.
@@ -198,9 +199,9 @@ type transactor struct {
 }
 
 func (t transactor) Txn(ctx context.Context, q *pb.TxnRequest, _ ...grpc.CallOption) (*pb.TxnResponse, error) {
-	r, err := t.server.Txn(ctx, addChecksums(q).(*pb.TxnRequest))
-	if err == nil && !stripChecksums(r) {
-		return nil, errChecksum
+	r, err := t.server.Txn(ctx, etcdport.AddChecksums(q).(*pb.TxnRequest))
+	if err == nil && !etcdport.StripChecksums(r) {
+		return nil, etcdport.ErrChecksum
 	}
 	return r, err
 }

@@ -16,6 +16,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdclient"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
@@ -80,7 +81,7 @@ func TestClientsLeaveARemovedMember(t *testing.T) {
 	id := g.id(removed)
 	var latest atomic.Pointer[topology.Cluster]
 	latest.Store(g.cluster)
-	conn := must(Connect(g.cluster, g.cluster.Groups[0], g.members[removed].Site, g.admin(), slog.New(slog.DiscardHandler)))
+	conn := must(etcdclient.Connect(g.cluster, g.cluster.Groups[0], g.members[removed].Site, g.admin(), slog.New(slog.DiscardHandler)))
 	defer conn.Close()
 	conn.Follow(latest.Load)
 	g.await("the client uses its own site", func() bool { return servedBy(t.Context(), conn.Client) == id })
@@ -97,7 +98,7 @@ func TestAMemberThatHasLostItsSeatSurvivesAProbe(t *testing.T) {
 	g := startGroup(t, 0)
 	i := g.leader() // which is sure to hear of it
 	id := g.id(i)
-	conn := must(endpointsOf(g.cluster, &topology.Group{Members: g.members[i : i+1]}, g.members[i].Site, g.admin()))[0].conn
+	conn := must(etcdclient.DialMember(g.cluster, g.members[i], g.members[i].Site, g.admin()))
 	defer conn.Close()
 	g.await("it has another seat", func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdport"
 	"github.com/regrow-archive/regrow/internal/meta/disk"
 	"github.com/regrow-archive/regrow/internal/meta/guard"
 )
@@ -89,7 +90,7 @@ func (m *member) work(ctx context.Context, run *run) error {
 		if err != nil {
 			return err
 		}
-		stop := serveClients(run, listener, m.tls.server(), callers{group: m.group, healers: m.Healers, latest: m.Latest})
+		stop := serveClients(run, listener, m.tls.Server(), callers{group: m.group, healers: m.Healers, latest: m.Latest})
 		m.Log.Info("serving", "group", m.group.Name, "revision", run.KV().Rev())
 		chore := m.awaitChore(ctx, run)
 		m.handOver(run)
@@ -165,7 +166,7 @@ func (m *member) becomeVoter(ctx context.Context, run *run) error {
 // the best log may die before they are elected.
 func (m *member) widenTrust(ctx context.Context) error {
 	w := watch{first: time.Now()}
-	for pace.Sleep(ctx, electionTimeout/2) == nil {
+	for pace.Sleep(ctx, etcdport.ElectionTimeout/2) == nil {
 		m.mu.Lock()
 		done := m.trustsAll
 		m.mu.Unlock()

@@ -4,6 +4,8 @@ import (
 	"log/slog"
 	"strings"
 	"testing"
+
+	"github.com/regrow-archive/regrow/internal/etcd/etcdclient"
 )
 
 // Each letter is a look: the leader answers (a) or does not (.), the member is behind (b), has no leader (0), or has another (n).
@@ -54,7 +56,7 @@ func TestAClientWhoseMemberIsNotHeardIsServedOrNotReady(t *testing.T) {
 	leader := g.members[g.leader()].Site
 	site := 1 + leader%3 // whose only member has that number
 	local := g.id(int(site))
-	conn := must(Connect(g.cluster, g.cluster.Groups[0], site, g.admin(), slog.New(slog.DiscardHandler)))
+	conn := must(etcdclient.Connect(g.cluster, g.cluster.Groups[0], site, g.admin(), slog.New(slog.DiscardHandler)))
 	defer conn.Close()
 	usesItsOwn := func() bool { return servedBy(t.Context(), conn.Client) == local }
 	g.await("the client uses its own site", usesItsOwn)
@@ -73,7 +75,7 @@ func TestAMemberThatNobodyHearsIsNotReadyAndServesLocalReads(t *testing.T) {
 	g := startGroup(t, 0)
 	site := 1 + g.members[g.leader()].Site%3
 	local := g.id(int(site))
-	conn := must(Connect(g.cluster, g.cluster.Groups[0], site, g.admin(), slog.New(slog.DiscardHandler)))
+	conn := must(etcdclient.Connect(g.cluster, g.cluster.Groups[0], site, g.admin(), slog.New(slog.DiscardHandler)))
 	defer conn.Close()
 	for _, other := range g.cluster.Sites {
 		g.board.SetCut(site, other.ID, other.ID != site)

@@ -12,6 +12,8 @@ import (
 	"go.etcd.io/etcd/pkg/v3/traceutil"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
+
+	"github.com/regrow-archive/regrow/internal/etcd/etcdport"
 )
 
 // Each member decides a transaction by its own copy of the records that it compares. One that read a flipped bit would
@@ -100,7 +102,7 @@ func (t carefulRead) Range(ctx context.Context, key, end []byte, o mvcc.RangeOpt
 		return r, err
 	}
 	for _, kv := range r.KVs {
-		if !checksumHolds(kv.Key, kv.Value) {
+		if !etcdport.ChecksumHolds(kv.Key, kv.Value) {
 			t.suspicion.raise(kv.Key, t.Rev())
 		}
 	}

@@ -24,7 +24,9 @@ import (
 	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/ledger/client"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdclient"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdport"
+	"github.com/regrow-archive/regrow/internal/etcd/ledgerapi"
 )
 
 // holdsRot says whether a record in a member's database fails its checksum, or has another revision than it is filed under.
@@ -41,7 +43,7 @@ func (g *group) holdsRot(i int) (rotten bool) {
 		return tx.Bucket(schema.Key.Name()).ForEach(func(filed, record []byte) error {
 			var kv mvccpb.KeyValue
 			err := proto.Unmarshal(record, &kv)
-			rotten = rotten || !mvcc.IsTombstone(filed) && (kv.ModRevision != mvcc.BytesToRev(filed).Main || !checksumHolds(kv.Key, kv.Value))
+			rotten = rotten || !mvcc.IsTombstone(filed) && (kv.ModRevision != mvcc.BytesToRev(filed).Main || !etcdport.ChecksumHolds(kv.Key, kv.Value))
 			return err
 		})
 	}))
@@ -72,9 +74,9 @@ func (g *group) flipModRevision(i int, keyEnd string) {
 // catalogAt is only a source of conditional transactions. etcd ignores what it adds for ledgers.
 func (g *group) catalogAt(site topology.SiteID) *catalog.Catalog {
 	own := g.cluster.Groups[0]
-	conn := must(Connect(g.cluster, own, site, g.admin(), slog.New(slog.DiscardHandler)))
+	conn := must(etcdclient.Connect(g.cluster, own, site, g.admin(), slog.New(slog.DiscardHandler)))
 	g.t.Cleanup(func() { conn.Close() })
-	return catalog.New([]*clientv3.Client{{KV: client.NewKV(pb.NewKVClient(conn.Raw()), conn.Client, namespaceOf(g.cluster, own))}})
+	return catalog.New([]*clientv3.Client{{KV: ledgerapi.NewKV(pb.NewKVClient(conn.Raw()), conn.Client, etcdport.Namespace(g.cluster, own))}})
 }
 
 // The checksum covers a record's key and value, but not its revision, which is what transactions compare.
@@ -215,7 +217,7 @@ func TestAMemberWithARottenRecordGivesNoStaleAnswer(t *testing.T) {
 func TestAValueThatWasWrittenWithABadChecksumStopsNoMember(t *testing.T) {
 	t.Parallel()
 	g, ctx := startGroup(t, 0), t.Context()
-	raw := must(endpointsOf(g.cluster, &topology.Group{Members: g.members[:1]}, 0, g.admin()))[0].conn
+	raw := must(etcdclient.DialMember(g.cluster, g.members[0], 0, g.admin()))
 	defer raw.Close()
 	must(pb.NewKVClient(raw).Put(ctx, &pb.PutRequest{Key: []byte("test/map/bad"), Value: []byte("no checksum")}))
 	var ids []uint64
@@ -230,7 +232,7 @@ func TestAValueThatWasWrittenWithABadChecksumStopsNoMember(t *testing.T) {
 		}
 		_, _ = client.Put(ctx, "k", "")
 		g.signal(syscall.SIGSTOP, leader)
-		time.Sleep(3 * electionTimeout)
+		time.Sleep(3 * etcdport.ElectionTimeout)
 		g.signal(syscall.SIGCONT, leader)
 	}
 	g.await("the record is deleted", func() bool {

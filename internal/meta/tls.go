@@ -12,34 +12,15 @@ import (
 	"os"
 	"time"
 
-	"go.etcd.io/etcd/client/pkg/v3/tlsutil"
 	"golang.org/x/sys/unix"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdport"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/route"
 )
 
 const peerWriteTimeout = 5 * time.Second
-
-// credentials are a process's certificate from the etcd authority, which signs no storage node's.
-type credentials struct {
-	pair  *pki.KeyPair
-	roots *x509.CertPool
-}
-
-func loadCredentials(id *pki.Identity) (*credentials, error) {
-	certFile, keyFile, caFile := id.Etcd()
-	pair, err := pki.LoadKeyPair(certFile, keyFile)
-	if err != nil {
-		return nil, fmt.Errorf("load the certificate for etcd: %w", err)
-	}
-	roots, err := tlsutil.NewCertPool([]string{caFile})
-	if err != nil {
-		return nil, fmt.Errorf("load etcd's authority: %w", err)
-	}
-	return &credentials{pair, roots}, nil
-}
 
 // pairFile is a file in memory with the last certificate and key that could be read. etcd opens its own by name for every
 // connection, and would fail on a renewed one that is half copied or belongs to root.
@@ -94,30 +75,9 @@ func (f *pairFile) follow(ctx context.Context, log *slog.Logger) {
 	})
 }
 
-func (c *credentials) server() *tls.Config {
-	return &tls.Config{
-		MinVersion: tls.VersionTLS13, CurvePreferences: []tls.CurveID{tls.X25519},
-		ClientAuth: tls.RequireAndVerifyClientCert, ClientCAs: c.roots,
-		GetCertificate:         func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.pair.Current(), nil },
-		SessionTicketsDisabled: true, // no client resumes, and a ticket holds its whole certificate
-	}
-}
-
-// client verifies a member by its name, or, given none, the user's own etcd by its host.
-func (c *credentials) client(member string) *tls.Config {
-	config := &tls.Config{
-		ServerName: member, RootCAs: c.roots,
-		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.pair.Current(), nil },
-	}
-	if member != "" {
-		config.MinVersion, config.CurvePreferences = tls.VersionTLS13, []tls.CurveID{tls.X25519}
-	}
-	return config
-}
-
 // listenToPeers also gives writes the deadline by which etcd's streams notice a peer that has stalled.
-func (c *credentials) listenToPeers(l net.Listener) net.Listener {
-	return tls.NewListener(impatientListener{l}, c.server())
+func listenToPeers(l net.Listener, c *etcdport.Credentials) net.Listener {
+	return tls.NewListener(impatientListener{l}, c.Server())
 }
 
 type impatientListener struct{ net.Listener }

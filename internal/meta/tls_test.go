@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/etcd/etcdport"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
@@ -37,7 +38,7 @@ func TestMembersGoOnWithTheirOldCertificatesWhileTheNewOnesCannotBeRead(t *testi
 func TestEtcdFindsARenewedCertificateUnderTheSamePath(t *testing.T) {
 	g := newGroup(t, 0)
 	keys := pki.Beside(g.file())
-	f := &pairFile{pair: must(loadCredentials(must(pki.Load(keys, "m0")))).pair}
+	f := &pairFile{pair: must(etcdport.LoadCredentials(must(pki.Load(keys, "m0")))).Pair}
 	must(0, f.refresh())
 	path := f.path()
 	old := must(tls.LoadX509KeyPair(path, path)).Leaf

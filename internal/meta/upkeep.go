@@ -12,12 +12,12 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdport"
 	"github.com/regrow-archive/regrow/internal/meta/disk"
 	"github.com/regrow-archive/regrow/internal/meta/guard"
 )
 
 const (
-	scrubEvery  = 5 * time.Second // at the most
 	logEvery    = 15 * time.Second
 	defragTurn  = 2 * time.Minute // members take turns by the clock
 	defragAbove = 64 << 20        // bytes to be gained
@@ -46,7 +46,7 @@ func (m *member) awaitChore(ctx context.Context, run *run) chore {
 			}
 			run.suspicion.open.Add(-1)
 			continue
-		case <-time.After(scrubEvery):
+		case <-time.After(etcdport.ScrubEvery):
 		}
 		m.liftAlarms(ctx, run)
 		if m.needsDefrag(run) && m.spared(ctx) {

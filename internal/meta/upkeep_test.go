@@ -15,6 +15,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/regrow-archive/regrow/internal/etcd/etcdclient"
 )
 
 // outrunLogs has these members save a snapshot. Once they have restarted from it, their logs no longer go back to the start.
@@ -130,7 +132,7 @@ func TestATinyQuotaLeavesRoomForAdmittedWritesAndDeletes(t *testing.T) {
 	g.cluster.Quota = quota
 	g.start(everyone...)
 	g.awaitServing(everyone...)
-	conn := must(Connect(g.cluster, g.cluster.Groups[0], 0, g.admin(), slog.New(slog.DiscardHandler)))
+	conn := must(etcdclient.Connect(g.cluster, g.cluster.Groups[0], 0, g.admin(), slog.New(slog.DiscardHandler)))
 	defer conn.Close()
 	for n := range 2 * quota / record {
 		g.await("a write is answered", func() bool {

@@ -27,6 +27,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/control/clock"
 	"github.com/regrow-archive/regrow/internal/control/edition"
 	"github.com/regrow-archive/regrow/internal/etcd/access"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdclient"
 	"github.com/regrow-archive/regrow/internal/gateway"
 	"github.com/regrow-archive/regrow/internal/gateway/s3"
 	"github.com/regrow-archive/regrow/internal/healer"
@@ -138,7 +139,7 @@ func (p *Process) serve(ctx context.Context) error {
 
 func (p *Process) member(ctx context.Context) error {
 	if p.inMapGroup() {
-		conn, err := meta.Connect(p.Cluster(), p.Cluster().Groups[0], p.Self.Site, p.Identity, slog.New(slog.DiscardHandler))
+		conn, err := etcdclient.Connect(p.Cluster(), p.Cluster().Groups[0], p.Self.Site, p.Identity, slog.New(slog.DiscardHandler))
 		if err != nil {
 			return err
 		}
@@ -282,10 +283,10 @@ func (p *Process) takeEdition(e topology.Edition) bool {
 }
 
 // metadata dials every etcd group.
-func (p *Process) metadata() (groups meta.Conns, _ *clustermap.Map, _ *catalog.Catalog, _ error) {
+func (p *Process) metadata() (groups etcdclient.Conns, _ *clustermap.Map, _ *catalog.Catalog, _ error) {
 	var clients []*clientv3.Client
 	for _, group := range p.Cluster().Groups {
-		conn, err := meta.Connect(p.Cluster(), group, p.Self.Site, p.Identity, p.Log)
+		conn, err := etcdclient.Connect(p.Cluster(), group, p.Self.Site, p.Identity, p.Log)
 		if err != nil {
 			groups.Close()
 			return nil, nil, nil, err

@@ -16,7 +16,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
-	"github.com/regrow-archive/regrow/internal/ledger/client"
+	"github.com/regrow-archive/regrow/internal/etcd/ledgerapi"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
@@ -111,7 +111,7 @@ func (c *cluster) etcdOf(name string) *clientv3.Client {
 
 func (c *cluster) catalogOf(name string) *catalog.Catalog {
 	held := kv{clientv3.RetryKVClient(c.ledger), c, &topology.Process{Name: name}}
-	return catalog.New([]*clientv3.Client{{KV: client.NewKV(held, nil, "catalog/"), Lease: c.ledger.Lease}})
+	return catalog.New([]*clientv3.Client{{KV: ledgerapi.NewKV(held, nil, "catalog/"), Lease: c.ledger.Lease}})
 }
 
 func puts(q *etcdserverpb.TxnRequest) (all []*etcdserverpb.PutRequest) {

@@ -23,7 +23,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/ledger/client"
+	"github.com/regrow-archive/regrow/internal/etcd/ledgerapi"
 	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 )
 
@@ -282,7 +282,7 @@ func (h hooked) Txn(ctx context.Context, q *pb.TxnRequest, options ...grpc.CallO
 }
 
 func hookedCatalog(ledger *clientv3.Client, before func(*pb.TxnRequest)) *catalog.Catalog {
-	return catalog.New([]*clientv3.Client{{KV: client.NewKV(hooked{clientv3.RetryKVClient(ledger), before}, ledger, "")}})
+	return catalog.New([]*clientv3.Client{{KV: ledgerapi.NewKV(hooked{clientv3.RetryKVClient(ledger), before}, ledger, "")}})
 }
 
 // laggard has a ledger's own copy stop at a revision, and can hold up its linearizable reads.

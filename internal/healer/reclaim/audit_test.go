@@ -23,7 +23,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/clustermap"
 	"github.com/regrow-archive/regrow/internal/control/clock"
 	"github.com/regrow-archive/regrow/internal/etcd/etcdtest"
-	"github.com/regrow-archive/regrow/internal/ledger/client"
+	"github.com/regrow-archive/regrow/internal/etcd/ledgerapi"
 	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/stripeio/listing"
@@ -68,7 +68,7 @@ func (s *site) must(err error) {
 func newSite(tb testing.TB, objects, volumes int) (s *site, uncommitted []stripe.Ref) {
 	ctx, etcd, log := tb.Context(), etcdtest.Start(tb), slog.New(slog.DiscardHandler)
 	s = &site{KVClient: clientv3.RetryKVClient(ledgertest.Start(tb)), tb: tb, lists: make(map[volume.ID][]stripe.ID)}
-	cat := catalog.New([]*clientv3.Client{{KV: client.NewKV(s, nil, "catalog/")}})
+	cat := catalog.New([]*clientv3.Client{{KV: ledgerapi.NewKV(s, nil, "catalog/")}})
 	cat.SetPatience(5 * time.Minute) // thousands of commits fill it, and a busy machine must not fail them
 	s.must(cat.Format(ctx))
 	s.must(cat.CreateBucket(ctx, "bucket", false))

@@ -11,19 +11,14 @@ const (
 	mostOps          = 1024
 	mostKeyBytes     = 8 << 10
 
-	// What one transaction may read, compare and delete.
-	mostVisitedKeys  = 1 << 17
-	mostVisitedBytes = 64 << 20
-
 	countAtLeast = 1024
 
 	mostLeases     = 256
 	mostLeasedKeys = 64 // that have ever been put with one lease
 )
 
-// Requests fail with these, or with etcd's own errors in package rpctypes.
+// Requests fail with these, with ledgerapi.ErrTooBroad, or with etcd's own errors in package rpctypes.
 var (
-	ErrTooBroad    = status.Errorf(codes.InvalidArgument, "ledger: a transaction may visit at most %d keys and %d MiB", mostVisitedKeys, mostVisitedBytes>>20)
 	ErrLongKey     = status.Errorf(codes.InvalidArgument, "ledger: a key may have at most %d bytes", mostKeyBytes)
 	ErrWeight      = status.Error(codes.InvalidArgument, "ledger: a weight is malformed, or its account is longer than its key")
 	ErrPastInWrite = status.Error(codes.InvalidArgument, "ledger: a transaction that writes cannot read an earlier revision")

@@ -10,12 +10,13 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/regrow-archive/regrow/internal/etcd/ledgerapi"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
 )
 
 func weighed(key string, account int, amount uint64) *pb.PutRequest {
 	q := put(key, "")
-	kv.Weigh(q, kv.Weight{Account: account, Amount: amount})
+	ledgerapi.Weigh(q, ledgerapi.Weight{Account: account, Amount: amount})
 	return q
 }
 
@@ -68,7 +69,7 @@ func TestATransactionThatVisitsTooMuchChangesNothing(t *testing.T) {
 		count, before := everything(), s.Digest()
 		count.CountOnly = true
 		requests := append([]any{put("new", ""), &pb.DeleteRangeRequest{Key: []byte("none")}}, slices.Repeat([]any{count}, c.reads)...)
-		if err := s.try(requests...).Err; err != kv.ErrTooBroad || s.Digest() != before || s.get(count).Count != int64(c.keys) {
+		if err := s.try(requests...).Err; err != ledgerapi.ErrTooBroad || s.Digest() != before || s.get(count).Count != int64(c.keys) {
 			t.Errorf("%d keys of %d bytes: %v", c.keys, c.bytes, err)
 		}
 	}

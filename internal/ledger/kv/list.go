@@ -2,21 +2,17 @@ package kv
 
 import (
 	"bytes"
-	"encoding/binary"
 	"math"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
-	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
+
+	"github.com/regrow-archive/regrow/internal/etcd/ledgerapi"
 )
 
 // A read may ask for a range in another form, by a field that etcd's RangeRequest lacks. Such a range is counted only as
 // far as it is answered. None may be logged.
 const (
-	foldField   = 1000 // a number and the delimiter
-	totalsField = 1001 // empty
-
 	// It ends early, with More, once it is this large.
 	mostPageEntries = 10_000
 	mostPageBytes   = 16 << 20
@@ -27,20 +23,6 @@ func pageSize(limit int64) int {
 		return mostPageEntries
 	}
 	return int(min(limit, mostPageEntries))
-}
-
-// Fold has a range give only the first key of each folder, and seek past the others, however many they are. A folder's
-// name is a key's up to the end of the first delimiter that follows so many bytes. An empty delimiter makes none.
-func Fold(q *pb.RangeRequest, after int, delimiter string) {
-	setExtra(q, foldField, append(binary.AppendUvarint(nil, uint64(after)), delimiter...))
-}
-
-// AskTotals has a range give the accounts in it that have any keys. TotalIn reads each.
-func AskTotals(q *pb.RangeRequest) { setExtra(q, totalsField, nil) }
-
-// TotalIn reads one answer to AskTotals.
-func TotalIn(found *mvccpb.KeyValue) (Total, error) {
-	return decodeTotal(string(found.Key), found.Value)
 }
 
 func hasForm(q *pb.RangeRequest) bool { return len(q.ProtoReflect().GetUnknown()) > 0 }
@@ -55,12 +37,12 @@ func (t *txn) readInForm(q *pb.RangeRequest) *pb.RangeResponse {
 		}
 		return !answer.More
 	}
-	field, content := extraOf(q)
+	field, content := ledgerapi.ExtraOf(q)
 	in := numbers{rest: content}
 	switch after := in.next(); {
 	case t.past == nil || q.KeysOnly || q.CountOnly:
 		t.fail(ErrUnsupported)
-	case field == totalsField && q.Revision <= 0:
+	case field == ledgerapi.TotalsField && q.Revision <= 0:
 		if len(q.RangeEnd) == 0 { // an account begins each of its keys
 			t.consult(under(string(q.Key)))
 		} else {
@@ -71,7 +53,7 @@ func (t *txn) readInForm(q *pb.RangeRequest) *pb.RangeResponse {
 			total.Key, total.Value = bytes.Clone(account), bytes.Clone(stored)
 			return t.charge(total) && add(total.keyValue()), nil
 		}))
-	case field == foldField && !in.malformed:
+	case field == ledgerapi.FoldField && !in.malformed:
 		t.fold(q, int(min(after, math.MaxInt32)), in.rest, add)
 	default:
 		t.fail(ErrUnsupported)
@@ -98,19 +80,4 @@ func (t *txn) fold(q *pb.RangeRequest, after int, delimiter []byte, add func(*mv
 			return false
 		})
 	}
-}
-
-func setExtra(in proto.Message, field protowire.Number, content []byte) {
-	in.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, field, protowire.BytesType), content))
-}
-
-// extraOf gives zero if there is no such field, or it is malformed.
-func extraOf(in proto.Message) (field protowire.Number, content []byte) {
-	unknown := in.ProtoReflect().GetUnknown()
-	field, kind, tagSize := protowire.ConsumeTag(unknown)
-	if tagSize < 0 || kind != protowire.BytesType {
-		return 0, nil
-	}
-	content, _ = protowire.ConsumeBytes(unknown[tagSize:])
-	return field, content
 }

@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/regrow-archive/regrow/internal/etcd/ledgerapi"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
 )
 
@@ -44,7 +45,7 @@ func TestAFoldedRangeAgreesWithANaiveOne(t *testing.T) {
 	for range 1000 {
 		prefix, delimiter, from := word(2), word(2), word(3)
 		q := &pb.RangeRequest{Key: []byte(max(prefix, from, "\x00")), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(prefix)), Limit: r.Int64N(20)}
-		kv.Fold(q, len(prefix), delimiter)
+		ledgerapi.Fold(q, len(prefix), delimiter)
 		answer, err := s.Read(txn(q))
 		must(t, err)
 		page, want := answer.Responses[0].GetResponseRange(), naiveFold(keys, prefix, delimiter, from)
@@ -65,7 +66,7 @@ func TestAFoldedRangeAgreesWithANaiveOne(t *testing.T) {
 func TestARangeInAnotherFormIsNeverLogged(t *testing.T) {
 	t.Parallel()
 	q := &pb.RangeRequest{Key: []byte("a")}
-	kv.AskTotals(q)
+	ledgerapi.AskTotals(q)
 	if refused, applied := kv.Validate(txn(q, put("b", ""))), empty(t).try(q, put("b", "")).Err; refused != kv.ErrUnsupported || applied != refused {
 		t.Errorf("it is refused with %v, and applied with %v", refused, applied)
 	}

@@ -16,13 +16,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"github.com/regrow-archive/regrow/internal/etcd/ledgerapi"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 )
 
 // Row is a key as another store had it, with its revisions.
 type Row struct {
 	*mvccpb.KeyValue
-	Weight Weight
+	Weight ledgerapi.Weight
 }
 
 // Load adds rows to a store that has applied nothing and that nobody reads, and sorts them. Of two with one key the later stays.
@@ -59,7 +60,7 @@ func writeRows(table *sstable.Writer, rows []Row) error {
 			continue
 		}
 		r.CreateRevision, r.ModRevision, r.Version, r.weight = given.CreateRevision, given.ModRevision, given.Version, given.Weight
-		if len(given.Key) == 0 || r.CreateRevision < 1 || r.ModRevision < r.CreateRevision || r.Version < 1 || !r.weight.fits(given.Key) {
+		if len(given.Key) == 0 || r.CreateRevision < 1 || r.ModRevision < r.CreateRevision || r.Version < 1 || !r.weight.Fits(given.Key) {
 			return fmt.Errorf("the row of %q has impossible revisions, or an impossible weight", given.Key)
 		}
 		key, stored = append(append(key[:0], keySpace...), given.Key...), append(r.appendHead(stored[:0]), given.Value...)
@@ -83,7 +84,7 @@ func (s *Store) Begin(ctx context.Context, at consensus.Prefix, count func(key [
 	defer loaded.disk.Close()
 	b := &batch{state: state{Revision: 1}, base: v, written: newTree()}
 	var mu sync.Mutex
-	shared := make(map[string]Total)
+	shared := make(map[string]ledgerapi.Total)
 	err = s.inPieces(ctx, func(ctx context.Context, piece span) error {
 		sum, err := s.sumUp(ctx, loaded, piece, count)
 		mu.Lock()
@@ -91,7 +92,7 @@ func (s *Store) Begin(ctx context.Context, at consensus.Prefix, count func(key [
 		b.Rows, b.Revision, rows, counted = b.Rows+sum.hash, max(b.Revision, sum.revision), rows+sum.rows, counted+sum.counted
 		for _, t := range sum.edges {
 			before := shared[t.Account]
-			shared[t.Account] = Total{t.Account, before.Keys + t.Keys, before.Amount + t.Amount}
+			shared[t.Account] = ledgerapi.Total{Account: t.Account, Keys: before.Keys + t.Keys, Amount: before.Amount + t.Amount}
 		}
 		return err
 	})
@@ -114,7 +115,7 @@ func (s *Store) Begin(ctx context.Context, at consensus.Prefix, count func(key [
 type pieceSum struct {
 	hash                    uint64
 	revision, rows, counted int64
-	edges                   []Total // of its first and its last account, which may go on in other pieces
+	edges                   []ledgerapi.Total // of its first and its last account, which may go on in other pieces
 }
 
 // sumUp saves the totals of the accounts between the edges.
@@ -130,7 +131,7 @@ func (s *Store) sumUp(ctx context.Context, loaded *view, piece span, count func(
 				if n == 2 {
 					failure, sum.edges = s.saveTotal(sum.edges[1]), sum.edges[:1]
 				}
-				sum.edges = append(sum.edges, Total{Account: string(account)})
+				sum.edges = append(sum.edges, ledgerapi.Total{Account: string(account)})
 			}
 			last := &sum.edges[len(sum.edges)-1]
 			last.Keys, last.Amount = last.Keys+1, last.Amount+r.weight.Amount
@@ -140,6 +141,6 @@ func (s *Store) sumUp(ctx context.Context, loaded *view, piece span, count func(
 	return sum, cmp.Or(err, failure, ctx.Err())
 }
 
-func (s *Store) saveTotal(t Total) error {
+func (s *Store) saveTotal(t ledgerapi.Total) error {
 	return s.db.Set([]byte(totalSpace+t.Account), binary.AppendUvarint(binary.AppendUvarint(nil, t.Keys), t.Amount), pebble.NoSync)
 }

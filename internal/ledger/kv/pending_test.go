@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/regrow-archive/regrow/internal/etcd/ledgerapi"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
 	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
@@ -25,10 +26,10 @@ func randomRead(r ledgertest.Requests) *pb.RangeRequest {
 	switch r.IntN(4) {
 	case 0:
 		q.CountOnly, q.KeysOnly = false, false
-		kv.Fold(q, 0, "a")
+		ledgerapi.Fold(q, 0, "a")
 	case 1:
 		q.CountOnly, q.KeysOnly, q.RangeEnd = false, false, nil
-		kv.AskTotals(q)
+		ledgerapi.AskTotals(q)
 	}
 	return q
 }
@@ -83,7 +84,7 @@ func TestAReadShowsOnlyTheChangesThatItMeets(t *testing.T) {
 	s.apply(log...)
 	s.Settle(1)
 	page := &pb.RangeRequest{Key: []byte("a"), RangeEnd: []byte("z"), Limit: 1}
-	kv.Fold(page, 0, "")
+	ledgerapi.Fold(page, 0, "")
 	check := func(unknown uint64) {
 		t.Helper()
 		for name, c := range map[string]struct {

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
+	"github.com/regrow-archive/regrow/internal/etcd/ledgerapi"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
 )
@@ -17,13 +18,13 @@ import (
 func TestALoadedStoreAddsUpWhereverItsTablesAreCut(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var rows []kv.Row
-	var want []kv.Total
+	var want []ledgerapi.Total
 	for a := range 40 {
-		total := kv.Total{Account: fmt.Sprintf("%02d", a)}
+		total := ledgerapi.Total{Account: fmt.Sprintf("%02d", a)}
 		for i := range []int{1, 3, 60}[random.IntN(3)] {
 			row := kv.Row{KeyValue: &mvccpb.KeyValue{Key: fmt.Appendf(nil, "%02d/%02d", a, i), CreateRevision: 1, ModRevision: int64(1 + i), Version: 1}}
 			if i%5 < 4 {
-				row.Weight = kv.Weight{Account: 2, Amount: random.Uint64N(1000)}
+				row.Weight = ledgerapi.Weight{Account: 2, Amount: random.Uint64N(1000)}
 				total.Keys, total.Amount = total.Keys+1, total.Amount+row.Weight.Amount
 			}
 			rows = append(rows, row)

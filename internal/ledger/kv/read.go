@@ -7,6 +7,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/regrow-archive/regrow/internal/etcd/ledgerapi"
 )
 
 // Read answers a transaction that writes nothing, from what has been applied so far.
@@ -39,8 +41,8 @@ func (s *Store) Show(request *pb.TxnRequest) (_ *pb.TxnResponse, shows uint64, _
 // charge counts a row against the transaction's limits, and says whether it may go on.
 func (t *txn) charge(r *row) bool {
 	t.visitedKeys, t.visitedBytes = t.visitedKeys+1, t.visitedBytes+r.size()
-	if t.visitedKeys > mostVisitedKeys || t.visitedBytes > mostVisitedBytes {
-		t.fail(ErrTooBroad)
+	if t.visitedKeys > ledgerapi.MostVisitedKeys || t.visitedBytes > ledgerapi.MostVisitedBytes {
+		t.fail(ledgerapi.ErrTooBroad)
 	}
 	return t.err == nil
 }

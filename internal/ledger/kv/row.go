@@ -8,6 +8,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/regrow-archive/regrow/internal/etcd/ledgerapi"
 )
 
 // The first byte of each kind of row. The package comment has the layout.
@@ -31,7 +33,7 @@ var ErrDamaged = errors.New("the ledger's store is damaged")
 // row is one revision of a key. It never changes. A nil row stands for a key that is absent.
 type row struct {
 	mvccpb.KeyValue
-	weight Weight
+	weight ledgerapi.Weight
 }
 
 func (r *row) keyValue() *mvccpb.KeyValue {
@@ -63,7 +65,7 @@ func (r *row) appendHead(b []byte) []byte {
 	}
 	if r.weight.Account != 0 {
 		b[flags] |= hasWeight
-		b = r.weight.append(b)
+		b = r.weight.Append(b)
 	}
 	return b
 }
@@ -91,7 +93,7 @@ func decodeRow(key, stored []byte) (*row, error) {
 	if flags&hasWeight != 0 {
 		r.weight = in.weight()
 	}
-	if in.malformed || !r.weight.fits(key) {
+	if in.malformed || !r.weight.Fits(key) {
 		return nil, fmt.Errorf("%w: the row of %q cannot be read", ErrDamaged, key)
 	}
 	both := slices.Concat(key, in.rest)

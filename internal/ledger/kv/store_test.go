@@ -18,6 +18,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/regrow-archive/regrow/internal/etcd/ledgerapi"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
 	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
@@ -293,7 +294,7 @@ func TestAFailedReadOfTheDiskIsNeverAResult(t *testing.T) {
 		t.Errorf("a read gives %v", r)
 	}
 	folded := everything()
-	kv.Fold(folded, 0, "/")
+	ledgerapi.Fold(folded, 0, "/")
 	if page, err := s.Read(txn(folded)); err == nil {
 		t.Errorf("a listing gives %v", page)
 	}
@@ -305,7 +306,7 @@ func TestVerifyFindsWhatNoChecksumShows(t *testing.T) {
 	t.Parallel()
 	for _, lost := range []string{"kab", "ta"} {
 		s, q := empty(t), put("ab", "v")
-		kv.Weigh(q, kv.Weight{Account: 1, Amount: 5})
+		ledgerapi.Weigh(q, ledgerapi.Weight{Account: 1, Amount: 5})
 		s.do(q)
 		s.close()
 		db, err := lsm.Open(s.fs, "store", slog.Default(), &pebble.Options{})

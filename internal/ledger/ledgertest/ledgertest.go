@@ -14,7 +14,7 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 
-	"github.com/regrow-archive/regrow/internal/ledger/client"
+	"github.com/regrow-archive/regrow/internal/etcd/ledgerapi"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 	"github.com/regrow-archive/regrow/internal/ledger/etcdapi"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
@@ -57,7 +57,7 @@ func Serve(t testing.TB, l etcdapi.Ledger) *clientv3.Client {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { c.Close() })
-	c.KV = client.NewKV(clientv3.RetryKVClient(c), c, "")
+	c.KV = ledgerapi.NewKV(clientv3.RetryKVClient(c), c, "")
 	return c
 }
 

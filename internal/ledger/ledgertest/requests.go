@@ -5,6 +5,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/regrow-archive/regrow/internal/etcd/ledgerapi"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
 )
 
@@ -118,7 +119,7 @@ func (r Requests) put() *pb.PutRequest {
 		q.Lease = r.lease()
 	}
 	if r.oneIn(2) {
-		kv.Weigh(q, kv.Weight{Account: 1 + r.IntN(len(q.Key)), Amount: r.Uint64N(1000)})
+		ledgerapi.Weigh(q, ledgerapi.Weight{Account: 1 + r.IntN(len(q.Key)), Amount: r.Uint64N(1000)})
 	}
 	return q
 }

@@ -17,8 +17,8 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/etcd/access"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdport"
 	"github.com/regrow-archive/regrow/internal/ledger/etcdapi"
-	"github.com/regrow-archive/regrow/internal/meta"
 )
 
 // serveCatalog serves the catalog port until ctx ends. Calls under way then fail, and their clients turn to another ledger.
@@ -50,10 +50,10 @@ func (s *server) serveCatalog(ctx context.Context, l net.Listener) error {
 func (s *server) port(options ...grpc.ServerOption) *grpc.Server {
 	config := s.Identity.Server()
 	config.SessionTicketsDisabled = true // no client resumes
-	return grpc.NewServer(meta.PortOptions(append(options, grpc.Creds(credentials.NewTLS(config)), grpc.WaitForHandlers(true))...)...)
+	return grpc.NewServer(etcdport.ServerOptions(append(options, grpc.Creds(credentials.NewTLS(config)), grpc.WaitForHandlers(true))...)...)
 }
 
-func (s *server) door() meta.Door { return meta.Door{Latest: s.Cluster, Admit: s.admit} }
+func (s *server) door() etcdport.Door { return etcdport.Door{Latest: s.Cluster, Admit: s.admit} }
 
 func (s *server) admit(ctx context.Context, caller *topology.Process, request any) error {
 	_, fromPeer := request.(*peerMessage)
@@ -79,7 +79,7 @@ func (s *server) admitHealer(ctx context.Context, healer *topology.Process, requ
 		Get:    func(key []byte, applied int64) (*mvccpb.KeyValue, error) { return s.get(ctx, key, applied) },
 	}
 	for g := range stripe.Group(len(s.Cluster().Groups) - 1) {
-		gate.Namespace, burials = meta.LedgerNamespace(g), nil
+		gate.Namespace, burials = etcdport.LedgerNamespace(g), nil
 		if err = gate.Admit(request); !errors.Is(err, access.ErrDenied) {
 			break
 		}

@@ -12,8 +12,8 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdclient"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
-	"github.com/regrow-archive/regrow/internal/meta"
 )
 
 // A ledger reports to each peer up to a thousand times a second, over a billed link. So reports go on a stream that
@@ -105,7 +105,7 @@ func (p *peers) linkTo(id consensus.ID) (*link, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.links[name] == nil {
-		conn, err := meta.DialLedger(c.Cluster, c.Self.Site, c.Identity, name)
+		conn, err := etcdclient.DialLedger(c.Cluster, c.Self.Site, c.Identity, name)
 		if err != nil {
 			return nil, err
 		}

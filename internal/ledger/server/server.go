@@ -1,7 +1,7 @@
 // Package server is the role `ledger`: package ledger behind two ports.
 //
 //   - Its catalog port speaks etcd's gRPC API to gateways, healers and operators, who choose among the ledgers as they do
-//     among a group's members (see meta.Connect). It also carries the ledgers' messages to each other.
+//     among a group's members (see etcdclient.Connect). It also carries the ledgers' messages to each other.
 //   - Its other port is a wire.Server, like any role's.
 //
 // Both take the cluster's certificates. A healer is held to the same rules as in etcd, before anything is logged.
@@ -18,11 +18,12 @@ import (
 	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdclient"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdport"
 	"github.com/regrow-archive/regrow/internal/ledger"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
 	"github.com/regrow-archive/regrow/internal/ledger/nodes"
-	"github.com/regrow-archive/regrow/internal/meta"
 	"github.com/regrow-archive/regrow/internal/ops/metrics"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
@@ -47,7 +48,7 @@ type Config struct {
 type server struct {
 	Config
 	ledger  *ledger.Ledger
-	etcd    *meta.Conn // the group that orders the log
+	etcd    *etcdclient.Conn // the group that orders the log
 	peers   *peers
 	burials *burials
 	*vitals
@@ -67,7 +68,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	s.peers = newPeers(c, &s.room)
 	defer s.peers.close()
 	cluster := c.Cluster()
-	if s.etcd, err = meta.ConnectEtcd(cluster, cluster.LogGroup(), c.Self.Site, c.Identity, c.Log); err != nil {
+	if s.etcd, err = etcdclient.ConnectEtcd(cluster, cluster.LogGroup(), c.Self.Site, c.Identity, c.Log); err != nil {
 		return err
 	}
 	defer s.etcd.Close()
@@ -84,7 +85,7 @@ func (s *server) ledgerConfig(c *topology.Cluster) ledger.Config {
 	config.Voters = Voters(c)
 	for g := range stripe.Group(len(c.Groups) - 1) {
 		for _, prefix := range catalog.BusiestSpaces() {
-			config.Store.Resident = append(config.Store.Resident, meta.LedgerNamespace(g)+prefix)
+			config.Store.Resident = append(config.Store.Resident, etcdport.LedgerNamespace(g)+prefix)
 		}
 	}
 	return config

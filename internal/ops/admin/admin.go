@@ -20,7 +20,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/clustermap"
 	"github.com/regrow-archive/regrow/internal/control/clock"
 	"github.com/regrow-archive/regrow/internal/control/edition"
-	"github.com/regrow-archive/regrow/internal/meta"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdclient"
 	"github.com/regrow-archive/regrow/internal/rpc/failover"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
@@ -217,5 +217,5 @@ func (c *Client) decide(ctx context.Context, f func(*clientv3.Client, *clusterma
 }
 
 func (c *Client) dial(g *topology.Group, from topology.SiteID) (*clientv3.Client, error) {
-	return meta.Dial(c.Cluster(), g, from, c.identity, slog.New(slog.DiscardHandler))
+	return etcdclient.Dial(c.Cluster(), g, from, c.identity, slog.New(slog.DiscardHandler))
 }

@@ -12,9 +12,9 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/clustermap"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdclient"
 	"github.com/regrow-archive/regrow/internal/ledger/archive"
 	"github.com/regrow-archive/regrow/internal/ledger/nodes"
-	"github.com/regrow-archive/regrow/internal/meta"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
@@ -83,7 +83,7 @@ func (c *Client) WithMetadata(ctx context.Context, f func(recovery.Cluster) erro
 }
 
 func (c *Client) examineLedgers(ctx context.Context, from topology.SiteID) (report.Group, error) {
-	conn, err := meta.Connect(c.Cluster(), c.Cluster().Groups[1], from, c.identity, slog.New(slog.DiscardHandler))
+	conn, err := etcdclient.Connect(c.Cluster(), c.Cluster().Groups[1], from, c.identity, slog.New(slog.DiscardHandler))
 	if err != nil {
 		return report.Group{}, err
 	}
@@ -101,7 +101,7 @@ func (c *Client) archive(from topology.SiteID) (*archive.Archive, error) {
 
 // DialEtcd reaches a group's own members, even if ledgers hold the catalog.
 func (c *Client) DialEtcd(g *topology.Group, from topology.SiteID) (*clientv3.Client, error) {
-	conn, err := meta.ConnectEtcd(c.Cluster(), g, from, c.identity, slog.New(slog.DiscardHandler))
+	conn, err := etcdclient.ConnectEtcd(c.Cluster(), g, from, c.identity, slog.New(slog.DiscardHandler))
 	if err != nil {
 		return nil, err
 	}

@@ -28,11 +28,11 @@ import (
 	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdport"
 	"github.com/regrow-archive/regrow/internal/ledger/archive"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
 	"github.com/regrow-archive/regrow/internal/ledger/server"
-	"github.com/regrow-archive/regrow/internal/meta"
 	"github.com/regrow-archive/regrow/internal/ops/admin"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
 )
@@ -223,7 +223,7 @@ func build(ctx context.Context, c *topology.Cluster, from source, store *kv.Stor
 	var mu sync.Mutex
 	read := 0
 	want, err := from.read(ctx, func(g stripe.Group, page []*mvccpb.KeyValue) error {
-		rows, namespace := make([]kv.Row, len(page)), meta.LedgerNamespace(g)
+		rows, namespace := make([]kv.Row, len(page)), etcdport.LedgerNamespace(g)
 		for i, r := range page {
 			weight := catalog.Weight(r.Key, r.Value)
 			if weight.Account > 0 {
@@ -243,7 +243,7 @@ func build(ctx context.Context, c *topology.Cluster, from source, store *kv.Stor
 		return err
 	}
 	first := consensus.Prefix{Position: consensus.Position{Epoch: 1, Index: 1}, Members: consensus.Members{Index: 1, Voters: server.Voters(c)}}
-	prefix := len(meta.LedgerNamespace(0))
+	prefix := len(etcdport.LedgerNamespace(0))
 	report.Rows, report.Objects, err = store.Begin(ctx, first, func(key []byte) bool { return catalog.IsObject(key[prefix:]) })
 	if err == nil && want >= 0 && want != report.Objects {
 		err = fmt.Errorf("the groups count %d objects, and %d were read", want, report.Objects)

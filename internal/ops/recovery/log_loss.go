@@ -21,11 +21,11 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/clustermap"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdport"
 	"github.com/regrow-archive/regrow/internal/ledger/archive"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
 	"github.com/regrow-archive/regrow/internal/ledger/nodes"
-	"github.com/regrow-archive/regrow/internal/meta"
 	"github.com/regrow-archive/regrow/internal/stripeio/census"
 )
 
@@ -111,7 +111,7 @@ func (c Cluster) Supersede(ctx context.Context, survey *archive.Survey, store *k
 	var commands []kv.Command
 	now := c.clock(ctx).Now()
 	for g := range stripe.Group(len(c.File.Groups) - 1) {
-		namespace := meta.LedgerNamespace(g)
+		namespace := etcdport.LedgerNamespace(g)
 		rows, err := catalog.HoldBack(func(prefix string) (rows []*mvccpb.KeyValue, err error) {
 			rows = slices.Collect(rowsUnder(store, namespace, prefix, &err))
 			return rows, err
@@ -180,7 +180,7 @@ func (c Cluster) outdated(ctx context.Context, store *kv.Store, volumes map[volu
 		return found
 	}
 	for g := range stripe.Group(len(c.File.Groups) - 1) {
-		namespace := meta.LedgerNamespace(g)
+		namespace := etcdport.LedgerNamespace(g)
 		rows := func(prefix string) iter.Seq[*mvccpb.KeyValue] { return rowsUnder(store, namespace, prefix, &err) }
 		for _, key := range catalog.Outdated(rows, gone) {
 			op := &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: append([]byte(namespace), key...)}}

@@ -13,7 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/regrow-archive/regrow/internal/catalog"
-	"github.com/regrow-archive/regrow/internal/ledger/client"
+	"github.com/regrow-archive/regrow/internal/etcd/ledgerapi"
 	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 )
 
@@ -42,7 +42,7 @@ func TestADeleteThatWasGivenUpDoesNotOutlastARunWithNothingToDo(t *testing.T) {
 	var first sync.Once
 	var held *pb.TxnRequest
 	slow := delaying{direct, func(q *pb.TxnRequest) { first.Do(func() { held = q; giveUp() }) }}
-	gateway := catalog.New([]*clientv3.Client{{KV: client.NewKV(slow, ledger, ""), Lease: ledger}})
+	gateway := catalog.New([]*clientv3.Client{{KV: ledgerapi.NewKV(slow, ledger, ""), Lease: ledger}})
 	gateway.SetPatience(patience)
 	if err := gateway.Delete(asked, bucket, "k", catalog.Condition{}); err == nil || held == nil {
 		t.Fatalf("the delete was not left open: %v", err)

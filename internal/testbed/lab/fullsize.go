@@ -9,7 +9,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/clustermap"
-	"github.com/regrow-archive/regrow/internal/meta"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdclient"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/testbed/phantom"
 )
@@ -37,7 +37,7 @@ func (s *session) addPhantoms(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	etcd, err := meta.Dial(s.cluster, s.cluster.Groups[0], 0, identity, log)
+	etcd, err := etcdclient.Dial(s.cluster, s.cluster.Groups[0], 0, identity, log)
 	if err != nil {
 		return err
 	}

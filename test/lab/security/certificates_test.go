@@ -14,7 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/meta"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdclient"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
@@ -50,7 +50,7 @@ func TestWhatAStolenCertificateCannotDo(t *testing.T) {
 		}
 	}
 
-	catalog, err := meta.Dial(cluster, cluster.Groups[1], 0, stolen(healer), slog.New(slog.DiscardHandler))
+	catalog, err := etcdclient.Dial(cluster, cluster.Groups[1], 0, stolen(healer), slog.New(slog.DiscardHandler))
 	c.Must(err)
 	defer catalog.Close()
 	nested := func(op clientv3.Op) clientv3.Op { return clientv3.OpTxn(nil, nil, []clientv3.Op{op}) }
@@ -68,7 +68,7 @@ func TestWhatAStolenCertificateCannotDo(t *testing.T) {
 		}
 	}
 
-	if _, err := meta.Dial(cluster, cluster.Groups[0], 0, stolen("console"), slog.New(slog.DiscardHandler)); !errors.Is(err, os.ErrNotExist) {
+	if _, err := etcdclient.Dial(cluster, cluster.Groups[0], 0, stolen("console"), slog.New(slog.DiscardHandler)); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("the console has a certificate for etcd: %v", err)
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/regrow-archive/regrow/internal/meta"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdclient"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -19,7 +19,7 @@ func TestNoGatewayOrHealerOpensTheLedgersLog(t *testing.T) {
 	key := []byte("lab/log")
 	for caller, allowed := range map[string]bool{"a-gateway1": false, "a-healer1": false, "map-1": false, "ledger-1": true} {
 		identity, file := fixture.Stolen(c, caller)
-		conn, err := meta.ConnectEtcd(file, file.LogGroup(), 0, identity, slog.New(slog.DiscardHandler))
+		conn, err := etcdclient.ConnectEtcd(file, file.LogGroup(), 0, identity, slog.New(slog.DiscardHandler))
 		c.Must(err)
 		defer conn.Close()
 		etcd := pb.NewKVClient(conn.Raw())

@@ -16,8 +16,8 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdclient"
 	"github.com/regrow-archive/regrow/internal/etcd/etcdtest"
-	"github.com/regrow-archive/regrow/internal/meta"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -137,7 +137,7 @@ func TestAFullCatalogRefusesNewObjectsAndGoesOnDeleting(t *testing.T) {
 	upload, err := client.StartUpload(ctx, fresh[0])
 	c.Must(err)
 	identity, file := fixture.Stolen(c, "admin")
-	etcd, err := meta.Connect(file, file.Groups[1], 0, identity, slog.New(slog.DiscardHandler))
+	etcd, err := etcdclient.Connect(file, file.Groups[1], 0, identity, slog.New(slog.DiscardHandler))
 	c.Must(err)
 	defer etcd.Close()
 	for n := range 32 {

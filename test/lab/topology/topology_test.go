@@ -13,7 +13,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/clustermap"
 	"github.com/regrow-archive/regrow/internal/control/edition"
-	"github.com/regrow-archive/regrow/internal/meta"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdclient"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -82,7 +82,7 @@ func TestATopologyIsReviewedSpreadAndKept(t *testing.T) {
 	c.Must(err)
 	id, err := pki.Load(c.PKI(), gateways[0])
 	c.Must(err)
-	etcd, err := meta.Dial(cluster, cluster.Groups[0], 0, id, slog.New(slog.DiscardHandler))
+	etcd, err := etcdclient.Dial(cluster, cluster.Groups[0], 0, id, slog.New(slog.DiscardHandler))
 	c.Must(err)
 	defer etcd.Close()
 	m := fixture.AwaitEdition(t, c, 3)

@@ -26,7 +26,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/meta"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdclient"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -59,7 +59,7 @@ func TestEachRoleMayAskALedgerOnlyWhatItNeeds(t *testing.T) {
 			for _, caller := range []string{"a-gateway1", "a-healer1", "ledger-4", "map-1"} {
 				identity, file := fixture.Stolen(c, caller)
 				for _, group := range file.Groups[1:] {
-					catalog, err := meta.Dial(file, group, 0, identity, slog.New(slog.DiscardHandler))
+					catalog, err := etcdclient.Dial(file, group, 0, identity, slog.New(slog.DiscardHandler))
 					c.Must(err)
 					ctx, cancel := context.WithTimeout(t.Context(), time.Second/2)
 					if err := r.request(ctx, catalog); (err == nil) != strings.Contains(r.allowed, caller) {
@@ -73,7 +73,7 @@ func TestEachRoleMayAskALedgerOnlyWhatItNeeds(t *testing.T) {
 		// The log has the S3 keys, and only a ledger may have it.
 		for _, caller := range []string{"a-node001", "a-healer1", "a-gateway1", "console"} {
 			identity, file := fixture.Stolen(c, caller)
-			conn, err := meta.DialLedger(func() *topology.Cluster { return file }, 0, identity, "ledger-4")
+			conn, err := etcdclient.DialLedger(func() *topology.Cluster { return file }, 0, identity, "ledger-4")
 			c.Must(err)
 			for _, method := range []string{"Supply", "Reports"} {
 				err := conn.Invoke(t.Context(), "/regrow.Ledger/"+method, wrapperspb.Bytes(nil), new(wrapperspb.BytesValue))

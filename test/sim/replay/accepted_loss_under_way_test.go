@@ -13,10 +13,10 @@ import (
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdport"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
 	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
-	"github.com/regrow-archive/regrow/internal/meta"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
@@ -28,7 +28,7 @@ func firstEntryWith(t *testing.T, c *labtest.Cluster, kind byte, rows int64) (in
 	store, err := kv.Open(vfs.NewMem(), "store", slog.New(slog.DiscardHandler), kv.Options{CacheBytes: 4 << 20})
 	c.Must(err)
 	defer store.Close()
-	count := ledgertest.Txn(&pb.RangeRequest{Key: append([]byte(meta.LedgerNamespace(0)), kind), RangeEnd: append([]byte(meta.LedgerNamespace(0)), kind+1)})
+	count := ledgertest.Txn(&pb.RangeRequest{Key: append([]byte(etcdport.LedgerNamespace(0)), kind), RangeEnd: append([]byte(etcdport.LedgerNamespace(0)), kind+1)})
 	withMetadata(t, c, func(cluster recovery.Cluster) error {
 		survey, err := cluster.Survey(t.Context())
 		c.Must(err)

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/regrow-archive/regrow/internal/clustermap"
-	"github.com/regrow-archive/regrow/internal/meta"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdclient"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -20,7 +20,7 @@ import (
 // mapAsHealer does not use fixture.DialAs, which would turn the members' rules off.
 func mapAsHealer(t *testing.T, c *labtest.Cluster) *clientv3.Client {
 	identity, file := fixture.Stolen(c, "a-healer1")
-	etcd, err := meta.Dial(file, file.Groups[0], 0, identity, slog.New(slog.DiscardHandler))
+	etcd, err := etcdclient.Dial(file, file.Groups[0], 0, identity, slog.New(slog.DiscardHandler))
 	c.Must(err)
 	t.Cleanup(func() { etcd.Close() })
 	return etcd

@@ -1,10 +1,11 @@
-package meta
+// Package etcdclient connects to a group that has etcd's API: the cluster's own etcd members, the user's, or the ledgers.
+// It probes the members, sends each call to the best one, and can tell how the group is. Connect has the rules.
+package etcdclient
 
 import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"net"
 	"net/url"
@@ -15,17 +16,14 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/namespace"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/backoff"
 	grpccreds "google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/keepalive"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdport"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/route"
 )
-
-const pingEvery = 10 * time.Second
 
 // Conn is a client of a group that can also tell how the group is.
 type Conn struct {
@@ -76,7 +74,7 @@ func ConnectEtcd(c *topology.Cluster, g *topology.Group, from topology.SiteID, i
 	if err != nil {
 		return nil, fmt.Errorf("connect to etcd group %s: %w", g.Name, err)
 	}
-	conn := newConn(g.Name, namespaceOf(c, g), endpoints, log)
+	conn := newConn(g.Name, etcdport.Namespace(c, g), endpoints, log)
 	conn.router.roster = etcdRoster(g, from, id)
 	return conn, nil
 }
@@ -86,7 +84,7 @@ func newConn(group, prefix string, endpoints []*endpoint, log *slog.Logger) *Con
 	conn := newRouter(client.Ctx(), group, endpoints, log)
 	client.KV = namespace.NewKV(clientv3.NewKVFromKVClient(pb.NewKVClient(conn), client), prefix)
 	client.Watcher = namespace.NewWatcher(clientv3.NewWatchFromWatchClient(pb.NewWatchClient(conn), client), prefix)
-	client.Lease = namespace.NewLease(clientv3.NewLeaseFromLeaseClient(pb.NewLeaseClient(conn), client, pingEvery), prefix)
+	client.Lease = namespace.NewLease(clientv3.NewLeaseFromLeaseClient(pb.NewLeaseClient(conn), client, etcdport.PingEvery), prefix)
 	return &Conn{Client: client, router: conn}
 }
 
@@ -98,18 +96,11 @@ func (c *Conn) Follow(latest func() *topology.Cluster) {
 	}
 }
 
-func namespaceOf(c *topology.Cluster, g *topology.Group) string { return c.Name + "/" + g.Name + "/" }
-
 // endpointsOf makes idle connections.
 func endpointsOf(c *topology.Cluster, g *topology.Group, from topology.SiteID, id *pki.Identity) ([]*endpoint, error) {
 	var endpoints []*endpoint
-	creds, noCreds := loadCredentials(id) // plain HTTP needs none
 	for _, p := range g.Members {
-		if noCreds != nil {
-			return nil, noCreds
-		}
-		dial := func(ctx context.Context, _ string) (net.Conn, error) { return route.Dial(ctx, c, from, p) }
-		conn, err := connect(p.Name, grpccreds.NewTLS(creds.client(p.Name)), grpc.WithContextDialer(dial), stating(c.Edition.Formats()))
+		conn, err := DialMember(c, p, from, id)
 		if err != nil {
 			return nil, err
 		}
@@ -122,12 +113,13 @@ func endpointsOf(c *topology.Cluster, g *topology.Group, from topology.SiteID, i
 		}
 		security := insecure.NewCredentials()
 		if u.Scheme != "http" {
-			if noCreds != nil {
-				return nil, noCreds
+			creds, err := etcdport.LoadCredentials(id)
+			if err != nil {
+				return nil, err
 			}
-			security = grpccreds.NewTLS(creds.client(""))
+			security = grpccreds.NewTLS(creds.Client(""))
 		}
-		conn, err := connect(u.Host, security, stating(c.Edition.Formats()))
+		conn, err := etcdport.Dial(u.Host, security, etcdport.Stating(c.Edition.Formats()))
 		if err != nil {
 			return nil, err
 		}
@@ -136,22 +128,18 @@ func endpointsOf(c *topology.Cluster, g *topology.Group, from topology.SiteID, i
 	return shuffled(endpoints), nil
 }
 
+// DialMember makes an idle connection to one member's client port. It has no namespace, and adds no checksums.
+func DialMember(c *topology.Cluster, p *topology.Process, from topology.SiteID, id *pki.Identity) (*grpc.ClientConn, error) {
+	creds, err := etcdport.LoadCredentials(id)
+	if err != nil {
+		return nil, err
+	}
+	dial := func(ctx context.Context, _ string) (net.Conn, error) { return route.Dial(ctx, c, from, p) }
+	return etcdport.Dial(p.Name, grpccreds.NewTLS(creds.Client(p.Name)), grpc.WithContextDialer(dial), etcdport.Stating(c.Edition.Formats()))
+}
+
 // shuffled spreads a site's clients over its members.
 func shuffled(endpoints []*endpoint) []*endpoint {
 	rand.Shuffle(len(endpoints), func(i, j int) { endpoints[i], endpoints[j] = endpoints[j], endpoints[i] })
 	return endpoints
-}
-
-func connect(target string, security grpccreds.TransportCredentials, more ...grpc.DialOption) (*grpc.ClientConn, error) {
-	return grpc.NewClient("passthrough:///"+target, append(more,
-		grpc.WithTransportCredentials(security),
-		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.2, Jitter: 0.2, MaxDelay: time.Second},
-			MinConnectTimeout: pingEvery,
-		}),
-		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingEvery, Timeout: pingEvery / 2}),
-		grpc.WithIdleTimeout(pingEvery), // or it would redial for ever a member that is no longer wanted
-		grpc.WithInitialWindowSize(grpcWindow), grpc.WithInitialConnWindowSize(grpcWindow),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
-	)...)
 }

@@ -1,6 +1,6 @@
-// Package client lets etcd's client ask a ledger for what etcd lacks: weights, their totals, and ranges that seek past folders.
+// Package ledgerapi lets etcd's client ask a ledger for what etcd lacks: weights, their totals, and ranges that seek past folders.
 // They travel as extra fields of etcd's own requests, so they are routed, guarded and checked for access like any other.
-package client
+package ledgerapi
 
 import (
 	"context"
@@ -10,8 +10,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/namespace"
 	"google.golang.org/grpc"
-
-	"github.com/regrow-archive/regrow/internal/ledger/kv"
 )
 
 // KV is a clientv3.KV that is known to reach ledgers. Its methods give one whose transactions are amended.
@@ -28,23 +26,23 @@ func NewKV(raw pb.KVClient, c *clientv3.Client, prefix string) KV {
 }
 
 // Weighing gives each put the weight that weigh does, if that has an account.
-func (k KV) Weighing(weigh func(key, value []byte) kv.Weight) clientv3.KV {
+func (k KV) Weighing(weigh func(key, value []byte) Weight) clientv3.KV {
 	return k.amended(func(op *pb.RequestOp) {
 		if put := op.GetRequestPut(); put != nil {
 			if w := weigh(put.Key[len(k.prefix):], put.Value); w.Account > 0 {
-				kv.Weigh(put, kv.Weight{Account: len(k.prefix) + w.Account, Amount: w.Amount})
+				Weigh(put, Weight{Account: len(k.prefix) + w.Account, Amount: w.Amount})
 			}
 		}
 	})
 }
 
-// Folding is kv.Fold for each range.
+// Folding is Fold for each range.
 func (k KV) Folding(after int, delimiter string) clientv3.KV {
-	return k.ranges(func(q *pb.RangeRequest) { kv.Fold(q, len(k.prefix)+after, delimiter) })
+	return k.ranges(func(q *pb.RangeRequest) { Fold(q, len(k.prefix)+after, delimiter) })
 }
 
-// Totalling is kv.AskTotals for each range.
-func (k KV) Totalling() clientv3.KV { return k.ranges(kv.AskTotals) }
+// Totalling is AskTotals for each range.
+func (k KV) Totalling() clientv3.KV { return k.ranges(AskTotals) }
 
 func (k KV) ranges(amend func(*pb.RangeRequest)) clientv3.KV {
 	return k.amended(func(op *pb.RequestOp) {

@@ -1,4 +1,4 @@
-package meta
+package etcdclient
 
 import (
 	"context"
@@ -19,12 +19,16 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/etcd/access"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdport"
 )
 
 const (
 	trialLimit = 5 * time.Second // longer than an election
 	trialLasts = time.Minute
 	trialKey   = "trial"
+
+	examineTimeout = 1500 * time.Millisecond // enough for a new connection between sites
+	readyPause     = 100 * time.Millisecond
 )
 
 // Ready is nil while the group has a leader and has raised no alarm. It goes by the probes that choose a
@@ -127,7 +131,7 @@ func (r *router) survey(ctx context.Context) (g report.Group, led bool) {
 	states, headers := askAll(ctx, endpoints)
 	for i, state := range states {
 		name := endpoints[i].name
-		if _, hung := headers[i][hungHeader]; hung && state == nil {
+		if _, hung := headers[i][etcdport.HungHeader]; hung && state == nil {
 			g.Hung = append(g.Hung, name)
 		}
 		if g.Ledgers && state != nil {
@@ -160,7 +164,7 @@ func (r *router) survey(ctx context.Context) (g report.Group, led bool) {
 
 // askAll gives each member's state, or nil, and the header of its answer.
 func askAll(ctx context.Context, endpoints []*endpoint) (states []*pb.StatusResponse, headers []metadata.MD) {
-	ctx, cancel := pace.WithRunningLimit(ctx, askTimeout)
+	ctx, cancel := pace.WithRunningLimit(ctx, examineTimeout)
 	defer cancel()
 	states, headers = make([]*pb.StatusResponse, len(endpoints)), make([]metadata.MD, len(endpoints))
 	var wg sync.WaitGroup
@@ -209,7 +213,7 @@ func (c *Conn) tryWrite(ctx context.Context) error {
 		} else if access.EndedHeld(attempt) {
 			return nil
 		}
-		if pace.Sleep(ctx, retryPause) != nil {
+		if pace.Sleep(ctx, readyPause) != nil {
 			return fmt.Errorf("a trial write failed: %w", err)
 		}
 	}

@@ -1,4 +1,4 @@
-package meta
+package etcdport
 
 import (
 	"encoding/binary"
@@ -17,8 +17,8 @@ import (
 
 var (
 	castagnoli  = crc32.MakeTable(crc32.Castagnoli)
-	errGarbled  = status.Error(codes.Unavailable, "an etcd member gave a value that fails its checksum")
-	errChecksum = status.Error(codes.DataLoss, "a value in etcd fails its checksum on every member tried")
+	ErrGarbled  = status.Error(codes.Unavailable, "an etcd member gave a value that fails its checksum")
+	ErrChecksum = status.Error(codes.DataLoss, "a value in etcd fails its checksum on every member tried")
 )
 
 func checksum(key, value []byte) uint32 {
@@ -29,20 +29,22 @@ func withChecksum(key, value []byte) []byte {
 	return binary.BigEndian.AppendUint32(slices.Clip(value), checksum(key, value))
 }
 
-func checksumHolds(key, stored []byte) bool {
+// ChecksumHolds checks a value as etcd stores it.
+func ChecksumHolds(key, stored []byte) bool {
 	end := len(stored) - crc32.Size
 	return end >= 0 && checksum(key, stored[:end]) == binary.BigEndian.Uint32(stored[end:])
 }
 
-func withoutChecksum(key, stored []byte) (value []byte, sound bool) {
-	if !checksumHolds(key, stored) {
+// WithoutChecksum gives the value that the client put.
+func WithoutChecksum(key, stored []byte) (value []byte, sound bool) {
+	if !ChecksumHolds(key, stored) {
 		return nil, false
 	}
 	return slices.Clip(stored[:len(stored)-crc32.Size]), true
 }
 
-// addChecksums returns a request whose values have checksums. The caller's own may be sent again.
-func addChecksums(req any) any {
+// AddChecksums returns a request whose values have checksums. The caller's own may be sent again.
+func AddChecksums(req any) any {
 	switch r := req.(type) {
 	case *pb.PutRequest:
 		r = proto.CloneOf(r)
@@ -74,8 +76,8 @@ func addToTxn(r *pb.TxnRequest) {
 	}
 }
 
-// stripChecksums takes them off a reply's values, and says whether all were right.
-func stripChecksums(reply any) bool {
+// StripChecksums takes them off a reply's values, and says whether all were right.
+func StripChecksums(reply any) bool {
 	switch r := reply.(type) {
 	case *pb.RangeResponse:
 		return strip(r.GetKvs()...)
@@ -87,8 +89,8 @@ func stripChecksums(reply any) bool {
 		return strip(r.GetPrevKvs()...)
 	case *pb.TxnResponse:
 		return !slices.ContainsFunc(r.GetResponses(), func(op *pb.ResponseOp) bool {
-			return !(stripChecksums(op.GetResponseRange()) && stripChecksums(op.GetResponsePut()) &&
-				stripChecksums(op.GetResponseDeleteRange()) && stripChecksums(op.GetResponseTxn()))
+			return !(StripChecksums(op.GetResponseRange()) && StripChecksums(op.GetResponsePut()) &&
+				StripChecksums(op.GetResponseDeleteRange()) && StripChecksums(op.GetResponseTxn()))
 		})
 	case *pb.WatchResponse:
 		return !slices.ContainsFunc(r.Events, func(e *mvccpb.Event) bool { return !strip(e.Kv, e.PrevKv) })
@@ -101,7 +103,7 @@ func strip(pairs ...*mvccpb.KeyValue) bool {
 		if len(kv.GetValue()) == 0 {
 			continue // a deletion, or only keys were asked for
 		}
-		value, sound := withoutChecksum(kv.Key, kv.Value)
+		value, sound := WithoutChecksum(kv.Key, kv.Value)
 		if !sound {
 			return false
 		}

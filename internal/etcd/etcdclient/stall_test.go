@@ -1,4 +1,4 @@
-package meta
+package etcdclient
 
 import (
 	"sync"
@@ -8,6 +8,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/regrow-archive/regrow/internal/etcd/etcdport"
 )
 
 func TestLedgersThatOrderNothingHaveStalledAndBusyOnesHaveNot(t *testing.T) {
@@ -18,10 +20,10 @@ func TestLedgersThatOrderNothingHaveStalledAndBusyOnesHaveNot(t *testing.T) {
 		read := func() { must(pb.NewKVClient(r).Range(t.Context(), &pb.RangeRequest{})) }
 
 		var reads sync.WaitGroup
-		for lag := time.Duration(0); lag < 3*leastStall; lag += electionTimeout / 20 {
+		for lag := time.Duration(0); lag < 3*leastStall; lag += etcdport.ElectionTimeout / 20 {
 			members[0].lag.Store(int64(lag))
 			reads.Go(read)
-			time.Sleep(electionTimeout / 10)
+			time.Sleep(etcdport.ElectionTimeout / 10)
 		}
 		reads.Wait()
 		members[0].lag.Store(0)
@@ -30,13 +32,13 @@ func TestLedgersThatOrderNothingHaveStalledAndBusyOnesHaveNot(t *testing.T) {
 			t.Fatal("a growing queue, or a minute without calls, was taken for a stall")
 		}
 
-		members[0].lag.Store(int64(electionTimeout))
+		members[0].lag.Store(int64(etcdport.ElectionTimeout))
 		reads.Go(func() {
 			if read(); stalls.Load() != 1 {
 				t.Errorf("a read that waited for an election ended after %d stalls", stalls.Load())
 			}
 		})
-		time.Sleep(electionTimeout - time.Millisecond)
+		time.Sleep(etcdport.ElectionTimeout - time.Millisecond)
 		members[0].lag.Store(0)
 		read() // a young call is the first to be answered
 		reads.Wait()

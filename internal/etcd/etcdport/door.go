@@ -1,14 +1,12 @@
-package meta
+package etcdport
 
 import (
 	"context"
 	"strings"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	grpccreds "google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
@@ -98,13 +96,4 @@ func (s checkedStream) SendMsg(answer any) error {
 		return err
 	}
 	return s.ServerStream.SendMsg(answer)
-}
-
-// PortOptions suit a server to this package's clients.
-func PortOptions(more ...grpc.ServerOption) []grpc.ServerOption {
-	return append(more,
-		grpc.InitialWindowSize(grpcWindow), grpc.InitialConnWindowSize(grpcWindow),
-		grpc.ConnectionTimeout(pingEvery), // when a client gives a handshake up. A port cannot stop during one
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: pingEvery / 2}),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}))
 }

@@ -1,4 +1,4 @@
-package meta
+package etcdclient
 
 import (
 	"context"
@@ -16,13 +16,11 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/etcd/access"
-	"github.com/regrow-archive/regrow/internal/ledger/client"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdport"
+	"github.com/regrow-archive/regrow/internal/etcd/ledgerapi"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/route"
 )
-
-// LedgerNamespace comes before all of a catalog group's keys in the ledgers' store.
-func LedgerNamespace(g stripe.Group) string { return string([]byte{1 + byte(g)}) }
 
 // connectLedgers treats the ledgers as a group's members. One that cannot commit says that it has no leader. A cluster
 // of an earlier release has none until it is migrated, and every call then fails.
@@ -37,10 +35,10 @@ func connectLedgers(c *topology.Cluster, g *topology.Group, from topology.SiteID
 		return nil, fmt.Errorf("connect to etcd group %s: %w", c.LogGroup().Name, err)
 	}
 	index := slices.IndexFunc(c.Groups, func(o *topology.Group) bool { return o.Name == g.Name })
-	prefix := LedgerNamespace(stripe.Group(index - 1))
+	prefix := etcdport.LedgerNamespace(stripe.Group(index - 1))
 	conn := newConn(topology.LedgersGroup, prefix, endpoints, log)
 	conn.router.roster = ledgers
-	conn.KV = client.NewKV(pb.NewKVClient(conn.router), conn.Client, prefix)
+	conn.KV = ledgerapi.NewKV(pb.NewKVClient(conn.router), conn.Client, prefix)
 	conn.log = &router{group: c.LogGroup().Name, endpoints: members, roster: etcdRoster(c.LogGroup(), from, id)}
 	conn.log.adopt = func(e *endpoint) {
 		e.drop = func() { e.conn.Close() }
@@ -99,7 +97,7 @@ func DialLedger(latest func() *topology.Cluster, from topology.SiteID, id *pki.I
 	}
 	config := id.Client(name)
 	config.ClientSessionCache = nil // which is for its other port
-	return connect(name, grpccreds.NewTLS(config), grpc.WithContextDialer(dial), stating(latest().Edition.Formats()))
+	return etcdport.Dial(name, grpccreds.NewTLS(config), grpc.WithContextDialer(dial), etcdport.Stating(latest().Edition.Formats()))
 }
 
 // Raw gives the connection under the client, for a ledger. It has no namespace, repeats no put that may have been

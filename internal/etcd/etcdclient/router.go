@@ -1,10 +1,11 @@
-package meta
+package etcdclient
 
 import (
 	"context"
 	"errors"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,19 +20,20 @@ import (
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/etcd/access"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdport"
+	"github.com/regrow-archive/regrow/internal/release"
 )
 
 // Lateness moves new calls to another member at once, but fails none for a long time: the client may be the
 // one that is slow. Callers that cannot wait so long have deadlines.
 const (
-	probeEvery   = 250 * time.Millisecond
 	probeTimeout = time.Second
 	outageAfter  = 4 * time.Second  // in which members say that they have no leader, or refuse connections
 	stallLimit   = 20 * time.Second // that does not count towards it, while the rest are only late
 	abandonAfter = 12 * time.Second // for the calls at a member that answers no probe
 	resendFor    = 30 * time.Second // to members that take a call and fail it
 	resendPause  = 20 * time.Millisecond
-	shunFor      = 2 * scrubEvery // after a bad checksum
+	shunFor      = 2 * etcdport.ScrubEvery // after a bad checksum
 )
 
 type health int
@@ -155,7 +157,7 @@ func (r *router) probe(ctx context.Context, e *endpoint) {
 		if ctx.Err() == nil {
 			r.learn(e, h, problem)
 		}
-		pace.Sleep(ctx, probeEvery-time.Since(began))
+		pace.Sleep(ctx, etcdport.ProbeEvery-time.Since(began))
 	}
 }
 
@@ -199,7 +201,7 @@ func (r *router) ask(ctx context.Context, e *endpoint, tardy bool) (health, erro
 	case state.Leader == 0:
 		return leaderless, rpctypes.ErrNoLeader
 	}
-	if _, lags := header[lagHeader]; lags {
+	if _, lags := header[etcdport.LagHeader]; lags {
 		h = slow
 	}
 	r.mu.Lock()
@@ -228,7 +230,7 @@ func (r *router) learn(e *endpoint, h health, problem error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := time.Now()
-	if problem == errGarbled {
+	if problem == etcdport.ErrGarbled {
 		e.garbled = now
 	}
 	if h > shunned && now.Sub(e.garbled) < shunFor {
@@ -299,19 +301,19 @@ func choose(endpoints []*endpoint, current *endpoint) *endpoint {
 
 // pick waits for a member that can take this kind of call, and gives the context that ends when the call
 // should be given up there. Once an outage has lasted, it waits only long enough to pace its caller.
-func (r *router) pick(ctx context.Context, k kind) (*endpoint, context.Context, error) {
+func (r *router) pick(ctx context.Context, k etcdport.Kind) (*endpoint, context.Context, error) {
 	began := time.Now()
 	for {
 		r.mu.Lock()
 		r.noteStall(time.Now())
 		outage := min(time.Since(r.led), time.Since(r.stalled))
-		e, news, wait := r.current, r.news.get(), max(outageAfter-outage, probeEvery-time.Since(began))
+		e, news, wait := r.current, r.news.get(), max(outageAfter-outage, etcdport.ProbeEvery-time.Since(began))
 		var until context.Context
 		var err error
 		switch {
-		case e != nil && e.health >= shunned && k == write:
+		case e != nil && e.health >= shunned && k == etcdport.Write:
 			until = e.writes.get()
-		case e != nil && (k == linearizableRead && e.health >= readOnly || k == localRead):
+		case e != nil && (k == etcdport.LinearizableRead && e.health >= readOnly || k == etcdport.LocalRead):
 			until = e.reads.get()
 		case wait <= 0:
 			err = r.outage()
@@ -344,4 +346,16 @@ func (r *router) outage() error {
 	}
 	return status.Errorf(codes.Unavailable, "no member of etcd group %s can be reached that has a leader (%s: %v)",
 		r.group, example.name, example.problem)
+}
+
+// checkFormats refuses a member by the header of its answer to a probe. The user's own etcd is no release of regrow.
+func (r *router) checkFormats(e *endpoint, header metadata.MD) error {
+	if !e.member {
+		return nil
+	}
+	own := release.Supported
+	if latest := r.latest.Load(); latest != nil {
+		own = (*latest)().Edition.Formats()
+	}
+	return release.Check(own, release.ParseFormats(strings.Join(header[release.Header], " ")))
 }

@@ -1,9 +1,11 @@
-package meta
+package etcdclient
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -18,6 +20,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdport"
 )
 
 // lagging is a member that has a leader, and takes a set time over every call.
@@ -70,7 +73,7 @@ func laggingRouter(t *testing.T, size int, ledgers bool) (*router, []lagging) {
 		go server.Serve(port)
 		t.Cleanup(server.Stop)
 		dial := func(ctx context.Context, _ string) (net.Conn, error) { return port.DialContext(ctx) }
-		conn := must(connect("member", insecure.NewCredentials(), grpc.WithContextDialer(dial)))
+		conn := must(etcdport.Dial("member", insecure.NewCredentials(), grpc.WithContextDialer(dial)))
 		endpoints = append(endpoints, &endpoint{local: i == 0, ledger: ledgers, conn: conn})
 	}
 	r := newRouter(t.Context(), "map", endpoints, slog.New(slog.DiscardHandler))
@@ -143,7 +146,7 @@ func TestAPromptMemberElsewhereComesBeforeAStarvedOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client, members := laggingGroup(t, 2)
 		members[0].lag.Store(int64(3 * probeTimeout))
-		time.Sleep(probeEvery + probeTimeout)
+		time.Sleep(etcdport.ProbeEvery + probeTimeout)
 		for range 20 {
 			time.Sleep(probeTimeout / 2)
 			must(client.Put(t.Context(), &pb.PutRequest{}))
@@ -181,4 +184,28 @@ func TestAReadStaysWithALateMemberWhileThereIsNoOther(t *testing.T) {
 		members[0].lag.Store(int64(lag))
 		must(client.Range(t.Context(), &pb.RangeRequest{}))
 	})
+}
+
+func TestAClientWritesNothingToAMemberThatStatesNoFormats(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		old, server, port := new(lagging), grpc.NewServer(), bufconn.Listen(1<<16)
+		pb.RegisterKVServer(server, old)
+		pb.RegisterMaintenanceServer(server, old)
+		go server.Serve(port)
+		t.Cleanup(server.Stop)
+		dial := func(ctx context.Context, _ string) (net.Conn, error) { return port.DialContext(ctx) }
+		e := &endpoint{member: true, local: true, conn: must(etcdport.Dial("member", insecure.NewCredentials(), grpc.WithContextDialer(dial)))}
+		client := pb.NewKVClient(newRouter(t.Context(), "map", []*endpoint{e}, slog.New(slog.DiscardHandler)))
+		_, err := client.Put(t.Context(), &pb.PutRequest{Key: []byte("k")})
+		if old.puts.Load() > 0 || !strings.Contains(fmt.Sprint(err), "runs a release before 0.2.0") {
+			t.Errorf("it has taken %d puts: %v", old.puts.Load(), err)
+		}
+	})
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
 }

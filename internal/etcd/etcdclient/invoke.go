@@ -1,4 +1,4 @@
-package meta
+package etcdclient
 
 import (
 	"context"
@@ -12,13 +12,14 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdport"
 )
 
 // Invoke sends a read until it is answered, and a write until it may have been acted on.
 func (r *router) Invoke(ctx context.Context, method string, req, reply any, opts ...grpc.CallOption) error {
-	k, garbled := kindOf(req), 0
+	k, garbled := etcdport.KindOf(req), 0
 	if r.checksums() {
-		req = addChecksums(req)
+		req = etcdport.AddChecksums(req)
 	}
 	began := time.Now()
 	ordered := func() { r.noteOrdered(k, began) }
@@ -36,19 +37,19 @@ func (r *router) Invoke(ctx context.Context, method string, req, reply any, opts
 		if status.Code(err) == codes.Canceled && ctx.Err() == nil && until.Err() != nil {
 			err = status.Errorf(codes.Unavailable, "etcd member %s stopped answering", e.name)
 		}
-		if err == nil && r.checksums() && !stripChecksums(reply) {
+		if err == nil && r.checksums() && !etcdport.StripChecksums(reply) {
 			r.shun(ctx, e, until)
 			garbled++
 			if garbled == 3 || time.Now().After(giveUp) {
-				return errChecksum
+				return etcdport.ErrChecksum
 			}
-			err = errGarbled
+			err = etcdport.ErrGarbled
 		}
 		if status.Code(err) != codes.Unavailable {
 			return err
 		}
 		untouched := reached.Addr == nil || errors.Is(err, rpctypes.ErrGRPCNoLeader)
-		if k == write && !untouched || time.Now().After(giveUp) || pace.Sleep(ctx, resendPause) != nil {
+		if k == etcdport.Write && !untouched || time.Now().After(giveUp) || pace.Sleep(ctx, resendPause) != nil {
 			return err
 		}
 	}
@@ -59,7 +60,7 @@ func (r *router) checksums() bool { return !r.ledgers }
 // shun turns away from a member that gave a bad checksum, and gives the probes a moment to find another.
 func (r *router) shun(ctx context.Context, e *endpoint, until context.Context) {
 	r.log.Warn("an etcd member gave a value that fails its checksum", "group", r.group, "member", e.name)
-	r.learn(e, healthy, errGarbled)
+	r.learn(e, healthy, etcdport.ErrGarbled)
 	select {
 	case <-ctx.Done():
 	case <-until.Done():
@@ -71,7 +72,7 @@ func (r *router) shun(ctx context.Context, e *endpoint, until context.Context) {
 func (r *router) NewStream(
 	ctx context.Context, desc *grpc.StreamDesc, method string, opts ...grpc.CallOption,
 ) (grpc.ClientStream, error) {
-	e, until, err := r.pick(ctx, localRead)
+	e, until, err := r.pick(ctx, etcdport.LocalRead)
 	if err != nil {
 		return nil, err
 	}
@@ -98,9 +99,9 @@ func (s *stream) RecvMsg(m any) error {
 	if err := s.ClientStream.RecvMsg(m); err != nil {
 		return s.fail(err)
 	}
-	if s.checksums && !stripChecksums(m) {
+	if s.checksums && !etcdport.StripChecksums(m) {
 		s.shun()
-		return s.fail(errGarbled)
+		return s.fail(etcdport.ErrGarbled)
 	}
 	return nil
 }
