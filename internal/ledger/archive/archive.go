@@ -247,7 +247,7 @@ func (a *Archive) seal(n name, value any) []byte {
 }
 
 func (a *Archive) put(ctx context.Context, n name, value any) error {
-	a.tally.added.Add(1)
+	a.tally.add(n)
 	if err := a.storage.Put(ctx, stripe.Blob(n), a.seal(n, value), n.kind() == segmentKind); err != nil {
 		return fmt.Errorf("store %v: %w", n, err)
 	}
