@@ -146,7 +146,8 @@ func after(key string) string { return key + "\x00" }
 // beyond is the least key greater than all that begin with prefix.
 func beyond(prefix string) string { return clientv3.GetPrefixRangeEnd(prefix) }
 
-// BusiestSpaces begin the few keys that nearly every change reads or writes.
+// BusiestSpaces begin the few keys that nearly every change reads or writes. Ledgers keep all of them in memory,
+// so none may grow with the number of objects, as goneSpace does.
 func BusiestSpaces() []string {
-	return []string{groupSpace, floorSpace, copySpace, stampKey}
+	return []string{secondSpace, cellSpace, refusalSpace, crowdedSpace, roundSpace, endedSpace, floorSpace, copySpace, stampKey}
 }
