@@ -250,7 +250,7 @@ func (a *Archive) put(ctx context.Context, n name, value any) error {
 }
 
 func (a *Archive) store(ctx context.Context, n name, value any, orTwoSites bool) (twoSites bool, err error) {
-	a.tally.added.Add(1)
+	a.tally.add(n)
 	need := stripe.Need{Urgent: n.kind() == segmentKind, OrTwoSites: orTwoSites}
 	if twoSites, err = a.storage.Put(ctx, stripe.Blob(n), a.seal(n, value), need); err != nil {
 		return false, fmt.Errorf("store %v: %w", n, err)

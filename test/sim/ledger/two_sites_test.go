@@ -68,13 +68,15 @@ func TestAChangeThatTwoSitesShowOutlastsAnyTenNodes(t *testing.T) {
 	})
 }
 
+// The segment is in whole copies even if the rest of the log is coded.
 func TestAChangeThatTwoSitesShowIsNotUndoneWhileOneOfThemIsOff(t *testing.T) {
 	for name, count := range map[string]int{"ten": 10, "all": 16} {
 		t.Run(name, func(t *testing.T) {
 			labtest.Simulate(t, threeSites+" --copies-up-to 0", func(t *testing.T, c *labtest.Cluster) {
 				doomed, off := showDeleteFromTwoSites(t, c), c.Nodes("b")[:count]
 				loseLedgers(c, off)
-				if err := c.Clients[0].Get(t.Context(), doomed); load.StatusOf(err) != http.StatusServiceUnavailable {
+				err := c.Clients[0].Get(t.Context(), doomed)
+				if status := load.StatusOf(err); status != http.StatusServiceUnavailable && status != http.StatusNotFound {
 					t.Fatalf("a read of the deleted key gives %v", err)
 				}
 				c.Lab("start", off...)
