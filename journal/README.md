@@ -716,7 +716,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [rot-found-at-start-leaves-no-name](bug-rot-found-at-start-leaves-no-name.md) | fixed | They still did if the nodes lost power within seconds of writing what had rotted. |
 | [second-accepted-loss-ignores-returned-nodes](bug-second-accepted-loss-ignores-returned-nodes.md) | fixed | A second `restore --accept-loss` gave up an end of the log that had returned. |
 | [old-full-archive-cannot-prune](bug-old-full-archive-cannot-prune.md) | open | An archive that 0.2.0 filled with tiny objects may refuse deletes for good. |
-| [deposit-is-undone](bug-deposit-is-undone.md) | open | A change that reads showed with one of three sites out can be undone by the loss of all ledgers, while its holders are off. |
+| [deposit-is-undone](bug-deposit-is-undone.md) | fixed | A change that reads showed with one of three sites out could be undone by the loss of all ledgers, while its holders are off. |
 | [torn-coded-segment-closes-catalog](bug-torn-coded-segment-closes-catalog.md) | open | A half-stored segment of a coded log keeps empty ledgers closed while nodes are out. |
 | [one-witness-ends-the-log](bug-one-witness-ends-the-log.md) | fixed | Empty ledgers took one old or rotten holder's word for the end of the log. |
 | [rotten-partial-segment-closes-catalog](bug-rotten-partial-segment-closes-catalog.md) | open | Rot in all copies of a half-stored last segment keeps empty ledgers closed. |
@@ -775,7 +775,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [interrupted-repair-pays-twice](bug-interrupted-repair-pays-twice.md) | open | Helpers or gateways that keep going down push a repair past promise 5's bound. |
 | [unpolled-disks-raise-the-bill](bug-unpolled-disks-raise-the-bill.md) | fixed | A site's rebuild fetched twice if it began before all its new disks were known. |
 | [undecodable-volume-awaits-nobody](bug-undecodable-volume-awaits-nobody.md) | fixed | After a blackout, a volume that could not yet be decoded did not wait for its returning holders. |
-| [deposits-cross-after-a-blackout](bug-deposits-cross-after-a-blackout.md) | open | Repair completes, over the links, the log's deposits that were made while racks returned. |
+| [deposits-cross-after-a-blackout](bug-deposits-cross-after-a-blackout.md) | fixed | Repair completed, over the links, the log's deposits that were made while racks returned. |
 | [returning-site-sends-stray-bytes](bug-returning-site-sends-stray-bytes.md) | fixed | The links counted the ledgers' merged log as repair. |
 | [setting-half-applied](bug-setting-half-applied.md) | fixed | An interrupted change of a bucket's settings was listed, and did not hold. |
 | [resume-is-undone-after-restore](bug-resume-is-undone-after-restore.md) | fixed | A setting that was lifted just after a restore came back. |

@@ -1,6 +1,6 @@
 # A change that only two sites have is undone if its holders are off when empty ledgers start
 
-**Open.** The three cases that were shown on real processes are fixed. What remains is at the end.
+**Fixed,** by deleting deposits. This entry has the fixes of single cases that came first, what they left, and the end.
 
 - **How it showed:** on real processes, with whole copies and with a coded log. With one of three sites cut off, a delete got no answer, and reads then showed it. All ledgers lost their disks, and started with that site back and eight other nodes off. The object was back for good.
 - **Found by:** an attack on [the fix that made deposits](bug-a-read-change-is-undone.md).
@@ -20,9 +20,9 @@
 - **Tests:** `TestAChangeThatRestartedLedgersShowFromTwoSitesOutlastsTenNodes` in `test/sim/ledger`, and `TestRestartedLedgersTryToStoreTheLastSegmentAgainAndThenShowIt` in `internal/ledger`. On real processes the change was then on 21 nodes, and outlasted ten.
 - **Cost:** once after all running ledgers have restarted, a read of a key in the last segment waits up to 4 s. With a site out, the first answer came 3.7 s after the start, in place of 3.0 s. Repair may later complete those deposits in the third site.
 
-## What is left
+## What those fixes left
 
-Each case needs the loss of all ledgers before the third site has the change. Their tests are in `test/sim/ledger`, and are marked as expected to fail.
+Each case needs the loss of all ledgers before the third site has the change.
 
 - **Every node that has the deposit is off.** Those are usually twelve or more, which is past the tolerances. With only one fit volume they are eight at most. The answer should be 503. The test is `TestADepositIsNotUndoneWhileAllItsHoldersAreOff`.
   No node that answers has a trace, so only a mark outside the nodes could tell, which is a change of format. In sites of three or four nodes, a site and two nodes can be all that have it. To refuse so narrow a deposit would stop reads of its keys while one site is out.
@@ -30,3 +30,11 @@ Each case needs the loss of all ledgers before the third site has the change. Th
   No disk records that a segment was acknowledged. So the same disks may hold a change that must be shown, or one that must not. Such a record is a change of format, and one more sync for each change.
 - **The last holders, all in one site, list the deposit and cannot give it.** It is not `Sure`, so the survey has no doubt. That too takes a fault on every holder. The test is `TestADepositIsNotUndoneWhileItsLastHoldersCannotGiveIt`, with one site's nodes off and the other's disks failed.
   An attempt had every unread segment with a valid name raise a doubt. That test then passed, but one node with a torn write and a bad disk could close the catalog, and `TestOneNodesWordNeitherBlocksARestoreNorDeletesAnything` failed.
+
+## The end of deposits
+
+- **A worse case** then showed on real processes. A second deposit was named after the end of the first, so a history that the ledgers had left looked like the longest. A plain restart of sound ledgers loaded it, erased their stores, and undid acknowledged changes.
+- **Fix:** a segment counts only once every holder of one volume has synced it. With one of three sites out, that is a volume of two sites, which lets reads show a change and acknowledges nothing. A start stores the last segment again before it shows it, with no time limit. A store that differs from the archive is moved to `set-aside`.
+- **Deposits of 0.2.1** are stored again from the first that some holder lacks (`beforeDeposits`), and then merged and deleted like any segment.
+- **Tests:** those in `test/sim/ledger/two_sites_test.go` take the place of all that are named above. In `internal/ledger` there are `TestRestartedLedgersShowTheLastSegmentOnlyOnceItIsStoredAgain`, `TestTwoSitesShowAChangeAndThreeAcknowledgeIt` and `TestAStoreThatDiffersFromTheArchiveIsSetAsideWhereverThePowerIsCut`.
+- **Cost:** after all ledgers restart, the keys of the last segment get 503 until some volume takes a write. With one of three sites out, so do the keys that were being changed, before `regrow upgrade finish` or if a site lacks the nodes for its half of a volume.
