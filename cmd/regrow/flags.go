@@ -107,7 +107,7 @@ func serve(ctx context.Context, p *role.Process) error {
 		debug.SetMemoryLimit((c.GatewayMemory + c.CacheBytes) / 10 * 9) // the runtime does not count the program itself
 	}
 	if err := serveMetrics(ctx, p.Self.MetricsAddr, p.Metrics, p.Log); err != nil {
-		return err
+		return p.Failed(ctx, err)
 	}
 	return p.Run(ctx)
 }

@@ -134,7 +134,7 @@ func New(c Config) *Gateway {
 	g.recoder = g.newRecoder(background)
 	g.patrol = g.newPatrol()
 	g.doomed = check.NewDoomed(&g.patrol.Checker, g.archive.Labels, background)
-	g.certificates = certwatch.Watch{Cluster: c.Cluster, Site: c.Self.Site, HTTPS: c.S3.CertFile != "", Records: c.Map.Records()}
+	g.certificates = certwatch.Watch{Cluster: c.Cluster, Site: c.Self.Site, HTTPS: c.S3.Certificate != nil, Records: c.Map.Records()}
 	g.jobs = g.newJobs(background)
 	g.bill = billing.NewKeeper(c.Counter, c.Dir, g.client, c.Log)
 	g.bill.Serve(g.server)

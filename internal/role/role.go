@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -64,6 +65,7 @@ type Process struct {
 	Metrics  *metrics.Process
 
 	held    *edition.Holder
+	started *topology.Cluster
 	counter *billing.Counter
 	haste   access.Haste // of the healers, at an etcd member
 	left    chan error   // why it no longer follows the topology
@@ -79,7 +81,7 @@ func Open(ctx context.Context, c Config) (*Process, error) {
 	}
 	cluster := held.Cluster()
 	cluster.Network = c.Network
-	p := &Process{Config: c, Cluster: held.Cluster, Self: cluster.Process(c.Name), held: held, left: make(chan error, 1)}
+	p := &Process{Config: c, Cluster: held.Cluster, Self: cluster.Process(c.Name), held: held, started: cluster, left: make(chan error, 1)}
 	if p.Self == nil {
 		return nil, fmt.Errorf("version %d of the topology, the latest on this machine, has no process named %q; "+
 			"check --name, or add it with `regrow apply` and copy pki/trust here", cluster.Edition.Version, c.Name)
@@ -109,9 +111,25 @@ func (p *Process) Run(ctx context.Context) error {
 	defer p.stop(nil)
 	go func() { p.stop(<-p.left) }()
 	p.Log.Info("starting", "version", release.Version, "topology", p.Cluster().Edition.Version)
-	err := p.serve(ctx)
+	err := p.Failed(ctx, p.serve(ctx))
 	if cause := context.Cause(ctx); errors.Is(cause, topology.ErrStamp) || errors.Is(cause, edition.ErrRemoved) || errors.Is(cause, edition.ErrOutdated) {
 		return cause
+	}
+	return err
+}
+
+// Failed comes before a process ends with an error, and adds to it. What failed may have been changed while the process was
+// off, such as an address that the machine no longer has. So it fetches the latest topology for its next start.
+func (p *Process) Failed(ctx context.Context, err error) error {
+	if err == nil || ctx.Err() != nil {
+		return err
+	}
+	p.held.Refresh(ctx, p.Self, p.Identity, p.Seed.For("refresh"))
+	if now := p.Cluster(); now.Process(p.Name) != nil {
+		if changed := topology.Pending(p.started, now, p.Self); len(changed) > 0 {
+			return fmt.Errorf("%w. Version %d of the topology has changed its %s, so start it again",
+				err, now.Edition.Version, strings.Join(changed, ", "))
+		}
 	}
 	return err
 }
@@ -210,8 +228,8 @@ func (p *Process) gateway(ctx context.Context) error {
 	if face.RootAccess, face.RootSecret, err = pki.RootKey(p.PKI); err != nil {
 		return err
 	}
-	if cert, key, ok := pki.S3(p.PKI, p.Name); ok {
-		face.CertFile, face.KeyFile = cert, key
+	if face.Certificate, err = p.Identity.S3Pair(); err != nil {
+		return err
 	}
 	inside, err := p.Listen(p.Self.Addr)
 	if err != nil {

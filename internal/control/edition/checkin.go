@@ -35,7 +35,9 @@ var ErrRemoved = errors.New("the process has been taken out of the topology")
 func (h *Holder) Follow(ctx context.Context, started *topology.Cluster, self *topology.Process, id *pki.Identity) error {
 	client := wire.NewClient(h.Cluster, self.Site, id)
 	defer client.Close()
-	expires := func() int64 { return unservedNotAfter(h.Cluster(), self, id) }
+	certificates := func(q *protocol.CheckInRequest) {
+		q.Expires, q.RefusedCertificate = unservedNotAfter(h.Cluster(), self, id), id.Refused()
+	}
 	var callers sync.WaitGroup
 	defer callers.Wait()
 	ctx, stop := context.WithCancel(ctx)
@@ -65,7 +67,7 @@ func (h *Holder) Follow(ctx context.Context, started *topology.Cluster, self *to
 				}
 			}
 			callers.Go(func() {
-				pace.Every(calls, retryAfter, func() { h.checkIn(calls, client, healer, q, expires, outcome) })
+				pace.Every(calls, retryAfter, func() { h.checkIn(calls, client, healer, q, certificates, outcome) })
 			})
 		}
 		select {
@@ -94,9 +96,11 @@ func unservedNotAfter(c *topology.Cluster, self *topology.Process, id *pki.Ident
 }
 
 // checkIn makes one call after another, until one fails or brings an edition.
-func (h *Holder) checkIn(ctx context.Context, client *wire.Client, healer *topology.Process, q protocol.CheckInRequest, expires func() int64, outcome func(error)) {
+func (h *Holder) checkIn(ctx context.Context, client *wire.Client, healer *topology.Process, q protocol.CheckInRequest,
+	certificates func(*protocol.CheckInRequest), outcome func(error),
+) {
 	for {
-		q.Expires = expires()
+		certificates(&q)
 		limited, cancel := context.WithTimeout(ctx, callLimit)
 		later, err := protocol.CheckIn.Call(limited, client, wire.Control, healer, &q)
 		cancel()
@@ -121,6 +125,7 @@ type Desk struct {
 type visit struct {
 	report.Runs
 	expires int64
+	refused bool // a certificate
 	at      time.Time
 }
 
@@ -138,7 +143,7 @@ func (d *Desk) Serve(open context.Context, s *wire.Server) {
 		if len(q.Runs.Version)+len(q.Runs.Commit)+len(q.Runs.Restart) > mostSaid {
 			return nil, errors.New("a check-in is too long")
 		}
-		caller, v := wire.Caller(ctx), &visit{q.Runs.Plain(), q.Expires, time.Now()}
+		caller, v := wire.Caller(ctx), &visit{q.Runs.Plain(), q.Expires, q.RefusedCertificate, time.Now()}
 		d.mu.Lock()
 		if d.runs(caller).Topology <= v.Topology { // calls can overtake each other
 			d.heard[caller] = v
@@ -193,18 +198,23 @@ func (d *Desk) Running(site topology.SiteID) (groups []report.Running) {
 	return groups
 }
 
-// Expiring warns of the first two certificates that run out, of those that a site's processes have reported.
+// Expiring warns of the first two certificates that run out, of those that a site's processes have reported, and of any that they refuse.
 func (d *Desk) Expiring() (problems []report.Problem) {
 	type ending struct {
 		whose string
 		at    int64
 	}
 	var soon []ending
+	var refusing []string
 	processes := d.held.Cluster().Processes()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, p := range processes {
-		switch v := d.heard[p.Name]; {
+		v := d.heard[p.Name]
+		if v != nil && v.refused {
+			refusing = append(refusing, p.Name)
+		}
+		switch {
 		case v == nil || v.expires == 0 || p.Role == topology.Node: // which has none, and must not raise an error by lying
 		case p.Role == topology.Meta:
 			soon = append(soon, ending{p.Name + " (cluster.pem)", v.expires})
@@ -216,5 +226,5 @@ func (d *Desk) Expiring() (problems []report.Problem) {
 	for _, e := range soon[:min(len(soon), 2)] {
 		problems = append(problems, report.Expiring(e.whose, time.Unix(e.at, 0), time.Now())...)
 	}
-	return problems
+	return append(problems, report.RefusedCertificates(refusing)...)
 }

@@ -2,6 +2,7 @@ package edition
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -28,16 +29,30 @@ func (h *Holder) Search(ctx context.Context, self *topology.Process, id *pki.Ide
 			served = time.Now()
 			continue
 		}
-		var asking sync.WaitGroup
-		for _, some := range informants(h.Cluster(), self) {
-			if len(some) > 0 {
-				p := some[order.IntN(len(some))]
-				asking.Go(func() { h.ask(ctx, client, p) })
-			}
-		}
-		asking.Wait()
-		client.Close()
+		h.askOneOfEach(ctx, client, order, informants(h.Cluster(), self))
 	}
+}
+
+// Refresh asks all of the site's healers for a later edition, and some other processes in case those have been replaced.
+// It returns when they have answered, or within a few seconds.
+func (h *Holder) Refresh(ctx context.Context, self *topology.Process, id *pki.Identity, seed random.Seed) {
+	kinds := informants(h.Cluster(), self)
+	for _, healer := range h.Cluster().Sites[self.Site].Healers {
+		kinds = append(kinds, []*topology.Process{healer})
+	}
+	h.askOneOfEach(ctx, wire.NewClient(h.Cluster, self.Site, id), seed.Rand(), kinds)
+}
+
+func (h *Holder) askOneOfEach(ctx context.Context, client *wire.Client, order *rand.Rand, kinds [][]*topology.Process) {
+	var asking sync.WaitGroup
+	for _, some := range kinds {
+		if len(some) > 0 {
+			p := some[order.IntN(len(some))]
+			asking.Go(func() { h.ask(ctx, client, p) })
+		}
+	}
+	asking.Wait()
+	client.Close()
 }
 
 // informants gives those whom a process may ask: its site's nodes, its site's other processes, and those of other sites.

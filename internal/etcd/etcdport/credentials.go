@@ -18,8 +18,8 @@ type Credentials struct {
 
 // LoadCredentials reads them from beside the identity.
 func LoadCredentials(id *pki.Identity) (*Credentials, error) {
-	certFile, keyFile, caFile := id.Etcd()
-	pair, err := pki.LoadKeyPair(certFile, keyFile)
+	_, _, caFile := id.Etcd()
+	pair, err := id.EtcdPair()
 	if err != nil {
 		return nil, fmt.Errorf("load the certificate for etcd: %w", err)
 	}

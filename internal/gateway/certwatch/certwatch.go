@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"net/url"
 	"slices"
@@ -19,6 +20,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/clustermap"
 	"github.com/regrow-archive/regrow/internal/jobs"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/route"
 )
 
@@ -65,8 +67,15 @@ func (w Watch) look(ctx context.Context) []certificate {
 	all.SetLimit(looksAtOnce)
 	for i, port := range ports {
 		all.Go(func() error {
-			if expires, err := w.notAfter(ctx, port); err == nil && time.Until(expires) <= report.CertificateNotice {
-				seen[i] = certificate{Whose: port.Name, Expires: expires.Unix()}
+			chain, err := w.chain(ctx, port)
+			if err != nil {
+				return nil
+			}
+			if first := pki.FirstToEnd(chain); time.Until(first.NotAfter) <= report.CertificateNotice {
+				seen[i] = certificate{Whose: port.Name, Expires: first.NotAfter.Unix()}
+				if first != chain[0] {
+					seen[i].Whose = "an intermediate in the chain of " + port.Name
+				}
 			}
 			return nil
 		})
@@ -104,20 +113,20 @@ func (w Watch) ports() (ports []*topology.Process) {
 	return ports
 }
 
-func (w Watch) notAfter(ctx context.Context, port *topology.Process) (time.Time, error) {
+func (w Watch) chain(ctx context.Context, port *topology.Process) ([]*x509.Certificate, error) {
 	ctx, cancel := context.WithTimeout(ctx, lookLimit)
 	defer cancel()
 	conn, err := route.Dial(ctx, w.Cluster(), w.Site, port)
 	if err != nil {
-		return time.Time{}, err
+		return nil, err
 	}
 	defer conn.Close()
-	// It must see a certificate that has run out too. Nothing is sent, and nothing is trusted but the date.
+	// It must see a certificate that has run out too. Nothing is sent, and nothing is trusted but the dates.
 	secure := tls.Client(conn, &tls.Config{InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{tls.X25519}})
 	if err := secure.HandshakeContext(ctx); err != nil {
-		return time.Time{}, err
+		return nil, err
 	}
-	return secure.ConnectionState().PeerCertificates[0].NotAfter, nil
+	return secure.ConnectionState().PeerCertificates, nil
 }
 
 // Report adds what the sites have recorded to a status.

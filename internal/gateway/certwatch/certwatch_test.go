@@ -17,18 +17,22 @@ import (
 	"github.com/regrow-archive/regrow/internal/etcd/etcdtest"
 )
 
-// serve opens a port that demands a client's certificate, and whose own has so many days left.
-func serve(t *testing.T, days time.Duration) string {
+// serve opens a port that demands a client's certificate, and whose own chain has so many days left at each step.
+func serve(t *testing.T, days ...time.Duration) string {
 	public, private, _ := ed25519.GenerateKey(nil)
-	template := &x509.Certificate{NotAfter: time.Now().Add(days * 24 * time.Hour)}
-	der, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
-	if err != nil {
-		t.Fatal(err)
+	var chain [][]byte
+	for _, left := range days {
+		template := &x509.Certificate{NotAfter: time.Now().Add(left * 24 * time.Hour)}
+		der, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
+		if err != nil {
+			t.Fatal(err)
+		}
+		chain = append(chain, der)
 	}
 	s := httptest.NewUnstartedServer(nil)
 	s.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelDebug)
 	s.TLS = &tls.Config{
-		Certificates: []tls.Certificate{{Certificate: [][]byte{der}, PrivateKey: private}}, ClientAuth: tls.RequireAnyClientCert,
+		Certificates: []tls.Certificate{{Certificate: chain, PrivateKey: private}}, ClientAuth: tls.RequireAnyClientCert,
 	}
 	s.StartTLS()
 	t.Cleanup(s.Close)
@@ -62,5 +66,15 @@ func TestTheCertificatesInUseAreWarnedOfUntilTheyAreRenewed(t *testing.T) {
 		if !slices.EqualFunc(s.Problems, step.want, about) || s.Healthy != (step.s3 > 0) {
 			t.Errorf("healthy %v with %+v, want %q", s.Healthy, s.Problems, step.want)
 		}
+	}
+}
+
+func TestAChainRunsOutWithItsFirstCertificateToEnd(t *testing.T) {
+	gateway := &topology.Process{Name: "gateway", Role: topology.Gateway, Addr: serve(t, 365), S3Addr: serve(t, 300, 2, 900)}
+	c := &topology.Cluster{Sites: []*topology.Site{{Gateways: []*topology.Process{gateway}}}}
+	got := Watch{Cluster: func() *topology.Cluster { return c }, HTTPS: true}.look(t.Context())
+	if len(got) != 1 || got[0].Whose != "an intermediate in the chain of gateway's S3 port" ||
+		time.Until(time.Unix(got[0].Expires, 0)).Round(time.Hour) != 48*time.Hour {
+		t.Errorf("it found %+v", got)
 	}
 }

@@ -18,9 +18,9 @@ func TestAContentLengthMayBeRepeatedButNotContradicted(t *testing.T) {
 	for _, secure := range []bool{false, true} {
 		f := start(t, func(o *Options) {
 			if secure {
-				o.CertFile = filepath.Join(t.TempDir(), "s3.pem")
-				o.KeyFile = o.CertFile
-				writeCertificate(o.CertFile, 1)
+				file := filepath.Join(t.TempDir(), "s3.pem")
+				writeCertificate(file, 1)
+				o.Certificate = loadCertificate(t, file)
 			}
 		})
 		c, err := net.Dial("tcp", f.addr)

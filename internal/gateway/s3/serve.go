@@ -79,8 +79,8 @@ type Options struct {
 
 	Cluster                func() *topology.Cluster // for its hosts
 	Region                 string
-	RootAccess, RootSecret string // a key that may do everything
-	CertFile, KeyFile      string // empty: plain HTTP. Read again when they are renewed
+	RootAccess, RootSecret string       // a key that may do everything
+	Certificate            *pki.KeyPair // nil: plain HTTP
 
 	// How many slow clients may keep the archive's memory. Each holds a stripe.
 	SlowUploads, SlowDownloads int
@@ -132,13 +132,9 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 	defer abandon()
 	connections := min(maxConnections, dialing.Descriptors()/2)
 	l = listener{l, work, o.timeout, o.idle, newCrowd(connections)}
-	if o.CertFile != "" {
-		pair, err := pki.LoadKeyPair(o.CertFile, o.KeyFile)
-		if err != nil {
-			return fmt.Errorf("s3: %w", err)
-		}
+	if o.Certificate != nil {
 		l = tls.NewListener(l, &tls.Config{
-			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return pair.Current(), nil },
+			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return o.Certificate.Current(), nil },
 		})
 	}
 

@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
 func TestHealthAndObservation(t *testing.T) {
@@ -109,10 +110,18 @@ func writeCertificate(file string, serial int64) {
 		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: private})...), 0o600)
 }
 
+func loadCertificate(t testing.TB, file string) *pki.KeyPair {
+	pair, err := pki.LoadKeyPair(file, file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return pair
+}
+
 func TestARenewedCertificateIsServed(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "s3.pem")
 	writeCertificate(file, 1)
-	f := start(t, func(o *Options) { o.CertFile, o.KeyFile = file, file })
+	f := start(t, func(o *Options) { o.Certificate = loadCertificate(t, file) })
 	client := &http.Client{Transport: &http.Transport{
 		TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true,
 	}}

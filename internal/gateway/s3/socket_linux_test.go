@@ -56,9 +56,9 @@ func TestNoChangeIsMadeOnceItsClientHasClosed(t *testing.T) {
 			o.Cluster = func() *topology.Cluster { reach("the start"); return new(topology.Cluster) }
 			o.Observe = func(_ string, status int, _ time.Duration) { answered <- status }
 			if scheme == "https" {
-				o.CertFile = filepath.Join(t.TempDir(), "s3.pem")
-				o.KeyFile = o.CertFile
-				writeCertificate(o.CertFile, 1)
+				file := filepath.Join(t.TempDir(), "s3.pem")
+				writeCertificate(file, 1)
+				o.Certificate = loadCertificate(t, file)
 			}
 		})
 		send := func(requests ...*http.Request) *net.TCPConn {

@@ -12,7 +12,7 @@ func TestAStopDoesNotWaitForAHandshakeThatNeverComes(t *testing.T) {
 	t.Parallel()
 	file := filepath.Join(t.TempDir(), "s3.pem")
 	writeCertificate(file, 1)
-	f := start(t, func(o *Options) { o.CertFile, o.KeyFile = file, file })
+	f := start(t, func(o *Options) { o.Certificate = loadCertificate(t, file) })
 	silent, err := net.Dial("tcp", f.addr)
 	f.must(err)
 	defer silent.Close()

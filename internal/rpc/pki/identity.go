@@ -8,6 +8,7 @@
 //	identity/NAME/cluster.pem         a process's key and certificate for regrow's own ports
 //	identity/NAME/etcd.pem            the same for etcd; no storage node has one, nor the console
 //	identity/NAME/s3.pem              the same for a gateway's HTTPS
+//	identity/NAME/https.pem           the user's own, which is served in its place; regrow never writes it
 //	identity/console/login            a hash of the first S3 key, by which the console knows it
 //	root-key.json                     the first S3 key; gateways and operators only
 //	root-key.used                     the same hash of every such key so far; it stays with the operator
@@ -24,12 +25,10 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -65,19 +64,25 @@ func (f Folder) pair(name string, p purpose) string {
 	return filepath.Join(string(f), "identity", name, string(p)+".pem")
 }
 
+func (f Folder) ownS3(gateway string) string {
+	return filepath.Join(string(f), "identity", gateway, "https.pem")
+}
+
 // Identity is what one process, or an operator, shows to the others.
 type Identity struct {
-	name      string
-	folder    Folder
-	roots     *x509.CertPool
-	authority string
-	pair      *KeyPair
-	etcd      *KeyPair // nil if it has none
-	sessions  tls.ClientSessionCache
+	name         string
+	cluster      string
+	folder       Folder
+	roots        *x509.CertPool
+	authority    string
+	pair         *KeyPair
+	etcd, s3     *KeyPair // nil if it has none
+	noEtcd, noS3 error    // why not
+	sessions     tls.ClientSessionCache
 }
 
 // Load reads the identity of the named process, or of operators or the console if the name is "admin" or "console".
-// New connections use a renewed certificate as soon as it is in place.
+// New connections use a renewed certificate as soon as it is in place, unless it is one that would not work.
 func Load(f Folder, name string) (*Identity, error) {
 	fail := func(err error) (*Identity, error) {
 		if errors.Is(err, os.ErrPermission) {
@@ -94,14 +99,67 @@ func Load(f Folder, name string) (*Identity, error) {
 	id.roots.AddCert(authority)
 	id.authority = fmt.Sprintf("%.8x", sha256.Sum256(authority.RawSubjectPublicKeyInfo))
 	id.sessions = tls.NewLRUClientSessionCache(rememberedSessions)
-	if id.pair, err = LoadKeyPair(f.pair(name, forCluster), f.pair(name, forCluster)); err != nil {
+	id.cluster = strings.TrimSuffix(authority.Subject.CommonName, " "+string(forCluster))
+	if id.pair, err = loadFirst(id.checkOwn, f.pair(name, forCluster)); err != nil {
 		return fail(err)
 	}
-	if _, err := id.pair.Current().Leaf.Verify(x509.VerifyOptions{Roots: id.roots, DNSName: name}); err != nil {
-		return fail(err)
-	}
-	id.etcd, _ = LoadKeyPair(f.pair(name, forEtcd), f.pair(name, forEtcd)) // whoever needs it says what is wrong
+	id.etcd, id.noEtcd = loadFirst(id.checkRenewal(forEtcd), f.pair(name, forEtcd)) // whoever needs it says what is wrong
+	id.s3, id.noS3 = loadFirst(id.checkRenewal(forS3), f.ownS3(name), f.pair(name, forS3))
 	return id, nil
+}
+
+// checkOwn holds the certificate for regrow's own ports to what its peers will ask of it.
+func (id *Identity) checkOwn(_, next *x509.Certificate) error {
+	_, err := next.Verify(x509.VerifyOptions{Roots: id.roots, DNSName: id.name})
+	return err
+}
+
+// checkRenewal is for the certificates that may come from the user's own authority, of which regrow knows little.
+func (id *Identity) checkRenewal(p purpose) check {
+	return func(last, next *x509.Certificate) error {
+		if last == nil {
+			return nil
+		}
+		authority, err := readCertificate(id.folder.trust(p))
+		switch {
+		case !id.issued(next) && (p == forS3 || err != nil || !id.issued(authority)):
+			return nil
+		case !id.issued(last) && id.issued(next):
+			return errors.New("it is regrow's, and would replace one from your own authority; put that back, or restart to use this")
+		case err != nil:
+			return err
+		case next.CheckSignatureFrom(authority) != nil:
+			return fmt.Errorf("the authority in %s has not signed it", id.folder.trust(p))
+		case next.Subject.CommonName != id.name && next.Subject.CommonName != last.Subject.CommonName:
+			return fmt.Errorf("it is that of %s", next.Subject.CommonName)
+		}
+		return nil
+	}
+}
+
+// issued says that a certificate names one of this cluster's authorities as its issuer.
+func (id *Identity) issued(c *x509.Certificate) bool {
+	return slices.ContainsFunc([]purpose{forCluster, forEtcd, forS3}, func(p purpose) bool {
+		return c.Issuer.CommonName == id.cluster+" "+string(p)
+	})
+}
+
+// Refused says that a certificate's file has changed to something that the process cannot use.
+func (id *Identity) Refused() bool {
+	return slices.ContainsFunc([]*KeyPair{id.pair, id.etcd, id.s3}, func(k *KeyPair) bool { return k != nil && k.Refused() })
+}
+
+// EtcdPair is the certificate for serving or reaching etcd.
+func (id *Identity) EtcdPair() (*KeyPair, error) { return id.etcd, id.noEtcd }
+
+// S3Pair is the certificate with which a gateway serves HTTPS. It is nil, with no error, if the gateway serves plain HTTP.
+func (id *Identity) S3Pair() (*KeyPair, error) {
+	if _, _, https := S3(id.folder, id.name); !https {
+		return nil, nil
+	} else if id.noS3 != nil {
+		return nil, fmt.Errorf("load the certificate for S3: %w", id.noS3)
+	}
+	return id.s3, nil
 }
 
 // Authority is a short name for the key of the cluster's authority. It tells two clusters of one name apart.
@@ -162,7 +220,7 @@ func (id *Identity) EtcdNotAfter(c *topology.Cluster) time.Time {
 	if id.etcd == nil || !slices.ContainsFunc(c.Groups, usesTLS) {
 		return time.Time{}
 	}
-	return id.etcd.Current().Leaf.NotAfter
+	return id.etcd.NotAfter()
 }
 
 // FirstNotAfter is the earlier of the two.
@@ -195,52 +253,8 @@ func PeerOf(state *tls.ConnectionState) (name string, role topology.Role) {
 // made without HTTPS, as a lab is: a gateway that has lost its certificate must fail, not go plain.
 func S3(f Folder, gateway string) (certFile, keyFile string, ok bool) {
 	pair := f.pair(gateway, forS3)
-	return pair, pair, !missing(pair) || !missing(f.trust(forS3))
+	return pair, pair, !missing(pair) || !missing(f.ownS3(gateway)) || !missing(f.trust(forS3))
 }
 
 // S3Authority names the file that clients must trust, unless the gateways have the user's own certificates.
 func S3Authority(f Folder) string { return f.trust(forS3) }
-
-// KeyPair is a certificate and its key, read again whenever the certificate's file changes.
-type KeyPair struct {
-	certFile, keyFile string
-
-	mu      sync.Mutex
-	seen    os.FileInfo
-	current *tls.Certificate
-	failing bool
-}
-
-// LoadKeyPair reads a pair of PEM files, which may be the same one.
-func LoadKeyPair(certFile, keyFile string) (*KeyPair, error) {
-	k := &KeyPair{certFile: certFile, keyFile: keyFile}
-	if err := k.refresh(); err != nil {
-		return nil, err
-	}
-	return k, nil
-}
-
-// Current returns the newest pair that could be read, so a half-copied file fails no handshake.
-func (k *KeyPair) Current() *tls.Certificate {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	err := k.refresh()
-	if err != nil && !k.failing {
-		slog.Warn("cannot read a certificate again, so the last one stays in use and a restart would fail", "error", err)
-	}
-	k.failing = err != nil
-	return k.current
-}
-
-func (k *KeyPair) refresh() error {
-	now, err := os.Stat(k.certFile)
-	if err != nil || os.SameFile(k.seen, now) && k.seen.ModTime().Equal(now.ModTime()) {
-		return err
-	}
-	pair, err := tls.LoadX509KeyPair(k.certFile, k.keyFile)
-	if err != nil {
-		return err
-	}
-	k.seen, k.current = now, &pair
-	return nil
-}

@@ -126,9 +126,10 @@ type KeptRequest struct {
 
 // CheckInRequest says what a process runs.
 type CheckInRequest struct {
-	Edition topology.EditionID
-	Runs    report.Runs
-	Expires int64 `cbor:",omitempty"` // in Unix seconds: the certificate that it shows at none of its own ports, if that runs out soon
+	Edition            topology.EditionID
+	Runs               report.Runs
+	Expires            int64 `cbor:",omitempty"` // in Unix seconds: the certificate that it shows at none of its own ports, if that runs out soon
+	RefusedCertificate bool  `cbor:",omitempty"` // one of its files holds a certificate that it cannot use
 }
 
 // SpendRequest asks for bytes of the budget of the link to a site. It is answered when they may be sent.

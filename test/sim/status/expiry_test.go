@@ -60,3 +60,25 @@ func TestCertificatesThatNoPortShowsAreWarnedOfUntilTheyAreRenewed(t *testing.T)
 		c.Await("no warning", func(s *report.Status) bool { return !warnsOf(s, "") })
 	})
 }
+
+func TestAWrongCertificateThatWasInstalledIsWarnedOfAndNotUsed(t *testing.T) {
+	labtest.Simulate(t, fixture.SmallAndSlowToFree, func(t *testing.T, c *labtest.Cluster) {
+		node, neighbour := c.Nodes("b")[0], c.Nodes("b")[1]
+		file := func(name string) string { return filepath.Join(string(c.PKI()), "identity", name, "cluster.pem") }
+		text, err := os.ReadFile(file(neighbour))
+		c.Must(errors.Join(err, atomicfile.Write(file(node), text, 0o600)))
+		warns := func(s *report.Status) bool {
+			return slices.ContainsFunc(s.Problems, func(p report.Problem) bool { return p.Kind == report.Certificate && p.Subject == node })
+		}
+		c.Await("a warning", warns)
+		c.Must(c.Sim.Restart(labtest.Names(c.Processes("healer", "b"))...)) // so that they shake hands with it anew
+		time.Sleep(30 * time.Second)
+		if s := c.AwaitState("up", node); !warns(s) {
+			t.Errorf("the problems are %v", s.Problems)
+		}
+
+		_, err = pki.Renew(c.PKI(), c.Sim.Topology(), 0)
+		c.Must(err)
+		c.Await("no warning", func(s *report.Status) bool { return !warns(s) })
+	})
+}
