@@ -38,3 +38,9 @@ var (
 	// ErrCorrupt means that a stored record cannot be read by this version.
 	ErrCorrupt = errors.New("unreadable catalog record")
 )
+
+// UnmetCondition is an ErrPrecondition that names the condition, as HTTP does.
+type UnmetCondition string
+
+func (c UnmetCondition) Error() string { return ErrPrecondition.Error() + ": " + string(c) }
+func (c UnmetCondition) Unwrap() error { return ErrPrecondition }

@@ -30,8 +30,10 @@ func (cond Condition) check(b bucketRecord, old *Object) error {
 		return ErrNoSuchKey
 	case old == nil:
 		return nil
-	case cond.IfAbsent, cond.IfNot == old.ETag(), cond.IfMatch != "" && cond.IfMatch != "*" && cond.IfMatch != old.ETag():
-		return ErrPrecondition
+	case cond.IfMatch != "" && cond.IfMatch != "*" && cond.IfMatch != old.ETag():
+		return UnmetCondition("If-Match")
+	case cond.IfAbsent, cond.IfNot == old.ETag():
+		return UnmetCondition("If-None-Match")
 	case cond.AddOnly:
 		return ErrAddOnly
 	case b.WriteOnce:

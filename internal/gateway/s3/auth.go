@@ -85,15 +85,20 @@ func (s *server) authenticate(r *request) (err error) {
 	form := signatureForm{presigned: r.presigned(), body: r.hasBody()}
 	payloadHash := r.header("X-Amz-Content-Sha256")
 	framed := utils.IsStreamingPayload(payloadHash)
+	trailed := framed && strings.HasSuffix(payloadHash, "-TRAILER")
 	if form.presigned && framed {
 		return notImplemented("chunked uploads to presigned URLs")
 	}
 	if form.body {
 		r.body.wire = &wire{
 			stream: r.stream, conn: r.http.Conn(), pace: pace{timeout: s.timeout},
-			left: length, framed: framed, signed: payloadHash == "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER", seats: s.stallSeats,
+			left: length, framed: framed, seats: s.stallSeats,
 		}
-		utils.ContextKeyBodyReader.Set(r.fiber, r.body.wire)
+		var sent io.Reader = r.body.wire
+		if trailed {
+			sent = &trailerReader{wire: r.body.wire}
+		}
+		utils.ContextKeyBodyReader.Set(r.fiber, sent)
 	}
 	check := s.signatures[form]
 	if form.presigned && payloadHash != "" && !utils.IsSpecialPayload(payloadHash) {
@@ -113,8 +118,11 @@ func (s *server) authenticate(r *request) (err error) {
 		}
 		r.adoptQueryHeaders()
 	}
-	if r.header("X-Amz-Trailer") != "" && !(framed && strings.HasSuffix(payloadHash, "-TRAILER")) {
-		return invalidArgument("x-amz-trailer needs a chunked upload with a trailer.")
+	if name := strings.ToLower(r.header("X-Amz-Trailer")); name != "" && !trailed {
+		if !strings.HasPrefix(name, "x-amz-checksum-") || !r.hasHeader(name) {
+			return invalidArgument("x-amz-trailer needs a chunked upload with a trailer.")
+		}
+		r.http.Request.Header.Del("X-Amz-Trailer") // the checksum has come as a header, and is checked as one
 	}
 	if form.body {
 		if err := r.openBody(form.presigned, payloadHash); err != nil {

@@ -1,12 +1,10 @@
 package s3
 
 import (
-	"crypto/sha256"
 	"errors"
 	"io"
 	"net"
 	"os"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -26,9 +24,6 @@ const (
 	// framingSlack is how much the decoder may read beyond twice what it is asked for.
 	framingSlack = 16 << 10
 
-	// strayFromEnd is where minio-go puts a line feed after a signed trailer's checksum, which the decoder would take for part of that.
-	strayFromEnd = int64(len("\n\r\nx-amz-trailer-signature:\r\n\r\n") + 2*sha256.Size)
-
 	// An upload holds a stripe of the archive's memory while it waits, and cannot give it back. So only
 	// SlowUploads at a time get our full timeout. Any other is dropped once a stride takes longer than stallTime.
 	stallTime = 2 * time.Second
@@ -41,7 +36,6 @@ type wire struct {
 	pace    pace
 	left    int64             // by Content-Length; negative in HTTP's own chunked encoding
 	framed  bool              // the decoder finds the end by itself, in a last chunk
-	signed  bool              // it ends in a trailer with a signature
 	allowed int               // what the decoder may still read in this call
 	ticket  *admission.Ticket // nil if it was refused
 	seats   *semaphore.Weighted
@@ -63,12 +57,8 @@ func (w *wire) Read(p []byte) (int, error) {
 		w.err = s3err.GetAPIError(s3err.ErrIncompleteBody)
 	default:
 		n, err := w.receive(p)
-		stray := w.left - strayFromEnd
 		w.left -= int64(n)
 		w.allowed -= n
-		if w.signed && stray >= 0 && stray < int64(n) && p[stray] == '\n' {
-			n = len(slices.Delete(p[:n], int(stray), int(stray)+1))
-		}
 		switch {
 		case err == nil:
 		case err == io.EOF && w.left <= 0:

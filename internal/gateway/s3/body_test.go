@@ -70,7 +70,7 @@ const (
 
 // chunked frames data in one of the aws-chunked encodings. The request leaves its length open, so that a test can
 // change the body as someone on the path could.
-func (f *fixture) chunked(encoding string, data []byte, crc string) (*http.Request, []byte) {
+func (f *fixture) chunked(encoding string, data []byte, crc string, more ...string) (*http.Request, []byte) {
 	headers := []string{
 		"X-Amz-Content-Sha256", encoding, "Content-Encoding", "aws-chunked",
 		"X-Amz-Decoded-Content-Length", strconv.Itoa(len(data)),
@@ -78,7 +78,7 @@ func (f *fixture) chunked(encoding string, data []byte, crc string) (*http.Reque
 	if encoding != signedChunks {
 		headers = append(headers, "X-Amz-Trailer", "x-amz-checksum-crc32")
 	}
-	r := f.request("PUT", "/k", nil, headers...)
+	r := f.request("PUT", "/k", nil, append(headers, more...)...)
 	_, previous, _ := strings.Cut(r.Header.Get("Authorization"), "Signature=")
 	date := r.Header.Get("X-Amz-Date")
 	scope := []string{date[:8], region, "s3", "aws4_request"}

@@ -6,16 +6,20 @@ import (
 	"strings"
 	"time"
 
+	"github.com/versity/versitygw/s3err"
+
 	"github.com/regrow-archive/regrow/internal/catalog"
 )
 
 // preconditions are a read's conditional headers.
 type preconditions struct {
+	prefix                                           string // of their names, if they are about a copy's source
 	match, noneMatch, modifiedSince, unmodifiedSince string
 }
 
 func (r *request) preconditions(prefix string) preconditions {
 	return preconditions{
+		prefix:          prefix,
 		match:           r.header(prefix + "If-Match"),
 		noneMatch:       r.header(prefix + "If-None-Match"),
 		modifiedSince:   r.header(prefix + "If-Modified-Since"),
@@ -32,19 +36,31 @@ func (p preconditions) check(o *catalog.Object, version string) error {
 	}
 	if p.match != "" {
 		if !listsTag(p.match, o.ETag()) {
-			return errPrecondition
+			return p.unmet("If-Match")
 		}
 	} else if since, ok := parseDate(p.unmodifiedSince); ok && changedSince(since) {
-		return errPrecondition
+		return p.unmet("If-Unmodified-Since")
 	}
 	if p.noneMatch != "" {
 		if listsTag(strings.ReplaceAll(p.noneMatch, "W/", ""), o.ETag()) {
-			return errNotModified
+			return p.unchanged("If-None-Match")
 		}
 	} else if since, ok := parseDate(p.modifiedSince); ok && !changedSince(since) {
-		return errNotModified
+		return p.unchanged("If-Modified-Since")
 	}
 	return nil
+}
+
+func (p preconditions) unmet(name string) error {
+	return s3err.GetPreconditionFailedErr(s3err.Condition(p.prefix + name))
+}
+
+// unchanged answers a client that has the object already. For a copy that is a failure.
+func (p preconditions) unchanged(name string) error {
+	if p.prefix != "" {
+		return p.unmet(name)
+	}
+	return errNotModified
 }
 
 func parseDate(text string) (time.Time, bool) {
@@ -86,7 +102,7 @@ func (r *request) condition() (catalog.Condition, error) {
 	case strings.Contains(p.match+p.noneMatch, ","):
 		return c, notImplemented("changes on condition of a list of tags")
 	case r.hasHeader("If-Match") && c.IfMatch == "":
-		return c, errPrecondition // no object has an empty tag
+		return c, errNoMatch // no object has an empty tag
 	}
 	return c, nil
 }
@@ -115,7 +131,7 @@ func withKept(c catalog.Condition, kept catalog.TagCondition) (catalog.Condition
 	case c.IfMatch == "" || c.IfMatch == "*":
 		c.IfMatch = cmp.Or(kept.Match, c.IfMatch)
 	case kept.Match != "" && !listsTag(kept.Match, c.IfMatch):
-		return c, errPrecondition
+		return c, errNoMatch
 	}
 	return c, nil
 }

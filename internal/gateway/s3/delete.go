@@ -114,7 +114,7 @@ func (d deletion) check(r *request) error {
 	case d.Size != "" || d.LastModifiedTime != "":
 		return notImplemented("deletes on condition of a size or a date")
 	case d.ETag != nil && d.ifMatch() == "":
-		return errPrecondition
+		return errNoMatch
 	case d.VersionID != nil && d.version() == "": // an id that was lost must not become a plain delete
 		return errVersionID
 	}

@@ -20,7 +20,7 @@ var (
 	errAccessDenied = s3err.GetAPIError(s3err.ErrAccessDenied)
 	errMalformedXML = s3err.GetAPIError(s3err.ErrMalformedXML)
 	errNotModified  = s3err.GetAPIError(s3err.ErrNotModified)
-	errPrecondition = s3err.GetAPIError(s3err.ErrPreconditionFailed)
+	errNoMatch      = s3err.GetPreconditionFailedErr(s3err.ConditionIfMatch)
 	errOvertaken    = refusal(http.StatusServiceUnavailable, "SlowDown", "The object is replaced faster than it is read.")
 	errSlowClient   = refusal(http.StatusBadRequest, "RequestTimeout", "The request was sent too slowly.")
 	// 499 is nginx's name for it. Only the metrics see it, unless the client has closed just its own direction.
@@ -79,6 +79,9 @@ var answers = []struct {
 func translate(err error) s3err.S3Error {
 	if known, ok := errors.AsType[s3err.S3Error](err); ok {
 		return known
+	}
+	if unmet, ok := errors.AsType[catalog.UnmetCondition](err); ok { // clients tell by its name that a key exists
+		return s3err.GetPreconditionFailedErr(s3err.Condition(unmet))
 	}
 	for _, a := range answers {
 		if errors.Is(err, a.cause) {

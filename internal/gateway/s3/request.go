@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"runtime/debug"
 	"slices"
 	"strconv"
@@ -17,7 +18,6 @@ import (
 
 	"github.com/gofiber/fiber/v3"
 	"github.com/valyala/fasthttp"
-	"github.com/versity/versitygw/s3api/middlewares"
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
 
@@ -133,9 +133,11 @@ func (s *server) answer(r *request) (err error) {
 			err = fmt.Errorf("panic: %v\n%s", p, debug.Stack())
 		}
 	}()
-	if middlewares.DecodeURL(r.fiber) != nil {
+	decoded, err := url.QueryUnescape(r.path()) // S3 takes a plus for a space, and writes its own links so
+	if err != nil {
 		return s3err.GetAPIError(s3err.ErrInvalidURI)
 	}
+	r.fiber.Path(decoded)
 	host := string(r.http.Host())
 	hosted, known := s.Cluster().BucketOfHost(host)
 	if check := s.healthCheck(r); check != nil && hosted == "" {

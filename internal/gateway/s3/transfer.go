@@ -40,8 +40,8 @@ func (s *server) findOriginal(r *request, from objectName, byteRange, newVersion
 	} else if err != nil {
 		return none, err
 	}
-	if r.preconditions("X-Amz-Copy-Source-").check(o, from.version) != nil {
-		return none, errPrecondition
+	if err := r.preconditions("x-amz-copy-source-").check(o, from.version); err != nil {
+		return none, err
 	}
 	sp, err := copySpan(o.Size, byteRange)
 	if err != nil {
