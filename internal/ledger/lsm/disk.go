@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/regrow-archive/regrow/internal/base/detach"
+	"github.com/regrow-archive/regrow/internal/base/diskerr"
 )
 
 var errNoRoomToCompact = errors.New("the disk has too little room left for a compaction")
@@ -26,9 +27,15 @@ func Hindered(err error) bool {
 // Full says that an error came of a full disk.
 func Full(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
+func stepFor(free uint64) uint64 { return max(free/128, 256<<10) }
+
+// Cramped says that a database which was opened with so much room free should be opened again, now that there is far more.
+// Pebble keeps its sizes for as long as it is open, and tiny ones cost a flush and a compaction for every few rows.
+func Cramped(freeAtOpen, free uint64) bool { return stepFor(min(free, 16<<30)) >= 8*stepFor(freeAtOpen) }
+
 // fit makes the steps in which Pebble takes room small beside what a disk has free. It changes nothing from 16 GiB on.
 func fit(o *pebble.Options, free uint64) {
-	step := max(free/128, 256<<10)
+	step := stepFor(free)
 	o.MemTableSize, o.LBaseMaxBytes = min(o.MemTableSize, step), min(o.LBaseMaxBytes, int64(4*step))
 	for i := range o.TargetFileSizes {
 		o.TargetFileSizes[i] = min(o.TargetFileSizes[i], int64(step))
@@ -59,7 +66,7 @@ type watchedFS struct {
 func (fs watchedFS) note(err error) error {
 	switch {
 	case err == nil || errors.Is(err, io.EOF) || errors.Is(err, os.ErrNotExist):
-	case errors.Is(err, syscall.EIO):
+	case diskerr.Unreadable(err):
 		fs.failed(fmt.Errorf("%w: %w", pebble.ErrCorruption, err))
 	default:
 		fs.failed(err)

@@ -110,10 +110,16 @@ func TestAWriterThatIsHeldBackLearnsOfAFullDisk(t *testing.T) {
 }
 
 func TestASectorThatCannotBeReadIsDamage(t *testing.T) {
+	for _, cause := range []syscall.Errno{syscall.EIO, syscall.EBADMSG, syscall.EUCLEAN} {
+		t.Run(cause.Error(), func(t *testing.T) { failedReadIsDamage(t, cause) })
+	}
+}
+
+func failedReadIsDamage(t *testing.T, cause syscall.Errno) {
 	var spoiled atomic.Bool
 	db, err := open(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if spoiled.Load() && op.Kind == errorfs.OpFileReadAt {
-			return syscall.EIO
+			return cause
 		}
 		return nil
 	})))

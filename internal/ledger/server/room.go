@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -22,6 +24,7 @@ const (
 	// Pebble frees the room of deleted rows only as later writes push it to, and a full catalog gets few.
 	compactAfter = 10 * time.Second
 	compactRest  = 9 // times as long as the last one took
+	reopenApart  = 20 * time.Second
 	mostSlice    = 256 << 20
 )
 
@@ -104,4 +107,34 @@ func (s *server) makeRoom(ctx context.Context) {
 		}
 		rest = max(rest, compactRest*time.Since(began))
 	}
+}
+
+var errCramped = errors.New("its tables were sized for a disk that was nearly full, and room has been freed")
+
+// freeBytes takes a disk that does not say for an empty one.
+func (s *server) freeBytes() uint64 {
+	disk, err := s.FS.GetDiskUsage(s.Dir)
+	if err != nil {
+		return math.MaxUint64
+	}
+	return disk.AvailBytes
+}
+
+// awaitMoreRoom gives errCramped when the ledger should open its databases again. Room is often freed on all ledgers at
+// once, so each waits for a turn of its own, and a majority stays in service.
+func (s *server) awaitMoreRoom(ctx context.Context, freeAtStart uint64) error {
+	cramped := func() bool {
+		disk, err := s.FS.GetDiskUsage(s.Dir)
+		return err == nil && lsm.Cramped(freeAtStart, disk.AvailBytes)
+	}
+	for pace.Sleep(ctx, measureEvery) == nil {
+		if !cramped() {
+			continue
+		}
+		turn := slices.IndexFunc(s.Cluster().Ledgers.Members, func(p *topology.Process) bool { return p.Name == s.Self.Name })
+		if pace.Sleep(ctx, time.Duration(1+turn)*reopenApart) == nil && cramped() {
+			return errCramped
+		}
+	}
+	return nil
 }

@@ -91,7 +91,7 @@ func (s *server) ledgerConfig(c *topology.Cluster) ledger.Config {
 	return config
 }
 
-func (s *server) serve(ctx context.Context) error {
+func (s *server) serve(ctx context.Context, freeAtStart uint64) error {
 	inside, err := s.Listen(s.Self.Addr)
 	if err != nil {
 		return err
@@ -109,5 +109,6 @@ func (s *server) serve(ctx context.Context) error {
 	jobs.Go(func() error { return s.serveCatalog(ctx, clients) })
 	jobs.Go(func() error { return s.watchVitals(ctx) })
 	jobs.Go(func() error { return s.followVoters(ctx) })
+	jobs.Go(func() error { return s.awaitMoreRoom(ctx, freeAtStart) })
 	return jobs.Wait()
 }

@@ -87,3 +87,15 @@ func idOf(info fs.FileInfo) fileID {
 	}
 	return fileID{}
 }
+
+// lockReadOnly locks a file that is not open for writing, until it is closed. The disk may take writes again, so this too must
+// keep all other nodes out. A read lock stops those that ask for the usual write lock, and flock those that come this way.
+func lockReadOnly(file vfs.File) error {
+	if file.Fd() == vfs.InvalidFd {
+		return nil
+	}
+	if err := unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: unix.F_RDLCK}); err != nil {
+		return err
+	}
+	return unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+}

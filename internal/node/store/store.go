@@ -51,6 +51,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -201,6 +202,9 @@ func Open(dir string, o Options) (*Store, error) {
 	}
 	s.folder.fs = s.home
 	if err := s.load(); err != nil && !errors.Is(err, ErrRecovering) {
+		if errors.Is(err, syscall.EROFS) {
+			err = fmt.Errorf("%w; its index must be rebuilt, so copy the folder to a disk that takes writes", err)
+		}
 		return nil, errors.Join(fmt.Errorf("open store %s: %w", dir, err), s.claim.Close())
 	}
 	s.janitor.Go(s.keepUp)
