@@ -49,11 +49,18 @@ func (c *applyCmd) keys() pki.Folder {
 	return flags.keys()
 }
 
+func warnOfDoubts(path string, clusterFile []byte) {
+	for _, doubt := range topology.Doubts(path, clusterFile) {
+		fmt.Fprintf(os.Stderr, "Warning: %s.\n", doubt)
+	}
+}
+
 func (c *applyCmd) Run(ctx context.Context) error {
 	text, err := os.ReadFile(c.File)
 	if err != nil {
 		return err
 	}
+	warnOfDoubts(c.File, text)
 	cluster, err := admin.Open(c.keys())
 	if err != nil {
 		return err

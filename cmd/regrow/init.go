@@ -45,6 +45,7 @@ func (c *initCmd) Run() error {
 	}
 	cluster := applied // as it was signed, even if its spelling would be refused now
 	if unsigned != nil {
+		warnOfDoubts(c.Cluster, text)
 		if cluster, err = topology.Parse(c.Cluster, text); err != nil {
 			return err
 		}

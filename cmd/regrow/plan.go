@@ -57,7 +57,12 @@ func (c *planCmd) load() (*topology.Cluster, error) {
 	if path == "" {
 		return topology.Parse("the built-in cluster file", deploy.ClusterFile)
 	}
-	return topology.Load(path)
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read the cluster file: %w", err)
+	}
+	warnOfDoubts(path, text)
+	return topology.Parse(path, text)
 }
 
 func plot(f *forecast.Forecast, path string) error {

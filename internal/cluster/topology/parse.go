@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"regexp"
+	"sort"
 	"strconv"
 	"strings"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/base/units"
 )
 
 // Format is that of the cluster files which this program reads.
@@ -33,6 +35,7 @@ var (
 	hostSyntax = regexp.MustCompile(`^[A-Za-z0-9]([A-Za-z0-9.-]{0,251}[A-Za-z0-9])?$`)
 	// No host name ends in a number, so one that does is meant for an IP address.
 	endsInNumber = regexp.MustCompile(`(^|\.)\d+$`)
+	libraryPlace = regexp.MustCompile(`^yaml: (line \d+: )?`)
 	regionSyntax = regexp.MustCompile(`^[\w.-]+$`)
 )
 
@@ -62,21 +65,40 @@ func checkOneDocument(path string, data []byte) error {
 		case errors.Is(err, io.EOF):
 			return nil
 		case err != nil:
-			return syntaxError(path, err)
+			return syntaxError(path, data, err)
 		case !first && root.Content[0].ShortTag() != "!!null":
 			return fmt.Errorf("%s:%d: the --- begins a second YAML document, and a cluster file is one; remove that line", path, root.Line)
 		}
 	}
 }
 
-func syntaxError(path string, err error) error {
-	return fmt.Errorf("%s: %w; check the indentation, use no tabs or non-breaking spaces, and quote values that have braces", path, err)
+// syntaxError names the line at which the file stops making sense: the first with which its beginning gives the same error.
+// The library names the line on which the enclosing block begins, which may be a hundred lines earlier.
+func syntaxError(path string, data []byte, err error) error {
+	const advice = "check the indentation there and on the line before, use no tabs or non-breaking spaces, and quote values that have braces"
+	lines := bytes.SplitAfter(data, []byte("\n"))
+	bad := sort.Search(len(lines), func(i int) bool {
+		decoder := yaml.NewDecoder(bytes.NewReader(bytes.Join(lines[:i+1], nil)))
+		var got error
+		for got == nil {
+			got = decoder.Decode(new(yaml.Node))
+		}
+		return got.Error() == err.Error()
+	})
+	return fmt.Errorf("%s:%d: %s; %s", path, bad+1, libraryPlace.ReplaceAllString(err.Error(), ""), advice)
+}
+
+// Doubts warns of what a cluster file probably does not mean, although Parse takes it.
+func Doubts(path string, data []byte) []string {
+	doc := &document{path: path}
+	_, _ = parse(doc, data) // Parse reports the errors
+	return doc.doubts
 }
 
 func parse(doc *document, data []byte) (*Cluster, error) {
 	var root yaml.Node
 	if err := yaml.Unmarshal(data, &root); err != nil {
-		return nil, syntaxError(doc.path, err)
+		return nil, syntaxError(doc.path, data, err)
 	}
 	if len(root.Content) == 0 {
 		return nil, fmt.Errorf("%s:1: the file is empty; remove it, and `regrow init` writes one to start from", doc.path)
@@ -359,8 +381,14 @@ func (p *parser) links(v value) {
 }
 
 func readLink(v value, otherwise Link) Link {
+	rate := v.get("rate")
+	bytes := rate.speed(otherwise.Rate)
+	if rate.present() && bytes > 0 && !strings.ContainsAny(rate.text(""), "bB") { // links are quoted in bits
+		v.doc.doubts = append(v.doc.doubts, fmt.Sprintf("%s:%d: the rate %s has no unit, so it is taken for bytes: %s, or %s Gbit/s. "+
+			"If you mean bits, write %[3]sbit", v.doc.path, rate.line, rate.text(""), units.Rate(bytes), units.Figure(float64(bytes)*8/1e9)))
+	}
 	return Link{
-		Rate:       v.get("rate").speed(otherwise.Rate),
+		Rate:       bytes,
 		PricePerGB: v.get("price_per_gb").number(otherwise.PricePerGB),
 	}
 }

@@ -131,7 +131,16 @@ func TestErrorsNameTheLineAndTheFix(t *testing.T) {
 		{"10.2.1.{1..12}", "10.2.1.{01..12}", ":21:", "no leading zeros"},
 		{"10.2.1.{1..12}", "10.2.{1..12}", ":21:", "four numbers"},
 		{"10.2.1.{1..12}", "10.2.1.{1-12}", ":21:", "braces that are no range"},
-		{"links:", "links: [", "line ", "check the indentation"},
+		{"links:", "links: [", ":5:", "check the indentation"},
+		{"    proxy:", "   proxy:", ":16:", "check the indentation"},
+		{"    proxy:", "     proxy:", ":16:", "check the indentation"},
+		{"    proxy:", "\tproxy:", ":16:", "no tabs"},
+		{"  catalog:", " catalog:", ":31:", "check the indentation"},
+		{"    - {name: c-ledger", "   - {name: c-ledger", ":42:", "check the indentation"},
+		{`"10.2.0.1:7402"}]`, `"10.2.0.1:7402"}`, ":18:", "did not find expected ',' or ']'"},
+		{"capacity: *disk", "capacity: *dsk", ":21:", "unknown anchor"},
+		{"capacity: *disk", "<<: *disk", ":21:", "must name other settings"},
+		{"capacity: *disk", "<<: {capacity: 1TB}, <<: {metrics: x}", ":21:", "set twice"},
 	} {
 		_, err := Parse("c.yaml", []byte(strings.Replace(small, c.old, c.new, 1)))
 		message, _, _ := strings.Cut(fmt.Sprint(err), "\n")
@@ -185,6 +194,36 @@ func TestAddsKeys(t *testing.T) {
 	for is, want := range map[string]bool{"list: [{b: 2}, {a: x}] # d: 1": false, "a: 1\nc: 1": true, "list: [{b: {d: 1}}]": true} {
 		if AddsKeys(was, is) != want {
 			t.Errorf("%q: want %t", is, want)
+		}
+	}
+}
+
+func TestAMergeKeyStandsForTheSettingsThatItNames(t *testing.T) {
+	merged := strings.NewReplacer(
+		`[{name: "a-n{08`, `[&node {name: "a-n{08`,
+		`[{name: "b-n{1..12}"`, `[&fast {<<: *node, name: "b-n{1..12}"`, "capacity: *disk, ", "",
+		`capacity: 2GiB}`, `<<: [{capacity: 2GiB}, *fast]}`,
+	).Replace(small)
+	spelt := strings.Replace(small, "capacity: 2GiB}", "capacity: 2GiB, disk_rate: 200MB}", 1)
+	if differences := Compare(mustParse(t, spelt), mustParse(t, merged)); len(differences) > 0 {
+		t.Errorf("it differs from the file that spells them out: %+v", differences)
+	}
+	if !AddsKeys(spelt, merged) {
+		t.Error("it could be applied while a release runs that cannot read it")
+	}
+	if _, err := Parse("c.yaml", []byte("&all {<<: *all}")); err == nil {
+		t.Error("a mapping that is merged into itself is taken")
+	}
+}
+
+func TestALinksRateWithNoUnitIsDoubted(t *testing.T) {
+	for rate, want := range map[string]string{
+		"40000000000": "[c.yaml:5: the rate 40000000000 has no unit, so it is taken for bytes: 40 GB/s, or 320 Gbit/s. " +
+			"If you mean bits, write 40000000000bit]",
+		"40000000000B": "[]", "40Gbit": "[]", "0": "[]",
+	} {
+		if got := fmt.Sprint(Doubts("c.yaml", []byte(strings.Replace(small, "1Gbit", rate, 1)))); got != want {
+			t.Errorf("%s: got %s", rate, got)
 		}
 	}
 }

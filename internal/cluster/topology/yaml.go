@@ -20,6 +20,7 @@ type document struct {
 	path     string
 	signed   bool // see parseSigned
 	problems []error
+	doubts   []string // of settings that are taken, but may not mean what their author thinks
 	values   int
 }
 
@@ -64,8 +65,41 @@ func (v value) child(key string, n *yaml.Node) value {
 		c.errorf("the file is too large; list nodes with ranges such as node{001..300}")
 	} else if n.ShortTag() != "!!null" {
 		c.node = n
+		c.merge()
 	}
 	return c
+}
+
+// merge puts in the place of YAML's merge key, <<, the settings that it stands for. The mapping's own come first.
+func (v *value) merge() {
+	at := -1
+	for i := 0; v.node.Kind == yaml.MappingNode && i < len(v.node.Content) && at < 0; i += 2 {
+		if v.node.Content[i].ShortTag() == "!!merge" {
+			at = i
+		}
+	}
+	if at < 0 {
+		return
+	}
+	merged, from := *v.node, v.node.Content[at+1]
+	merged.Content = slices.Delete(slices.Clone(merged.Content), at, at+2)
+	sources := []*yaml.Node{from}
+	if from.Kind == yaml.SequenceNode {
+		sources = from.Content
+	}
+	for _, n := range sources {
+		source := v.child("<<", n)
+		if !source.present() || source.node.Kind != yaml.MappingNode {
+			source.errorf("<< must name other settings, as in <<: *node")
+			continue
+		}
+		for pair := range slices.Chunk(source.node.Content, 2) {
+			if valueOf(&merged, pair[0].Value) == nil {
+				merged.Content = append(merged.Content, pair...)
+			}
+		}
+	}
+	v.node = &merged
 }
 
 // only checks that v is a mapping with no keys but these.
@@ -86,6 +120,8 @@ func (v value) only(keys ...string) value {
 		case k < 0 && i > 0 && strings.IndexAny(key.Value, "0123456789") == 0:
 			at.errorf("the comma in %s,%s ends the value of %s; write decimals with a point, and thousands with no comma",
 				v.node.Content[i-1].Value, key.Value, v.node.Content[i-2].Value)
+		case key.ShortTag() == "!!merge":
+			at.errorf("<< is set twice; list what both name, as in <<: [*one, *other]")
 		case k < 0:
 			at.errorf("unknown setting %q in %s; use one of %s", key.Value, v.key, strings.Join(keys, ", "))
 		case seen[k]:

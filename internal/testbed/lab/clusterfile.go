@@ -54,13 +54,13 @@ func format(c *topology.Cluster) []byte {
 
 func formatLinks(w io.Writer, c *topology.Cluster) {
 	usual := topology.Link{Rate: c.Links[0][1].Rate, PricePerGB: pricePerGB}
-	fmt.Fprintf(w, "links:\n  rate: %s\n  price_per_gb: %v\n  inside_price_per_gb: %v\n  except:\n",
-		units.Exact(usual.Rate), usual.PricePerGB, c.Links[0][0].PricePerGB)
+	fmt.Fprintf(w, "links:\n  rate: %dB\n  price_per_gb: %v\n  inside_price_per_gb: %v\n  except:\n",
+		usual.Rate, usual.PricePerGB, c.Links[0][0].PricePerGB)
 	for _, from := range c.Sites {
 		for _, to := range c.Sites {
 			if l := c.Links[from.ID][to.ID]; from != to && l != usual {
-				fmt.Fprintf(w, "    - {from: %s, to: %s, rate: %s, price_per_gb: %v}\n",
-					from.Name, to.Name, units.Exact(l.Rate), l.PricePerGB)
+				fmt.Fprintf(w, "    - {from: %s, to: %s, rate: %dB, price_per_gb: %v}\n",
+					from.Name, to.Name, l.Rate, l.PricePerGB)
 			}
 		}
 	}
