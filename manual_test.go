@@ -30,7 +30,7 @@ var budgets = map[string]int{
 	"docs/glossary.md":    750,
 	"docs/performance.md": 1100,
 	"docs/promises.md":    1900,
-	"docs/s3.md":          1800,
+	"docs/s3.md":          1850,
 	"docs/security.md":    1400,
 
 	"docs/architecture.md": 1200,

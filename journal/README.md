@@ -144,6 +144,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 
 | entry | decision |
 |---|---|
+| [operators-troubles](operators-troubles.md) | A process fetches the topology before it ends with an error, a node starts on a read-only disk, and a wrong certificate is refused. |
 | [topology](topology.md) | The cluster's description is signed, kept in the metadata, and reviewed before each change. |
 | [takeovers](takeovers.md) | A site takes over another's share of a volume as an ordinary repair job, which copies ten fragments of twelve. |
 | [sites](sites.md) | The list of sites only grows, each has a state, and clients of the metadata follow its members with no restart. |
