@@ -31,7 +31,9 @@ func stepFor(free uint64) uint64 { return max(free/128, 256<<10) }
 
 // Cramped says that a database which was opened with so much room free should be opened again, now that there is far more.
 // Pebble keeps its sizes for as long as it is open, and tiny ones cost a flush and a compaction for every few rows.
-func Cramped(freeAtOpen, free uint64) bool { return stepFor(min(free, 16<<30)) >= 8*stepFor(freeAtOpen) }
+func Cramped(freeAtOpen, free uint64) bool {
+	return stepFor(min(free, 16<<30)) >= 8*stepFor(freeAtOpen)
+}
 
 // fit makes the steps in which Pebble takes room small beside what a disk has free. It changes nothing from 16 GiB on.
 func fit(o *pebble.Options, free uint64) {
