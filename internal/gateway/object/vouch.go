@@ -62,11 +62,11 @@ func (a *Archive) readBy(ctx context.Context, v *volume.Volume, b blocks, read m
 
 // pastJunk repeats a read that turns out wrong. After an error it holds no memory.
 func (a *Archive) pastJunk(v *volume.Volume, id stripe.ID, read func(gather.Distrust) (decoded, error)) (got decoded, err error) {
-	attempt := func(d gather.Distrust) (_ code.Set, err error) {
+	attempt := func(d gather.Distrust) (_ heard, err error) {
 		if got, err = read(d); err != nil {
 			buffer.Put(got.memory)
 		}
-		return got.asked, err
+		return got.heard, err
 	}
 	if _, err = attempt(gather.Distrust{}); errors.Is(err, stripe.ErrChecksum) {
 		a.Log.Error("a read did not match its checksum", "stripe", id, "volume", v.ID, "error", err)
@@ -75,9 +75,16 @@ func (a *Archive) pastJunk(v *volume.Volume, id stripe.ID, read func(gather.Dist
 	return got, err
 }
 
-// findFaulty repeats an attempt until it finds the helpers that it must do without, and reports those.
-func (a *Archive) findFaulty(v *volume.Volume, id stripe.ID, attempt func(gather.Distrust) (asked code.Set, err error)) error {
-	faulty, err := gather.RetryWrong(v, stripe.ErrChecksum, attempt)
+// findFaulty repeats an attempt until it finds the helpers that it must do without, and reports those. A helper that is down
+// gets its second chance once in the whole search. With no fragment to spare, each of dozens of attempts would otherwise wait for it.
+func (a *Archive) findFaulty(v *volume.Volume, id stripe.ID, attempt func(gather.Distrust) (heard, error)) error {
+	var givenUp code.Set
+	faulty, err := gather.RetryWrong(v, stripe.ErrChecksum, func(d gather.Distrust) (code.Set, error) {
+		d.IfDown = givenUp
+		h, err := attempt(d)
+		givenUp = givenUp.Union(h.givenUp)
+		return h.asked, err
+	})
 	if !faulty.Empty() {
 		a.Log.Error("a read is right only without some helpers", "volume", v.ID, "positions", faulty, "nodes", a.names(v, faulty))
 		a.Dispute(v, id)

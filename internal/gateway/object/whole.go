@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/base/buffer"
 	"github.com/regrow-archive/regrow/internal/cluster/bill"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
@@ -56,16 +55,16 @@ func (a *Archive) verify(ctx context.Context, w stripe.Whole) (madeMACs, error) 
 		}
 		var made madeMACs
 		var changed bool
-		err = a.findFaulty(v, b.Stripe, func(d gather.Distrust) (asked code.Set, err error) {
+		err = a.findFaulty(v, b.Stripe, func(d gather.Distrust) (h heard, err error) {
 			var same bool
-			asked, err = a.stretch(ctx, v, b, d, func(framed []byte) { same = a.key.Vouches(b.Extent, b.first, framed, first[b.Extent]) })
+			h, err = a.stretch(ctx, v, b, d, func(framed []byte) { same = a.key.Vouches(b.Extent, b.first, framed, first[b.Extent]) })
 			if err == nil && same {
 				err = errWrongMD5
 			} else if err == nil {
 				changed = true
 				made, err = a.hash(ctx, w, nodesAt(v, d.Without))
 			}
-			return asked, err
+			return h, err
 		})
 		if changed || !errors.Is(err, errWrongMD5) {
 			return made, err
@@ -113,21 +112,23 @@ func stretches(w stripe.Whole) (all []blocks) {
 }
 
 // stretch lends out blocks that match their checksums. The reads that wait for it hold the clients' memory, so it takes other.
-func (a *Archive) stretch(ctx context.Context, v *volume.Volume, b blocks, d gather.Distrust, use func(framed []byte)) (code.Set, error) {
+func (a *Archive) stretch(ctx context.Context, v *volume.Volume, b blocks, d gather.Distrust, use func(framed []byte)) (heard, error) {
 	ctx, cancel := context.WithTimeout(ctx, a.stripeLimit())
 	defer cancel()
 	_, length := b.framed()
 	release, err := a.largePeerReads.Take(ctx, 2*length)
 	if err != nil {
-		return code.Set{}, err
+		return heard{}, err
 	}
 	defer release()
 	got, err := a.readBy(ctx, v, b, func(ctx context.Context, v *volume.Volume, b blocks, more gather.Distrust) (decoded, error) {
-		return a.checked(ctx, v, b, gather.Distrust{Examine: d.Examine || more.Examine, Without: d.Without.Union(more.Without)})
+		return a.checked(ctx, v, b, gather.Distrust{
+			Examine: d.Examine || more.Examine, Without: d.Without.Union(more.Without), IfDown: d.IfDown.Union(more.IfDown),
+		})
 	})
 	if err == nil {
 		use(got.data)
 		buffer.Put(got.memory)
 	}
-	return got.asked, err
+	return got.heard, err
 }
