@@ -54,7 +54,7 @@ func (c *applyCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	cluster, err := admin.Open(c.keys())
+	cluster, err := admin.OpenOffline(c.keys())
 	if err != nil {
 		return err
 	}
@@ -191,7 +191,7 @@ func (*topologyCmd) Help() string {
 }
 
 func (c *topologyCmd) Run(ctx context.Context) error {
-	cluster, err := admin.Open(c.keys())
+	cluster, err := admin.OpenOffline(c.keys())
 	if err != nil {
 		return err
 	}

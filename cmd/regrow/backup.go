@@ -25,7 +25,7 @@ func (*backupCmd) Help() string {
 
 // withMetadata runs a long task on the cluster's etcd groups, and shows its progress.
 func (f clusterFlags) withMetadata(ctx context.Context, run func(recovery.Cluster, recovery.Progress) error) error {
-	cluster, err := admin.Open(f.keys())
+	cluster, err := admin.Connect(ctx, f.keys())
 	if err != nil {
 		return err
 	}

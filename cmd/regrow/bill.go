@@ -19,12 +19,11 @@ func (*billCmd) Help() string {
 }
 
 func (c *billCmd) Run(ctx context.Context) error {
-	cluster, err := admin.Open(c.keys())
+	cluster, err := admin.Connect(ctx, c.keys())
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
-	cluster.Trade(ctx) // or a site that was added would not even count as silent
 	s, err := cluster.Bill(ctx, bill.MostNames)
 	if err != nil {
 		return err

@@ -31,7 +31,7 @@ func (*cacheStatusCmd) Help() string {
 }
 
 func (c *cacheStatusCmd) Run(ctx context.Context) error {
-	cluster, err := admin.Open(c.keys())
+	cluster, err := admin.Connect(ctx, c.keys())
 	if err != nil {
 		return err
 	}
@@ -67,12 +67,11 @@ func (*cacheFetchCmd) Help() string {
 }
 
 func (c *cacheFetchCmd) Run(ctx context.Context) error {
-	cluster, err := admin.Open(c.keys())
+	cluster, err := admin.Connect(ctx, c.keys())
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
-	cluster.Trade(ctx)
 	p := admin.Prefetch{Hold: c.For}
 	p.Bucket, p.Prefix, _ = strings.Cut(strings.TrimPrefix(c.Within, "s3://"), "/")
 	switch {

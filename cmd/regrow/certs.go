@@ -33,7 +33,7 @@ func (*certsRenewCmd) Help() string {
 
 func (c *certsRenewCmd) Run(ctx context.Context) error {
 	sites := 0
-	if client, err := admin.Open(c.keys()); err == nil { // it must work without an operator's certificate too, to make one
+	if client, err := admin.OpenOffline(c.keys()); err == nil { // it must work without an operator's certificate too, to make one
 		defer client.Close()
 		if sites, err = client.Fetch(ctx); err != nil {
 			return err

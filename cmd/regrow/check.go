@@ -30,7 +30,7 @@ func (*checkCmd) Help() string {
 }
 
 func (c *checkCmd) Run(ctx context.Context) error {
-	cluster, err := admin.Open(c.keys())
+	cluster, err := admin.Connect(ctx, c.keys())
 	if err != nil {
 		return err
 	}

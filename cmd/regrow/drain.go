@@ -30,14 +30,12 @@ func (*drainCmd) Help() string {
 }
 
 func (c *drainCmd) Run(ctx context.Context) error {
-	cluster, err := admin.Open(c.keys())
+	cluster, err := admin.Connect(ctx, c.keys())
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
-	if site, err := cluster.SiteNamed(ctx, c.Names[0]); err != nil {
-		return err
-	} else if site != nil && len(c.Names) == 1 {
+	if site := cluster.Cluster().Site(c.Names[0]); site != nil && len(c.Names) == 1 {
 		return c.drainSite(ctx, cluster, site)
 	} else if c.DryRun {
 		return errors.New("--dry-run is for one site; the drain of nodes costs nothing between sites, and --cancel ends it")

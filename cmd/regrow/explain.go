@@ -29,7 +29,7 @@ func (c *explainCmd) Run(ctx context.Context) error {
 	if key == "" {
 		return fmt.Errorf("%q names no key; write it as BUCKET/KEY", c.Object)
 	}
-	cluster, err := admin.Open(c.keys())
+	cluster, err := admin.Connect(ctx, c.keys())
 	if err != nil {
 		return err
 	}

@@ -45,7 +45,7 @@ func (c *jobsPauseCmd) Run(ctx context.Context) error  { return c.setPaused(ctx,
 func (c *jobsResumeCmd) Run(ctx context.Context) error { return c.setPaused(ctx, false, "goes on") }
 
 func (f jobFlags) setPaused(ctx context.Context, paused bool, outcome string) error {
-	cluster, err := admin.Open(f.keys())
+	cluster, err := admin.Connect(ctx, f.keys())
 	if err != nil {
 		return err
 	}

@@ -29,7 +29,7 @@ func (*keyCmd) Help() string {
 }
 
 func (f clusterFlags) withCatalog(ctx context.Context, run func(*catalog.Catalog) error) error {
-	cluster, err := admin.Open(f.keys())
+	cluster, err := admin.Connect(ctx, f.keys())
 	if err != nil {
 		return err
 	}

@@ -26,7 +26,7 @@ func runLogged(ctx context.Context, command *kong.Context) error {
 	if !operates || selected.Tag.Get("log") == "no" {
 		return command.Run()
 	}
-	cluster, err := admin.Open(flags.keys())
+	cluster, err := admin.OpenOffline(flags.keys())
 	if err != nil {
 		return command.Run() // which needs no cluster, or says what is wrong
 	}
@@ -82,7 +82,7 @@ func (f logFlags) show(ctx context.Context, q logbook.Query, heading string, cel
 	if f.Limit < 1 || f.Limit > logbook.MostFound/2 {
 		return fmt.Errorf("--limit must be from 1 to %d; go further back with --before", logbook.MostFound/2)
 	}
-	cluster, err := admin.Open(f.keys())
+	cluster, err := admin.Connect(ctx, f.keys())
 	if err != nil {
 		return err
 	}

@@ -42,7 +42,7 @@ func (c *maintenanceCmd) Validate() error {
 }
 
 func (c *maintenanceCmd) Run(ctx context.Context) error {
-	cluster, err := admin.Open(c.keys())
+	cluster, err := admin.Connect(ctx, c.keys())
 	if err != nil {
 		return err
 	}

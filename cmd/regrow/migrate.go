@@ -32,7 +32,7 @@ func (c *migrateCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	client, err := admin.Open(c.keys())
+	client, err := admin.Connect(ctx, c.keys())
 	if err != nil {
 		return err
 	}

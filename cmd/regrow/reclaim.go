@@ -30,7 +30,7 @@ func (*reclaimResumeCmd) Help() string {
 }
 
 func (c *reclaimResumeCmd) Run(ctx context.Context) error {
-	cluster, err := admin.Open(c.keys())
+	cluster, err := admin.Connect(ctx, c.keys())
 	if err != nil {
 		return err
 	}

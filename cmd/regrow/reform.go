@@ -30,7 +30,7 @@ func (c *reformCmd) Run(ctx context.Context) error {
 	if c.All == (len(c.Groups) > 0) {
 		return errors.New("name the groups, or say --all")
 	}
-	cluster, err := admin.Open(c.keys())
+	cluster, err := admin.OpenOffline(c.keys())
 	if err != nil {
 		return err
 	}

@@ -34,7 +34,7 @@ func (f repairFlags) where() string {
 }
 
 func (f repairFlags) pause(ctx context.Context, paused bool, say string) error {
-	cluster, err := admin.Open(f.keys())
+	cluster, err := admin.Connect(ctx, f.keys())
 	if err != nil {
 		return err
 	}
@@ -93,7 +93,7 @@ func (c *repairLimitCmd) Validate() error {
 }
 
 func (c *repairLimitCmd) Run(ctx context.Context) error {
-	cluster, err := admin.Open(c.keys())
+	cluster, err := admin.Connect(ctx, c.keys())
 	if err != nil {
 		return err
 	}

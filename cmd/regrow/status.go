@@ -32,7 +32,7 @@ func (*statusCmd) Help() string {
 const pollEvery = 2 * time.Second
 
 func (c *statusCmd) Run(ctx context.Context) error {
-	client, err := admin.Open(c.keys())
+	client, err := admin.OpenOffline(c.keys())
 	if err != nil {
 		return err
 	}

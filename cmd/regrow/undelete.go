@@ -53,7 +53,7 @@ func (c *undeleteCmd) job(now time.Time) (*undelete.Job, error) {
 }
 
 func (c *undeleteCmd) Run(ctx context.Context) error {
-	cluster, err := admin.Open(c.keys())
+	cluster, err := admin.Connect(ctx, c.keys())
 	if err != nil {
 		return err
 	}

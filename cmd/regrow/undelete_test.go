@@ -61,7 +61,7 @@ func TestUndeleteFindsAGatewayOverHTTPS(t *testing.T) {
 	c := initCmd{Cluster: filepath.Join(t.TempDir(), "cluster.yaml")}
 	text, err := os.ReadFile("../../internal/cluster/topology/testdata/small.yaml")
 	must(errors.Join(err, os.WriteFile(c.Cluster, text, 0o600), c.Run()))
-	cluster, err := admin.Open(pki.Beside(c.Cluster))
+	cluster, err := admin.OpenOffline(pki.Beside(c.Cluster))
 	must(err)
 	defer cluster.Close()
 

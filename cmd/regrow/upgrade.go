@@ -27,7 +27,7 @@ func (*upgradeFinishCmd) Help() string {
 }
 
 func (c *upgradeFinishCmd) Run(ctx context.Context) error {
-	cluster, err := admin.Open(c.keys())
+	cluster, err := admin.OpenOffline(c.keys())
 	if err != nil {
 		return err
 	}

@@ -21,7 +21,7 @@ func (c *Cluster) Admin() (*admin.Client, error) {
 	if c.Sim != nil {
 		return c.Sim.Admin()
 	}
-	return admin.Open(c.PKI())
+	return admin.OpenOffline(c.PKI())
 }
 
 // PKI is the cluster's pki folder.

@@ -47,10 +47,24 @@ type Client struct {
 	preferred string // the last gateway that gave a good answer
 }
 
-// Open reads the topology and the admin certificate in a pki folder. It connects to nothing yet.
-func Open(keys pki.Folder) (*Client, error) { return OpenAs(keys, topology.Admin) }
+// Connect opens a client on a pki folder, and has it CatchUp with the cluster. Commands begin with this.
+func Connect(ctx context.Context, keys pki.Folder) (*Client, error) {
+	c, err := OpenOffline(keys)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.CatchUp(ctx); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
 
-// OpenAs is Open with the certificate of that role. The console's is good for Status alone.
+// OpenOffline reads the topology and the admin certificate in a pki folder, and connects to nothing. Its topology may be out of
+// date. It is for commands that must work while the cluster does not, and that find the latest topology in a way of their own.
+func OpenOffline(keys pki.Folder) (*Client, error) { return OpenAs(keys, topology.Admin) }
+
+// OpenAs is OpenOffline with the certificate of that role. The console's is good for Status alone.
 func OpenAs(keys pki.Folder, role topology.Role) (*Client, error) {
 	held, err := edition.Open(keys, "", slog.New(slog.DiscardHandler))
 	if err != nil {
@@ -183,19 +197,24 @@ func (c *Client) NodeState(ctx context.Context, node string) (*protocol.NodeStat
 // withMap runs an idempotent f from each site in turn until it works, since one may be cut off.
 func (c *Client) withMap(ctx context.Context, f func(topology.SiteID, *clientv3.Client) error) (err error) {
 	for _, site := range c.Cluster().LiveSites() {
-		var etcd *clientv3.Client
-		if etcd, err = c.dial(c.Cluster().Groups[0], site.ID); err != nil {
-			return err
-		}
-		if err = clustermap.CheckStamp(ctx, etcd, c.Cluster()); err == nil {
-			err = f(site.ID, etcd)
-		}
-		etcd.Close()
+		err = c.withMapFrom(ctx, site.ID, f)
 		if err == nil || ctx.Err() != nil || errors.Is(err, topology.ErrStamp) || errors.Is(err, errOvertaken) {
 			return err
 		}
 	}
 	return fmt.Errorf("%w; check that most of the map's members are running", err)
+}
+
+func (c *Client) withMapFrom(ctx context.Context, site topology.SiteID, f func(topology.SiteID, *clientv3.Client) error) error {
+	etcd, err := c.dial(c.Cluster().Groups[0], site)
+	if err != nil {
+		return err
+	}
+	defer etcd.Close()
+	if err := clustermap.CheckStamp(ctx, etcd, c.Cluster()); err != nil {
+		return err
+	}
+	return f(site, etcd)
 }
 
 // decide runs f on the latest map, and again if another operator's change came between that and what f writes.

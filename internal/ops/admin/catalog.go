@@ -21,9 +21,8 @@ import (
 
 // WithCatalog runs f, which must be safe to repeat, from each site in turn until the catalog answers.
 func (c *Client) WithCatalog(ctx context.Context, f func(*catalog.Catalog) error) (err error) {
-	sites := c.clock(ctx) // which may bring a later topology
-	had := c.Cluster()
-	for i, site := range had.LiveSites() {
+	sites := c.clock(ctx)
+	for _, site := range c.Cluster().LiveSites() {
 		err = c.catalogFrom(site.ID, func(all *catalog.Catalog) error {
 			if sites != nil { // a key can be revoked while no gateway runs
 				all = all.WithClock(sites)
@@ -32,11 +31,6 @@ func (c *Client) WithCatalog(ctx context.Context, f func(*catalog.Catalog) error
 		})
 		if !errors.Is(err, catalog.ErrUnavailable) && !errors.Is(err, catalog.ErrUnknown) || ctx.Err() != nil {
 			return err
-		} else if i > 0 {
-			continue
-		}
-		if c.learnsLater(ctx, had) {
-			return c.WithCatalog(ctx, f)
 		}
 	}
 	return fmt.Errorf("%w; check that most of the catalog's members are running", err)
@@ -60,11 +54,8 @@ func (c *Client) rootSecret() (string, error) {
 	return secret, err
 }
 
-// WithMetadata runs f once, on the latest topology, from the first site that reaches the cluster map.
+// WithMetadata runs f once, from the first site that reaches the cluster map.
 func (c *Client) WithMetadata(ctx context.Context, f func(recovery.Cluster) error) error {
-	if err := c.catchUp(ctx); err != nil {
-		return err
-	}
 	var failure error
 	err := c.withMap(ctx, func(site topology.SiteID, etcd *clientv3.Client) error {
 		if _, err := clustermap.Load(ctx, etcd); err != nil {

@@ -17,20 +17,14 @@ func (c *Client) Now(ctx context.Context) (time.Time, error) {
 	return sites.Now(), nil
 }
 
-// clock is nil if the sites' gateways do not agree on a time.
+// clock is read once, when it is first needed. It is nil if the sites' gateways do not agree on a time.
 func (c *Client) clock(ctx context.Context) *clock.Clock {
-	if had := c.Cluster(); c.agreed.Load() == nil && !c.readClocks(ctx) && c.learnsLater(ctx, had) {
-		c.readClocks(ctx)
+	if c.agreed.Load() == nil {
+		ctx, cancel := context.WithTimeout(ctx, statusLimit)
+		defer cancel()
+		if sites := clock.ForCommand(ctx, c.Cluster(), nil, c.via); sites.Agreed() {
+			c.agreed.Store(sites)
+		}
 	}
 	return c.agreed.Load()
-}
-
-func (c *Client) readClocks(ctx context.Context) (agreed bool) {
-	ctx, cancel := context.WithTimeout(ctx, statusLimit)
-	defer cancel()
-	sites := clock.ForCommand(ctx, c.Cluster(), nil, c.via)
-	if agreed = sites.Agreed(); agreed {
-		c.agreed.Store(sites)
-	}
-	return agreed
 }

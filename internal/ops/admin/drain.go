@@ -58,9 +58,6 @@ func (c *Client) CancelDrain(ctx context.Context, names []string) (Drained, erro
 
 // nodesOf finds nodes and racks in the latest topology.
 func (c *Client) nodesOf(ctx context.Context, names []string) (ids []topology.NodeID, nodes []string, _ error) {
-	if err := c.catchUp(ctx); err != nil {
-		return nil, nil, err
-	}
 	for _, name := range names {
 		part, err := c.Cluster().Part(name)
 		if err != nil {

@@ -22,9 +22,6 @@ const leaveLimit = 30 * time.Second
 // Maintain takes a node, a rack or a site out for so long from now, if that is safe. It returns once the machines may
 // be stopped. With no length it only checks.
 func (c *Client) Maintain(ctx context.Context, name string, length time.Duration) (v maintenance.Verdict, _ error) {
-	if err := c.catchUp(ctx); err != nil {
-		return v, err
-	}
 	status, err := c.Status(ctx, true)
 	if err != nil {
 		return v, err
@@ -75,9 +72,6 @@ func (c *Client) awaitLeaving(ctx context.Context, nodes []string) error {
 
 // EndMaintenance ends a part's window, if it has one.
 func (c *Client) EndMaintenance(ctx context.Context, name string) (had bool, _ error) {
-	if err := c.catchUp(ctx); err != nil {
-		return false, err
-	}
 	if part, err := c.Cluster().Part(name); err == nil {
 		name = part.Name
 	}

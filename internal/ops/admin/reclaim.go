@@ -16,9 +16,6 @@ import (
 // ResumeErasing accepts that the unreferenced data which a site holds is not wanted. An empty name means every
 // site. It gives the sites in which erasing had stopped.
 func (c *Client) ResumeErasing(ctx context.Context, site string) (resumed []string, _ error) {
-	if err := c.catchUp(ctx); err != nil {
-		return nil, err
-	}
 	if site != "" && c.Cluster().Site(site) == nil {
 		return nil, fmt.Errorf("the topology has no site named %q", site)
 	}

@@ -28,9 +28,6 @@ func (c *Client) sites(name string) (ids []topology.SiteID, _ error) {
 
 // PauseRepair pauses or resumes it in one site, or in all for an empty name.
 func (c *Client) PauseRepair(ctx context.Context, site string, paused bool) error {
-	if err := c.catchUp(ctx); err != nil {
-		return err
-	}
 	sites, err := c.sites(site)
 	if err != nil {
 		return err
@@ -42,9 +39,6 @@ func (c *Client) PauseRepair(ctx context.Context, site string, paused bool) erro
 
 // LimitRepair sets how much it may rebuild or move in one site, or in each for an empty name. Zero lifts the limit.
 func (c *Client) LimitRepair(ctx context.Context, site string, bytesPerSecond int64) error {
-	if err := c.catchUp(ctx); err != nil {
-		return err
-	}
 	sites, err := c.sites(site)
 	if err != nil {
 		return err
@@ -57,9 +51,6 @@ func (c *Client) LimitRepair(ctx context.Context, site string, bytesPerSecond in
 // SetBudget sets how many bytes a second repair may send over the links from one site to another.
 // An empty name means every site, and a budget of zero restores the cluster file's share.
 func (c *Client) SetBudget(ctx context.Context, from, to string, bytesPerSecond int64) error {
-	if err := c.catchUp(ctx); err != nil {
-		return err
-	}
 	senders, err := c.sites(from)
 	if err != nil {
 		return err

@@ -17,12 +17,6 @@ const (
 	insistFor = 3 * time.Minute
 )
 
-// SiteNamed finds a site in the latest topology, or gives nil.
-func (c *Client) SiteNamed(ctx context.Context, name string) (*topology.Site, error) {
-	err := c.catchUp(ctx)
-	return c.Cluster().Site(name), err
-}
-
 // ReviewSiteState says what giving a site another state would do. It has no differences if the site has that state.
 func (c *Client) ReviewSiteState(ctx context.Context, site string, state topology.SiteState) (*Reviewed, error) {
 	return c.ReviewEdit(ctx, func(now *topology.Cluster) (string, error) {
@@ -32,7 +26,7 @@ func (c *Client) ReviewSiteState(ctx context.Context, site string, state topolog
 
 // ReviewEdit reviews a cluster file that is made from the latest topology.
 func (c *Client) ReviewEdit(ctx context.Context, edit func(*topology.Cluster) (string, error)) (*Reviewed, error) {
-	if err := c.catchUp(ctx); err != nil {
+	if err := c.CatchUp(ctx); err != nil { // a drain takes days between its edits
 		return nil, err
 	}
 	now := c.Cluster()

@@ -10,30 +10,44 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/clustermap"
+	"github.com/regrow-archive/regrow/internal/rpc/failover"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 	"github.com/regrow-archive/regrow/internal/stripeio/census"
 )
 
-// A client starts from pki/trust, which may be any number of editions behind. So whatever depends on which processes
-// there are begins with catchUp, or with askAround if it must do without the cluster map or cannot trust it.
-
-// catchUp moves the client to the latest topology, for a command that needs the cluster map.
-func (c *Client) catchUp(ctx context.Context) error {
+// CatchUp moves the client to the latest topology, since pki/trust may be any number of editions behind.
+// Many commands work without the cluster map, so it then asks the healers and nodes.
+func (c *Client) CatchUp(ctx context.Context) error {
 	for {
 		had := c.Cluster()
-		var seen *clustermap.Snapshot
-		err := c.withMap(ctx, func(_ topology.SiteID, etcd *clientv3.Client) (err error) {
+		seen, err := c.loadMapFromAnySite(ctx)
+		if err == nil {
+			return c.follow(ctx, seen)
+		} else if errors.Is(err, topology.ErrStamp) {
+			return err
+		} else if _, failure := c.askAround(ctx); failure != nil {
+			return fmt.Errorf("the cluster map cannot be read (%w), and %w", err, failure)
+		} else if c.Cluster() == had { // otherwise the map's members may have been replaced
+			return nil
+		}
+	}
+}
+
+// loadMapFromAnySite does not wait long for a site, so one that is cut off delays a command little.
+func (c *Client) loadMapFromAnySite(ctx context.Context) (*clustermap.Snapshot, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var sites []*topology.Process
+	for _, site := range c.Cluster().LiveSites() {
+		sites = append(sites, &topology.Process{Site: site.ID})
+	}
+	return failover.Hedged(ctx, sites, nextGatewayAfter/2, func(ctx context.Context, from *topology.Process) (seen *clustermap.Snapshot, _ error) {
+		err := c.withMapFrom(ctx, from.Site, func(_ topology.SiteID, etcd *clientv3.Client) (err error) {
 			seen, err = clustermap.Load(ctx, etcd)
 			return err
 		})
-		if err == nil {
-			return c.follow(ctx, seen)
-		}
-		// The map's members may have been replaced.
-		if _, failure := c.askAround(ctx); failure != nil || c.Cluster() == had {
-			return err
-		}
-	}
+		return seen, err
+	})
 }
 
 // follow takes the map's edition, since `regrow apply` puts each there first. A map that is erased or has gone back

@@ -36,7 +36,7 @@ func Connect(ctx context.Context, l *lab.Lab, bucket string) (*Cluster, error) {
 		return nil, err
 	}
 	c := &Cluster{lab: l, modelled: info.Disk == lab.HDD}
-	if c.admin, err = admin.Open(l.PKI()); err != nil {
+	if c.admin, err = admin.OpenOffline(l.PKI()); err != nil {
 		return nil, err
 	}
 	c.Topology = c.admin.Cluster()

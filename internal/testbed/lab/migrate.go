@@ -47,7 +47,7 @@ func (l *Lab) finishMigration(ctx context.Context, info Info, o Options) error {
 	if _, err := os.Stat(l.migrationFile()); errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
-	client, err := admin.Open(l.PKI())
+	client, err := admin.OpenOffline(l.PKI())
 	if err != nil {
 		return err
 	}

@@ -21,7 +21,7 @@ func (s *session) publish() error {
 
 // Spread hands the latest edition to the healers. It waits some seconds for one that is paused.
 func (l *Lab) Spread() error {
-	client, err := admin.Open(l.PKI())
+	client, err := admin.OpenOffline(l.PKI())
 	if err != nil {
 		return err
 	}

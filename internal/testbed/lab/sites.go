@@ -74,7 +74,7 @@ func (l *Lab) AddSite(ctx context.Context, name string, progress io.Writer) ([]P
 
 // awaitReport waits until the status shows a site whole, which is what `regrow drain` goes by.
 func (l *Lab) awaitReport(ctx context.Context, name string) error {
-	client, err := admin.Open(l.PKI())
+	client, err := admin.OpenOffline(l.PKI())
 	if err != nil {
 		return err
 	}

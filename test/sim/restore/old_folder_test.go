@@ -43,10 +43,14 @@ func TestARestoreFromAnOldPKIFolderLosesNothing(t *testing.T) {
 
 				lose(c, &o)
 				var r *recovery.Report
-				err := openOld().WithMetadata(t.Context(), func(cluster recovery.Cluster) (err error) {
-					r, err = recovery.Restore(t.Context(), cluster, o)
-					return err
-				})
+				old := openOld()
+				err := old.CatchUp(t.Context())
+				if err == nil {
+					err = old.WithMetadata(t.Context(), func(cluster recovery.Cluster) (err error) {
+						r, err = recovery.Restore(t.Context(), cluster, o)
+						return err
+					})
+				}
 				if err == nil {
 					t.Logf("the restore had doubts %q and silent nodes %v", r.Doubts, r.SilentNodes)
 				} else { // a refusal is as good, if the restore then works from the current folder
@@ -89,7 +93,7 @@ func TestMaintenanceFromAnOldPKIFolderStillRefuses(t *testing.T) {
 		if _, err := c.Try("maintenance", rack, "--for", "1h"); err == nil {
 			t.Fatal("from the current folder, it is allowed")
 		}
-		if v, err := openOld().Maintain(t.Context(), rack, time.Hour); err == nil && v.Safe {
+		if v, err := fixture.CaughtUp(t, openOld()).Maintain(t.Context(), rack, time.Hour); err == nil && v.Safe {
 			t.Errorf("from the older folder, two sites' nodes may be stopped at once: margin %d, writes on %d sites, nodes %v", v.Margin, v.WriteSites, v.Nodes)
 		}
 	})

@@ -349,7 +349,7 @@ func TestACommandOnKeysFindsTheCatalogFromAnOlderFolder(t *testing.T) {
 		latest := c.Map().Edition.Text
 		earlier, err := edition.Sign(c.PKI(), topology.Edition{}.Next(regexp.MustCompile(`"(catalog1-.)", addr: "[^:]+`).ReplaceAllString(latest, `"old-$1", addr: "192.0.2.1`)))
 		c.Must(errors.Join(err, edition.Save(c.PKI(), earlier)))
-		c.Must(fixture.CopyOperatorsFolder(t, c)().WithCatalog(t.Context(), func(all *catalog.Catalog) error {
+		c.Must(fixture.CaughtUp(t, fixture.CopyOperatorsFolder(t, c)()).WithCatalog(t.Context(), func(all *catalog.Catalog) error {
 			_, err := all.Bucket(t.Context(), labtest.Bucket)
 			return err
 		}))

@@ -51,7 +51,7 @@ func TestACommandFindsTheClustersTimeFromAFolderThatKnowsNoGateway(t *testing.T)
 // wantTheClustersTime sets all of the cluster's clocks a day ahead of the operator's.
 func wantTheClustersTime(t *testing.T, c *labtest.Cluster) {
 	const ahead = 24 * time.Hour
-	operator := fixture.CopyOperatorsFolder(t, c)()
+	operator := fixture.CaughtUp(t, fixture.CopyOperatorsFolder(t, c)())
 	c.Must(c.Sim.Skew(ahead, labtest.Names(c.Processes("gateway", ""))...))
 	c.Must(operator.WithCatalog(t.Context(), func(all *catalog.Catalog) error {
 		c.Must(all.CreateBucket(t.Context(), "dated", false))

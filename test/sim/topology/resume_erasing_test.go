@@ -13,7 +13,7 @@ func TestErasingIsResumedByTheNewestTopology(t *testing.T) {
 		older := fixture.CopyOperatorsFolder(t, c)()
 		was, capacity := older.Cluster().Edition.Version, regexp.MustCompile(`, capacity: \w+`)
 		c.Must(applyToSimulated(t, c, func(text string) string { return capacity.ReplaceAllString(text, ", capacity: 2GB") }))
-		if _, err := older.ResumeErasing(t.Context(), ""); err != nil || older.Cluster().Edition.Version == was {
+		if _, err := fixture.CaughtUp(t, older).ResumeErasing(t.Context(), ""); err != nil || older.Cluster().Edition.Version == was {
 			t.Errorf("it went by version %d: %v", was, err)
 		}
 	})

@@ -170,7 +170,7 @@ func (r *run) connect(ctx context.Context, l *lab.Lab) error {
 	if err := r.work.clients[0].s3.CreateBucket(ctx); err != nil {
 		return err
 	}
-	if r.admin, err = admin.Open(l.PKI()); err != nil {
+	if r.admin, err = admin.OpenOffline(l.PKI()); err != nil {
 		return err
 	}
 	return r.admin.WithCatalog(ctx, func(c *catalog.Catalog) error { return c.CreateBucket(ctx, finalBucket, true) })
