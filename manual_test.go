@@ -31,7 +31,7 @@ var budgets = map[string]int{
 	"docs/performance.md": 1100,
 	"docs/promises.md":    1900,
 	"docs/s3.md":          1800,
-	"docs/security.md":    1400,
+	"docs/security.md":    1700,
 
 	"docs/architecture.md": 1200,
 	"docs/codes.md":        1200,

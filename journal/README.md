@@ -26,6 +26,8 @@ An entry's figures are those of the commit at which it was written. Today's figu
 |---|---|
 | [s3-front](s3-front.md) | We use versitygw's code for signatures and chunked bodies, behind our own table of operations. |
 | [virtual-hosts](virtual-hosts.md) | A bucket may be named in the host. A host that the cluster does not know is refused. |
+| [folders-of-the-metadata](folders-of-the-metadata.md) | The catalog, the map and etcd's client are packages apart from the servers, and commands fetch the topology once. |
+| [key-ring](key-ring.md) | Data has keys of its own, in copies that merge on the gateways' disks. A new S3 key makes no read dearer. |
 | [grants](grants.md) | Keys can be limited to a prefix or to adding, and a public bucket is one more key. |
 | [usage](usage.md) | A bucket's usage is counted by following etcd's history, so a commit costs no more. |
 | [versions](versions.md) | A key has all its versions in one range, and a copy of the newest serves plain reads and listings. |
@@ -522,6 +524,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [read-only-site-stops-listings](bug-read-only-site-stops-listings.md) | fixed | Read-only disks in one of three sites stopped listings everywhere. |
 | [site-and-node-strand-reads](bug-site-and-node-strand-reads.md) | fixed | One more dead node kept a deposit from being made. |
 | [new-gateways-old-ledgers-stop-reads](bug-new-gateways-old-ledgers-stop-reads.md) | fixed | In mid-upgrade, the loss of one of three sites stopped every read. |
+| [search-for-a-forger-outlasts-the-read](bug-search-for-a-forger-outlasts-the-read.md) | fixed | At the tolerance, a read that looked forged waited for a silent site once for each helper. |
 | [map-goes-back-while-no-gateway-runs](bug-map-goes-back-while-no-gateway-runs.md) | fixed | A rollback of the map went unnoticed if no gateway had run meanwhile. |
 | [site-out-stops-commands](bug-site-out-stops-commands.md) | fixed | With one of three sites out, `check`, `backup` and the lists of keys and buckets failed. |
 | [tiny-stripes-never-heal](bug-tiny-stripes-never-heal.md) | fixed | A site on new disks never got back a coded stripe with parts of one byte. |

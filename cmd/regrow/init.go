@@ -70,13 +70,15 @@ func (c *initCmd) Run() error {
 	warnings := append([]string{}, placement.MachineWarnings(cluster)...)
 	result := map[string]any{
 		"cluster_file": c.Cluster, "issued": issued, "root_key_file": keyFile, "s3_authority": trustFile, "warnings": warnings,
+		"keyring_file": pki.KeyRingFile(keys),
 	}
 	return c.print(result, func(w io.Writer) {
 		fmt.Fprintf(w, "Cluster %s has %d sites and %d processes. Issued %d certificates.\n\n",
 			cluster.Name, len(cluster.Sites), len(cluster.Processes()), len(issued))
 		fmt.Fprintf(w, "The first S3 key:\t%s\nS3 clients must trust:\t%s\n\n", keyFile, trustFile)
 		fmt.Fprintln(w, "Keep pki/authority here. Give each machine pki/trust, which has the topology, and the pki/identity/NAME")
-		fmt.Fprintln(w, "of its own processes, and give gateways pki/root-key.json too. docs/install.md has the steps.")
+		fmt.Fprintln(w, "of its own processes, and give gateways pki/root-key.json and pki/keyring too. docs/install.md has the steps.")
+		fmt.Fprintln(w, "Keep a copy of pki/keyring outside the cluster: it has the keys of the stored data.")
 		fmt.Fprintln(w, "Give ledgers pki/archive-key, and keep a copy: the catalog cannot be restored without it.")
 		printList(w, "Warnings", warnings)
 	})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/ops/admin"
 	"github.com/regrow-archive/regrow/internal/release"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
 type upgradeCmd struct {
@@ -36,6 +37,9 @@ func (c *upgradeFinishCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if _, err := cluster.SyncKeyRing(ctx, nil); err != nil {
+		return fmt.Errorf("the cluster's format is raised, but its key ring is not spread: %w. Run `regrow keyring sync`", err)
+	}
 	now := release.Supported.Newest
 	return c.print(map[string]any{"from_format": was, "format": now}, func(w io.Writer) {
 		if was == now {
@@ -43,5 +47,6 @@ func (c *upgradeFinishCmd) Run(ctx context.Context) error {
 			return
 		}
 		fmt.Fprintf(w, "The cluster has gone from format %d to %d. Releases that do not know it are now refused.\n", was, now)
+		fmt.Fprintf(w, "Keep a copy of %s outside the cluster: it has the keys of the stored data.\n", pki.KeyRingFile(c.keys()))
 	})
 }

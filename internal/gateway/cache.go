@@ -11,7 +11,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/gateway/diskcache"
 	"github.com/regrow-archive/regrow/internal/gateway/memory"
-	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
@@ -30,7 +29,7 @@ func (g *Gateway) newDiskCache() *diskcache.Cache {
 	}
 	return diskcache.New(diskcache.Config{
 		FS: cmp.Or(g.CacheFS, vfs.Default), Dir: dir, Size: c.DiskCacheBytes, Memory: memory.ForDiskCache(c),
-		Secret: pki.MACSecret(g.S3.RootAccess, g.S3.RootSecret), Log: g.Log,
+		Secret: g.Ring.CacheSecret(), Log: g.Log,
 	})
 }
 

@@ -26,6 +26,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/clustermap"
 	"github.com/regrow-archive/regrow/internal/control/billing"
 	"github.com/regrow-archive/regrow/internal/control/clock"
+	"github.com/regrow-archive/regrow/internal/control/ringkeeper"
 	"github.com/regrow-archive/regrow/internal/etcd/etcdclient"
 	"github.com/regrow-archive/regrow/internal/etcd/fence"
 	"github.com/regrow-archive/regrow/internal/gateway/admission"
@@ -56,6 +57,7 @@ type Config struct {
 	Groups   etcdclient.Conns // in the order of the cluster file
 	Map      *clustermap.Map
 	S3       s3.Options // with the catalog and the keys; the gateway adds the rest
+	Ring     *ringkeeper.Keeper
 	Wall     clock.Wall
 	Counter  *billing.Counter
 	Dir      string // for the logbook
@@ -121,7 +123,7 @@ func New(c Config) *Gateway {
 	archiveFor := func(class pace.Class) *object.Archive {
 		return object.New(object.Config{
 			Cluster: c.Cluster, Map: c.Map, Sites: g.relay, Registry: g.S3.Catalog, Class: class, Dispute: g.disputes.Add, Log: c.Log,
-			Secret: pki.MACSecret(c.S3.RootAccess, c.S3.RootSecret), Discard: g.discard, Disk: g.diskCache, Seed: c.Seed.For("archive", class),
+			Keys: c.Ring.Keys, Discard: g.discard, Disk: g.diskCache, Seed: c.Seed.For("archive", class),
 			Writes: &g.writes, OpenDetours: g.opener.wantDetours,
 			Lacking: g.newLacking(),
 		})
@@ -151,6 +153,7 @@ func New(c Config) *Gateway {
 	protocol.Pack.HandleApart(g.server, m.Packs, g.archive.ServePack) // the packer has made room for each
 	protocol.Wanted.Handle(g.server, g.serveWanted)
 	protocol.Examine.Handle(g.server, g.doomed.Examine)
+	protocol.MergeRing.Handle(g.server, c.Ring.Serve)
 	protocol.Status.Handle(g.server, g.status)
 	protocol.Reach.Handle(g.server, g.serveReach)
 	protocol.SiteStatusOf.Handle(g.server, g.serveSiteStatus)
@@ -222,6 +225,7 @@ func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
 	wg.Go(func() { g.opener.run(rest) })
 	wg.Go(func() { g.clock.Run(rest) })
 	wg.Go(func() { g.bill.Run(rest) })
+	wg.Go(func() { g.Ring.Run(rest, ringkeeper.OverWire(g.client)) })
 	wg.Go(func() { g.S3.Rations.Run(rest) })
 	wg.Go(func() { g.relay.Run(rest) })
 	if g.diskCache != nil {

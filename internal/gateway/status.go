@@ -36,6 +36,7 @@ func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*repor
 		}
 		s.JudgeUnheard()
 		addSitesOut(s, sites)
+		s.Add(g.Ring.Problems()...)
 		g.addRecords(ctx, s)
 		naming, cancel := context.WithTimeout(ctx, reportLimit)
 		defer cancel()

@@ -26,6 +26,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/control/billing"
 	"github.com/regrow-archive/regrow/internal/control/clock"
 	"github.com/regrow-archive/regrow/internal/control/edition"
+	"github.com/regrow-archive/regrow/internal/control/ringkeeper"
 	"github.com/regrow-archive/regrow/internal/etcd/access"
 	"github.com/regrow-archive/regrow/internal/etcd/etcdclient"
 	"github.com/regrow-archive/regrow/internal/gateway"
@@ -210,6 +211,12 @@ func (p *Process) gateway(ctx context.Context) error {
 	if face.RootAccess, face.RootSecret, err = pki.RootKey(p.PKI); err != nil {
 		return err
 	}
+	ring, err := ringkeeper.Open(ringkeeper.Config{
+		Cluster: p.Cluster, Self: p.Self, PKI: p.PKI, Dir: p.Dir, RootSecret: pki.MACSecret(face.RootAccess, face.RootSecret), Log: p.Log,
+	})
+	if err != nil {
+		return err
+	}
 	if cert, key, ok := pki.S3(p.PKI, p.Name); ok {
 		face.CertFile, face.KeyFile = cert, key
 	}
@@ -223,7 +230,7 @@ func (p *Process) gateway(ctx context.Context) error {
 	}
 	g := gateway.New(gateway.Config{
 		Cluster: p.Cluster, Self: p.Self, Identity: p.Identity, Groups: groups, Map: clusterMap, S3: face, Wall: p.Wall, Log: p.Log,
-		Dir: p.Dir, CacheFS: p.FS, Counter: p.counter, Seed: p.Seed,
+		Ring: ring, Dir: p.Dir, CacheFS: p.FS, Counter: p.counter, Seed: p.Seed,
 	})
 	p.Metrics.SetHealth(g.Ready)
 	p.Metrics.Unlogged(g.Unlogged)

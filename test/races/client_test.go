@@ -16,6 +16,7 @@ import (
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/catalog"
+	"github.com/regrow-archive/regrow/internal/cluster/keyring"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -87,8 +88,9 @@ func (c *cluster) startGateway(p *topology.Process) *gateway {
 	}, server)
 	// What the archive releases, it releases in the background, and so maybe after the test has stopped listening.
 	silent := slog.New(slog.NewTextHandler(g, nil))
+	keys := keyring.Only("a secret")
 	g.archive = object.New(object.Config{
-		Cluster: c.file.Load, Map: m, Sites: g, Registry: c.catalog, Dispute: func(*volume.Volume, stripe.ID) {}, Log: silent,
+		Cluster: c.file.Load, Map: m, Keys: func() *keyring.Keys { return keys }, Sites: g, Registry: c.catalog, Dispute: func(*volume.Volume, stripe.ID) {}, Log: silent,
 	})
 	tokens := fence.NewWatcher(fence.Config{
 		Cluster: c.file.Load, Site: p.Site, Ask: census.Ask(client, m.Cluster), Map: m, Now: time.Now, Log: log, Standby: true,

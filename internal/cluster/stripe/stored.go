@@ -20,8 +20,8 @@ const (
 // BandOf gives a key's band from the SHA-256 of its secret.
 func BandOf(hash [sha256.Size]byte) int { return int(binary.BigEndian.Uint32(hash[:]) % Bands) }
 
-// band is -1 for a stripe in none.
-func (id ID) band() int {
+// Band is that of the key which made the stripe's table of MACs, or -1 for a stripe in none.
+func (id ID) Band() int {
 	if id.Seq() < firstBand || id.Reserved() {
 		return -1
 	}
@@ -31,7 +31,7 @@ func (id ID) band() int {
 // HasMACTable says whether 0.1.1 wrote the extent. That put the MACs of all its blocks together, at the end of its label's padding.
 func (e Extent) HasMACTable() bool {
 	offset, _ := e.MACTable()
-	return e.Framing == Checksummed && e.Stripe.band() >= 0 && offset > 0
+	return e.Framing == Checksummed && e.Stripe.Band() >= 0 && offset > 0
 }
 
 // MACTable gives the range of the stripe that holds those MACs.

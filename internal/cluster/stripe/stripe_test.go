@@ -12,7 +12,7 @@ import (
 	"github.com/regrow-archive/regrow/code"
 )
 
-var testKey = NewKey("secret")
+var testKey = KeyOf([32]byte{1})
 
 func sealed(f Framing, id ID, object []byte) ([]byte, Extent) {
 	label := Label{Bucket: "b", Key: "k", Length: uint32(len(object)), Last: true, Framing: f, MACKey: testKey.ID()}
@@ -74,7 +74,7 @@ func TestAMACHoldsOnlyForItsKeyItsBytesAndItsPlace(t *testing.T) {
 	data, e := sealed(Authenticated, ID{1}, make([]byte, 2*BlockSize))
 	block, elsewhere := e.Framing.Frames(data[e.Offset:], 1, 1), e
 	elsewhere.Stripe = ID{2}
-	if NewKey("another").Vouches(e, 1, block, nil) || testKey.Vouches(e, 0, block, nil) || testKey.Vouches(elsewhere, 1, block, nil) {
+	if KeyOf([32]byte{2}).Vouches(e, 1, block, nil) || testKey.Vouches(e, 0, block, nil) || testKey.Vouches(elsewhere, 1, block, nil) {
 		t.Error("a block passes under another key, or in another place")
 	}
 	label, _, _ := ParseRun(e.Stripe, data, 0)

@@ -9,6 +9,8 @@ package object
 
 import (
 	"context"
+	cryptorand "crypto/rand"
+	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -20,6 +22,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/base/random"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
+	"github.com/regrow-archive/regrow/internal/cluster/keyring"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -63,7 +66,7 @@ type Config struct {
 	Map      *clustermap.Map
 	Sites    Sites
 	Registry Registry
-	Secret   string                          // which all gateways have and no node does, for the MACs
+	Keys     func() *keyring.Keys            // for the MACs
 	Class    pace.Class                      // of all its reads and writes
 	Dispute  func(*volume.Volume, stripe.ID) // is told of a stripe that was right only without fragments that look good
 	Discard  func(*volume.Volume, stripe.ID) // if it is not nil, has the room of an attempt freed that a full node refused
@@ -83,7 +86,7 @@ type Config struct {
 type Archive struct {
 	Config
 	gatherer             *gather.Gatherer
-	key                  stripe.Key
+	own                  stripe.Key // for the MACs that it makes for itself, of data that has none which it can trust
 	jitter               *rand.Rand
 	tables               *tables
 	wholes               *wholes
@@ -120,7 +123,7 @@ func New(c Config) *Archive {
 	m := memory.Of(c.Cluster())
 	a := &Archive{
 		Config: c, gatherer: c.Sites.Gatherer(),
-		key: stripe.NewKey(c.Secret), tables: &tables{room: m.MACs / 2, kept: make(map[stripe.Extent]*table)}, wholes: newWholes(m.MACs / 2),
+		own: stripe.KeyOf(sha256.Sum256([]byte(cryptorand.Text()))), tables: &tables{room: m.MACs / 2, kept: make(map[stripe.Extent]*table)}, wholes: newWholes(m.MACs / 2),
 		uploads: admission.NewShare(m.Uploads), largeUploads: buffer.NewBudget(m.LargeUploads),
 		coded: buffer.NewBudget(m.Coded), smallCoded: buffer.NewBudget(m.SmallCoded),
 		reads: buffer.NewBudget(m.Downloads), largeReads: buffer.NewBudget(m.LargeDownloads),

@@ -107,8 +107,8 @@ func (a *Archive) ServePack(ctx context.Context, q *protocol.PackRequest) (*prot
 	l := q.Label
 	if l.Length == 0 || l.Length > ShortRun || l.Framing != stripe.Authenticated || q.Len() != l.RunSize(int(l.Length)) {
 		return nil, errors.New("a part does not have its label's length")
-	} else if l.MACKey != a.key.ID() { // the part's gateway then stores it
-		return nil, errors.New("this gateway has another root key")
+	} else if _, found := a.Keys().ToSeal(l.MACKey); !found { // the part's gateway then stores it
+		return nil, errNoKey(l.MACKey)
 	}
 	extents, err := a.packer.join(&part{group: q.Group, label: q.Label, run: q.Bytes(), account: q.Account, copied: q.Release})
 	switch {

@@ -51,7 +51,7 @@ func TestAPartWhoseOwnerDiedIsInDoubt(t *testing.T) {
 	ctx, hangUp := context.WithCancel(t.Context())
 	defer hangUp()
 	owner := dyingOwner{hangUp: hangUp}
-	a := &Archive{Config: Config{Sites: owner, Registry: owner}, uploads: admission.NewShare(1 << 30)}
+	a := &Archive{Config: Config{Keys: writersKeys, Sites: owner, Registry: owner}, uploads: admission.NewShare(1 << 30)}
 	label := stripe.Label{Bucket: "bucket", Key: "key", Upload: "upload", Part: 1, Framing: stripe.Authenticated}
 	if _, err := a.writePart(ctx, 0, label, &source{body: strings.NewReader("part")}, 4); !errors.Is(err, catalog.ErrUnknown) {
 		t.Errorf("it gives %v, which is answered as a refusal", err)
@@ -80,7 +80,7 @@ func newPartGateway(answer protocol.Outcome) *partGateway {
 		answering: answering{last: answer, peers: new(health.Table)}, times: math.MaxInt,
 		health: placement.NewHealth(file, map[topology.SiteID]placement.View{0: {}, 1: {}, 2: {}}),
 	}}
-	g.archive = New(Config{Cluster: func() *topology.Cluster { return file }, Map: m, Sites: g, Registry: g, Log: slog.New(slog.DiscardHandler)})
+	g.archive = New(Config{Cluster: func() *topology.Cluster { return file }, Map: m, Keys: writersKeys, Sites: g, Registry: g, Log: slog.New(slog.DiscardHandler)})
 	return g
 }
 

@@ -179,7 +179,7 @@ func TestAStripeThatIsRefusedGoesToAnotherVolumeUnderANewID(t *testing.T) {
 				answering: answering{last: c.answer, peers: new(health.Table)}, times: c.times,
 				health: placement.NewHealth(file, map[topology.SiteID]placement.View{0: {}, 1: {}, 2: {}}),
 			}
-			a := New(Config{Cluster: func() *topology.Cluster { return file }, Map: m, Sites: sites, Log: slog.New(slog.DiscardHandler)})
+			a := New(Config{Cluster: func() *topology.Cluster { return file }, Map: m, Keys: writersKeys, Sites: sites, Log: slog.New(slog.DiscardHandler)})
 			b, began := new(blob), time.Now()
 			extents, err := a.place(t.Context(), b, placement.Coded, make([]byte, 1000), []stripe.Label{{Length: 10}})
 			// A client is told either to try again or that there is no room, and never both.

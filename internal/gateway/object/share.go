@@ -36,7 +36,7 @@ func (a *Archive) readCached(ctx context.Context, v *volume.Volume, b blocks) (d
 	}
 	if err == nil {
 		recheck := owner != nil && a.carriesMACs(b.Extent)
-		if b.Framing.Check(b.Stripe, offset, memory) == nil && (!recheck || a.key.Vouches(b.Extent, b.first, memory, nil)) {
+		if b.Framing.Check(b.Stripe, offset, memory) == nil && (!recheck || a.vouches(b, memory, nil)) {
 			return memory, memory, nil
 		}
 		a.Log.Error("cached blocks did not match their checksums", "stripe", b.Stripe)

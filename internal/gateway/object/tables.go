@@ -25,7 +25,7 @@ func (a *Archive) byMACTable(ctx context.Context, v *volume.Volume, b blocks, d 
 	case err != nil:
 	case macs == nil:
 		err = errNoMACs
-	case !a.key.Vouches(b.Extent, b.first, got.data, macs):
+	case !a.vouches(b, got.data, macs):
 		a.tables.forget(b.Extent)
 		err = errWrongMAC
 	}

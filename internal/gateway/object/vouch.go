@@ -14,15 +14,15 @@ import (
 	"github.com/regrow-archive/regrow/internal/stripeio/gather"
 )
 
-// A node can forge a checksum, so blocks need more before they are given out. MACs of this gateway's key are enough. Those of an
-// earlier key are not, since a key is replaced when it was stolen. Other blocks must come out the same without each site that had a
-// part in them. Failing that, all that they belong to must have the catalog's MD5: see whole.go.
+// A node can forge a checksum, so blocks need more before they are given out. MACs of a trusted key of the ring are enough.
+// Other blocks must come out the same without each site that had a part in them.
+// Failing that, all that they belong to must have the catalog's MD5: see whole.go.
 
 var (
 	errWrongMAC    = fmt.Errorf("%w: it does not have its MAC", stripe.ErrChecksum)
 	errWrongMD5    = fmt.Errorf("%w: its object does not have the MD5 that the catalog has", stripe.ErrChecksum)
 	errDiffers     = fmt.Errorf("%w: other holders give other bytes", stripe.ErrChecksum)
-	errUnconfirmed = errors.New("it has no MACs of this key, and too few other holders are left to confirm it")
+	errUnconfirmed = errors.New("it has no MACs of a trusted key, and too few other holders are left to confirm it")
 	errNoMACs      = errors.New("its MACs cannot be read")
 )
 
@@ -37,7 +37,7 @@ func (a *Archive) readFramed(ctx context.Context, v *volume.Volume, b blocks) (d
 		got, err = a.readBy(ctx, v, b, a.byMadeMACs(made))
 	case a.leftToHash(ctx, b.Extent):
 		got, err = a.readBy(ctx, v, b, a.checked)
-	case !a.key.Authenticates(b.Extent):
+	case !a.authenticates(b.Extent):
 		got, err = a.readBy(ctx, v, b, a.confirmed)
 	default:
 		got, err = a.readBy(ctx, v, b, a.byMACs)
@@ -109,15 +109,20 @@ func (a *Archive) byMACs(ctx context.Context, v *volume.Volume, b blocks, d gath
 	if b.HasMACTable() {
 		return a.byMACTable(ctx, v, b, d)
 	}
-	return a.byMadeMACs(nil)(ctx, v, b, d)
+	return a.byVouching(func(b blocks, framed []byte) bool { return a.vouches(b, framed, nil) })(ctx, v, b, d)
 }
 
-// byMadeMACs goes by MACs that this gateway has made, or if those are nil, by the ones that follow the blocks.
+// byMadeMACs goes by MACs that this gateway has made.
 func (a *Archive) byMadeMACs(made []byte) method {
+	return a.byVouching(func(b blocks, framed []byte) bool { return a.own.Vouches(b.Extent, b.first, framed, made) })
+}
+
+// byVouching goes by MACs that take no read of their own.
+func (a *Archive) byVouching(vouches func(_ blocks, framed []byte) bool) method {
 	return func(ctx context.Context, v *volume.Volume, b blocks, d gather.Distrust) (decoded, error) {
 		offset, length := b.framed()
 		got, err := a.decode(ctx, v, b.Extent, offset, length, d)
-		if err == nil && !a.key.Vouches(b.Extent, b.first, got.data, made) {
+		if err == nil && !vouches(b, got.data) {
 			err = cmp.Or(b.Framing.Check(b.Stripe, offset, got.data), errWrongMAC) // a MAC covers the checksum, which only tells why it fails
 		}
 		return got, err
@@ -168,12 +173,28 @@ func (a *Archive) confirmed(ctx context.Context, v *volume.Volume, b blocks, d g
 	return got, nil
 }
 
-// carriesMACs says that each of an extent's blocks is followed by a MAC of this gateway's key.
+// authenticates says whether an extent should have the MACs of a trusted key.
+func (a *Archive) authenticates(e stripe.Extent) bool {
+	_, found := a.Keys().ToVerify(e)
+	return found
+}
+
+// vouches is stripe.Key.Vouches by the extent's own key. It is false if that is not trusted.
+func (a *Archive) vouches(b blocks, framed, table []byte) bool {
+	key, found := a.Keys().ToVerify(b.Extent)
+	return found && key.Vouches(b.Extent, b.first, framed, table)
+}
+
+func errNoKey(id stripe.KeyID) error {
+	return fmt.Errorf("this gateway's key ring lacks the key %v", id)
+}
+
+// carriesMACs says that each of an extent's blocks is followed by a MAC of a trusted key.
 func (a *Archive) carriesMACs(e stripe.Extent) bool {
-	return e.Framing == stripe.Authenticated && a.key.Authenticates(e)
+	return e.Framing == stripe.Authenticated && a.authenticates(e)
 }
 
 // leftToHash says whether an extent's blocks are given out on their checksums alone. They must then stay out of the cache.
 func (a *Archive) leftToHash(ctx context.Context, e stripe.Extent) bool {
-	return stripe.IsHashed(ctx) && !a.key.Authenticates(e)
+	return stripe.IsHashed(ctx) && !a.authenticates(e)
 }

@@ -27,6 +27,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/base/buffer"
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
+	"github.com/regrow-archive/regrow/internal/cluster/keyring"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -59,7 +60,7 @@ const writersSecret, heldBytes = "the writer's", 20*stripe.BlockSize + 5
 func hold(t *testing.T, shape code.Shape, macs bool) *held {
 	h, label := newHeld(t, shape), stripe.Label{}
 	if macs {
-		label.Framing, label.MACKey = stripe.Authenticated, stripe.NewKey(writersSecret).ID()
+		label.Framing, label.MACKey = stripe.Authenticated, keyring.Only(writersSecret).Writing()
 	}
 	run := make([]byte, label.RunSize(heldBytes))
 	label, _ = (&source{body: bytes.NewReader(h.object)}).whole(run, label, heldBytes)
@@ -148,8 +149,9 @@ func (h *held) gateway(site topology.SiteID, secret string) *Archive {
 		pieces, _, err := near.Sum(ctx, q)
 		return pieces, err
 	}
+	keys := keyring.Only(secret)
 	return New(Config{
-		Cluster: file, Map: m, Secret: secret, Dispute: func(*volume.Volume, stripe.ID) { h.disputes.Add(1) }, Log: slog.New(slog.DiscardHandler),
+		Cluster: file, Map: m, Keys: func() *keyring.Keys { return keys }, Dispute: func(*volume.Volume, stripe.ID) { h.disputes.Add(1) }, Log: slog.New(slog.DiscardHandler),
 		Sites: &heldSites{held: h, gatherer: &gather.Gatherer{Site: site, Cluster: file, Near: near, Far: far}, health: placement.NewHealth(h.file, views)},
 	})
 }
@@ -242,6 +244,8 @@ func (h *held) readAll(secret string) (err error) {
 	return err
 }
 
+func writersKeys() *keyring.Keys { return keyring.Only(writersSecret) }
+
 // secretOfBand finds another secret, whose key has the writer's band or not.
 func secretOfBand(same bool) string {
 	for i := 0; ; i++ {
@@ -267,7 +271,8 @@ func forEachStripe(t *testing.T, test func(h *held, secret string, hasMACs bool)
 					if strings.HasSuffix(name, "band") {
 						h = holdInBand(t, shape, writersSecret)
 					}
-					test(h, secret, stripe.NewKey(secret).Authenticates(h.extent))
+					_, trusted := keyring.Only(secret).ToVerify(h.extent)
+					test(h, secret, trusted)
 				})
 			})
 		}
@@ -373,7 +378,7 @@ func TestWhatAnEarlierKeyOfTheSameBandTaggedIsReadWithASiteOut(t *testing.T) {
 			h := holdInBand(t, code.Shape{Profile: "rs", Sites: 4, PerSite: 3}, earlier)
 			h.lost = h.v.Positions(2)
 			for j, later := range secrets[i+1:] {
-				if i == 0 || stripe.NewKey(later).Authenticates(h.extent) {
+				if _, sameBand := keyring.Only(later).ToVerify(h.extent); i == 0 || sameBand {
 					if err := h.readAll(later); err != nil {
 						t.Fatalf("key %d does not read what key %d wrote: %v", i+1+j, i, err)
 					}

@@ -57,7 +57,7 @@ func (a *Archive) verify(ctx context.Context, w stripe.Whole) (madeMACs, error) 
 		var changed bool
 		err = a.findFaulty(v, b.Stripe, func(d gather.Distrust) (h heard, err error) {
 			var same bool
-			h, err = a.stretch(ctx, v, b, d, func(framed []byte) { same = a.key.Vouches(b.Extent, b.first, framed, first[b.Extent]) })
+			h, err = a.stretch(ctx, v, b, d, func(framed []byte) { same = a.own.Vouches(b.Extent, b.first, framed, first[b.Extent]) })
 			if err == nil && same {
 				err = errWrongMD5
 			} else if err == nil {
@@ -84,7 +84,7 @@ func (a *Archive) hash(ctx context.Context, w stripe.Whole, without []topology.N
 		d := gather.Distrust{Without: v.Where(func(id topology.NodeID) bool { return slices.Contains(without, id) })}
 		_, err = a.stretch(ctx, v, b, d, func(framed []byte) {
 			b.Framing.Feed(hash, framed)
-			made[b.Extent] = append(made[b.Extent], a.key.MACs(b.Extent, b.first, framed)...)
+			made[b.Extent] = append(made[b.Extent], a.own.MACs(b.Extent, b.first, framed)...)
 		})
 		if err != nil {
 			return nil, err

@@ -28,7 +28,7 @@ type Issued struct {
 	Expires time.Time `json:"expires"`
 }
 
-// Init makes whatever the cluster still lacks: the authorities, the first S3 key, and certificates for its
+// Init makes whatever the cluster still lacks: the authorities, the first S3 key, the key ring, and certificates for its
 // processes and for operators. It replaces no key that works, and writes nothing if an authority has lost its
 // certificate. Without https, gateways serve plain HTTP.
 func Init(f Folder, c *topology.Cluster, https bool) ([]Issued, error) {
@@ -52,6 +52,9 @@ func Init(f Folder, c *topology.Cluster, https bool) ([]Issued, error) {
 	issued, err := Renew(f, c, 0)
 	if err == nil {
 		err = f.initRootKey()
+	}
+	if err == nil {
+		err = f.initKeyRing(c.Name)
 	}
 	return issued, err
 }

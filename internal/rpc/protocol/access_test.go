@@ -83,6 +83,7 @@ var doors = []door{
 	opensFor(LogCommand, admin),
 	opensFor(SearchLog, admin),
 	opensFor(Status, admin, console),
+	opensFor(MergeRing, gateway, admin),
 	opensFor(SiteStatus, gateway),
 	opensFor(Discard, gateway),
 	opensFor(Wanted, ledger),

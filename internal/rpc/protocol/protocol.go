@@ -12,6 +12,7 @@ import (
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/bill"
+	"github.com/regrow-archive/regrow/internal/cluster/keyring"
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
@@ -80,6 +81,7 @@ var (
 	PollGateway = endpoint[GatewayPoll, GatewayState]("poll-gateway", healer)
 	LogCommand  = endpoint[logbook.Entry, wire.Empty]("log-command", admin)
 	SearchLog   = endpoint[logbook.Query, logbook.Found]("search-log", admin)
+	MergeRing   = endpoint[keyring.Ring, MergedRing]("merge-ring", gateway, admin)
 	Status      = endpoint[StatusRequest, report.Status]("status", admin, console)
 
 	// For a gateway that puts the status together. Reach waits so long for the sites that have failed their last probes.

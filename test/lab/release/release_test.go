@@ -109,8 +109,8 @@ func record(t *testing.T) {
 	c.Must(os.Rename(string(c.PKI()), filepath.Join(c.Dir, "public")))
 	c.Must(os.WriteFile(filepath.Join(c.Dir, "lab.json"), []byte(`{"version": 1}`), 0o600))
 	run(t, "tar", "--create", "--sparse", "--hole-detection=raw", "--owner=0", "--group=0", "--xz", "--file", releases+release.Version+".tar.xz",
-		"--directory", c.Dir, "data", "backup", "public/trust", "public/root-key.json", "public/archive-key",
-		`--transform=s,^public/\(root\|archive\)-key,pki/\1-key,`, "contents.json", "lab.json")
+		"--directory", c.Dir, "data", "backup", "public/trust", "public/root-key.json", "public/archive-key", "public/keyring",
+		`--transform=s,^public/\(root-key\|archive-key\|keyring\),pki/\1,`, "contents.json", "lab.json")
 	c.Must(os.Rename(filepath.Join(c.Dir, "public"), string(c.PKI())))
 }
 

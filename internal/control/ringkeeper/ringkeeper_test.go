@@ -1,0 +1,196 @@
+package ringkeeper
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/keyring"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/release"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+)
+
+// gateways are one in each of four sites, named as the site is. None has a ring in its pki folder.
+type gateways struct {
+	t    *testing.T
+	file *topology.Cluster
+	dir  string
+	root string
+
+	mu      sync.Mutex
+	running map[string]*Keeper
+	stops   map[string]func()
+	cut     map[string]bool
+	calls   int
+}
+
+func withGateways(t *testing.T, format release.Format, test func(*gateways)) {
+	synctest.Test(t, func(t *testing.T) {
+		g := &gateways{t: t, file: &topology.Cluster{Name: "test"}, dir: t.TempDir(), root: "the first"}
+		g.running, g.stops, g.cut = map[string]*Keeper{}, map[string]func(){}, map[string]bool{}
+		g.file.Edition.Format = format
+		for i, name := range strings.Split("abcd", "") {
+			id := topology.SiteID(i)
+			g.file.Sites = append(g.file.Sites, &topology.Site{ID: id, Name: name, Gateways: []*topology.Process{{Name: name, Site: id}}})
+		}
+		g.restart("abcd")
+		test(g)
+	})
+}
+
+func (g *gateways) config(name string) Config {
+	return Config{
+		Cluster: func() *topology.Cluster { return g.file }, Self: g.file.Sites[name[0]-'a'].Gateways[0], RootSecret: g.root,
+		PKI: pki.Folder(filepath.Join(g.dir, "pki")), Dir: filepath.Join(g.dir, name), Log: slog.New(slog.DiscardHandler),
+	}
+}
+
+func (g *gateways) must(err error) {
+	g.t.Helper()
+	if err != nil {
+		g.t.Fatal(err)
+	}
+}
+
+func (g *gateways) restart(names string) {
+	for name := range strings.SplitSeq(names, "") {
+		if stop := g.stops[name]; stop != nil {
+			stop()
+		}
+		k, err := Open(g.config(name))
+		g.must(err)
+		ctx, stop := context.WithCancel(g.t.Context())
+		g.mu.Lock()
+		g.running[name], g.stops[name] = k, stop
+		g.mu.Unlock()
+		go k.Run(ctx, func(ctx context.Context, to *topology.Process, r *keyring.Ring) (*protocol.MergedRing, error) {
+			g.mu.Lock()
+			other, cut := g.running[to.Name], g.cut[name] || g.cut[to.Name]
+			g.calls++
+			g.mu.Unlock()
+			if other == nil || cut {
+				return nil, errors.New("no answer")
+			}
+			return other.Serve(ctx, r)
+		})
+	}
+	g.settle()
+}
+
+func (g *gateways) settle() { time.Sleep(2 * mostPause) }
+
+func (g *gateways) cutOff(names string) {
+	g.mu.Lock()
+	for name := range strings.SplitSeq("abcd", "") {
+		g.cut[name] = strings.Contains(names, name)
+	}
+	g.mu.Unlock()
+	g.settle()
+}
+
+// add gives a new key to the gateway of site a alone.
+func (g *gateways) add() stripe.KeyID {
+	ring, err := g.running["a"].now.Load().ring.WithNewKey(time.Now())
+	g.must(err)
+	_, err = g.running["a"].Serve(g.t.Context(), &ring)
+	g.must(err)
+	g.settle()
+	return ring.Entries[len(ring.Entries)-1].ID
+}
+
+func (g *gateways) want(writers string, id stripe.KeyID, problem string) {
+	g.t.Helper()
+	var got, said string
+	for name := range strings.SplitSeq("abcd", "") {
+		if g.running[name].Keys().Writing() == id {
+			got += name
+		}
+	}
+	for _, p := range g.running["a"].Problems() {
+		said += string(p.Kind) + ": " + p.Text
+	}
+	if got != writers || !strings.Contains(said, problem) || problem == "" && said != "" {
+		g.t.Errorf("%q write with %v, want %q; the status says %q, want %q", got, id, writers, said, problem)
+	}
+}
+
+func (g *gateways) verifies(name string, id stripe.KeyID) bool {
+	_, found := g.running[name].Keys().ToVerify(stripe.Extent{Framing: stripe.Authenticated, Key: id})
+	return found
+}
+
+func TestNoKeyIsUsedUntilThreeSitesHaveItOnDisk(t *testing.T) {
+	withGateways(t, release.ThirdFormat, func(g *gateways) {
+		g.want("abcd", keyring.Only(g.root).Writing(), "no-key-ring")
+		g.cutOff("d")
+		broken := filepath.Join(g.dir, "c")
+		g.must(errors.Join(os.RemoveAll(broken), os.WriteFile(broken, nil, 0o600)))
+		id := g.add()
+		if g.want("", id, "gateways c, d."); !g.verifies("c", id) {
+			t.Error("a gateway does not read with a key that it cannot store")
+		}
+		g.must(os.Remove(broken))
+		g.settle()
+		g.want("abc", id, "gateways d.")
+		g.cutOff("")
+		g.want("abcd", id, "")
+
+		calls := g.calls
+		if time.Sleep(time.Hour); g.calls > calls {
+			t.Errorf("idle gateways made %d calls", g.calls-calls)
+		}
+		g.cutOff("abcd")
+		g.restart("abcd")
+		g.want("abcd", id, "")
+	})
+}
+
+func TestAGatewayOnAnEmptyOldOrSpoiltDiskGetsTheKeysBack(t *testing.T) {
+	withGateways(t, release.ThirdFormat, func(g *gateways) {
+		first := g.add()
+		old, err := os.ReadFile(g.running["b"].file())
+		g.must(err)
+		second := g.add()
+		g.must(os.WriteFile(g.running["b"].file(), old, 0o600))
+		g.must(os.WriteFile(g.running["c"].file(), old[:len(old)/2], 0o600))
+		g.must(os.Remove(g.running["d"].file()))
+		g.restart("bcd")
+		if g.want("abcd", second, ""); !g.verifies("c", first) || !g.verifies("d", first) {
+			t.Error("the earlier key is lost")
+		}
+	})
+}
+
+func TestAnUpgradeWritesWithTheOldKeyUntilItIsFinishedAndRemembersIt(t *testing.T) {
+	withGateways(t, release.SecondFormat, func(g *gateways) {
+		old, id := keyring.Only(g.root).Writing(), g.add()
+		g.want("abcd", old, "")
+		cache := g.running["a"].CacheSecret()
+		g.root = "the second"
+		g.restart("abcd")
+		g.file.Edition.Format = release.ThirdFormat
+		if g.want("abcd", id, ""); !g.verifies("b", old) || g.running["a"].CacheSecret() != cache {
+			t.Error("a new first S3 key has cost the old one's MACs, or the cache")
+		}
+	})
+}
+
+func TestAWrongRingInThePKIFolderIsNamed(t *testing.T) {
+	withGateways(t, release.ThirdFormat, func(g *gateways) {
+		c := g.config("a")
+		g.must(pki.WriteKeyRing(pki.KeyRingFile(c.PKI), keyring.OfRootKey("other", "secret", time.Now())))
+		if _, err := Open(c); err == nil || !strings.Contains(err.Error(), pki.KeyRingFile(c.PKI)+`: the key ring is of the cluster "other"`) {
+			t.Errorf("it starts with %v", err)
+		}
+	})
+}
