@@ -61,7 +61,7 @@ func (c *applyCmd) Run(ctx context.Context) error {
 		return err
 	}
 	warnOfDoubts(c.File, text)
-	cluster, err := admin.Open(c.keys())
+	cluster, err := admin.OpenOffline(c.keys())
 	if err != nil {
 		return err
 	}
@@ -198,7 +198,7 @@ func (*topologyCmd) Help() string {
 }
 
 func (c *topologyCmd) Run(ctx context.Context) error {
-	cluster, err := admin.Open(c.keys())
+	cluster, err := admin.OpenOffline(c.keys())
 	if err != nil {
 		return err
 	}

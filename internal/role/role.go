@@ -27,6 +27,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/control/billing"
 	"github.com/regrow-archive/regrow/internal/control/clock"
 	"github.com/regrow-archive/regrow/internal/control/edition"
+	"github.com/regrow-archive/regrow/internal/control/ringkeeper"
 	"github.com/regrow-archive/regrow/internal/etcd/access"
 	"github.com/regrow-archive/regrow/internal/etcd/etcdclient"
 	"github.com/regrow-archive/regrow/internal/gateway"
@@ -231,6 +232,12 @@ func (p *Process) gateway(ctx context.Context) error {
 	if face.Certificate, err = p.Identity.S3Pair(); err != nil {
 		return err
 	}
+	ring, err := ringkeeper.Open(ringkeeper.Config{
+		Cluster: p.Cluster, Self: p.Self, PKI: p.PKI, Dir: p.Dir, RootSecret: pki.MACSecret(face.RootAccess, face.RootSecret), Log: p.Log,
+	})
+	if err != nil {
+		return err
+	}
 	inside, err := p.Listen(p.Self.Addr)
 	if err != nil {
 		return err
@@ -241,7 +248,7 @@ func (p *Process) gateway(ctx context.Context) error {
 	}
 	g := gateway.New(gateway.Config{
 		Cluster: p.Cluster, Self: p.Self, Identity: p.Identity, Groups: groups, Map: clusterMap, S3: face, Wall: p.Wall, Log: p.Log,
-		Dir: p.Dir, CacheFS: p.FS, Counter: p.counter, Seed: p.Seed,
+		Ring: ring, Dir: p.Dir, CacheFS: p.FS, Counter: p.counter, Seed: p.Seed,
 	})
 	p.Metrics.SetHealth(g.Ready)
 	p.Metrics.Unlogged(g.Unlogged)
