@@ -12,8 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-func create(t *testing.T) *file {
-	f, err := New(".seg").Create(filepath.Join(t.TempDir(), "a.seg"), vfs.WriteCategoryUnspecified)
+func create(t *testing.T, fs *FS) *file {
+	f, err := fs.Create(filepath.Join(t.TempDir(), "a.seg"), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -21,8 +21,11 @@ func create(t *testing.T) *file {
 	return f.(*file)
 }
 
-func TestAFileBehavesAsASliceDoes(t *testing.T) {
-	f, random := create(t), rand.New(rand.NewPCG(1, 1))
+func TestAFileBehavesAsASliceDoes(t *testing.T)         { behavesAsASlice(t, New(".seg")) }
+func TestAFileInMemoryBehavesAsASliceDoes(t *testing.T) { behavesAsASlice(t, InMemory(".seg")) }
+
+func behavesAsASlice(t *testing.T, fs *FS) {
+	f, random := create(t, fs), rand.New(rand.NewPCG(1, 1))
 	var want []byte
 	resize := func(size int) { want = append(want, make([]byte, max(0, size-len(want)))...)[:size] }
 	for step := range 500 {
@@ -53,7 +56,7 @@ func TestAFileBehavesAsASliceDoes(t *testing.T) {
 }
 
 func TestZerosTakeLittleRoom(t *testing.T) {
-	f, p := create(t), make([]byte, 32<<20)
+	f, p := create(t, New(".seg")), make([]byte, 32<<20)
 	for i := 0; i < len(p); i += 4096 {
 		p[i] = 1
 	}
