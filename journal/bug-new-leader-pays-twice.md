@@ -17,4 +17,23 @@
   Gateways keep their latest pieces in about 1% of their memory (`gateway/relay/recent.go`). On fast links, the four seconds of budget that are under way do not fit.
 - **Test:** `TestASitesRebuildKeepsToItsPlanUnderANewLeader` in test/sim/traffic, marked as expected to fail. With one gateway of 2 GiB in each site it reads 1.63 to 1.72 on three seeds, and the bound is 1.42. Without the kill it reads 1.34.
 - **Attempts at a test that failed:** with gateways of 16 GiB, simulations with 12 to 192 MB and budgets of 0.1 to 4 MB/s stayed within the bound. Two with few, large stripes on slow links did not, but the one that was also run without the kill failed then too.
-- **Fix:** none has been tried. Workers could finish their batches, but the new leader would have to wait for those, and honour the old one's orders.
+
+## What has been mended
+
+A gateway booked room for a piece when it was asked for, so a long queue pushed out all that had come. And it went on fetching the whole queue for askers that were gone, though it could keep little of that.
+Now a piece takes room once it has come, and a fetch outlasts its asker only if it is among the next to be answered (`TestWhatHasBeenPaidForOutlastsALongQueueOfAskersThatDie`).
+
+| the test above, with a plan of 1.33 and a bound of 1.42 | meter |
+|---|---|
+| before, three seeds | 1.63 to 1.72 |
+| **the fetches that are next go on, up to half of the room;** three seeds | 1.34 to 1.42 |
+| none goes on if those under way exceed a quarter of the room; five seeds | 1.41 to 1.51 |
+
+The second is simpler, but throws away what is half sent.
+
+## What is left
+
+Batches that are partly fetched, or wait for their witnesses, can still hold more than the gateway keeps. In a trace they held 20 MB, beside 18 MB of room. So the test passes on some seeds only, and keeps its mark.
+The excess is a fixed amount for each change of leader, and matters only in a rebuild that takes seconds.
+
+Workers could finish their batches, but the new leader would have to wait for those, and honour the old one's orders. Or workers could keep what they have made, and a new leader would have to send each stripe to the same worker. Neither has been tried.

@@ -18,11 +18,15 @@ const (
 )
 
 // recentPieces holds on to the repair pieces that last came into this site. If their target restarts or is
-// replaced before it has installed them, or their batch has to wait for a helper, they need not cross again.
+// replaced before it has installed them, or their batch has to wait for a helper or a new leader, they need not cross again.
+//
+// Far more may have been asked for than fits, since batches queue for the links. So a piece takes room only once it has come, and
+// one that nobody waits for any more is still fetched only if it could be kept.
 type recentPieces struct {
 	mu          sync.Mutex
 	pieces      map[uint64]*recentPiece // by the hash of one cut
-	order       []*recentPiece
+	order       []*recentPiece          // those that have come
+	fetches     []*fetching
 	size, limit int
 	askedAt     time.Time // for any piece
 }
@@ -33,6 +37,12 @@ type recentPiece struct {
 	arrived        chan struct{}
 	rows, manifest []byte            // nil if it did not come
 	giver          []topology.SiteID // of the manifest, if a relay has said. Any relay's piece serves for another's
+}
+
+// fetching is a question to another site that is under way.
+type fetching struct {
+	began time.Time // of its batch, by which the other site gives it its turn on the link
+	size  int
 }
 
 func newRecentPieces(limit int) *recentPieces {
@@ -94,13 +104,12 @@ func (k *recentPieces) claim(q *protocol.SumRequest) (entries []*recentPiece, fr
 		e := k.pieces[hash]
 		if e == nil || q.Batch.Check {
 			e = &recentPiece{hash: hash, size: rows*int(cut.Length) + keptOverhead, arrived: make(chan struct{})}
-			k.pieces[hash], k.order, k.size = e, append(k.order, e), k.size+e.size
+			k.pieces[hash] = e
 			fresh = append(fresh, i)
 		}
 		entries = append(entries, e)
 	}
 	k.askedAt = time.Now()
-	k.trim(k.limit)
 	return entries, fresh
 }
 
@@ -128,7 +137,41 @@ func (k *recentPieces) forget(e *recentPiece) {
 	}
 }
 
-// fill fetches the fresh cuts, and goes on if the asker dies. It notes in answer what did not come.
+// outlasting gives the context for a fetch, which outlasts the asker's if the fetch is among the next to be answered. Those may be
+// on the link already, and have half of the room. The rest would only push out the pieces that have been paid for.
+func (k *recentPieces) outlasting(asker context.Context, f *fetching) (_ context.Context, done func()) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(asker), forwardLimit)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.fetches = append(k.fetches, f)
+	stop := context.AfterFunc(asker, func() {
+		if k.dueBy(f) > k.limit/2 {
+			cancel()
+		}
+	})
+	return ctx, func() {
+		stop()
+		cancel()
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.fetches = slices.DeleteFunc(k.fetches, func(other *fetching) bool { return other == f })
+	}
+}
+
+// dueBy is the bytes that will have come when a fetch ends.
+func (k *recentPieces) dueBy(f *fetching) (bytes int) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	place := slices.Index(k.fetches, f)
+	for i, other := range k.fetches {
+		if other.began.Before(f.began) || other.began.Equal(f.began) && i <= place {
+			bytes += other.size
+		}
+	}
+	return bytes
+}
+
+// fill fetches the fresh cuts. It notes in answer what did not come.
 func (k *recentPieces) fill(
 	ctx context.Context, q *protocol.SumRequest, fetch fetcher, entries []*recentPiece, fresh []int, answer *protocol.Pieces,
 ) error {
@@ -136,11 +179,14 @@ func (k *recentPieces) fill(
 		k.mu.Lock()
 		defer k.mu.Unlock()
 		for _, i := range fresh {
-			if entries[i].rows == nil {
-				k.forget(entries[i])
+			if e := entries[i]; e.rows == nil {
+				k.forget(e)
+			} else {
+				k.order, k.size = append(k.order, e), k.size+e.size
 			}
 			close(entries[i].arrived)
 		}
+		k.trim(k.limit)
 	}()
 	// In the order of the sites' lists, so that they can be named briefly. Each helper sorts them for its own disk.
 	slices.SortFunc(fresh, func(a, b int) int { return q.Batch.Cuts[a].Stripe.Compare(q.Batch.Cuts[b].Stripe) })
@@ -149,8 +195,8 @@ func (k *recentPieces) fill(
 	for _, i := range fresh {
 		rest.Batch.Cuts = append(rest.Batch.Cuts, q.Batch.Cuts[i])
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), forwardLimit)
-	defer cancel()
+	ctx, done := k.outlasting(ctx, &fetching{time.Now().Add(-q.Batch.Age), answerBytes(&rest)})
+	defer done()
 	pieces, err := fetch(ctx, &rest)
 	if err != nil {
 		return err

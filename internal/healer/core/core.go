@@ -66,6 +66,8 @@ type Core struct {
 type history struct {
 	begun                                    bool // every peer has been polled
 	troubledAt, grownAt, lastDeath, healedAt time.Time
+	arrivedAt                                time.Time         // of the last empty node
+	arrived                                  []topology.NodeID // since there was last no repair
 	done                                     []report.Job
 }
 

@@ -91,6 +91,9 @@ func (c *Core) follow(orders schedule.Orders) {
 		c.history.healedAt = c.now
 		c.info("no repair is left")
 	}
+	if !c.repairing() {
+		c.history.arrived = nil
+	}
 
 	contender, listing := c.linkContender(), 0
 	for _, j := range c.queue {

@@ -115,6 +115,9 @@ func (e NodePolled) applyTo(c *Core) {
 	}
 	c.noteBatches(n, e.Rebuilding)
 	c.noteSlots(n, e.Slots)
+	if e.Boot != n.boot {
+		c.noteArrival(n)
+	}
 	c.noteBoot(n, e.Boot)
 	c.noteDamage(n, e.Damage)
 }

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/health"
@@ -9,6 +10,9 @@ import (
 
 // ForReturning is why a job waits that would send bytes between sites for slots that are likely to come back.
 const ForReturning = "waiting for nodes that are returning"
+
+// ForNewNodes is why one waits that has no nodes yet for some lost slots, while empty nodes are being started.
+const ForNewNodes = "waiting for more empty nodes to start"
 
 // outage is a dead node, of any site. Nodes that died together probably lost power together, so once one of them is back with its data,
 // the others have dead_after to follow. A node is back only once from each death, which bounds the wait. It is worth it, since a disk
@@ -58,4 +62,16 @@ func (c *Core) awaitsReturns(j *job) bool {
 	}
 	expected := func(id topology.NodeID) bool { return c.now.Before(c.outages[id].expectedUntil) }
 	return j.order.GainsByAwaiting(c.world.Volumes[j.id].Where(expected))
+}
+
+// noteArrival is told of a node that has just started, or has answered this leader for the first time. One that is empty is likely
+// to be followed by others, as when a site is set up again. Each counts once until no repair is left, which bounds the wait.
+func (c *Core) noteArrival(n *node) {
+	if len(n.slots) == 0 && !slices.Contains(c.history.arrived, n.ID) {
+		c.history.arrived, c.history.arrivedAt = append(c.history.arrived, n.ID), c.now
+	}
+}
+
+func (c *Core) awaitsNewNodes(j *job) bool {
+	return c.now.Sub(c.history.arrivedAt) < c.deadAfter() && j.order.GainsByMoreNodes()
 }

@@ -24,3 +24,7 @@ func (job *Job) GainsByAwaiting(returning code.Set) bool {
 	left := wanted.Minus(returning)
 	return left.Empty() || cheaper(planner.Plan(left, later), plan)
 }
+
+// GainsByMoreNodes says that a job needs the links, has no nodes yet for some lost slots, and can afford to wait for those. One repair
+// of them all sends less between sites than several of a few each.
+func (job *Job) GainsByMoreNodes() bool { return job.Crosses && !job.Urgent && !job.unplaced.Empty() }

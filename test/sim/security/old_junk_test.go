@@ -11,7 +11,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -58,10 +57,7 @@ func TestAnOldCodedStripeIsConfirmedWithinItsSiteUnlessItsHolderLies(t *testing.
 
 func TestAWorkerSendsNoJunkWithTheTrueDigestOfAnOldStripe(t *testing.T) { sendOldJunk(t, false) }
 
-func TestAWorkerSendsNoOldJunkInARepairThatCrossesTheLinks(t *testing.T) {
-	bug.Known(t, "worker_passes_on_old_junk")
-	sendOldJunk(t, true)
-}
+func TestAWorkerSendsNoOldJunkInARepairThatCrossesTheLinks(t *testing.T) { sendOldJunk(t, true) }
 
 // sendOldJunk has the second holder of site a, as a batch's worker, send junk for the first to a spare node.
 func sendOldJunk(t *testing.T, crosses bool) {

@@ -5,13 +5,11 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
 func TestASiteWhoseEmptyNodesStartOneByOneKeepsToItsPlan(t *testing.T) {
-	bug.Known(t, "site_is_rebuilt_piecemeal")
 	labtest.Simulate(t, smallSites, func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(30e6, load.Sizes{Large: 1e6})
 		metered := c.Gauge().Measure(func() {

@@ -55,22 +55,9 @@ func TestRepairOfAStripeWithoutProofsKeepsPromise5(t *testing.T) {
 		c.Stored = []load.Object{{Key: "old", Size: 40e3}}
 		c.Must(c.Clients[0].Put(t.Context(), c.Stored[0]))
 		c.Healed()
-		_, file := fixture.Stolen(c, "admin")
-		ref := fixture.StoredStripes(t, c)[0]
-		f := &fixture.Forger{Cluster: c, T: t, File: file, Victim: ref, Was: c.Map().Volumes[ref.Volume]}
-		var err error
-		f.Manifest, err = f.ManifestAt(0)
-		c.Must(err)
-		m, err := stripe.ParseManifest(f.Manifest)
-		c.Must(err)
-		m.Proofs = nil
-		var fragment []byte
-		for p := range f.Was.Everywhere().All() {
-			fragment, _ = f.CopyOn(p)
-			f.ReplaceCopy(p, fragment, m)
-		}
+		f, fragment := dropProofs(t, c)
 
-		lost := file.Node(f.Was.Nodes[0]).Name
+		lost := f.File.Node(f.Was.Nodes[0]).Name
 		c.Lab("destroy", lost)
 		c.Lab("start", lost)
 		c.Await("it is rebuilt", func(s *report.Status) bool { return s.Healthy && s.Repair.RebuiltFragments > 0 })
@@ -78,4 +65,36 @@ func TestRepairOfAStripeWithoutProofsKeepsPromise5(t *testing.T) {
 		const optimum = 1 // and the log's segments are whole copies, which cost the links nothing
 		fixture.AtMost(t, "cross-site bytes for each byte of the fragment", float64(repair.CrossSiteBytes)/float64(len(fragment)), 1.05*optimum+0.02)
 	})
+}
+
+// Each of the six holders tests what it is sent against all the other sites' fragments. With a read for each, and one for the
+// worker, the disks would move 25 bytes for each one rebuilt.
+func TestASitesRebuildOfStripesWithoutProofsKeepsPromise5AndSharesItsReads(t *testing.T) {
+	labtest.Simulate(t, smallSites+" --disk hdd", func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(24e6, load.Sizes{Large: 4e6})
+		c.Healed()
+		dropProofs(t, c)
+		keepsPromise5(t, c, 0, func() { fixture.SwapDisks(t, c, c.Nodes("a")...) })
+		r := c.Healed().Repair.Totals
+		fixture.AtMost(t, "bytes on disks for each byte rebuilt", fixture.PerRebuilt(r, r.DiskBytes), 21)
+	})
+}
+
+// dropProofs makes all stripes ones that 0.1.0 could have written. It gives the last one's forger, and one of its fragments.
+func dropProofs(t *testing.T, c *labtest.Cluster) (f *fixture.Forger, fragment []byte) {
+	_, file := fixture.Stolen(c, "admin")
+	for _, ref := range fixture.StoredStripes(t, c) {
+		f = &fixture.Forger{Cluster: c, T: t, File: file, Victim: ref, Was: c.Map().Volumes[ref.Volume]}
+		var err error
+		f.Manifest, err = f.ManifestAt(0)
+		c.Must(err)
+		m, err := stripe.ParseManifest(f.Manifest)
+		c.Must(err)
+		m.Proofs = nil
+		for p := range f.Was.Everywhere().All() {
+			fragment, _ = f.CopyOn(p)
+			f.ReplaceCopy(p, fragment, m)
+		}
+	}
+	return f, fragment
 }
