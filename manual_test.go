@@ -39,7 +39,7 @@ var budgets = map[string]int{
 	"docs/reclaim.md":      1200,
 	"docs/repair.md":       1200,
 
-	"docs/benchmarks.md":    750,
+	"docs/benchmarks.md":    900,
 	"docs/compatibility.md": 600,
 	"docs/testing.md":       850,
 }

@@ -187,6 +187,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [measuring-repair](measuring-repair.md) | Repair's traffic is what the link meter shows, less what the clients sent. |
 | [modelled-disk](modelled-disk.md) | The model of a spinning disk sits under the store, so that it can judge a layout. |
 | [projection](projection.md) | Full-size heals are projected by running the real core on a model, which is checked against labs. |
+| [scale-test](scale-test.md) | The real roles heal a full site in virtual time, with bytes shrunk by a compiler overlay. |
 | [real-machines](real-machines.md) | Runs on separate virtual machines: power cuts, scaling, capped disks and overload. |
 
 ## Superseded figures
@@ -406,7 +407,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [other-calls-hide-a-hung-one](bug-other-calls-hide-a-hung-one.md) | fixed | A disk that still read could hide a hung write for a minute. |
 | [writes-hide-a-hung-read](bug-writes-hide-a-hung-read.md) | open | A disk that still writes and reads hides one hung read for a minute. |
 | [new-leader-pays-twice](bug-new-leader-pays-twice.md) | open | A restart of the leading healer makes a site's rebuild send more than its plan. |
-| [site-is-rebuilt-piecemeal](bug-site-is-rebuilt-piecemeal.md) | open | A site whose empty nodes start one by one costs more than its plan. |
+| [site-is-rebuilt-piecemeal](bug-site-is-rebuilt-piecemeal.md) | fixed | A site whose empty nodes started one by one cost more than its plan. |
 | [removed-gateway-leaves-no-gap](bug-removed-gateway-leaves-no-gap.md) | fixed | A search of the access log did not say that a removed gateway's entries are missing. |
 | [lost-object-in-a-pack-is-unnamed](bug-lost-object-in-a-pack-is-unnamed.md) | fixed | The status named a lost object only once no other was left in its stripe. |
 | [unpacked-lost-object-is-unnamed](bug-unpacked-lost-object-is-unnamed.md) | fixed | The status does not name an unpacked object that lost its record and its reference. |
@@ -467,7 +468,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [healer-stops-writes](bug-healer-stops-writes.md) | fixed | A healer's certificate could stop any site's writes, by the fence, by tombstones or by spoiling volumes. |
 | [healer-calls-its-site-full](bug-healer-calls-its-site-full.md) | fixed | A healer that called its site full had every site refuse writes. |
 | [healer-calls-a-nearly-full-site-full](bug-healer-calls-a-nearly-full-site-full.md) | fixed | A healer that called a nearly full site full stopped all writes. |
-| [worker-passes-on-old-junk](bug-worker-passes-on-old-junk.md) | open | In a repair over the links, a worker can pass on junk for a stripe of 0.1.0. |
+| [worker-passes-on-old-junk](bug-worker-passes-on-old-junk.md) | fixed | In a repair over the links, a worker could pass on junk for a stripe of 0.1.0. |
 | [old-junk-is-rebuilt-within-a-site](bug-old-junk-is-rebuilt-within-a-site.md) | fixed | Within a site, repair took junk that had the true digest of a stripe of 0.1.0. |
 | [worker-is-believed](bug-worker-is-believed.md) | fixed | A node could call a repair done that was not. |
 | [healer-voids-other-sites-repairs](bug-healer-voids-other-sites-repairs.md) | fixed | A healer that kept moving its own slots held up other sites' repairs. |
