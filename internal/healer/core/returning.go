@@ -73,5 +73,5 @@ func (c *Core) noteArrival(n *node) {
 }
 
 func (c *Core) awaitsNewNodes(j *job) bool {
-	return c.now.Sub(c.history.arrivedAt) < c.deadAfter() && j.order.GainsByMoreNodes()
+	return j.order.GainsByMoreNodes() && c.now.Sub(c.history.arrivedAt) < c.deadAfter()
 }
