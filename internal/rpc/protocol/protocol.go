@@ -12,6 +12,7 @@ import (
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/bill"
+	"github.com/regrow-archive/regrow/internal/cluster/keyring"
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
@@ -80,6 +81,7 @@ var (
 	PollGateway = endpoint[GatewayPoll, GatewayState]("poll-gateway", healer)
 	LogCommand  = endpoint[logbook.Entry, wire.Empty]("log-command", admin)
 	SearchLog   = endpoint[logbook.Query, logbook.Found]("search-log", admin)
+	MergeRing   = endpoint[keyring.Ring, MergedRing]("merge-ring", gateway, admin)
 	Status      = endpoint[StatusRequest, report.Status]("status", admin, console)
 
 	// For a gateway that puts the status together. Reach waits so long for the sites that have failed their last probes.
@@ -126,9 +128,10 @@ type KeptRequest struct {
 
 // CheckInRequest says what a process runs.
 type CheckInRequest struct {
-	Edition topology.EditionID
-	Runs    report.Runs
-	Expires int64 `cbor:",omitempty"` // in Unix seconds: the certificate that it shows at none of its own ports, if that runs out soon
+	Edition            topology.EditionID
+	Runs               report.Runs
+	Expires            int64 `cbor:",omitempty"` // in Unix seconds: the certificate that it shows at none of its own ports, if that runs out soon
+	RefusedCertificate bool  `cbor:",omitempty"` // one of its files holds a certificate that it cannot use
 }
 
 // SpendRequest asks for bytes of the budget of the link to a site. It is answered when they may be sent.
