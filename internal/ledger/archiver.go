@@ -285,7 +285,9 @@ func (s *archiver) next() (p plan, due bool) {
 	case s.applied.Index <= p.after.Index:
 	case s.applied.Index-max(p.after.Index, s.landed) > idleEntries*uint64(1+working):
 		due = offering == 0 || stalled > takeOverAfter
-	case s.waiting+s.readers > 0 && stalled > takeOverAfter, s.offers() && offering == 0, s.failure != nil:
+	case s.failure != nil: // even if another ledger has stored every change, since this one refuses writes until it succeeds
+		due = s.applied.Index > s.landed
+	case s.waiting+s.readers > 0 && stalled > takeOverAfter, s.offers() && offering == 0:
 		due = pending
 	default:
 		due = pending && stalled > idleAfter*time.Duration(1+working)
