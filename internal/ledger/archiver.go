@@ -67,6 +67,7 @@ type archiver struct {
 	advanced chan struct{}                     // is closed when a safe entry moves
 	stalled  time.Time                         // since when archived has been short of changed, and has not moved
 	failure  error                             // of the last segment, unless archived has moved since
+	twoSites bool                              // had the last segment that this ledger stored
 	untidy   bool
 
 	waiting  int // for archived
@@ -98,7 +99,7 @@ func (s *archiver) begin(entries []consensus.Entry) {
 	defer s.mu.Unlock()
 	for _, e := range entries {
 		// A new epoch is made safe unasked, since only that tells a ledger which history has won.
-		if len(e.Data) > 0 || e.Epoch > s.archived.safe.Epoch {
+		if len(e.Data) > 0 || e.Epoch > s.shown.safe.Epoch {
 			if s.changed <= s.archived.safe.Index {
 				s.stalled = time.Now()
 			}
@@ -193,12 +194,16 @@ func (s *archiver) done(after, end consensus.Position, err error) {
 	defer s.mu.Unlock()
 	s.landed = 0
 	s.work.raise()
+	stored := err == nil || errors.Is(err, errTwoSites)
+	if stored {
+		s.twoSites = err != nil
+	}
 	if err == nil && after.Index > s.archived.stored.Index { // it goes on from one that only two sites have
 		err = errTwoSites
 	}
 	if s.failure = err; s.archived.safe.Index >= end.Index {
 		s.failure = nil
-	} else if err == nil || errors.Is(err, errTwoSites) {
+	} else if stored {
 		s.advance(end, after.Epoch == end.Epoch, err == nil)
 	}
 }
@@ -276,8 +281,9 @@ func (s *archiver) next() (p plan, due bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	p = plan{after: s.archived.stored, through: s.applied.Index}
-	if s.changed > s.shown.safe.Index && s.applied.Index > s.shown.stored.Index {
-		p.after, p.orTwoSites = s.shown.stored, true
+	p.orTwoSites = s.changed > s.shown.safe.Index && s.applied.Index > s.shown.stored.Index
+	if p.orTwoSites && s.twoSites {
+		p.after = s.shown.stored
 	}
 	working, offering := s.lower()
 	pending, stalled := max(s.changed, s.wanted) > max(s.archived.safe.Index, s.landed), time.Since(s.stalled)

@@ -82,3 +82,26 @@ func TestTwoSitesShowAChangeAndThreeAcknowledgeIt(t *testing.T) {
 		v.verify(v.machines...)
 	})
 }
+
+// Each confirmation makes an entry of the new epoch, and each write one more that readers wait for.
+func TestWritesAreAcknowledgedSoonAfterTheThirdSiteReturnsToRestartedLedgers(t *testing.T) {
+	simulateVault(t, func(t *testing.T, v *vault) {
+		v.mustWrite(v.machines[0], "v")
+		v.halt(v.machines...)
+		v.storage.SetSiteOut(true)
+		v.start(v.machines...)
+		v.await(v.machines...)
+		time.Sleep(10 * time.Second)
+		before := len(v.storage.Files())
+		time.Sleep(10 * time.Second)
+		if added := len(v.storage.Files()) - before; added > 0 {
+			t.Errorf("with no change, two sites are sent %d segments", added)
+		}
+		v.storage.SetSiteOut(false)
+		v.load(10 * time.Millisecond)
+		time.Sleep(time.Second)
+		if _, err := v.write(v.machines[0], "v"); err != nil {
+			t.Error(err)
+		}
+	})
+}
