@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/ledger/archive"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 )
 
@@ -61,6 +62,7 @@ type archiver struct {
 	applied  consensus.Position
 	recent   [keptPositions]consensus.Position // by index
 	changed  uint64                            // the last entry that an answer may depend on
+	found    uint64                            // the entry that was durable at the start
 	archived cursor                            // in three sites or more, which acknowledgements wait for
 	shown    cursor                            // in two or more, which readers wait for
 	landed   uint64                            // the end of the segment that is being confirmed, or zero
@@ -88,7 +90,8 @@ func (p *archiverPeer) works() bool { return !p.recovering && time.Since(p.heard
 
 func newArchiver(self consensus.ID, applied, stored consensus.Position) *archiver {
 	return &archiver{
-		self: self, work: newSignal(), applied: applied, changed: applied.Index, archived: cursor{stored: stored}, shown: cursor{stored: stored},
+		self: self, work: newSignal(), applied: applied, changed: applied.Index, found: stored.Index,
+		archived: cursor{stored: stored}, shown: cursor{stored: stored},
 		advanced: make(chan struct{}), stalled: time.Now(), peers: make(map[consensus.ID]*archiverPeer),
 	}
 }
@@ -189,11 +192,15 @@ func (s *archiver) confirms(end consensus.Position) {
 }
 
 // done takes the outcome of this ledger's segment. The error is errTwoSites if it is durable, but only there.
-func (s *archiver) done(after, end consensus.Position, err error) {
+func (s *archiver) done(segment archive.Segment, err error) {
+	after, end := segment.After, segment.End()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.landed = 0
 	s.work.raise()
+	if errors.Is(err, errEpochEnded) {
+		return
+	}
 	stored := err == nil || errors.Is(err, errTwoSites)
 	if stored {
 		s.twoSites = err != nil
@@ -204,7 +211,7 @@ func (s *archiver) done(after, end consensus.Position, err error) {
 	if s.failure = err; s.archived.safe.Index >= end.Index {
 		s.failure = nil
 	} else if stored {
-		s.advance(end, after.Epoch == end.Epoch, err == nil)
+		s.advance(end, segment.Secures(), err == nil)
 	}
 }
 
@@ -269,8 +276,9 @@ func (s *archiver) hears(some []consensus.ID) (n int) {
 
 // plan is the next segment. It may end sooner.
 type plan struct {
-	after   consensus.Position
-	through uint64
+	after, through consensus.Position
+	durable        uint64          // as in archive.Segment
+	claimed        consensus.Epoch // is known to be
 	// orTwoSites says that it has changes which no reader may see yet.
 	orTwoSites bool
 }
@@ -280,7 +288,7 @@ type plan struct {
 func (s *archiver) next() (p plan, due bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	p = plan{after: s.archived.stored, through: s.applied.Index}
+	p = plan{after: s.archived.stored, through: s.applied, durable: max(s.found, s.archived.safe.Index), claimed: s.shown.safe.Epoch}
 	p.orTwoSites = s.changed > s.shown.safe.Index && s.applied.Index > s.shown.stored.Index
 	if p.orTwoSites && s.twoSites {
 		p.after = s.shown.stored
@@ -301,7 +309,7 @@ func (s *archiver) next() (p plan, due bool) {
 	return p, due
 }
 
-// lacksEntry says that all is stored, but that it takes one more segment to make it safe.
+// lacksEntry says that all is stored, but that it takes one more segment to make it safe. Only generation zero needs that.
 func (s *archiver) lacksEntry() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()

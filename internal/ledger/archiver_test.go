@@ -3,6 +3,7 @@ package ledger
 import (
 	"testing"
 
+	"github.com/regrow-archive/regrow/internal/ledger/archive"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 )
 
@@ -14,7 +15,7 @@ func TestALedgerTriesAgainAlthoughAnotherHasStoredEveryChange(t *testing.T) {
 	s.begin([]consensus.Entry{change})
 	s.finish([]consensus.Entry{change, empty})
 	s.hear(1, news{Archived: change.Index}, false)
-	s.done(start, empty.Position, errTwoSites)
+	s.done(archive.Segment{After: start, Entries: []consensus.Entry{change, empty}}, errTwoSites)
 	if _, due := s.next(); !due && s.refusal() != nil {
 		t.Error("it refuses writes, and stores nothing")
 	}

@@ -29,23 +29,27 @@ const segmentTime = 40 * time.Millisecond
 // vault is a cluster with an archive, whose ledgers start again by themselves as the role does.
 type vault struct {
 	*cluster
-	storage *ledgertest.Storage
-	keepers map[*machine]func() // ends one
-	mended  atomic.Int64
+	storage  *ledgertest.Storage
+	keepers  map[*machine]func() // ends one
+	mended   atomic.Int64
+	upgraded atomic.Bool
 
 	mu     sync.Mutex
 	acked  []string
 	writes atomic.Int64
 }
 
-func simulateVault(t *testing.T, test func(*testing.T, *vault)) {
+func simulateVault(t *testing.T, test func(*testing.T, *vault)) { simulateUpgraded(t, true, test) }
+
+func simulateUpgraded(t *testing.T, upgraded bool, test func(*testing.T, *vault)) {
 	simulate(t, 5, 0, func(t *testing.T, c *cluster) {
 		v := &vault{cluster: c, storage: new(ledgertest.Storage), keepers: map[*machine]func(){}}
+		v.upgraded.Store(upgraded)
 		v.delay(segmentTime)
 		a, err := archive.New(v.storage, bytes.Repeat([]byte("s"), 32))
 		must(t, err)
 		for _, m := range c.machines {
-			m.config.Archive = a
+			m.config.Archive, m.config.Generations = a, v.upgraded.Load
 		}
 		t.Cleanup(func() {
 			v.halt(c.machines...)
@@ -234,12 +238,16 @@ func TestWritesGoOnWhenTheLedgerThatStoresThemDies(t *testing.T) {
 }
 
 // Each round loses some disks, or takes them back, and perhaps etcd too. Segments that were under way may arrive long after.
+// Every other history begins in generation zero, and ends its upgrade at some point.
 func TestWhatWasAcknowledgedOutlivesAnyLossOfLedgers(t *testing.T) {
 	for seed := range uint64(*vaultSeeds) {
-		simulateVault(t, func(t *testing.T, v *vault) {
+		simulateUpgraded(t, seed%2 == 0, func(t *testing.T, v *vault) {
 			r, stop := rand.New(rand.NewPCG(seed, 0)), v.load(30*time.Millisecond)
 			old := make(map[*machine]vfs.FS)
 			for round := range 4 {
+				if uint64(round) == (1+3*(seed/2))%5 {
+					v.upgraded.Store(true)
+				}
 				for _, m := range v.machines {
 					if old[m] == nil || r.IntN(2) == 0 {
 						old[m] = m.image()

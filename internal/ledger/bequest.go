@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/ledger/archive"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 )
 
@@ -85,7 +86,7 @@ func (l *Ledger) bequeath(ctx context.Context) (err error) {
 			l.tidying.bequeathed.Store(&stable)
 		}
 	}()
-	survey, err := to.Remains(ctx)
+	survey, err := l.survey(ctx)
 	if err != nil {
 		return err
 	} else if err := hasAll(l.log, stable, survey); errors.Is(err, errBehind) {
@@ -98,11 +99,11 @@ func (l *Ledger) bequeath(ctx context.Context) (err error) {
 		return err
 	}
 	if survey.Doubt == nil {
-		if due, err := to.Tidy(ctx, l.log, survey.Anchor.Index, size); !due {
+		if due, err := to.Tidy(ctx, l.log, survey.Durable, size); !due {
 			return err
 		}
 	}
-	if err := l.storeAlone(ctx, max(survey.Anchor.Index, l.log.Trimmed()), stable); err != nil {
+	if err := l.storeAlone(ctx, max(survey.Durable, l.log.Trimmed()), stable); err != nil {
 		return err
 	}
 	if due, err := to.Tidy(ctx, l.log, stable, size); !due {
@@ -116,17 +117,24 @@ func (l *Ledger) bequeath(ctx context.Context) (err error) {
 	})
 }
 
-// storeAlone makes some entries safe, so that names may vouch for them. It is storeSegments for a ledger that has no majority.
+// storeAlone makes some entries safe. It is storeSegments for a ledger that has no majority.
 func (l *Ledger) storeAlone(ctx context.Context, from, through uint64) error {
 	after, err := l.log.Position(from)
-	for err == nil && after.Index < through {
-		var entries []consensus.Entry
-		if entries, err = l.segmentAfter(after, through); err != nil {
+	if err != nil || from >= through {
+		return err
+	}
+	p := plan{after: after, durable: from}
+	if p.through, err = l.log.Position(through); err == nil && p.through.Epoch.IsGeneration() {
+		err = l.claim(ctx, p.through.Epoch, l.confirmAlone)
+	}
+	for err == nil && p.after != p.through {
+		var s archive.Segment
+		if s, err = l.segment(p); err != nil {
 			return err
-		} else if err := l.config.Archive.Append(ctx, after, entries, 0); err != nil {
+		} else if _, err := l.config.Archive.Append(ctx, s, false); err != nil {
 			return err
 		}
-		after, err = entries[len(entries)-1].Position, l.confirmAlone(ctx)
+		p.after, err = s.End(), l.confirmAlone(ctx)
 	}
 	return err
 }
@@ -144,7 +152,7 @@ func (l *Ledger) confirmAlone(ctx context.Context) error {
 			return err
 		}
 	}
-	survey, err := l.config.Archive.Remains(ctx)
+	survey, err := l.survey(ctx)
 	if err != nil {
 		return err
 	}

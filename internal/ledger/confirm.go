@@ -1,6 +1,23 @@
 package ledger
 
-import "context"
+import (
+	"context"
+	"errors"
+
+	"github.com/regrow-archive/regrow/internal/ledger/consensus"
+)
+
+var errEpochEnded = errors.New("the log has gone on in a later epoch")
+
+// confirmEpoch is confirmHistory for a file that was stored in some epoch. If the majority are in a later generation, an opening
+// may have missed the file and claimed one between the two. So it counts for nothing, and its entries are stored again.
+func (l *Ledger) confirmEpoch(ctx context.Context, e consensus.Epoch) error {
+	err := l.confirmHistory(ctx)
+	if now := l.log.End().Epoch; err == nil && now != e && now.IsGeneration() {
+		return errEpochEnded
+	}
+	return err
+}
 
 // confirmHistory is nil if no majority can go on from the archive without the segment that has just been stored. That takes a
 // majority who vouch for this log now: any of them that loses its disk later finds the segment. No earlier word will do, however

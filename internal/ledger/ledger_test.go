@@ -380,7 +380,9 @@ func TestLedgersGoOnFromAnArchiveWhenEveryDiskIsLost(t *testing.T) {
 		r.check()
 		time.Sleep(time.Second)
 		entries, err := source.ledger().log.Stable(at.Index, 1<<30)
-		must(t, errors.Join(err, shelved.Append(t.Context(), at, entries, source.ledger().store.Digest())))
+		must(t, err)
+		_, err = shelved.Append(t.Context(), archive.Segment{After: at, Entries: entries, Digest: source.ledger().store.Digest()}, false)
+		must(t, err)
 
 		cutPower(c.machines...)
 		c.replaceEtcd(c.machines...)

@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/regrow-archive/regrow/internal/ledger/archive"
-	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 )
 
@@ -22,7 +21,9 @@ func TestAReplayThatLeadsElsewhereFails(t *testing.T) {
 		shelved, err := archive.New(new(ledgertest.Storage), make([]byte, 32))
 		must(t, err)
 		entries, err := m.ledger().log.Stable(0, 1<<30)
-		must(t, errors.Join(err, shelved.Append(t.Context(), consensus.Position{}, entries, m.ledger().store.Digest()+1)))
+		must(t, err)
+		_, err = shelved.Append(t.Context(), archive.Segment{Entries: entries, Digest: m.ledger().store.Digest() + 1}, false)
+		must(t, err)
 
 		cutPower(c.machines...)
 		m.config.FS, m.config.Archive = vfs.NewCrashableMem(), shelved

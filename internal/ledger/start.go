@@ -43,6 +43,10 @@ func Start(ctx context.Context, config Config) (*Ledger, error) {
 	if err == nil {
 		err = prepare(ctx, config, survey, condemned)
 	}
+	claimed := config.firstEpoch()
+	if survey != nil {
+		claimed = claimed.Reaching(survey.Claimed)
+	}
 	// The others are asked in any case, since that has them mend the archive.
 	if usable := !condemned && !damaged(err) && !errors.Is(err, consensus.ErrDiverged); err != nil && othersStandIn(ctx, config, survey) && usable {
 		config.Log.Warn("joining the other ledgers without the archive", "reason", err)
@@ -57,6 +61,7 @@ func Start(ctx context.Context, config Config) (*Ledger, error) {
 	if err != nil {
 		return nil, err
 	}
+	l.machine.Heed(claimed)
 	// What it has trimmed was safe then. If the archive has lost that, a checkpoint falls due.
 	stored, err := l.log.Position(max(survey.Durable, l.log.Trimmed()))
 	if err == nil {
@@ -119,6 +124,7 @@ func catchUp(ctx context.Context, c Config, survey *archive.Survey, replaced boo
 	if err != nil {
 		return err
 	}
+	survey.Heed(l.log.Root())
 	switch empty := l.log.End().Index == 0; {
 	case stopsShort(l.log, survey):
 		return survey.Doubt
@@ -126,6 +132,9 @@ func catchUp(ctx context.Context, c Config, survey *archive.Survey, replaced boo
 		return ErrNoLog
 	case empty && survey.Checkpointed() > 0 && !replaced:
 		return fmt.Errorf("%w: it is empty", errUnusable)
+	}
+	if err := sameRoot(l.log, saved.Stable.Index, survey); err != nil {
+		return err
 	}
 	log := appender{l.log, saved}
 	if i := slices.IndexFunc(saved.Unstable, func(e consensus.Entry) bool { return e.Position == survey.Anchor }); i >= 0 {
@@ -155,6 +164,14 @@ func stopsShort(log *wal.Log, survey *archive.Survey) bool {
 	return survey.Doubt != nil && (end == 0 || survey.Reach > max(end, survey.End().Index))
 }
 
+// sameRoot fails if a backup or an accepted loss has superseded a log, which is stable up to an index.
+func sameRoot(log *wal.Log, stable uint64, survey *archive.Survey) error {
+	if stable == 0 || log.Root() == survey.Of.Root {
+		return nil
+	}
+	return fmt.Errorf("%w: the archive has begun anew, and is at %v", consensus.ErrDiverged, survey.End())
+}
+
 // lacks gives the entries of the tail that are not stable in a log which is so up to an index. The error is
 // consensus.ErrDiverged if that log is of a history that has lost.
 func lacks(log *wal.Log, stable uint64, survey *archive.Survey) ([]consensus.Entry, error) {
@@ -168,11 +185,15 @@ func lacks(log *wal.Log, stable uint64, survey *archive.Survey) ([]consensus.Ent
 		own, err := log.Position(p.Index)
 		return own != p, err
 	}
+	if err := sameRoot(log, stable, survey); err != nil {
+		return nil, err
+	}
 	lost, err := differs(survey.Anchor)
 	if known := min(stable, survey.End().Index); !lost && err == nil && known > survey.Anchor.Index {
-		// Neither history has acknowledged anything since the fork. The later one is kept, as the ledgers would choose.
+		// In generation zero, neither history has acknowledged anything since such a fork. The later one is kept, as the ledgers would choose.
 		var forked bool
-		if forked, err = differs(survey.Tail[known-survey.Anchor.Index-1].Position); forked && !log.End().Before(survey.End()) {
+		forked, err = differs(survey.Tail[known-survey.Anchor.Index-1].Position)
+		if forked && !survey.Of.Epoch.IsGeneration() && !log.End().Before(survey.End()) {
 			return nil, err
 		}
 		lost = forked
@@ -216,11 +237,27 @@ func (a *appender) add(entries []consensus.Entry) error {
 	return a.log.Save(out)
 }
 
+// survey finds what the archive has, unless this ledger's log has superseded that.
+func (l *Ledger) survey(ctx context.Context) (*archive.Survey, error) {
+	survey, err := l.config.Archive.Remains(ctx)
+	if err == nil {
+		survey.Heed(l.log.Root())
+	}
+	return survey, err
+}
+
 // rejoin does for a ledger what the others cannot. If they have dropped the entries that it needs, it ends, to be started from
 // the archive. If too few are left to show that its disk is not an old one, it goes by the archive: whatever else it may have
 // forgotten was never acknowledged.
 func (l *Ledger) rejoin(ctx context.Context) error {
 	for fine := time.Now(); pace.Sleep(ctx, rejoinEvery) == nil; {
+		if l.disputed.Swap(false) { // the peer finds out for itself
+			if survey, err := l.survey(ctx); err == nil {
+				if _, err := lacks(l.log, l.consensus.Load().Stable.Index, survey); err != nil {
+					return err
+				}
+			}
+		}
 		status := l.consensus.Load()
 		voters := status.Members.Voters
 		unsure := status.Recovering && !status.Connected && 2*l.archiver.hears(voters) > len(voters)
@@ -232,7 +269,7 @@ func (l *Ledger) rejoin(ctx context.Context) error {
 		} else if status.Stranded {
 			return errBehind
 		}
-		survey, err := l.config.Archive.Remains(ctx) // again, since entries from before the start may have been stored since
+		survey, err := l.survey(ctx) // again, since entries from before the start may have been stored since
 		if err != nil || stopsShort(l.log, survey) {
 			continue
 		}
@@ -240,6 +277,7 @@ func (l *Ledger) rejoin(ctx context.Context) error {
 			return err
 		}
 		l.config.Log.Info("going on without some ledgers, since this one has all that the archive does", "end", survey.End())
+		l.tell(ctx, func(d *driver) { d.machine.Heed(survey.Claimed) })
 		if err := l.Trust(ctx); err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
 )
 
@@ -28,11 +29,29 @@ func (l *Ledger) upkeep(ctx context.Context) error {
 		}
 		if closed(l.ready) {
 			terms = l.expireLeases(terms)
+			l.beginGenerations(ctx)
 		} else {
 			l.queue.barrier() // which makes an entry of this ledger's own
 		}
 	}
 	return nil
+}
+
+// beginGenerations does the ledgers' part of `regrow upgrade finish`. The log then says how each entry is stored.
+func (l *Ledger) beginGenerations(ctx context.Context) {
+	if !l.log.End().Epoch.IsGeneration() && l.config.firstEpoch() != 0 {
+		ctx, cancel := context.WithTimeout(ctx, upkeepEvery)
+		defer cancel()
+		l.tell(ctx, func(d *driver) { d.machine.BeginGenerations() })
+	}
+}
+
+// firstEpoch is the lowest that may be opened now.
+func (c Config) firstEpoch() consensus.Epoch {
+	if c.Generations != nil && c.Generations() {
+		return consensus.FirstGeneration
+	}
+	return 0
 }
 
 // leaseTerms has the command that would end each lease's present term, and when to propose it.

@@ -1,5 +1,5 @@
 // Package archive keeps the ledgers' log, and copies of their store, in storage that outlives every ledger. From those it
-// builds a store again. It reads no clock: the log's indexes and hashes order everything.
+// builds a store again. It reads no clock: the log's epochs, indexes and hashes order everything.
 //
 // # Files
 //
@@ -7,34 +7,46 @@
 //	merged      a long segment, which takes the place of many
 //	checkpoint  the list of a store's files after some entry, and of the pieces of each
 //	piece       up to 16 MiB of such a file
+//	claim       only a name, which reserves a generation
 //
 // A name has 16 bytes, so that it can be a stripe's:
 //
-//	0xf0 + kind (1) | index (6) | number of entries (2) | the start of that entry's hash (3) | random (2) | MAC (2)
+//	0xf0 + kind (1) | index (6) | number of entries (2) | tag of the generation (3) | random (2) | MAC (2)
 //
 // The index is that of the entry before a segment's first, or of a checkpoint's last. A piece has that of the checkpoint which
-// stored it, and is random from there to the MAC. That only spares the reads of names which a node has made up.
-// A file is a format byte, a nonce and then CBOR under XChaCha20-Poly1305, which also
+// stored it, and is random from there to the MAC. The MAC spares the reads of names which a node has made up, and tells a tagged
+// name from one of generation zero. A file is a format byte, a nonce and then CBOR under XChaCha20-Poly1305, which also
 // covers the format and the name. So the storage learns only indexes and sizes, and cannot pass one file off as another.
 //
 // The nonce follows from the name and the content, and a short segment's "random" bytes from its content. So however often that
 // is tried, it is one file with the same bytes. Two random bytes would soon give one name to two files.
 //
-// # Forks
+// # Generations
 //
 // Ledgers that go on from the archive lose the entries that were stable but not stored. A segment with those can still turn
-// up, late or from a node that was down. So a name vouches for the position that it states: its writer knew that all up to
-// there was stored, so every later Survey has seen it. A segment's entries are believed only as far as some name vouches for
-// them. The latest such position is the anchor, and the longest segment that goes on from there is the tail.
+// up, late or from a node that was down. So each file states its generation, which is the epoch that its writer's log had
+// reached. The archive then orders histories as the ledgers order logs: by epoch, and only within one by length.
 //
-// A fork begins an epoch. So an entry is safe once it is in a stored segment that began within its epoch, or in any before that.
+//  1. Ledgers that start without a running majority survey the archive, and then open an epoch above every claim.
+//  2. Before its first segment in an epoch, a ledger stores a claim for it, and has a majority confirm that they are still in
+//     that epoch. Whichever of them restarts finds the claim. So a later opening has a higher generation.
+//  3. Its segments go on from the Durable entry, and so store the end that the survey found again.
+//  4. An entry is safe once it is in a segment that reaches its own generation's first entry, and a majority have confirmed
+//     that in the same way. Only safe entries are shown, acknowledged, merged or put in a checkpoint.
+//  5. A survey takes the highest generation that has such a segment or a checkpoint, to its longest end. Each earlier entry comes
+//     from a merged segment, or else from the highest generation that has its index, and is checked by its hash.
+//
+// A backup or an accepted loss is an opening whose first file is a checkpoint. Its epoch is the root of all that follows, and
+// files of any other root are no part of that history. Files from before generations have their own rules: see generation_zero.go.
 //
 // # Invariants
 //
-//   - Any ledger may store any stable entries that follow the stored ones, so segments may overlap.
+//   - There is one kind of durable: every holder of one volume has synced the file. Nothing rests on any other.
+//   - A generation never forks, and its segments leave no gap after a safe entry. They may overlap, since any ledger may store one.
+//   - The highest generation with a segment has every entry that was ever safe under its root.
 //   - A file is deleted only when Whole ones make it needless. Every operation may be broken off and run again, and may run
 //     beside any other. At worst a reader that loses such a race fails, and surveys again.
-//   - A Survey reaches the last entry of every Sure or Rotten file of the history that it follows, or has a Doubt. Reading changes nothing.
+//   - A Survey reaches the last entry of every Sure file that it has not seen superseded, or has a Doubt. Reading changes nothing.
 package archive
 
 import (
@@ -56,7 +68,6 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/base/versioned"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 )
 
 var format = versioned.Format{Version: 1}
@@ -93,6 +104,7 @@ type Archive struct {
 	tally         tally
 	audit         audit
 	leftover      leftover
+	generations   generations
 	checkpointing atomic.Bool
 }
 
@@ -122,20 +134,13 @@ const (
 	mergedKind       // as stripe.ID.Merged knows
 	checkpointKind
 	pieceKind
+	claimKind
 )
 
-var kindNames = [...]string{"segment", "merged segment", "checkpoint", "piece"}
+var kindNames = [...]string{"segment", "merged segment", "checkpoint", "piece", "claim"}
 
 // name is a stripe.Blob, laid out as the package comment says.
 type name stripe.Blob
-
-// mark is as much of a position as a name has room for.
-type mark struct {
-	index uint64
-	hash  [3]byte
-}
-
-func markOf(p consensus.Position) mark { return mark{p.Index, [3]byte(p.Hash[:])} }
 
 func (a *Archive) newName(k kind, at mark, entries int) (n name) {
 	binary.BigEndian.PutUint64(n[:], at.index<<8)
@@ -162,7 +167,7 @@ func (a *Archive) mac(purpose string, content []byte) []byte {
 
 func (n name) kind() kind    { return kind(n[0] - stripe.FirstLedgerByte) }
 func (n name) index() uint64 { return binary.BigEndian.Uint64(n[:]) << 8 >> 16 }
-func (n name) mark() mark    { return mark{n.index(), [3]byte(n[9:])} }
+func (n name) tag() tag      { return tag(n[9:]) }
 func (n name) last() uint64  { return n.index() + uint64(binary.BigEndian.Uint16(n[7:])) }
 
 func (n name) String() string {
@@ -173,16 +178,18 @@ func (n name) String() string {
 type file struct {
 	name
 	stripe.File
+	tagged bool       // or else it is of generation zero, or a piece
+	of     Generation // once a listing is divided
 }
 
 func (f file) String() string { return f.name.String() }
 
 // listing has each kind of file by its index.
 type listing struct {
-	segments, checkpoints, pieces []file
-	rotten                        []name // see stripe.Files
-	newCluster                    bool
-	erased                        *stripe.Erasure
+	segments, checkpoints, pieces, claims []file
+	rotten                                []name // see stripe.Files
+	newCluster                            bool
+	erased                                *stripe.Erasure
 }
 
 func (a *Archive) list(ctx context.Context) (l listing, _ error) {
@@ -193,8 +200,9 @@ func (a *Archive) list(ctx context.Context) (l listing, _ error) {
 	}
 	a.tally.recount(found.All, added)
 	for _, stored := range found.All {
-		f := file{name(stored.Ref.ID.Blob()), stored}
-		if !f.Sure && f.name != a.signed(f.name) {
+		f := file{name: name(stored.Ref.ID.Blob()), File: stored}
+		signed := f.name == a.signed(f.name)
+		if f.tagged = !signed && f.name == a.tagged(f.name); !f.Sure && !signed && !f.tagged {
 			continue
 		}
 		switch f.kind() {
@@ -204,6 +212,10 @@ func (a *Archive) list(ctx context.Context) (l listing, _ error) {
 			l.checkpoints = append(l.checkpoints, f)
 		case pieceKind:
 			l.pieces = append(l.pieces, f)
+		case claimKind:
+			if a.isClaim(f.name) {
+				l.claims = append(l.claims, f)
+			}
 		default:
 			if f.Sure {
 				return l, fmt.Errorf("the archive has a file %v, which this version of regrow does not know", f.Ref.ID)
@@ -221,14 +233,20 @@ func (a *Archive) list(ctx context.Context) (l listing, _ error) {
 	return l, nil
 }
 
-func byIndex(a, b file) int {
-	rank := func(f file) int {
-		if f.Whole {
-			return 1
-		}
+func byIndex(a, b file) int { return cmp.Or(cmp.Compare(a.index(), b.index()), byLast(a, b)) }
+
+func byLast(a, b file) int {
+	return cmp.Or(cmp.Compare(a.last(), b.last()), order(a.Whole, b.Whole), cmp.Compare(a.index(), b.index()), a.Ref.ID.Compare(b.Ref.ID))
+}
+
+// order puts false first.
+func order(a, b bool) int {
+	if a == b {
 		return 0
+	} else if a {
+		return 1
 	}
-	return cmp.Or(cmp.Compare(a.index(), b.index()), cmp.Compare(a.last(), b.last()), rank(a)-rank(b), a.Ref.ID.Compare(b.Ref.ID))
+	return -1
 }
 
 func those(files []file, test func(file) bool) []file {
@@ -251,7 +269,7 @@ func (a *Archive) put(ctx context.Context, n name, value any) error {
 
 func (a *Archive) store(ctx context.Context, n name, value any, orTwoSites bool) (twoSites bool, err error) {
 	a.tally.add(n)
-	need := stripe.Need{Urgent: n.kind() == segmentKind, OrTwoSites: orTwoSites}
+	need := stripe.Need{Urgent: n.kind() == segmentKind || n.kind() == claimKind, OrTwoSites: orTwoSites}
 	if twoSites, err = a.storage.Put(ctx, stripe.Blob(n), a.seal(n, value), need); err != nil {
 		return false, fmt.Errorf("store %v: %w", n, err)
 	}

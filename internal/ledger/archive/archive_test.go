@@ -44,11 +44,12 @@ type world struct {
 	requests ledgertest.Requests
 	entries  []consensus.Entry // by index
 	digests  []uint64
+	trimmed  uint64
 }
 
 func newWorld(t *testing.T, seed uint64) *world {
 	w := &world{
-		Storage: new(ledgertest.Storage), t: t, fs: vfs.NewMem(), log: ledgertest.NewLog(consensus.Position{}),
+		Storage: new(ledgertest.Storage), t: t, fs: vfs.NewMem(), log: ledgertest.NewLog(firstPosition(t)),
 		requests: ledgertest.Requests{Rand: rand.New(rand.NewPCG(seed, 0))}, entries: []consensus.Entry{{}}, digests: []uint64{0},
 	}
 	var err error
@@ -70,7 +71,9 @@ func (w *world) fork(seed uint64) *world {
 	return other
 }
 
-func (w *world) Trimmed() uint64 { return 0 }
+func (w *world) Trimmed() uint64 { return w.trimmed }
+
+func (w *world) Root() consensus.Epoch { return w.store.Applied().Root }
 
 func (w *world) Position(index uint64) (consensus.Position, error) {
 	return w.entries[index].Position, nil
@@ -89,7 +92,9 @@ func (w *world) add(e consensus.Entry) {
 func (w *world) commit(commands ...kv.Command) { w.add(w.log.Append(commands...)) }
 
 func (w *world) segment(first, last int) {
-	must(w.t, w.Append(w.t.Context(), w.entries[first-1].Position, w.entries[first:last+1], w.digests[last]))
+	of := GenerationOf(w.entries[last].Epoch, w.Root())
+	_, err := w.Append(w.t.Context(), Segment{w.entries[first-1].Position, w.entries[first : last+1], w.digests[last], of, uint64(first - 1)}, false)
+	must(w.t, err)
 }
 
 // extend adds a segment of so many entries.
@@ -292,9 +297,9 @@ func TestOneNodesWordNeitherBlocksARestoreNorDeletesAnything(t *testing.T) {
 	must(t, w.checkpoint())
 	w.grow(2)
 	w.edit(func(files map[stripe.Blob]ledgertest.Stored) {
-		for k := range pieceKind + 2 {
+		for k := range claimKind + 2 {
 			for index := range uint64(100) {
-				n := w.newName(k, mark{index: index}, 1000)
+				n := w.nameIn(GenerationOf(w.store.Applied().Epoch, 0), k, consensus.Position{Index: index}, 1000)
 				n[15] += byte(index % 2) // the others are of writes that failed
 				files[stripe.Blob(n)] = ledgertest.Stored{Content: []byte("made up"), Torn: true}
 			}
@@ -428,7 +433,7 @@ func TestAFileOfALaterReleaseStopsARestore(t *testing.T) {
 	w := newWorld(t, 11)
 	w.grow(1)
 	w.edit(func(files map[stripe.Blob]ledgertest.Stored) {
-		files[stripe.Blob(w.newName(pieceKind+1, mark{}, 0))] = ledgertest.Stored{Content: []byte("new")}
+		files[stripe.Blob(w.newName(claimKind+1, mark{}, 0))] = ledgertest.Stored{Content: []byte("new")}
 	})
 	if w.restore() == nil {
 		t.Error("it succeeds")

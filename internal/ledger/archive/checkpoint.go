@@ -19,7 +19,8 @@ type checkpoint struct {
 	Files []storeFile        `cbor:"1,keyasint"`
 	At    consensus.Position `cbor:"2,keyasint"`
 	// Despite is the ID of the Erasure, if any, that was known when it was begun. What that took is in here, or was given up.
-	Despite uint64 `cbor:"3,keyasint,omitempty"`
+	Despite uint64          `cbor:"3,keyasint,omitempty"`
+	Root    consensus.Epoch `cbor:"4,keyasint,omitempty"`
 }
 
 type storeFile struct {
@@ -43,7 +44,7 @@ func (c checkpoint) pieces() (all []piece) {
 // Checkpoint stores a copy of a store. It reads all of the store, but sends only the pieces that the checkpoint which it replaces lacks.
 // scratch is a folder for it alone, which it removes, on the store's file system.
 //
-// One may run at a time. A checkpoint vouches for its position. So it is completed only after safe, which must wait until that cannot be lost.
+// One may run at a time. Its position must be safe, so it is completed only after safe has waited for that.
 // It also ends the Doubt about an Erasure.
 func (a *Archive) Checkpoint(
 	ctx context.Context, store *kv.Store, fs vfs.FS, scratch string, safe func(context.Context, consensus.Position) error,
@@ -68,7 +69,8 @@ func (a *Archive) putCheckpoint(
 		return errors.New("another checkpoint is under way")
 	}
 	defer a.checkpointing.Store(false)
-	files, err := a.list(ctx)
+	applied := store.Applied()
+	listed, err := a.listFor(ctx, GenerationOf(applied.Epoch, applied.Root), applied.Index)
 	if err := errors.Join(err, fs.RemoveAll(scratch)); err != nil {
 		return err
 	}
@@ -84,8 +86,8 @@ func (a *Archive) putCheckpoint(
 	if err != nil {
 		return err
 	}
-	files = a.audit.discount(files)
-	c, stored := checkpoint{Files: make([]storeFile, len(names)), At: at}, a.reusable(ctx, files, at.Index)
+	files := a.audit.discount(listed.listing)
+	c, stored := checkpoint{Files: make([]storeFile, len(names)), At: at, Root: applied.Root}, a.reusable(ctx, files, at.Index)
 	maps.Copy(stored, a.leftover.begin(files))
 	defer func() { err = errors.Join(err, a.delete(ctx, a.leftover.end(files, err == nil))) }()
 	if files.erased != nil && complete {
@@ -109,7 +111,7 @@ func (a *Archive) putCheckpoint(
 	if err != nil {
 		return err
 	}
-	return a.put(ctx, a.newName(checkpointKind, markOf(at), 0), c)
+	return a.put(ctx, a.nameIn(GenerationOf(at.Epoch, c.Root), checkpointKind, at, 0), c)
 }
 
 // giveRoomBack deletes the pieces of a checkpoint that does not fit, since the log needs their room more.

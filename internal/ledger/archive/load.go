@@ -20,7 +20,7 @@ const longestPause = 30 * time.Second
 
 // Begun says that the archive has a log to go on from: a segment, or a first checkpoint that was stored in full.
 func (s *Survey) Begun() bool {
-	return s.End().Index > 0 && (len(s.files.segments) > 0 || slices.ContainsFunc(s.files.checkpoints, isWhole))
+	return s.End().Index > 0 && (len(s.all.segments) > 0 || slices.ContainsFunc(s.files.checkpoints, isWhole))
 }
 
 // Checkpointed is the index of the newest checkpoint, or zero.
@@ -29,15 +29,6 @@ func (s *Survey) Checkpointed() (index uint64) {
 		index = f.index()
 	}
 	return index
-}
-
-// mayLeadOn is false for a first checkpoint that another has replaced before any ledger began.
-func (s *Survey) mayLeadOn(c file) bool {
-	if c.index() >= s.Anchor.Index {
-		return c.mark() == markOf(s.Anchor)
-	}
-	next := those(s.files.segments, func(f file) bool { return f.index() == c.index() })
-	return len(next) == 0 || slices.ContainsFunc(next, func(f file) bool { return f.mark() == c.mark() })
 }
 
 // Load replaces a folder with a durable store: the newest checkpoint that can be read, or an empty one if the log reaches
@@ -63,7 +54,7 @@ func (s *Survey) Load(ctx context.Context, fs vfs.FS, dir string, log *slog.Logg
 			failures = errors.Join(failures, err)
 		}
 	}
-	if s.Anchor.Index > 0 && !slices.ContainsFunc(s.files.segments, func(f file) bool { return f.index() == 0 }) {
+	if s.Anchor.Index > 0 && !slices.ContainsFunc(s.files.segments, func(f file) bool { return f.index() == 0 }) || s.Of.Root != 0 {
 		return failures
 	}
 	return l.load(ctx, checkpoint{})

@@ -29,7 +29,7 @@ func Lost(err error) bool { return errors.Is(err, ErrGap) || errors.As(err, new(
 // Gone says that the nodes have no segment and no checkpoint, and that no erased disk had any. They may still name some that they
 // have lost, which is a Doubt, but nothing can be read by those names.
 func (s *Survey) Gone() bool {
-	return len(s.files.segments) == 0 && len(s.files.checkpoints) == 0 && s.files.erased == nil
+	return len(s.all.segments) == 0 && len(s.all.checkpoints) == 0 && s.all.erased == nil
 }
 
 // Loss says why empty ledgers cannot load the catalog, as far as the list shows. It reads only the checkpoints' own lists.
@@ -62,10 +62,7 @@ func (s *Survey) Loss(ctx context.Context) error {
 func (s *Survey) Salvage(ctx context.Context, from consensus.Position, take func([]consensus.Entry) error) (gap, _ error) {
 	w := s.walkFrom(from)
 	for pause := time.Second; w.at.Index < s.Anchor.Index; {
-		entries, err := w.next(ctx, w.believed)
-		if errors.Is(err, ErrGap) { // only the lost file has vouched for the last ones before it
-			entries, err = w.next(ctx, func(all []consensus.Entry) []consensus.Entry { return all })
-		}
+		entries, err := w.next(ctx, true) // only the lost file may have vouched for the last ones before it
 		switch {
 		case errors.Is(err, ErrGap) && slices.ContainsFunc(w.current, isSure) && pause < longestPause: // the read may only have failed
 			err, pause = pace.Sleep(ctx, pause), 2*pause
@@ -84,25 +81,23 @@ func (s *Survey) Salvage(ctx context.Context, from consensus.Position, take func
 	return nil, nil
 }
 
-// Successor is a position for a checkpoint that is to take the place of all that the archive has. It is so far beyond
-// that no entry which was lost can reach it, if its disk turns up again.
+// Succeed claims a generation for a checkpoint that is to take the place of all that the archive has, and gives its position.
+// The caller must then make sure that most ledgers are not running. Any that starts later opens a higher generation, and so
+// does any other caller. So a checkpoint that is late undoes nothing.
 //
-// The lost log may itself have begun at a Successor, of which no file is left. So the index is the time, counted in steps that
-// are shorter than any entry takes. The epoch follows the map's latest token, which no clock puts back: a ledger of the lost
-// history sees by that alone that it is superseded.
-func (s *Survey) Successor(now time.Time, latest lineage.Token) consensus.Position {
-	const (
-		leap            = 1 << 32
-		entriesPerMilli = 32
-		lastMilli       = 1 << 42 // in 2109, which leaves half of the indexes that a name has room for
-		epochsPerStep   = 1 << 10 // so each token leaves room for 2,048 elections
-		lastStep        = 1 << 52 // in 2106, which leaves three quarters of the epochs
-	)
-	milli, step := uint64(min(max(now.UnixMilli(), 0), lastMilli)), consensus.Epoch(min(latest.Reached(), lastStep))
-	p := consensus.Position{Epoch: max(s.End().Epoch+leap, step*epochsPerStep), Index: milli * entriesPerMilli}
-	if p.Index <= max(s.Reach, leap) {
-		p.Index = s.Reach + leap
-	}
+// The lost log may have left no file. So the epoch also follows the map's latest token, which no clock puts back.
+func (s *Survey) Succeed(ctx context.Context, latest lineage.Token) (consensus.Prefix, error) {
+	e := epochAt(latest).Reaching(consensus.FirstGeneration).Reaching(s.Claimed).Reaching(s.End().Epoch).Next(0)
+	p := consensus.Prefix{Position: consensus.Position{Epoch: e, Index: s.Reach + 1}, Root: e}
 	rand.Read(p.Hash[:])
-	return p
+	return p, s.archive.claimAlone(ctx, e)
+}
+
+// epochAt is beyond the epochs of any log that ran before a token was made.
+func epochAt(t lineage.Token) consensus.Epoch {
+	const (
+		epochsPerStep = 1 << 10 // so each token leaves room for 2,048 elections
+		lastStep      = 1 << 52 // in 2106, which leaves half of the generations
+	)
+	return consensus.Epoch(min(t.Reached(), lastStep)) * epochsPerStep
 }

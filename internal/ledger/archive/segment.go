@@ -11,21 +11,39 @@ import (
 // MostEntries may be put in one segment.
 const MostEntries = 1 << 15
 
-type segment struct {
-	After   consensus.Position
-	Entries []consensus.Entry // at least one
-	Digest  uint64            // or zero, if its writer did not know
+// Segment is a part of the log.
+type Segment struct {
+	After   consensus.Position // all entries up to here are stored, under this generation unless they are Durable
+	Entries []consensus.Entry  // at least one
+	Digest  uint64             // of a store that has applied them, or zero if its writer did not know
+	Of      Generation
+	// Durable is the index of an entry that its writer knew to be safe in three sites. Generation zero has none.
+	Durable uint64
 }
 
-func (s segment) end() consensus.Position { return s.Entries[len(s.Entries)-1].Position }
+// End is that of its last entry.
+func (s Segment) End() consensus.Position {
+	if len(s.Entries) == 0 { // it stands for a checkpoint
+		return s.After
+	}
+	return s.Entries[len(s.Entries)-1].Position
+}
+
+// Secures says that its entries, and all before them, are safe once it is stored and confirmed.
+func (s Segment) Secures() bool {
+	if s.Of.isZero() {
+		return s.After.Epoch == s.End().Epoch
+	}
+	return s.End().Epoch == s.Of.Epoch
+}
 
 // from gives what is left of a segment after a position, if that is in it.
-func (s segment) from(p consensus.Position) (rest segment, found bool) {
-	if p.Index < s.After.Index || p.Index >= s.end().Index {
+func (s Segment) from(p consensus.Position) (rest Segment, found bool) {
+	if p.Index < s.After.Index || p.Index >= s.End().Index {
 		return rest, false
 	}
-	rest = segment{p, s.Entries[p.Index-s.After.Index:], s.Digest}
-	return rest, rest.Entries[0].Follows(p)
+	s.After, s.Entries = p, s.Entries[p.Index-s.After.Index:]
+	return s, s.Entries[0].Follows(p)
 }
 
 // storedSegment leaves out what follows from the rest. Most entries are empty, and would be mostly their position.
@@ -34,6 +52,8 @@ type storedSegment struct {
 	Entries []storedEntry      `cbor:"2,keyasint"`
 	Digest  uint64             `cbor:"3,keyasint,omitempty"`
 	End     consensus.Hash     `cbor:"4,keyasint"`
+	Of      Generation         `cbor:"5,keyasint,omitzero"`
+	Durable uint64             `cbor:"6,keyasint,omitempty"`
 }
 
 type storedEntry struct {
@@ -43,25 +63,21 @@ type storedEntry struct {
 	Members *consensus.Members `cbor:"4,keyasint,omitempty"`
 }
 
-// Append stores the stable entries that follow a position, and the digest of a store that has applied them, or zero.
-// All entries up to that position must be stored already.
-func (a *Archive) Append(ctx context.Context, after consensus.Position, entries []consensus.Entry, digest uint64) error {
-	return a.putSegment(ctx, segmentKind, segment{after, entries, digest})
-}
-
-// AppendOrTwoSites is Append, but settles for a volume of two sites while no third can take the segment. That is as durable, so
-// readers may see the entries and later segments may go on from them. But none of them may be acknowledged because of it.
-func (a *Archive) AppendOrTwoSites(
-	ctx context.Context, after consensus.Position, entries []consensus.Entry, digest uint64,
-) (twoSites bool, _ error) {
-	n, stored, err := a.prepareSegment(segmentKind, segment{after, entries, digest})
+// Append stores a segment of stable entries, whose generation has been claimed.
+//
+// It may settle for a volume of two sites while no third can take the segment. That is as durable, so readers may see the
+// entries and later segments may go on from them. But none of them may be acknowledged because of it.
+func (a *Archive) Append(ctx context.Context, s Segment, orTwoSites bool) (twoSites bool, _ error) {
+	n, stored, err := a.prepareSegment(segmentKind, s)
 	if err != nil {
 		return false, err
 	}
-	return a.store(ctx, n, stored, true)
+	return a.store(ctx, n, stored, orTwoSites)
 }
 
-func (a *Archive) putSegment(ctx context.Context, k kind, s segment) error {
+// putSafe stores entries that are safe already. They go under the generation of the last, which needs no claim of its own.
+func (a *Archive) putSafe(ctx context.Context, k kind, s Segment, root consensus.Epoch) error {
+	s.Of, s.Durable = GenerationOf(s.End().Epoch, root), s.After.Index
 	n, stored, err := a.prepareSegment(k, s)
 	if err != nil {
 		return err
@@ -69,11 +85,15 @@ func (a *Archive) putSegment(ctx context.Context, k kind, s segment) error {
 	return a.put(ctx, n, stored)
 }
 
-func (a *Archive) prepareSegment(k kind, s segment) (name, storedSegment, error) {
+func (a *Archive) prepareSegment(k kind, s Segment) (name, storedSegment, error) {
 	if len(s.Entries) == 0 || len(s.Entries) > MostEntries {
 		return name{}, storedSegment{}, fmt.Errorf("a segment takes 1 to %d entries, not %d", MostEntries, len(s.Entries))
 	}
-	stored, before := storedSegment{s.After, make([]storedEntry, len(s.Entries)), s.Digest, s.end().Hash}, s.After
+	stored, before := storedSegment{s.After, make([]storedEntry, len(s.Entries)), s.Digest, s.End().Hash, s.Of, 0}, s.After
+	identity := binary.BigEndian.AppendUint64(stored.End[:], stored.Digest)
+	if !s.Of.isZero() {
+		stored.Durable, identity = s.Durable, binary.BigEndian.AppendUint64(identity, s.Durable)
+	}
 	for i, e := range s.Entries {
 		if !e.Follows(before) {
 			return name{}, storedSegment{}, fmt.Errorf("%v is damaged, or does not follow %v", e.Position, before)
@@ -84,20 +104,20 @@ func (a *Archive) prepareSegment(k kind, s segment) (name, storedSegment, error)
 		}
 		before = e.Position
 	}
-	n := a.newName(k, markOf(s.After), len(s.Entries))
+	n := a.nameIn(s.Of, k, s.After, len(s.Entries))
 	if k == segmentKind { // a merged one may take the place of its like, which is then deleted
-		copy(n[12:14], a.mac("segment", binary.BigEndian.AppendUint64(stored.End[:], stored.Digest)))
-		n = a.signed(n)
+		copy(n[12:14], a.mac("segment", identity))
+		n = a.signedIn(s.Of, n)
 	}
 	return n, stored, nil
 }
 
-func (a *Archive) getSegment(ctx context.Context, f file) (segment, error) {
+func (a *Archive) getSegment(ctx context.Context, f file) (Segment, error) {
 	var stored storedSegment
 	if err := a.get(ctx, f, &stored); err != nil {
-		return segment{}, err
+		return Segment{}, err
 	}
-	s, before := segment{stored.After, make([]consensus.Entry, len(stored.Entries)), stored.Digest}, stored.After
+	s, before := Segment{stored.After, make([]consensus.Entry, len(stored.Entries)), stored.Digest, stored.Of, stored.Durable}, stored.After
 	for i, kept := range stored.Entries {
 		e := consensus.Entry{Event: kept.Event, Data: kept.Data, Members: kept.Members}
 		e.Epoch, e.Index = max(kept.Epoch, before.Epoch), before.Index+1
@@ -105,7 +125,7 @@ func (a *Archive) getSegment(ctx context.Context, f file) (segment, error) {
 		s.Entries[i], before = e, e.Position
 	}
 	if len(s.Entries) == 0 || before.Hash != stored.End {
-		return segment{}, fmt.Errorf("read %v: %w", f, ErrUnreadable)
+		return Segment{}, fmt.Errorf("read %v: %w", f, ErrUnreadable)
 	}
 	return s, nil
 }

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 )
 
@@ -24,12 +26,16 @@ var ErrGap = errors.New("the archive's log has a gap")
 
 // Survey is how far the archive had come at one moment.
 type Survey struct {
-	// Anchor is the latest position up to which all is known to be stored.
+	// Of is the generation that it follows.
+	Of Generation
+	// Anchor is the position up to which all is known to be stored.
 	Anchor consensus.Position
 	// Tail goes on from there. Its writer may not have finished storing it.
 	Tail []consensus.Entry
 	// Durable is the index after which the log must be stored again before anything rests on it. It is at most the anchor's.
 	Durable uint64
+	// Claimed is the highest epoch that has been claimed or used. An opening must pass it.
+	Claimed consensus.Epoch
 	// Digest is that of a store after the tail, or zero.
 	Digest uint64
 	// NewCluster says that an empty archive has lost nothing.
@@ -40,7 +46,8 @@ type Survey struct {
 	Reach uint64
 
 	archive *Archive
-	files   listing
+	files   listing // of its history
+	all     listing
 }
 
 // End is that of the tail. It is zero if the archive is empty.
@@ -64,57 +71,43 @@ func (a *Archive) Survey(ctx context.Context) (*Survey, error) {
 
 // Remains is Survey for a caller who may have the end of the log from elsewhere, or may give it up.
 func (a *Archive) Remains(ctx context.Context) (*Survey, error) {
-	failed := make(map[file]error)
-	for most := firstRelist; ; most *= 2 {
-		if s, err := a.surveyList(ctx, failed, most); !errors.Is(err, errListIsOld) {
+	for r := a.newReader(firstRelist); ; r.most *= 2 {
+		if s, err := a.surveyList(ctx, r); !errors.Is(err, errListIsOld) {
 			return s, err
 		}
 	}
 }
 
-// surveyList goes by one list. It adds to the Sure files whose reads have failed, reads none of those again, and gives up at so many.
-func (a *Archive) surveyList(ctx context.Context, failed map[file]error, most int) (*Survey, error) {
+// surveyList goes by one list.
+func (a *Archive) surveyList(ctx context.Context, r *reader) (*Survey, error) {
 	files, err := a.list(ctx)
 	if err != nil {
 		return nil, err
 	}
-	s := &Survey{NewCluster: files.newCluster, archive: a, files: files}
-	all, anchored, unsure := slices.SortedFunc(slices.Values(slices.Concat(files.segments, files.checkpoints)), byIndex), false, 0
-	unread := make(map[file]error)
-	for _, f := range slices.Backward(all) {
-		if anchored && f.last() <= s.End().Index || !f.Sure && unsure == mostUnsure {
-			continue
-		} else if failed[f] != nil {
-			unread[f] = failed[f]
-			continue
-		} else if len(failed) >= most {
-			return nil, errListIsOld
-		}
-		found, err := a.getPlace(ctx, f)
-		if err != nil && f.Sure {
-			unread[f], failed[f] = err, err
-		} else if err != nil {
-			unsure++
-		} else if !anchored {
-			s.Anchor, s.Tail, s.Digest, anchored = found.After, found.Entries, found.Digest, true
-		} else if rest, joins := found.from(s.Anchor); joins {
-			s.Tail, s.Digest = rest.Entries, rest.Digest
+	s := &Survey{NewCluster: files.newCluster, archive: a, files: files, all: files}
+	if err := s.findEnd(ctx, r); err != nil {
+		return nil, err
+	}
+	for _, f := range files.claims {
+		s.Claimed = max(s.Claimed, f.claimed())
+	}
+	s.Reach = s.End().Index
+	p := a.divide(files, s.Of, s.End().Index)
+	// A higher generation has no more than the start of its first segment, as far as it can be read.
+	higher := func(f file) bool { return f.of.Epoch > s.Of.Epoch }
+	beyond := those(slices.Concat(p.segments, p.checkpoints), func(f file) bool { return higher(f) || f.last() > s.End().Index })
+	for _, f := range append(beyond, p.later...) {
+		if err := r.failed[f.File]; err != nil {
+			s.Doubt, s.Reach = fmt.Errorf("%w after %v: %w", ErrGap, s.End(), err), max(s.Reach, f.last())
+			if !f.tagged && f.name != a.signed(f.name) { // so the secret is wrong, and nothing is lost
+				return nil, s.Doubt
+			}
 		}
 	}
-	s.Reach, s.Durable = s.End().Index, files.beforeDeposits(s.Anchor.Index)
-	for f, err := range unread {
-		if f.last() <= s.End().Index {
-			continue
-		}
-		s.Doubt, s.Reach = fmt.Errorf("%w after %v: %w", ErrGap, s.End(), err), max(s.Reach, f.last())
-		if f.name != a.signed(f.name) { // so the secret is wrong, and nothing is lost
-			return nil, s.Doubt
-		}
-	}
-	for _, n := range files.rotten {
-		if n.last() > s.End().Index {
-			s.Doubt, s.Reach = fmt.Errorf("%w after %v: the nodes have found %v corrupt, or too few of its holders answer", ErrGap, s.End(), n), max(s.Reach, n.last())
-		}
+	s.files = p.listing
+	s.files.segments = slices.DeleteFunc(s.files.segments, higher)
+	if s.Of.isZero() {
+		s.Durable = s.files.beforeDeposits(s.Anchor.Index)
 	}
 	if files.erased != nil && !s.madeUpFor(ctx) {
 		s.Doubt = files.erased
@@ -122,107 +115,87 @@ func (a *Archive) surveyList(ctx context.Context, failed map[file]error, most in
 	return s, ctx.Err()
 }
 
+// findEnd reads the furthest file of each generation that may be the highest.
+func (s *Survey) findEnd(ctx context.Context, r *reader) error {
+	byTag := s.files.byTag()
+	for _, t := range slices.SortedFunc(maps.Keys(byTag), func(a, b tag) int { return cmp.Compare(b.number(), a.number()) }) {
+		if g, known := s.archive.generations.of(t); known && g.Epoch < s.Of.Epoch {
+			continue
+		}
+		last, read, err := r.furthest(ctx, byTag[t])
+		if err != nil {
+			return err
+		}
+		if s.Claimed = max(s.Claimed, last.Of.Epoch); read && last.Secures() && last.Of.Epoch > s.Of.Epoch {
+			s.Of, s.Anchor, s.Tail, s.Digest, s.Durable = last.Of, last.After, last.Entries, last.Digest, last.Durable
+		}
+	}
+	if s.Of.isZero() {
+		return s.findUntaggedEnd(ctx, r)
+	}
+	return nil
+}
+
+// Heed takes the root of a ledger's log. If that began after all that the survey has found, then the nodes have lost its files,
+// and have only those of a history that it has superseded. The survey forgets those.
+func (s *Survey) Heed(root consensus.Epoch) {
+	if root > s.End().Epoch {
+		*s = Survey{Of: Generation{Root: root}, Claimed: s.Claimed, Doubt: s.Doubt, archive: s.archive, all: s.all}
+	}
+}
+
 // madeUpFor says that a checkpoint was stored despite the erasure, however far the log has gone on since.
 func (s *Survey) madeUpFor(ctx context.Context) bool {
-	reached := those(s.files.checkpoints, func(f file) bool { return f.index() <= s.Anchor.Index })
+	reached := those(s.files.checkpoints, func(f file) bool { return f.tagged || f.index() <= s.Anchor.Index })
 	return slices.ContainsFunc(reached[max(0, len(reached)-mostUnsure):], func(f file) bool {
 		var c checkpoint
 		return s.archive.get(ctx, f, &c) == nil && c.Despite == s.files.erased.ID
 	})
 }
 
-// beforeDeposits goes back from an index past the segments that some holders lack. Release 0.2.1 stored such deposits while a
-// site was out, and named later ones after their ends.
-func (l listing) beforeDeposits(index uint64) uint64 {
-	whole := those(slices.Concat(l.segments, l.checkpoints), isWhole)
-	for _, f := range slices.Backward(l.segments) {
-		if f.index() >= index || f.last() < index {
-			continue
-		} else if slices.ContainsFunc(whole, func(w file) bool { return w.last() == index || w.index() < index && index < w.last() }) {
-			break
-		}
-		index = f.index()
-	}
-	return index
+// reader reads files to learn where they are in the log, and bounds the reads that fail.
+type reader struct {
+	*Archive
+	failed map[stripe.File]error // the Sure ones, of which it reads none again
+	most   int                   // of those, after which it gives errListIsOld
+	unsure int
 }
 
-// getPlace reads a checkpoint as a segment with no entries.
-func (a *Archive) getPlace(ctx context.Context, f file) (segment, error) {
-	if f.kind() != checkpointKind {
-		return a.getSegment(ctx, f)
-	}
-	var c checkpoint
-	err := a.get(ctx, f, &c)
-	return segment{After: c.At}, err
+func (a *Archive) newReader(most int) *reader {
+	return &reader{Archive: a, failed: make(map[stripe.File]error), most: most}
 }
 
-// Replay gives the entries from a position to the anchor, in order. The error is consensus.ErrDiverged if the position is of another history.
-func (s *Survey) Replay(ctx context.Context, from consensus.Position, take func([]consensus.Entry) error) error {
-	w := s.walkFrom(from)
-	for w.at.Index < s.Anchor.Index {
-		entries, err := w.next(ctx, w.believed)
-		if err == nil {
-			err = take(entries)
-		}
-		if err != nil {
-			return err
-		}
-		w.at = entries[len(entries)-1].Position
+// get reads a checkpoint as a segment with no entries.
+func (r *reader) get(ctx context.Context, f file) (s Segment, read bool, err error) {
+	if r.failed[f.File] != nil || !f.Sure && r.unsure >= mostUnsure {
+		return s, false, nil
+	} else if len(r.failed) >= r.most {
+		return s, false, errListIsOld
 	}
-	if w.at != s.Anchor {
-		return fmt.Errorf("%w: the archive has %v in the place of %v", consensus.ErrDiverged, s.Anchor, w.at)
+	if f.kind() == checkpointKind {
+		var c checkpoint
+		err = r.Archive.get(ctx, f, &c)
+		s = Segment{After: c.At, Of: GenerationOf(c.At.Epoch, c.Root), Durable: c.At.Index}
+	} else {
+		s, err = r.getSegment(ctx, f)
 	}
-	return nil
+	switch {
+	case err == nil:
+		r.generations.learn(s.Of)
+		return s, true, nil
+	case f.Sure:
+		r.failed[f.File] = err
+	default:
+		r.unsure++
+	}
+	return Segment{}, false, nil
 }
 
-// walk goes along the log, through whichever segments can be read.
-type walk struct {
-	*Survey
-	at      consensus.Position
-	ahead   []file // the segments that begin after the next entry
-	current []file // those that have it
-	vouched map[mark]bool
-}
-
-func (s *Survey) walkFrom(p consensus.Position) *walk {
-	w := &walk{Survey: s, at: p, ahead: s.files.segments, vouched: make(map[mark]bool)}
-	for _, f := range slices.Concat(s.files.segments, s.files.checkpoints) {
-		w.vouched[f.mark()] = true
+// furthest reads the last of some files that can be read.
+func (r *reader) furthest(ctx context.Context, files []file) (s Segment, read bool, err error) {
+	r.unsure = 0
+	for i := len(files) - 1; i >= 0 && !read && err == nil; i-- {
+		s, read, err = r.get(ctx, files[i])
 	}
-	return w
-}
-
-// next reads the segment that leads furthest, as far as it is to be believed.
-func (w *walk) next(ctx context.Context, believe func([]consensus.Entry) []consensus.Entry) ([]consensus.Entry, error) {
-	for len(w.ahead) > 0 && w.ahead[0].index() <= w.at.Index {
-		w.current, w.ahead = append(w.current, w.ahead[0]), w.ahead[1:]
-	}
-	w.current = slices.DeleteFunc(w.current, func(f file) bool { return f.last() <= w.at.Index })
-	slices.SortFunc(w.current, func(a, b file) int { return cmp.Compare(b.last(), a.last()) })
-	sure, unsure := those(w.current, func(f file) bool { return f.Sure }), those(w.current, func(f file) bool { return !f.Sure })
-	failures := fmt.Errorf("%w after %v", ErrGap, w.at)
-	for _, f := range append(sure, unsure[:min(len(unsure), mostUnsure)]...) {
-		s, err := w.archive.getSegment(ctx, f)
-		if err != nil {
-			failures = errors.Join(failures, err)
-			continue
-		}
-		believed := believe(s.Entries[w.at.Index-s.After.Index:])
-		if len(believed) > 0 && !believed[0].Follows(w.at) {
-			return nil, fmt.Errorf("%w: %v does not go on from %v", consensus.ErrDiverged, f, w.at)
-		} else if len(believed) > 0 {
-			return believed, nil
-		}
-	}
-	return nil, failures
-}
-
-// believed goes as far as a name vouches.
-func (w *walk) believed(entries []consensus.Entry) []consensus.Entry {
-	for i, e := range slices.Backward(entries) {
-		if e.Index <= w.Anchor.Index && w.vouched[markOf(e.Position)] {
-			return entries[:i+1]
-		}
-	}
-	return nil
+	return s, read, err
 }

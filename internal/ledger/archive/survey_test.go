@@ -53,7 +53,7 @@ func TestASuccessorPassesEveryEarlierHistory(t *testing.T) {
 	leap := func(s *Survey, at time.Time) {
 		t.Helper()
 		token.Seq += 30 // a minute's
-		next := s.Successor(at, token)
+		next := s.UntaggedSuccessor(at, token)
 		if next.Index <= end.Index || next.Epoch <= end.Epoch || next.Index >= 1<<48 {
 			t.Errorf("at %v it goes from %v to %v", at, end, next)
 		}

@@ -23,6 +23,8 @@ const (
 
 // Log is a ledger's own.
 type Log interface {
+	// Root is as in consensus.Prefix.
+	Root() consensus.Epoch
 	// Trimmed is the index after which it begins.
 	Trimmed() uint64
 	// Position takes an index from there on.
@@ -35,10 +37,18 @@ type Log interface {
 // deletes what the last two checkpoints make needless, and says whether another is due. All that it stores is from the
 // ledger's own log. One Tidy may run at a time.
 func (a *Archive) Tidy(ctx context.Context, log Log, safe, storeBytes uint64) (checkpointDue bool, _ error) {
-	files, err := a.list(ctx)
-	if err != nil || safe == 0 {
+	reached, err := log.Position(max(safe, log.Trimmed()))
+	if err != nil {
 		return false, err
 	}
+	own := GenerationOf(reached.Epoch, log.Root())
+	listed, err := a.listFor(ctx, own, reached.Index)
+	if err != nil || safe == 0 {
+		return false, err
+	} else if i := slices.IndexFunc(listed.later, isSure); i >= 0 {
+		return false, fmt.Errorf("nothing is tidied, because %v may be of a later history than this ledger's", listed.later[i])
+	}
+	files := listed.listing
 	a.audit.findUndeleted(files)
 	a.readBack(ctx, files, safe)
 	files = a.audit.discount(files)
@@ -48,27 +58,28 @@ func (a *Archive) Tidy(ctx context.Context, log Log, safe, storeBytes uint64) (c
 	}
 	mergeErr := a.merge(ctx, log, files, through)
 	sound, pruneErr := a.prune(ctx, files, through)
-	reached, bytes := files.sinceCheckpoint()
+	pruneErr = errors.Join(pruneErr, a.deleteVoid(ctx, listed, own, reached.Index))
+	joined, bytes := files.sinceCheckpoint()
 	var gapErr error
-	if reached < min(through, log.Trimmed()) {
-		gapErr = fmt.Errorf("%w after entry %d, until the next checkpoint is stored", ErrGap, reached)
+	if joined < min(through, log.Trimmed()) {
+		gapErr = fmt.Errorf("%w after entry %d, until the next checkpoint is stored", ErrGap, joined)
 	}
 	crowded := a.Room() <= 0 && slices.ContainsFunc(files.segments, func(f file) bool { return f.Whole && f.last() <= log.Trimmed() }) // and no merge helps
-	due := !sound || crowded || reached < through || bytes >= min(max(storeBytes/2, leastLogBytes), mostLogBytes)
+	due := !sound || crowded || joined < through || bytes >= min(max(storeBytes/2, leastLogBytes), mostLogBytes)
 	return due, errors.Join(gapErr, mergeErr, pruneErr)
 }
 
 // keepEnd stores the safe entry again if no whole file has it, so that a lost end of the log becomes a gap like any other.
-// It gives the latest position for which a name vouches. That name must stay, or a late segment of a lost history could be the anchor.
-func (a *Archive) keepEnd(ctx context.Context, log Log, files listing, safe uint64) (vouched uint64, _ error) {
+// It gives the index after which the last segment begins. That one must stay, since it has the log's digest and its generation.
+func (a *Archive) keepEnd(ctx context.Context, log Log, files listing, safe uint64) (begins uint64, _ error) {
 	var end uint64
 	for _, f := range those(slices.Concat(files.segments, files.checkpoints), isWhole) {
 		if end = max(end, f.last()); f.kind() != checkpointKind {
-			vouched = max(vouched, f.index())
+			begins = max(begins, f.index())
 		}
 	}
 	if end >= safe {
-		return min(vouched, safe), nil
+		return min(begins, safe), nil
 	} else if safe <= log.Trimmed() {
 		return safe, nil // it takes a checkpoint
 	}
@@ -76,7 +87,7 @@ func (a *Archive) keepEnd(ctx context.Context, log Log, files listing, safe uint
 	if err != nil {
 		return 0, err
 	}
-	return safe - 1, a.putSegment(ctx, segmentKind, last)
+	return safe - 1, a.putSafe(ctx, segmentKind, last, log.Root())
 }
 
 // span is the entries after one index, up to another.
@@ -164,14 +175,14 @@ func (a *Archive) putMerged(ctx context.Context, log Log, from, through uint64) 
 		return 0, err
 	}
 	for ; ; s.Entries = s.Entries[:len(s.Entries)/2] {
-		if err := a.putSegment(ctx, mergedKind, s); !errors.Is(err, stripe.ErrMergeTooLong) || len(s.Entries) == 1 {
+		if err := a.putSafe(ctx, mergedKind, s, log.Root()); !errors.Is(err, stripe.ErrMergeTooLong) || len(s.Entries) == 1 {
 			return from + uint64(len(s.Entries)), err
 		}
 	}
 }
 
 // read gives as many of the entries between two indexes as suit one segment.
-func read(log Log, from, through uint64) (s segment, err error) {
+func read(log Log, from, through uint64) (s Segment, err error) {
 	if s.After, err = log.Position(from); err != nil {
 		return s, err
 	}

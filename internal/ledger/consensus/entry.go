@@ -21,9 +21,24 @@ func (id ID) String() string { return fmt.Sprintf("%d.%d", id.Site(), uint8(id))
 // Epoch is a round, and in its low 16 bits the ledger that picked it. No entry has epoch zero.
 type Epoch uint64
 
-func (e Epoch) round() uint64 { return uint64(e >> 16) }
+// FirstGeneration is the top bit of an epoch. Those that have it also name the log's files: see package archive.
+const FirstGeneration Epoch = 1 << 63
 
-func (e Epoch) next(by ID) Epoch { return Epoch(e.round()+1)<<16 | Epoch(by) }
+// IsGeneration says that an epoch has that bit.
+func (e Epoch) IsGeneration() bool { return e >= FirstGeneration }
+
+func (e Epoch) round() uint64 { return uint64(e &^ FirstGeneration >> 16) }
+
+// last is the highest epoch of the round, which no ledger picks.
+func (e Epoch) last() Epoch { return e | 0xffff }
+
+// Next is a ledger's epoch in the next round.
+func (e Epoch) Next(by ID) Epoch { return e.last() + 1 + Epoch(by) }
+
+// Reaching gives the later round of two, as a generation if either is one.
+func (e Epoch) Reaching(other Epoch) Epoch {
+	return max(e&^FirstGeneration, other&^FirstGeneration) | (e|other)&FirstGeneration
+}
 
 // Hash covers an entry and all before it. It is the first half of a SHA-256.
 type Hash [16]byte

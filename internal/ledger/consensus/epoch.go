@@ -37,8 +37,16 @@ func (m *Machine) canCampaign() bool {
 }
 
 func (m *Machine) beginCampaign() {
-	m.promise(m.promised.next(m.config.Self))
+	m.promise(m.promised.Next(m.config.Self))
 	m.campaign = &campaign{}
+}
+
+// BeginGenerations has the log go on in an epoch that is a generation, unless that is under way. It may have to be called again.
+func (m *Machine) BeginGenerations() {
+	if !m.promised.IsGeneration() && m.canCampaign() {
+		m.promise(m.promised | FirstGeneration)
+		m.beginCampaign()
+	}
 }
 
 func (m *Machine) advanceCampaign() {

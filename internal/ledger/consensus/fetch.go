@@ -75,7 +75,9 @@ func (m *Machine) canSupply(p *peer) bool {
 }
 
 func (m *Machine) stranded() bool {
-	hasAll := func(p *peer) bool { return m.ahead(p) && p.state.Trimmed <= m.log.stable.Index }
+	// A peer whose log is later, and yet shorter than what is stable here, has left this history.
+	stable := m.log.stable.Index
+	hasAll := func(p *peer) bool { return m.ahead(p) && p.state.Trimmed <= stable && stable <= p.state.End.Index }
 	return slices.ContainsFunc(m.peers, m.ahead) && !slices.ContainsFunc(m.peers, hasAll)
 }
 

@@ -52,6 +52,7 @@ type Machine struct {
 	nonces     uint64
 	now        int // in ticks
 	promised   Epoch
+	claimed    Epoch // see Heed
 	log        tail
 	recovering bool
 	progressed int // when the log or the promise last changed
@@ -128,7 +129,7 @@ type Status struct {
 	Following   bool // its own watch feeds its log
 	Open        bool // its log is in the latest epoch that it knows of, so a proposal can succeed
 	Connected   bool // it hears a majority whose word counts
-	Stranded    bool // every peer that is ahead has dropped the entries that it needs
+	Stranded    bool // every peer that is ahead has dropped the entries that it needs, or never had them
 }
 
 // Status is up to date after Output.

@@ -5,6 +5,8 @@ type Prefix struct {
 	Position `cbor:"1,keyasint"`
 	Event    Event   `cbor:"2,keyasint"`
 	Members  Members `cbor:"3,keyasint"`
+	// Root is the epoch in which the log last began anew, from a backup or an accepted loss. It is zero if it never has.
+	Root Epoch `cbor:"4,keyasint,omitempty"`
 }
 
 // With gives the prefix that ends with the next entry.

@@ -195,7 +195,7 @@ func move(ctx context.Context, c *topology.Cluster, from source, save func(_ *kv
 }
 
 // stillNoLog comes after the leap, since that would pass a log which another run has begun meanwhile. A run that starts
-// after this leaps further. The archive may have this checkpoint itself, from a try that seemed to fail.
+// after this claims a higher generation. The archive may have this checkpoint itself, from a try that seemed to fail.
 func stillNoLog(ctx context.Context, c recovery.Cluster, own consensus.Position) error {
 	now, err := c.Survey(ctx)
 	switch {
@@ -203,7 +203,7 @@ func stillNoLog(ctx context.Context, c recovery.Cluster, own consensus.Position)
 		return err
 	case !now.Begun() && now.Doubt == nil:
 		return c.MayBegin(ctx)
-	case now.Reach != own.Index:
+	case now.Reach != own.Index || now.End() != own && now.Doubt == nil:
 		return errLogTurnedUp
 	}
 	return nil

@@ -26,6 +26,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
 	"github.com/regrow-archive/regrow/internal/ledger/nodes"
+	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/stripeio/census"
 )
 
@@ -146,7 +147,7 @@ func (c Cluster) Supersede(ctx context.Context, survey *archive.Survey, store *k
 	return clustermap.ForgetLoss(ctx, c.Map, m) // the checkpoint has it on record
 }
 
-// Leap takes an older catalog past every entry and revision of the lost log, drops what that loss has made harmful, and runs some commands.
+// Leap takes an older catalog to a new generation, and past every revision of the lost log. It drops what that loss has made harmful, and runs some commands.
 func (c Cluster) Leap(ctx context.Context, survey *archive.Survey, store *kv.Store, commands ...kv.Command) error {
 	m, err := clustermap.Load(ctx, c.Map)
 	if err != nil {
@@ -160,8 +161,14 @@ func (c Cluster) Leap(ctx context.Context, survey *archive.Survey, store *kv.Sto
 	if err != nil {
 		return fmt.Errorf("reading the map's history: %w", err)
 	}
-	at := survey.Successor(c.Now(ctx), history.Head)
-	return store.Leap(consensus.Prefix{Position: at, Members: consensus.Members{Index: at.Index, Voters: nodes.Voters(c.File)}}, append(deletes, commands...)...)
+	var at consensus.Prefix
+	if c.File.Edition.ClusterFormat() < release.ThirdFormat && !survey.Claimed.IsGeneration() {
+		at.Position = survey.UntaggedSuccessor(c.Now(ctx), history.Head)
+	} else if at, err = survey.Succeed(ctx, history.Head); err != nil {
+		return err
+	}
+	at.Members = consensus.Members{Index: at.Index, Voters: nodes.Voters(c.File)}
+	return store.Leap(at, append(deletes, commands...)...)
 }
 
 // outdated gives the deletes of catalog.Outdated.

@@ -1,0 +1,117 @@
+package archive
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
+	"github.com/regrow-archive/regrow/internal/ledger/consensus"
+)
+
+// Generation zero is all that was stored before cluster format 3. This file keeps the rules by which 0.2.1 reads and writes it.
+//
+// Its names have the start of an entry's hash in the place of a tag, and vouch for that position: their writer knew that all up
+// to there was stored. Entries are believed only as far as some name vouches for them. The latest such position is the anchor,
+// and the longest segment that goes on from there is the tail. A fork begins an epoch, so an entry is safe once it is in a
+// stored segment that began within its epoch, or in any before that.
+
+// mark is as much of a position as a name has room for.
+type mark struct {
+	index uint64
+	hash  [3]byte
+}
+
+func markOf(p consensus.Position) mark { return mark{p.Index, [3]byte(p.Hash[:])} }
+
+func (n name) mark() mark { return mark{n.index(), [3]byte(n[9:])} }
+
+func isUntagged(f file) bool { return !f.tagged }
+
+// findUntaggedEnd is the survey of an archive that has no later generation.
+func (s *Survey) findUntaggedEnd(ctx context.Context, r *reader) error {
+	r.unsure = 0
+	all, anchored := those(slices.Concat(s.files.segments, s.files.checkpoints), isUntagged), false
+	for _, f := range slices.Backward(slices.SortedFunc(slices.Values(all), byIndex)) {
+		if anchored && f.last() <= s.End().Index {
+			continue
+		}
+		found, read, err := r.get(ctx, f)
+		if err != nil {
+			return err
+		} else if read && !anchored {
+			s.Anchor, s.Tail, s.Digest, anchored = found.After, found.Entries, found.Digest, true
+		} else if read {
+			if rest, joins := found.from(s.Anchor); joins {
+				s.Tail, s.Digest = rest.Entries, rest.Digest
+			}
+		}
+	}
+	return nil
+}
+
+// beforeDeposits goes back from an index past the segments that some holders lack. Release 0.2.1 stored such deposits while a
+// site was out, and named later ones after their ends.
+func (l listing) beforeDeposits(index uint64) uint64 {
+	whole := those(slices.Concat(l.segments, l.checkpoints), isWhole)
+	for _, f := range slices.Backward(l.segments) {
+		if f.index() >= index || f.last() < index {
+			continue
+		} else if slices.ContainsFunc(whole, func(w file) bool { return w.last() == index || w.index() < index && index < w.last() }) {
+			break
+		}
+		index = f.index()
+	}
+	return index
+}
+
+// vouched are the positions that names state.
+type vouched map[mark]bool
+
+func (l listing) vouched() vouched {
+	marks := make(vouched)
+	for _, f := range those(slices.Concat(l.segments, l.checkpoints), isUntagged) {
+		marks[f.mark()] = true
+	}
+	return marks
+}
+
+// prefix goes as far as a name vouches.
+func (v vouched) prefix(entries []consensus.Entry) []consensus.Entry {
+	for i, e := range slices.Backward(entries) {
+		if v[markOf(e.Position)] {
+			return entries[:i+1]
+		}
+	}
+	return nil
+}
+
+// mayLeadOn is false for a first checkpoint that another has replaced before any ledger began.
+func (s *Survey) mayLeadOn(c file) bool {
+	if c.tagged || c.index() > s.Anchor.Index && !s.Of.isZero() {
+		return true
+	} else if c.index() >= s.Anchor.Index {
+		return c.mark() == markOf(s.Anchor)
+	}
+	next := those(s.files.segments, func(f file) bool { return !f.tagged && f.index() == c.index() })
+	return len(next) == 0 || slices.ContainsFunc(next, func(f file) bool { return f.mark() == c.mark() })
+}
+
+// UntaggedSuccessor is Succeed for a cluster whose upgrade is not finished. There only the index orders histories, so it is so
+// far beyond that no entry which was lost can reach it. The lost log may itself have begun so, and left no file. So the index is
+// the time, counted in steps that are shorter than any entry takes.
+func (s *Survey) UntaggedSuccessor(now time.Time, latest lineage.Token) consensus.Position {
+	const (
+		leap            = 1 << 32
+		entriesPerMilli = 32
+		lastMilli       = 1 << 42 // in 2109, which leaves half of the indexes that a name has room for
+	)
+	milli := uint64(min(max(now.UnixMilli(), 0), lastMilli))
+	p := consensus.Position{Epoch: max(s.End().Epoch+leap, epochAt(latest)), Index: milli * entriesPerMilli}
+	if p.Index <= max(s.Reach, leap) {
+		p.Index = s.Reach + leap
+	}
+	rand.Read(p.Hash[:])
+	return p
+}
