@@ -11,17 +11,22 @@ import (
 
 const benchStripe = 15 << 20
 
-// yardstick is the library's own Reed-Solomon code, as wide as c and with as much data. It keeps to one core, and
-// is allowed two goroutines on it, without which it would not use its fastest instructions.
+// yardstick is the library's own Reed-Solomon code, as wide as c and with as much data.
 func yardstick(b *testing.B, c *Code, dataLen int) (rs reedsolomon.Encoder, shards [][]byte, k int) {
+	k = (c.DataParts() + c.Parts()/2) / c.Parts()
+	rs, shards = reedSolomon(b, k, c.Fragments(), dataLen/k)
+	return rs, shards, k
+}
+
+// reedSolomon keeps to one core, and is allowed two goroutines on it, without which it would not use its fastest instructions.
+func reedSolomon(b *testing.B, k, n, shardLen int) (reedsolomon.Encoder, [][]byte) {
 	cores := runtime.GOMAXPROCS(1)
 	b.Cleanup(func() { runtime.GOMAXPROCS(cores) })
-	k = (c.DataParts() + c.Parts()/2) / c.Parts()
-	rs, err := reedsolomon.New(k, c.Fragments()-k, reedsolomon.WithMaxGoroutines(2))
+	rs, err := reedsolomon.New(k, n-k, reedsolomon.WithMaxGoroutines(2))
 	if err != nil {
 		b.Fatal(err)
 	}
-	return rs, reedsolomon.AllocAligned(c.Fragments(), (dataLen/k+63)&^63), k
+	return rs, reedsolomon.AllocAligned(n, (shardLen+63)&^63)
 }
 
 // race times our way and the yardstick's in turn, so that both meet the same machine, and reports the ratio.

@@ -72,7 +72,8 @@ func coupleParities(fragments [][]byte) {
 type clay struct {
 	*Code
 	graph  *graph
-	erased mask                        // the nodes to decode, as many as the parities
+	spares int                         // that follow the site's nodes: see spares.go
+	erased mask                        // the nodes to decode, as many as the parities and those
 	held   func(node, plane int) bool  // whether a part is there to be read
 	get    func(node, plane int) value // a part that is held, or that is missing from a node outside erased
 
@@ -85,10 +86,12 @@ func (c *Code) newClay(g *graph, erased mask, held func(int, int) bool, get func
 	for node := c.width - 1; erased.len() < c.design.spare; node-- {
 		erased |= 1 << node
 	}
-	return &clay{c, g, erased, held, get, map[[2]int]value{}, map[[2]int][]value{}}
+	return &clay{c, g, 0, erased, held, get, map[[2]int]value{}, map[[2]int][]value{}}
 }
 
-func (c *clay) alone(node, plane int) bool { return !c.design.coupled || plane>>(node/2)&1 == node&1 }
+func (c *clay) alone(node, plane int) bool {
+	return !c.design.coupled || node >= c.width || plane>>(node/2)&1 == node&1
+}
 
 // part returns what a node stores in a plane.
 func (c *clay) part(node, plane int) value {
@@ -98,7 +101,7 @@ func (c *clay) part(node, plane int) value {
 	v, ok := c.decoded[[2]int{node, plane}]
 	if !ok {
 		switch {
-		case c.design.coupled && c.canRegenerate(node, plane):
+		case c.design.coupled && c.spares == 0 && c.canRegenerate(node, plane):
 			v = c.regenerate(node, plane)
 		case c.erased.has(node):
 			v = c.decode(node, plane)
@@ -157,15 +160,17 @@ func (c *clay) decode(node, plane int) value {
 func (c *clay) uncoupled(node, plane int, unknown mask) value {
 	key, nodes := [2]int{plane, int(unknown)}, unknown.list()
 	if c.solved[key] == nil {
-		in := make([]value, 0, 2*c.width)
-		m := gf.NewMatrix(len(nodes), 2*c.width)
+		all := c.width + c.spares
+		in := make([]value, 0, 2*all)
+		m := gf.NewMatrix(len(nodes), 2*all)
 		add := func(i int, scale byte, v value) {
 			for row := range m {
-				m[row][len(in)] = gf.Mul(scale, weight(i, nodes[row], unknown))
+				w := gf.Mul(weight(i, nodes[row], unknown), gf.Div(c.multiplier(i), c.multiplier(nodes[row])))
+				m[row][len(in)] = gf.Mul(scale, w)
 			}
 			in = append(in, v)
 		}
-		for i := range c.width {
+		for i := range all {
 			if unknown.has(i) {
 				continue
 			}
