@@ -77,6 +77,7 @@ type world struct {
 	packets []packet
 	cut     map[[2]ID]bool // packets wait, from one to the other
 	boots   uint64
+	claimed Epoch             // is heeded at each start
 	reading bool              // ledgers poll at random
 	mayFork bool              // a watch has outlived a rollback
 	tangled bool              // that happened twice, or a disk was old, or the voters changed
@@ -122,6 +123,7 @@ func (w *world) start(l *ledger) {
 	if err != nil {
 		w.t.Fatal(err)
 	}
+	m.Heed(w.claimed)
 	l.Machine, l.watched, l.owed = m, nil, nil
 }
 

@@ -147,7 +147,8 @@ func (c Cluster) Supersede(ctx context.Context, survey *archive.Survey, store *k
 	return clustermap.ForgetLoss(ctx, c.Map, m) // the checkpoint has it on record
 }
 
-// Leap takes an older catalog to a new generation, and past every revision of the lost log. It drops what that loss has made harmful, and runs some commands.
+// Leap takes an older catalog to a new generation, and past every revision of the lost log.
+// It drops what that loss has made harmful, and runs some commands.
 func (c Cluster) Leap(ctx context.Context, survey *archive.Survey, store *kv.Store, commands ...kv.Command) error {
 	m, err := clustermap.Load(ctx, c.Map)
 	if err != nil {

@@ -9,6 +9,8 @@ import (
 	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/ledger/archive"
+	"github.com/regrow-archive/regrow/internal/ops/recovery"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -28,6 +30,14 @@ func loseChanges(t *testing.T, c *labtest.Cluster, changes func(), others ...str
 	c.Must(err)
 }
 
+func surveyOf(t *testing.T, c *labtest.Cluster) (survey *archive.Survey) {
+	withMetadata(t, c, func(cluster recovery.Cluster) (err error) {
+		survey, err = cluster.Survey(t.Context())
+		return err
+	})
+	return survey
+}
+
 func sentUpload(t *testing.T, c *labtest.Cluster, key string) *load.Upload {
 	u, err := c.Clients[0].StartUpload(t.Context(), load.Object{Key: key, Seed: 1, Size: 100e3})
 	c.Must(err)
@@ -38,12 +48,15 @@ func sentUpload(t *testing.T, c *labtest.Cluster, key string) *load.Upload {
 func TestABackupThatFollowsNoLogDropsErasedPartsAndPassesTheOldHistory(t *testing.T) {
 	labtest.Simulate(t, fixture.SmallSites+" --reclaim-after 2s", func(t *testing.T, c *labtest.Cluster) {
 		u := sentUpload(t, c, "aborted")
+		var old *archive.Survey
 		loseChanges(t, c, func() {
 			c.Must(u.Abort(t.Context()))
 			time.Sleep(30 * time.Second)
+			old = surveyOf(t, c)
 		})
-		if end := fixture.RestoreMetadata(c).LogEntries; end < 1<<32 {
-			t.Errorf("the log ends at entry %d, which a ledger on its old disk may have passed", end)
+		fixture.RestoreMetadata(c)
+		if root := surveyOf(t, c).Of.Root; root < old.Claimed+1<<32 {
+			t.Errorf("the log begins in epoch %d, which a ledger on its old disk may have passed from %d", root, old.Claimed)
 		}
 		time.Sleep(20 * time.Second)
 		if err := u.Complete(t.Context()); load.StatusOf(err) != 400 {
