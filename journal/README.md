@@ -124,6 +124,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [recovery](recovery.md) | A restore merges a backup of the records with what the fragments say about themselves. |
 | [rollback](rollback.md) | Nodes remember tokens from each etcd group, so a group that goes back in time is noticed and closed. |
 | [ledger-archive](ledger-archive.md) | Ledgers answer a change once their log is on the nodes, so a restore only replays it. |
+| [generations](generations.md) | The log on the nodes has one kind of durable, and its histories are ordered by claimed epochs, not by length. |
 | [ledger-reads](ledger-reads.md) | A read asks a majority of the ledgers, in one round trip and with no sync. |
 | [erased-in-mid-repair](erased-in-mid-repair.md) | Repair forgets the stripes that are erased after it has listed them. |
 | [verdicts](verdicts.md) | No client hears of a decision until it is on the nodes, so that a restore gives back what clients were told. |
@@ -728,11 +729,11 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [rotten-partial-segment-closes-catalog](bug-rotten-partial-segment-closes-catalog.md) | open | Rot in all copies of a half-stored last segment keeps empty ledgers closed. |
 | [survey-reads-dropped-files](bug-survey-reads-dropped-files.md) | fixed | Hundreds of rotten segments kept ledgers reading for minutes, and a backup from being loaded. |
 | [second-backup-is-undone](bug-second-backup-is-undone.md) | fixed | After a second backup was loaded, ledgers on their old disks brought the lost history back. |
-| [earlier-clock-undoes-a-backup](bug-earlier-clock-undoes-a-backup.md) | open | Nodes on old disks still can if the second is loaded under an earlier clock. |
+| [earlier-clock-undoes-a-backup](bug-earlier-clock-undoes-a-backup.md) | fixed | Nodes on old disks still could if the second was loaded under an earlier clock. |
 | [names-keep-a-backup-out](bug-names-keep-a-backup-out.md) | fixed | If the nodes named the segments that they had lost, a backup was refused while the ledgers were down. |
 | [backup-passes-paused-ledgers](bug-backup-passes-paused-ledgers.md) | fixed | A backup was loaded beside paused ledgers, whose later changes a restart then undid. |
 | [late-migrate-undoes-writes](bug-late-migrate-undoes-writes.md) | fixed | A load of a backup that stalled, and went on after another, undid the changes since. |
-| [overlapping-loads-undo-writes](bug-overlapping-loads-undo-writes.md) | open | It still can if both run at once, and it stalls right after its last look. |
+| [overlapping-loads-undo-writes](bug-overlapping-loads-undo-writes.md) | fixed | It still could if both ran at once, and it stalled right after its last look. |
 | [old-witnesses-end-the-log](bug-old-witnesses-end-the-log.md) | open | Empty ledgers believe two holders on old disks while the others are off. |
 | [unmarked-segment-rots-unnamed](bug-unmarked-segment-rots-unnamed.md) | open | Rot in the log's end leaves no trace on a node that could not mark it. |
 | [rebuilt-map-hides-a-rotten-log-end](bug-rebuilt-map-hides-a-rotten-log-end.md) | fixed | If the map was lost too, `restore` gave up a rotten end of the log unasked. |

@@ -42,13 +42,14 @@ func firstPosition(t *testing.T) consensus.Position {
 }
 
 // open has the world go on in an epoch above all that a survey finds, as ledgers do that start without a majority.
-func (w *world) open() {
+func (w *world) open() consensus.Epoch {
 	survey, err := w.Remains(w.t.Context())
 	must(w.t, err)
 	at := w.store.Applied().Position
 	at.Epoch = at.Epoch.Reaching(survey.Claimed).Reaching(consensus.FirstGeneration).Next(0)
 	must(w.t, w.Claim(w.t.Context(), at.Epoch))
 	w.log = ledgertest.NewLog(at)
+	return at.Epoch
 }
 
 // hidden gives the files that some steps store, and takes them away.
@@ -96,7 +97,7 @@ func TestASupersededHistoryNeverWinsHoweverLongItIs(t *testing.T) {
 // Each opening sees some of the unfinished segments of those before it, and may die with some of its own.
 func TestAnyOrderOfOpeningsAndLateSegmentsKeepsWhatWasSafe(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(30) {
+	for seed := range uint64(100) {
 		r, w := rand.New(rand.NewPCG(seed, 1)), newWorld(t, seed)
 		w.grow(1)
 		var safe consensus.Position
@@ -111,23 +112,32 @@ func TestAnyOrderOfOpeningsAndLateSegmentsKeepsWhatWasSafe(t *testing.T) {
 			if w, durable = w.load(100*seed + opening); len(w.entries) <= int(safe.Index) || w.entries[safe.Index].Position != safe {
 				t.Fatalf("seed %d: opening %d lacks %v", seed, opening, safe)
 			}
-			w.open()
-			for stored, left := durable, r.IntN(6); left >= 0; left-- {
-				w.commit(w.requests.Command())
-				end := min(len(w.entries)-1, int(stored)+1+r.IntN(4))
-				s := Segment{w.entries[stored].Position, w.entries[stored+1 : end+1], 0, GenerationOf(w.store.Applied().Epoch, 0), durable}
-				store := func() { _, err := w.Append(t.Context(), s, false); must(t, err) }
-				if left == 0 {
-					late = append(late, w.hidden(store))
-				} else if store(); s.Secures() {
-					safe, durable = s.End(), s.End().Index
-					if r.IntN(3) == 0 {
-						_, err := w.Tidy(t.Context(), w, safe.Index, 0)
-						must(t, err)
-					}
-				}
-				stored = s.End().Index
+			of, began, stored := GenerationOf(w.open(), 0), durable, durable
+			store := func(after, through, durable uint64) {
+				_, err := w.Append(t.Context(), Segment{w.entries[after].Position, w.entries[after+1 : through+1], 0, of, durable}, false)
+				must(t, err)
 			}
+			for range r.IntN(4) {
+				w.commit()
+				end := min(w.store.Applied().Index, stored+1+r.Uint64N(3))
+				store(stored, end, durable)
+				if stored = end; w.entries[end].Epoch == of.Epoch {
+					safe, durable = w.entries[end].Position, end
+				}
+				if durable == end && r.IntN(6) == 0 {
+					_, err := w.Tidy(t.Context(), w, end, 0)
+					must(t, err)
+				}
+			}
+			for range 1 + r.IntN(3) {
+				w.commit()
+			}
+			late = append(late, w.hidden(func() {
+				if r.IntN(3) == 0 { // it is another ledger's, which has heard nothing of those
+					stored, durable = began, began
+				}
+				store(stored, w.store.Applied().Index, durable)
+			}))
 		}
 	}
 }
