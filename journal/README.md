@@ -527,6 +527,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [read-only-site-stops-listings](bug-read-only-site-stops-listings.md) | fixed | Read-only disks in one of three sites stopped listings everywhere. |
 | [site-and-node-strand-reads](bug-site-and-node-strand-reads.md) | fixed | One more dead node kept a deposit from being made. |
 | [new-gateways-old-ledgers-stop-reads](bug-new-gateways-old-ledgers-stop-reads.md) | fixed | In mid-upgrade, the loss of one of three sites stopped every read. |
+| [audit-misses-a-segment-in-flight](bug-audit-misses-a-segment-in-flight.md) | fixed | The audit took a segment of the log that was still being written for missing. |
 | [search-for-a-forger-outlasts-the-read](bug-search-for-a-forger-outlasts-the-read.md) | fixed | At the tolerance, a read that looked forged waited for a silent site once for each helper. |
 | [map-goes-back-while-no-gateway-runs](bug-map-goes-back-while-no-gateway-runs.md) | fixed | A rollback of the map went unnoticed if no gateway had run meanwhile. |
 | [site-out-stops-commands](bug-site-out-stops-commands.md) | fixed | With one of three sites out, `check`, `backup` and the lists of keys and buckets failed. |

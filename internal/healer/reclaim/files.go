@@ -47,7 +47,7 @@ func (a *auditor) completeFiles(ctx context.Context, v *volume.Volume, page list
 	var unverified code.Set
 	for id, seen := range a.Site.Inspect(ctx, v, slices.Collect(maps.Keys(lacking))) {
 		if missing := seen.Lacking.Union(seen.Silent); 2*missing.Len() < len(v.Nodes) && v.Code().Decodable(missing) {
-			unverified = unverified.Union(lacking[id])
+			unverified = unverified.Union(lacking[id].Intersect(missing)) // the others have got it since they were listed
 		}
 	}
 	for p := range unverified.All() {
