@@ -74,7 +74,8 @@ type keyCreateCmd struct {
 }
 
 func (*keyCreateCmd) Help() string {
-	return "The secret is shown only now. Of the grants that cover an object, the longest decides.\n\n" + example(
+	return "The secret is shown only now. Of the grants that cover an object, the longest decides. " +
+		"BUCKET/ covers every object, but not the bucket itself, and so erases no version.\n\n" + example(
 		"regrow key create --read imagery --note 'tile servers'",
 		"regrow key create --add imagery/landsat/ --note 'ingest'",
 		"regrow key create --read '*' --write incoming,scratch --json")
@@ -109,13 +110,6 @@ func (c *keyCreateCmd) grants() (map[string]catalog.Access, error) {
 			if !grants[name].Allows(access) {
 				grants[name] = access
 			}
-		}
-	}
-	for name, access := range maps.Clone(grants) {
-		// Beside a grant on the bucket, that on an empty prefix is the longer, and decides.
-		if bucket, _, _ := strings.Cut(name, "/"); name == bucket+"/" && grants[bucket] == catalog.NoAccess {
-			grants[bucket] = access
-			delete(grants, name)
 		}
 	}
 	if len(grants) == 0 {

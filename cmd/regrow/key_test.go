@@ -14,6 +14,7 @@ import (
 func TestACommaInAPrefixNeverWidensAKey(t *testing.T) {
 	for flags, want := range map[string][]string{ // nil if they are refused
 		`--write incoming,scratch`:                 {"incoming", "scratch"},
+		`--write photos/`:                          {"photos/"},
 		`--write incoming,photos/2024/`:            {"incoming", "photos/2024/"},
 		`--write photos/2024/ --write photos/raw/`: {"photos/2024/", "photos/raw/"},
 		`--write photos/2024\,2025/`:               {"photos/2024,2025/"},

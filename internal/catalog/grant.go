@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"strings"
 	"time"
 )
@@ -45,6 +46,11 @@ func (k *AccessKey) Access(bucket, key string) Access {
 		}
 	}
 	return access
+}
+
+// OnBucket says whether the key has the needed access to a bucket itself. No grant on a prefix gives that, not even an empty one.
+func (k *AccessKey) OnBucket(bucket string, needed Access) bool {
+	return cmp.Or(k.Grants[bucket], k.Grants[AnyBucket]).Allows(needed) && k.Access(bucket, "").Allows(needed)
 }
 
 // AllowsSome says whether the key has the needed access to any part of a bucket.

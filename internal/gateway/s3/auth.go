@@ -207,7 +207,7 @@ func (r *request) allowed(op *operation) bool {
 	case op.needs == read || op.selector == "delete":
 		return r.caller.AllowsSome(r.bucket, op.needs)
 	}
-	return r.may(op.needs, "")
+	return r.caller.OnBucket(r.bucket, op.needs)
 }
 
 func (r *request) may(needed catalog.Access, key string) bool {

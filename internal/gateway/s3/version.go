@@ -37,14 +37,14 @@ func checkVersion(id string) error {
 	return nil
 }
 
-// ownsBucket says whether the caller may write every key of the bucket. Nobody else may undo what versioning protects.
+// ownsBucket says whether the caller may write the bucket itself and every key in it. Nobody else may undo what versioning protects.
 func (r *request) ownsBucket() bool {
 	for name, access := range r.caller.Grants {
 		if strings.HasPrefix(name, r.bucket+"/") && access != write {
 			return false
 		}
 	}
-	return r.may(write, "")
+	return r.caller.OnBucket(r.bucket, write)
 }
 
 // meansCurrent says that a version id is only another name for the key: null, in a bucket that has never had versioning.

@@ -374,3 +374,16 @@ func TestAListedDateHasMicrosecondsOnlyIfItNeedsThem(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyForAnEmptyPrefixHasEveryObjectButNotTheBucket(t *testing.T) {
+	f := start(t)
+	f.setVersioning("Enabled")
+	kept := f.putVersion("/k", "kept")
+	for _, grants := range []map[string]catalog.Access{{bucket + "/": write}, {bucket + "/": write, catalog.AnyBucket: read}} {
+		key := f.keyWith(grants)
+		f.answers(key, 200, "PUT /k", "HEAD ", "GET ?versions")
+		f.answers(key, 204, "DELETE /k")
+		f.answers(key, 403, "DELETE /k?versionId="+kept, "PUT ?versioning", "DELETE ?cors", "DELETE ", "PUT ")
+	}
+	f.answers(f.keyWith(map[string]catalog.Access{bucket + "/": write, bucket: write}), 204, "DELETE /k?versionId="+kept)
+}
