@@ -15,7 +15,8 @@ type reclaimCmd struct {
 
 func (*reclaimCmd) Help() string {
 	return "Data that nothing refers to stays in quarantine for the cluster file's grace_period. If there is an unusual amount, " +
-		"none is erased until you say so. `regrow status` shows how much there is.\n\n" + example("regrow reclaim resume --cluster cluster.yaml")
+		"or it is of a write-once bucket, it is not erased until you say so. `regrow status` shows how much there is.\n\n" +
+		example("regrow reclaim resume --cluster cluster.yaml")
 }
 
 type reclaimResumeCmd struct {

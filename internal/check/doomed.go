@@ -29,6 +29,9 @@ const (
 	unreadFor = 5 * time.Minute
 )
 
+const writeOnceFate = "Those that a record has released are erased when their grace period ends, " +
+	"and the others wait for `regrow reclaim resume`."
+
 // Doomed goes the other way, from the disks to the catalog. It names the objects that the healers are going to erase
 // although no record, or none that can be trusted, says to. Only the stripes' own labels still know them.
 type Doomed struct {
@@ -132,7 +135,7 @@ func (d *Doomed) Report(ctx context.Context, sites []*protocol.SiteReport, s *re
 		s.Add(report.Problem{
 			Kind: report.UnreferencedObjects, Severity: report.Warning,
 			Text: "Objects that are whole on the nodes, and that no record says were deleted or given up, are not in the catalog. " +
-				"They are erased when their grace period ends." + among(names),
+				"They are erased when their grace period ends, unless their bucket is write-once." + among(names),
 			Action: unreferencedAction,
 		})
 	}
@@ -144,7 +147,7 @@ func (d *Doomed) Report(ctx context.Context, sites []*protocol.SiteReport, s *re
 		}
 		s.Add(report.Problem{
 			Kind: report.ErasingWriteOnce, Severity: report.Warning,
-			Text: "The metadata has given up objects of write-once buckets. They are erased when their grace period ends." + nameless + among(names),
+			Text: "The metadata has given up objects of write-once buckets. " + writeOnceFate + nameless + among(names),
 			Action: "Unless those writes failed, records were forged. Replace the certificates (docs/security.md), " +
 				"and run `regrow restore --lost-objects`.",
 		})
@@ -153,7 +156,7 @@ func (d *Doomed) Report(ctx context.Context, sites []*protocol.SiteReport, s *re
 		s.Add(report.Problem{
 			Kind: report.ConflictingWriteOnce, Severity: report.Warning,
 			Text: "Keys of write-once buckets cannot be shown to have the bytes of another write to them. " +
-				"Those are erased when their grace period ends." + among(names),
+				writeOnceFate + among(names),
 			Action: "A write that failed, was aborted or lost a race leaves this, but so does a forged record. Check that the keys have " +
 				"what their clients stored. If not, replace the certificates (docs/security.md), " +
 				"and run `regrow restore --lost-objects`.",

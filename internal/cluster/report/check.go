@@ -13,6 +13,8 @@ const (
 	ConflictingWriteOnce Kind = "conflicting-write-once"
 	ErasingWriteOnce     Kind = "erasing-write-once"
 	ReplacedWriteOnce    Kind = "replaced-write-once"
+
+	UnreferencedWriteOnce Kind = "unreferenced-write-once"
 )
 
 // Check is what that check knows. It names only some objects of each kind, at least 100, as BUCKET/KEY.

@@ -18,7 +18,7 @@ func TestEveryWriteOnceStripeIsReportedBeforeItIsDue(t *testing.T) {
 	for range stripes {
 		ref := stripe.Ref{ID: stripe.NewBlob(0, time.UnixMilli(1)).Stripe(0), Volume: 1}
 		unreported[ref] = true
-		r.Reprieves.begin(protocol.QuarantinedStripe{Ref: ref})
+		r.Reprieves.begin(protocol.QuarantinedStripe{Ref: ref}, byRecord)
 	}
 	for range samples {
 		r.sampled = time.Time{} // as if sampleEvery had passed

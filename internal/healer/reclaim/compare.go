@@ -252,7 +252,8 @@ func (r *Reclaimer) compareBytes(ctx context.Context, s sighting, ids []stripe.I
 		}
 		for id, want := range strays {
 			if got, has := holders[id]; !has || got != want {
-				r.Reprieves.begin(protocol.QuarantinedStripe{Ref: stripe.Ref{ID: id, Volume: s.Slot.Volume}, Length: owners[id].Length})
+				ref := stripe.Ref{ID: id, Volume: s.Slot.Volume}
+				r.Reprieves.begin(protocol.QuarantinedStripe{Ref: ref, Length: owners[id].Length}, bySilence)
 				found.lacks, found.replaced = true, found.replaced || has
 			}
 		}

@@ -25,7 +25,7 @@ func TestNothingIsDeadOnTheWordOfACatalogThatIsBehind(t *testing.T) {
 	s, uncommitted := newSite(t, 2, 1)
 	s.config.Begin = behind
 	r, ctx, v := New(s.config), t.Context(), s.config.Map.Snapshot().Volumes[1]
-	if _, err := r.erase(ctx, uncommitted, time.Time{}); !errors.Is(err, errBehind) {
+	if _, err := r.erase(ctx, uncommitted, time.Time{}, byRecord); !errors.Is(err, errBehind) {
 		t.Errorf("erasing gives %v", err)
 	}
 	if dead, err := r.Settle(ctx, v, idsOf(uncommitted)); !errors.Is(err, errBehind) || len(dead) > 0 {
@@ -193,7 +193,7 @@ func TestAWriteOnceStripeIsFreedOnlyAfterItsReprieve(t *testing.T) {
 	}
 	want := func(when string, freed int) {
 		t.Helper()
-		if free, _ := r.unreprieved(t.Context(), place{slot: v.Slot(0)}, dead); len(free) != freed {
+		if free, _ := r.unreprieved(t.Context(), place{slot: v.Slot(0)}, dead, byRecord); len(free) != freed {
 			t.Errorf("%s, %d stripes are freed", when, len(free))
 		}
 	}
@@ -203,11 +203,11 @@ func TestAWriteOnceStripeIsFreedOnlyAfterItsReprieve(t *testing.T) {
 	r.writeOnce = stripe.Buckets{1}
 	want("while no node says whose it is", 0)
 	quarantined := protocol.QuarantinedStripe{Ref: stripe.Ref{ID: dead[0], Volume: v.ID}}
-	r.Reprieves.begin(quarantined)
+	r.Reprieves.begin(quarantined, byRecord)
 	r.Reprieves.examined(quarantined.Ref, protocol.Examination{Finding: protocol.Harmless})
 	r.Reprieves.pass(time.Hour - 1)
 	want("during its reprieve", 0)
-	r.Reprieves.begin(quarantined) // which does not begin it again
+	r.Reprieves.begin(quarantined, byRecord) // which does not begin it again
 	r.Reprieves.pass(1)
 	want("after that", 1)
 }
@@ -309,7 +309,7 @@ func TestAStripeIsFreedOnlyUnderAPermitFromBeforeTheCatalogWasAsked(t *testing.T
 		r.recalled, r.order = true, func(_ context.Context, _ topology.NodeID, q *protocol.FreeRequest) (*protocol.Freed, error) {
 			return &protocol.Freed{Outdated: q.Permit != permit}, nil
 		}
-		missed, err := r.erase(t.Context(), uncommitted, time.Time{})
+		missed, err := r.erase(t.Context(), uncommitted, time.Time{}, byRecord)
 		if err != nil || len(missed) != wantMissed || asked != min(restores+1, permitTries) {
 			t.Errorf("with %d restores, the catalog was asked %d times, and %v missed it: %v", restores, asked, missed, err)
 		}

@@ -14,7 +14,7 @@ import (
 
 func reprieveOne(r *Reprieves, found protocol.Examination) protocol.QuarantinedStripe {
 	s := protocol.QuarantinedStripe{Ref: stripe.Ref{ID: stripe.NewBlob(0, time.UnixMilli(1)).Stripe(0), Volume: 1}}
-	r.begin(s)
+	r.begin(s, byRecord)
 	r.examined(s.Ref, found)
 	return s
 }
@@ -103,5 +103,33 @@ func TestNoOneSitesGatewaysClearAStripe(t *testing.T) {
 				t.Fatalf("the sites say %v, and the finding is %v", says, s.finding)
 			}
 		}
+	}
+}
+
+func TestSilenceErasesOnlyHarmlessStripesUntilAnOperatorAgrees(t *testing.T) {
+	dir := t.TempDir()
+	r, _ := OpenReprieves(dir, "test")
+	unreferenced := func(found protocol.Finding) protocol.QuarantinedStripe {
+		s := protocol.QuarantinedStripe{Ref: stripe.Ref{ID: stripe.NewBlob(0, time.UnixMilli(1)).Stripe(0), Volume: 1}}
+		r.begin(s, bySilence)
+		r.examined(s.Ref, protocol.Examination{Finding: found})
+		return s
+	}
+	harmless, part, object := unreferenced(protocol.Harmless), unreferenced(protocol.Conflicting), unreferenced(protocol.Unexplained)
+	released := unreferenced(protocol.Conflicting)
+	r.explain(released.Ref, byRecord)
+	r.show(nil, false)
+	r.pass(100 * time.Hour)
+	if err := r.save(time.Hour); err != nil {
+		t.Fatal(err)
+	}
+
+	r, _ = OpenReprieves(dir, "test")
+	if !isDue(r, harmless) || !isDue(r, released) || isDue(r, part) || isDue(r, object) || r.awaitingOperator() != 2 {
+		t.Errorf("after a restart, %d wait for an operator, or the wrong ones are due", r.awaitingOperator())
+	}
+	r.accept()
+	if !isDue(r, part) || !isDue(r, object) || r.awaitingOperator() != 0 {
+		t.Error("the operator's word counts for nothing")
 	}
 }

@@ -24,6 +24,6 @@ func (r *Reclaimer) freeFailed(ctx context.Context) error {
 	for i := range refs {
 		refs[i] = <-r.failed
 	}
-	_, err := r.erase(ctx, refs, time.Time{})
+	_, err := r.erase(ctx, refs, time.Time{}, byRecord)
 	return err
 }

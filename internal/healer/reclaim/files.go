@@ -65,7 +65,7 @@ func (r *Reclaimer) freeUnasked(ctx context.Context, refs []stripe.Ref) error {
 	for id, files := range byVolume {
 		frees.Go(func() error {
 			if v := r.Map.Snapshot().Volumes[id]; v != nil && v.Touches(r.Self.Site) {
-				r.free(ctx, v.SeenBy(r.Self.Site), files, r.Site.Permits())
+				r.free(ctx, v.SeenBy(r.Self.Site), files, r.Site.Permits(), byRecord)
 			}
 			return nil
 		})

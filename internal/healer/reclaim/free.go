@@ -51,7 +51,7 @@ func (f *follower) follow(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		missed, err := f.erase(ctx, refs, time.Time{})
+		missed, err := f.erase(ctx, refs, time.Time{}, byRecord)
 		if err != nil {
 			return err
 		}
@@ -156,9 +156,11 @@ func (r *Reclaimer) leftBehind(v *volume.Volume) (positions code.Set) {
 
 // erase has the catalog record the stripes as dead, and frees those of which it does. It gives the volumes in
 // which most nodes missed that, or a stripe may not be buried yet. The audit finds what a few nodes are left with.
-func (r *Reclaimer) erase(ctx context.Context, refs []stripe.Ref, spareRenewedAfter time.Time) (missed []volume.ID, _ error) {
+func (r *Reclaimer) erase(
+	ctx context.Context, refs []stripe.Ref, spareRenewedAfter time.Time, why evidence,
+) (missed []volume.ID, _ error) {
 	for try := 1; len(refs) > 0; try++ {
-		outcomes, err := r.eraseOnce(ctx, refs, spareRenewedAfter)
+		outcomes, err := r.eraseOnce(ctx, refs, spareRenewedAfter, why)
 		if err != nil {
 			return nil, err
 		}
@@ -184,7 +186,9 @@ type permits = map[topology.NodeID]protocol.Permit
 
 var errOutdated = errors.New("the node has started again, or a restore has looked at it")
 
-func (r *Reclaimer) eraseOnce(ctx context.Context, refs []stripe.Ref, spareRenewedAfter time.Time) (map[volume.ID]freeing, error) {
+func (r *Reclaimer) eraseOnce(
+	ctx context.Context, refs []stripe.Ref, spareRenewedAfter time.Time, why evidence,
+) (map[volume.ID]freeing, error) {
 	before, outcomes := r.Site.Permits(), make(map[volume.ID]freeing)
 	homes := make(map[stripe.ID][]volume.ID, len(refs)) // several only for a forged stripe
 	for _, ref := range refs {
@@ -209,7 +213,7 @@ func (r *Reclaimer) eraseOnce(ctx context.Context, refs []stripe.Ref, spareRenew
 				v = v.SeenBy(r.Self.Site)
 				r.noteFreed(v, stripes)
 				r.noteMissed(v)
-				outcome := r.free(ctx, v, stripes, before)
+				outcome := r.free(ctx, v, stripes, before, why)
 				mu.Lock()
 				defer mu.Unlock()
 				outcomes[id] = outcome
@@ -242,7 +246,7 @@ func (r *Reclaimer) settle(ctx context.Context, ids []stripe.ID, spareRenewedAft
 }
 
 // free deletes dead stripes, but for the reprieved. The permits are from before the metadata said that they may go.
-func (r *Reclaimer) free(ctx context.Context, v *volume.Volume, dead []stripe.ID, before permits) freeing {
+func (r *Reclaimer) free(ctx context.Context, v *volume.Volume, dead []stripe.ID, before permits, why evidence) freeing {
 	r.Site.Freeing(v.ID, dead)
 	defer r.Site.Freeing(v.ID, dead) // for a job that lists meanwhile
 	var done atomic.Int32
@@ -250,19 +254,19 @@ func (r *Reclaimer) free(ctx context.Context, v *volume.Volume, dead []stripe.ID
 	var wg sync.WaitGroup
 	for stray, found := range r.sparedStrays() {
 		if found.lacks && stray.slot.Volume == v.ID { // one that misses this has its reprieve begun again
-			wg.Go(func() { r.freeAt(ctx, stray, dead, before) })
+			wg.Go(func() { r.freeAt(ctx, stray, dead, before, why) })
 		}
 	}
 	if in := v.IntentOf(r.Self.Site); in != nil && 2*r.leftBehind(v).Len() > v.Width() { // or the move would bring them back whole
 		for _, m := range in.Moves {
 			if from := v.Nodes[m.Position]; r.Site.Answers(from) {
-				wg.Go(func() { r.freeAt(ctx, place{from, v.Slot(m.Position)}, dead, before) })
+				wg.Go(func() { r.freeAt(ctx, place{from, v.Slot(m.Position)}, dead, before, why) })
 			}
 		}
 	}
 	for _, holder := range r.answering(v, v.Destined(r.Self.Site)) {
 		wg.Go(func() {
-			if err := r.freeAt(ctx, place{holder.Node, v.Slot(holder.Position)}, dead, before); err == nil {
+			if err := r.freeAt(ctx, place{holder.Node, v.Slot(holder.Position)}, dead, before, why); err == nil {
 				done.Add(1)
 			} else if errors.Is(err, errOutdated) {
 				refused.Store(true)
@@ -273,8 +277,8 @@ func (r *Reclaimer) free(ctx context.Context, v *volume.Volume, dead []stripe.ID
 	return freeing{byMost: 2*int(done.Load()) > v.Width(), refused: refused.Load()}
 }
 
-func (r *Reclaimer) freeAt(ctx context.Context, at place, dead []stripe.ID, before permits) error {
-	dead, unsorted := r.unreprieved(ctx, at, dead)
+func (r *Reclaimer) freeAt(ctx context.Context, at place, dead []stripe.ID, before permits, why evidence) error {
+	dead, unsorted := r.unreprieved(ctx, at, dead, why)
 	ctx, cancel := context.WithTimeout(ctx, freeLimit)
 	defer cancel()
 	q := &protocol.FreeRequest{Slot: at.slot, Stripes: dead, Permit: before[at.node]}

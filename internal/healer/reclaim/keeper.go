@@ -96,7 +96,7 @@ func (k *keeper) examine(ctx context.Context, suspects []stripe.Ref) error {
 				"first", added[0].ID, "last", added[len(added)-1].ID, "grace", k.Cluster().Timing.Grace)
 		}
 	}
-	_, err = k.erase(ctx, discarded, k.abandoned())
+	_, err = k.erase(ctx, discarded, k.abandoned(), bySilence)
 	return err
 }
 
@@ -319,9 +319,11 @@ func (r *Reclaimer) mostAnswerFor(id volume.ID) bool {
 func (k *keeper) weigh() {
 	p := k.saved()
 	t, lost := k.tally(p.Accepted), k.whole(p.Accepted, protocol.MostQuarantinedReported)
+	waiting := k.Reprieves.awaitingOperator()
 	k.mu.Lock()
 	stopped := t.unusual(k.stripes-k.verdicts, p.Stopped)
-	k.quarantined, k.lost, k.progress.Stopped, k.progress.Warns = t, lost, stopped, t.alarming > 0
+	k.quarantined, k.lost, k.waiting = t, lost, waiting
+	k.progress.Stopped, k.progress.Warns = stopped, t.alarming > 0 || waiting > 0
 	k.mu.Unlock()
 	if stopped && !p.Stopped {
 		k.Log.Error("nothing refers to an unusual amount of data, so none of it is erased; see `regrow status`", "stripes", t.alarming)
@@ -339,8 +341,11 @@ func (k *keeper) mayStop() bool {
 
 // expire erases the stripes that have been quarantined since due or earlier, unless something refers to them by now.
 func (k *keeper) expire(ctx context.Context, due time.Duration) error {
-	refs := k.stripesSince(due, perRound, k.mostAnswerFor)
-	missed, err := k.erase(ctx, refs, k.abandoned())
+	refs, why := k.stripesSince(min(due, k.last.Accepted-1), perRound, k.mostAnswerFor), byOperator
+	if len(refs) == 0 {
+		refs, why = k.stripesSince(due, perRound, k.mostAnswerFor), bySilence
+	}
+	missed, err := k.erase(ctx, refs, k.abandoned(), why)
 	if err != nil || len(refs) == 0 {
 		return err
 	}

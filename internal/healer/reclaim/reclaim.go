@@ -20,6 +20,7 @@
 // All records can be forged by whoever has a certificate for etcd. So the last step before erasing a stripe
 // of a write-once bucket believes none. The stripe's manifest names its buckets, the site's nodes remember which buckets
 // were ever write-once, and the healer itself counts a grace period, during which the status shows it. See Reprieves.
+// If it came by silence, it is kept beyond that until an operator lets it go, unless its key has the same bytes elsewhere.
 // A gateway can also write junk under any id to a node that lacks it. So no node's word on a fragment counts for another's,
 // and a moved slot is dropped only if its new holder has the same bytes. See compare.
 //
@@ -37,6 +38,7 @@
 package reclaim
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -142,6 +144,7 @@ type Reclaimer struct {
 	spared    map[place]comparison
 	burials   map[topology.NodeID]burials // on the word of each one's strays
 	reprieved int
+	waiting   int                          // of those, for an operator
 	sample    []protocol.QuarantinedStripe // of the reprieved
 	sampled   time.Time
 	shown     []protocol.QuarantinedStripe // of those that were not found harmless
@@ -150,7 +153,7 @@ type Reclaimer struct {
 
 // New returns a Reclaimer that does nothing until it is run.
 func New(c Config) *Reclaimer {
-	c.Catalog = c.Catalog.WithClock(c.Clock)
+	c.Catalog, c.Reprieves = c.Catalog.WithClock(c.Clock), cmp.Or(c.Reprieves, new(Reprieves))
 	whose := func(ctx context.Context, node topology.NodeID, q *protocol.SlotStripes) (*map[stripe.ID]protocol.Owned, error) {
 		return protocol.Owners.CallNode(ctx, c.Client, wire.Bulk, node, q)
 	}

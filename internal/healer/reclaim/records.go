@@ -34,7 +34,7 @@ type progress struct {
 	Through   stripe.ID // zero between passes
 	Audited   int64     // stripes up to there
 
-	Warns    bool // something is quarantined that could be an object
+	Warns    bool // something is quarantined that could be an object, or a write-once stripe waits for an operator
 	Stopped  bool
 	Accepted time.Duration // an operator has accepted all that was quarantined before
 }
@@ -128,6 +128,9 @@ func (k *keeper) heed(ctx context.Context) error {
 	var accepted time.Duration
 	if err != nil || records[""].Decode(&accepted) != nil || accepted > k.last.Served+1 {
 		return err
+	}
+	if accepted > k.saved().Accepted {
+		k.Reprieves.accept()
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()

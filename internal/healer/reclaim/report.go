@@ -30,7 +30,7 @@ func (r *Reclaimer) Report(to *protocol.SiteReport) {
 	}
 
 	r.mu.Lock()
-	p, quarantined, reprieved := r.progress, r.quarantined, r.reprieved
+	p, quarantined, reprieved, waiting := r.progress, r.quarantined, r.reprieved, r.waiting
 	to.Lost, to.Reprieved, to.Suspected = r.lost, r.sample, r.shown
 	r.mu.Unlock()
 	to.Site.Audit = report.Audit{Passes: p.Passes, Stripes: p.Audited}
@@ -43,6 +43,15 @@ func (r *Reclaimer) Report(to *protocol.SiteReport) {
 			Text: fmt.Sprintf("In site %s, the holders of %d slots have other bytes for write-once stripes than the nodes that had them before. "+
 				"Only a forger brings that about. Both copies are kept. Among them is %s.", site, len(replaced), slices.Min(replaced)),
 			Action: "Replace the certificates, with `regrow init` as docs/security.md says. Replace no disk of those volumes.",
+		})
+	}
+	if waiting > 0 {
+		to.Problems = append(to.Problems, report.Problem{
+			Kind: report.UnreferencedWriteOnce, Severity: report.Warning, Subject: site,
+			Text: fmt.Sprintf("Site %s has stripes of write-once buckets that nothing refers to, %s in all. "+
+				"The metadata may have lost them, so they are kept until you decide.", site, units.Count(int64(waiting))),
+			Action: "If objects are missing, run `regrow restore --lost-objects`. " +
+				"If their writes never succeeded, run `regrow reclaim resume`.",
 		})
 	}
 	if p.Stopped {

@@ -35,6 +35,7 @@ type savedReprieves struct {
 	WriteOnce stripe.Buckets
 	Findings  []protocol.Finding // for each of Stripes, or for none
 	Shown     []bool             // likewise
+	Silent    []bool             `cbor:",omitempty"` // likewise
 }
 
 // OpenReprieves gives those that were saved in a folder. With an error it gives none, which are saved there all the same.
@@ -63,6 +64,7 @@ func OpenReprieves(dir, cluster string) (*Reprieves, error) {
 		if i < min(len(s.Findings), len(s.Shown)) {
 			one.finding, one.shown = s.Findings[i], s.Shown[i]
 		}
+		one.silent = i < len(s.Silent) && s.Silent[i]
 		r.set(ref, one)
 	}
 	return r, nil
@@ -97,6 +99,7 @@ func (r *Reprieves) toSave(grace time.Duration) (s savedReprieves, due bool) {
 		s.Stripes = binary.BigEndian.AppendUint32(append(s.Stripes, ref.ID[:]...), uint32(ref.Volume))
 		s.Stripes = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(s.Stripes, one.length), uint64(one.since))
 		s.Findings, s.Shown = append(s.Findings, one.finding), append(s.Shown, one.shown)
+		s.Silent = append(s.Silent, one.silent)
 	}
 	return s, true
 }

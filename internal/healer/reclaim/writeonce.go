@@ -41,18 +41,64 @@ type Reprieves struct {
 	outdated    bool // the file says something that is no longer so
 }
 
+// evidence is the reason to take a stripe for dead.
+type evidence uint8
+
+const (
+	bySilence  evidence = iota // nothing refers to it, as when its record was lost
+	byRecord                   // the log has released it, or its writer has given it up
+	byOperator                 // nothing refers to it, and an operator has said that it is not wanted
+)
+
 type reprieve struct {
 	since   time.Duration
 	length  uint32
 	finding protocol.Finding
 	shown   bool // as a suspect, in a report. Its time began again then
+	silent  bool // there is no evidence but silence, so time alone erases it only if it is harmless
 }
 
-func (r *Reprieves) begin(s protocol.QuarantinedStripe) {
+func (s reprieve) awaitsOperator() bool { return s.silent && s.finding > protocol.Harmless }
+
+func (r *Reprieves) begin(s protocol.QuarantinedStripe, why evidence) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if _, begun := r.stripes[s.Ref]; !begun && len(r.stripes) < mostReprieved {
-		r.set(s.Ref, reprieve{since: r.led, length: s.Length})
+		r.set(s.Ref, reprieve{since: r.led, length: s.Length, silent: why == bySilence})
+	}
+}
+
+// explain notes the evidence for a reprieve that has begun.
+func (r *Reprieves) explain(ref stripe.Ref, why evidence) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if s := r.stripes[ref]; s.silent && why != bySilence {
+		s.silent = false
+		r.stripes[ref], r.outdated = s, true
+	}
+}
+
+// awaitingOperator counts the stripes that no time will erase.
+func (r *Reprieves) awaitingOperator() (n int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for ref := range r.uncleared {
+		if r.stripes[ref].awaitsOperator() {
+			n++
+		}
+	}
+	return n
+}
+
+// accept is an operator's word that those may go. Each still has a grace period with a warning.
+func (r *Reprieves) accept() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for ref := range r.uncleared {
+		if s := r.stripes[ref]; s.awaitsOperator() {
+			s.silent = false
+			r.stripes[ref], r.outdated = s, true
+		}
 	}
 }
 
@@ -71,7 +117,7 @@ func (r *Reprieves) state(ref stripe.Ref, grace time.Duration) (begun, over bool
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s, begun := r.stripes[ref]
-	return begun, (s.finding == protocol.Harmless || s.shown) && r.led-s.since >= grace
+	return begun, (s.finding == protocol.Harmless || s.shown && !s.silent) && r.led-s.since >= grace
 }
 
 func (r *Reprieves) end(ref stripe.Ref) {
@@ -252,7 +298,7 @@ func (r *Reclaimer) writeOnceAmong(ctx context.Context, at place, stripes []list
 
 // unreprieved gives the dead stripes that one node may free now, and begins the reprieves of those that are write-once.
 // Each node is asked about its own fragments, since another's may be junk that names any bucket.
-func (r *Reclaimer) unreprieved(ctx context.Context, at place, dead []stripe.ID) (free []stripe.ID, _ error) {
+func (r *Reclaimer) unreprieved(ctx context.Context, at place, dead []stripe.ID, why evidence) (free []stripe.ID, _ error) {
 	writeOnce, err := r.writeOnceAt(ctx, at.node)
 	if err != nil {
 		return nil, err
@@ -261,7 +307,9 @@ func (r *Reclaimer) unreprieved(ctx context.Context, at place, dead []stripe.ID)
 	}
 	var unsorted []stripe.ID
 	for _, id := range dead {
-		if begun, over := r.Reprieves.state(stripe.Ref{ID: id, Volume: at.slot.Volume}, r.Cluster().Timing.Grace); over || id.Reserved() {
+		ref := stripe.Ref{ID: id, Volume: at.slot.Volume}
+		r.Reprieves.explain(ref, why)
+		if begun, over := r.Reprieves.state(ref, r.Cluster().Timing.Grace); over || id.Reserved() {
 			free = append(free, id)
 		} else if !begun {
 			unsorted = append(unsorted, id)
@@ -270,7 +318,7 @@ func (r *Reclaimer) unreprieved(ctx context.Context, at place, dead []stripe.ID)
 	owners, err := r.owners(ctx, at, unsorted, ownersLimit)
 	for id, o := range owners {
 		if writeOnce.HasAny(o.Buckets...) {
-			r.Reprieves.begin(protocol.QuarantinedStripe{Ref: stripe.Ref{ID: id, Volume: at.slot.Volume}, Length: o.Length})
+			r.Reprieves.begin(protocol.QuarantinedStripe{Ref: stripe.Ref{ID: id, Volume: at.slot.Volume}, Length: o.Length}, why)
 		} else {
 			free = append(free, id)
 		}
@@ -305,7 +353,7 @@ func (r *Reclaimer) endReprieves(ctx context.Context) error {
 			due = append(due, ref)
 		}
 	}
-	missed, err := r.erase(ctx, due, r.abandoned())
+	missed, err := r.erase(ctx, due, r.abandoned(), bySilence)
 	for _, ref := range due {
 		if err == nil && !slices.Contains(missed, ref.Volume) {
 			r.Reprieves.end(ref)

@@ -67,7 +67,7 @@ func withDisks(t *testing.T, disks map[topology.NodeID][]stripe.ID) (*Reclaimer,
 
 func TestADeadStripeOfAWriteOnceBucketGetsAReprieve(t *testing.T) {
 	r, v := withDisks(t, map[topology.NodeID][]stripe.ID{1: {kept, ordinary}})
-	free, err := r.unreprieved(t.Context(), place{1, v.Slot(0)}, []stripe.ID{kept, ordinary})
+	free, err := r.unreprieved(t.Context(), place{1, v.Slot(0)}, []stripe.ID{kept, ordinary}, byRecord)
 	if begun, _ := r.Reprieves.state(stripe.Ref{ID: kept, Volume: v.ID}, time.Hour); !begun || err != nil || !slices.Equal(free, []stripe.ID{ordinary}) {
 		t.Errorf("%v are freed, and the reprieve has begun is %t: %v", free, begun, err)
 	}
@@ -182,8 +182,8 @@ func TestAReprieveEndsWhenItsStripeIsAliveAgainButNotWhenErasingFails(t *testing
 	s, uncommitted := newSite(t, 2, 1)
 	s.config.Reprieves, s.config.Begin = new(Reprieves), behind
 	r, dead, alive := New(s.config), uncommitted[0], stripe.Ref{ID: s.lists[1][2], Volume: 1}
-	r.Reprieves.begin(protocol.QuarantinedStripe{Ref: dead})
-	r.Reprieves.begin(protocol.QuarantinedStripe{Ref: alive})
+	r.Reprieves.begin(protocol.QuarantinedStripe{Ref: dead}, byRecord)
+	r.Reprieves.begin(protocol.QuarantinedStripe{Ref: alive}, byRecord)
 	r.Reprieves.examined(dead, protocol.Examination{Finding: protocol.Harmless})
 	err := r.endReprieves(t.Context())
 	if left, _ := r.Reprieves.some(2); !errors.Is(err, errBehind) || len(left) != 1 || left[0].Ref != dead {
@@ -196,8 +196,8 @@ func TestReprievesOutliveARestartUnlessTheyWereRevokedOrTheFileIsBad(t *testing.
 	dir, stays, revived := t.TempDir(), stripe.Ref{ID: kept, Volume: 7}, stripe.Ref{ID: ordinary, Volume: 7}
 	r, _ := OpenReprieves(dir, "test")
 	r.pass(time.Minute)
-	r.begin(protocol.QuarantinedStripe{Ref: stays, Length: 64})
-	r.begin(protocol.QuarantinedStripe{Ref: revived})
+	r.begin(protocol.QuarantinedStripe{Ref: stays, Length: 64}, byRecord)
+	r.begin(protocol.QuarantinedStripe{Ref: revived}, byRecord)
 	r.examined(stays, protocol.Examination{Finding: protocol.Harmless})
 	r.remember(stripe.Buckets{5})
 	r.pass(grace - time.Second)
@@ -270,7 +270,7 @@ func TestANodeThatComesBackLosesNothingBeforeItHasToldWhatWasWriteOnce(t *testin
 	l.whose = func(context.Context, topology.NodeID, *protocol.SlotStripes) (*map[stripe.ID]protocol.Owned, error) {
 		return &map[stripe.ID]protocol.Owned{kept: {Buckets: vault}, ordinary: {}}, nil
 	}
-	free, err := l.unreprieved(t.Context(), place{returning, v.Slot(0)}, []stripe.ID{kept, ordinary})
+	free, err := l.unreprieved(t.Context(), place{returning, v.Slot(0)}, []stripe.ID{kept, ordinary}, byRecord)
 	if err != nil || !slices.Equal(free, []stripe.ID{ordinary}) {
 		t.Errorf("%v are freed: %v", free, err)
 	}
