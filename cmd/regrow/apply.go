@@ -49,12 +49,19 @@ func (c *applyCmd) keys() pki.Folder {
 	return flags.keys()
 }
 
+func warnOfDoubts(path string, clusterFile []byte) {
+	for _, doubt := range topology.Doubts(path, clusterFile) {
+		fmt.Fprintf(os.Stderr, "Warning: %s.\n", doubt)
+	}
+}
+
 func (c *applyCmd) Run(ctx context.Context) error {
 	text, err := os.ReadFile(c.File)
 	if err != nil {
 		return err
 	}
-	cluster, err := admin.Open(c.keys())
+	warnOfDoubts(c.File, text)
+	cluster, err := admin.OpenOffline(c.keys())
 	if err != nil {
 		return err
 	}
@@ -191,7 +198,7 @@ func (*topologyCmd) Help() string {
 }
 
 func (c *topologyCmd) Run(ctx context.Context) error {
-	cluster, err := admin.Open(c.keys())
+	cluster, err := admin.OpenOffline(c.keys())
 	if err != nil {
 		return err
 	}
