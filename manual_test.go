@@ -25,12 +25,12 @@ var budgets = map[string]int{
 	"docs/bill.md":       400,
 	"docs/logs.md":       400,
 	"docs/moving-in.md":  400,
-	"docs/versions.md":   750,
+	"docs/versions.md":   775,
 
 	"docs/glossary.md":    750,
 	"docs/performance.md": 1100,
 	"docs/promises.md":    1900,
-	"docs/s3.md":          1850,
+	"docs/s3.md":          1900,
 	"docs/security.md":    1700,
 
 	"docs/architecture.md": 1200,

@@ -31,6 +31,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [grants](grants.md) | Keys can be limited to a prefix or to adding, and a public bucket is one more key. |
 | [usage](usage.md) | A bucket's usage is counted by following etcd's history, so a commit costs no more. |
 | [versions](versions.md) | A key has all its versions in one range, and a copy of the newest serves plain reads and listings. |
+| [two-doors](two-doors.md) | One function removes a version, and one amends its record in place. |
 | [versions-in-s3](versions-in-s3.md) | Only a bucket's owner erases a version. `undelete` removes markers where that is enough, and otherwise copies through S3. |
 | [versions-checked](versions-checked.md) | The outside check judges each key as a stack of versions. Its runs are listed. |
 | [s3-tests](s3-tests.md) | Which of Ceph's s3-tests pass, and why the others are left to fail. |
@@ -243,6 +244,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [batch-empty-id-erases-null](bug-batch-empty-id-erases-null.md) | fixed | In DeleteObjects an empty `VersionId` became a plain delete. |
 | [stopped-cleanup-undeletes](bug-stopped-cleanup-undeletes.md) | fixed | If `rclone backend cleanup-hidden`, which the manual advised, was interrupted, deleted objects became current again for good. |
 | [erased-version-gives-false-304](bug-erased-version-gives-false-304.md) | fixed | When a key's `Last-Modified` went back, `If-Modified-Since` got 304 for changed bytes. |
+| [shared-second-gives-false-304](bug-shared-second-gives-false-304.md) | fixed | Two versions in one second gave a false 304. |
+| [bucket-slash-erases-versions](bug-bucket-slash-erases-versions.md) | fixed | A key for `BUCKET/` had the rights of the bucket's owner. |
 | [attributes-checksum-suffix](bug-attributes-checksum-suffix.md) | fixed | GetObjectAttributes gave a composite checksum with `-PARTS` after it, so a client's comparison failed on a sound object. |
 | [write-outlasts-its-key](bug-write-outlasts-its-key.md) | fixed | A PUT, copy or batch that had begun before `regrow key revoke` could commit at any time after it. |
 | [late-failure-logged-as-success](bug-late-failure-logged-as-success.md) | fixed | A copy or completion whose early answer named the wrong version told its client 503, and the access log 200. |
@@ -601,7 +604,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [conditional-upload-is-refused](bug-conditional-upload-is-refused.md) | fixed | minio-go's conditional upload and the JavaScript SDK's presigned PUT were refused. |
 | [long-copy-never-ends](bug-long-copy-never-ends.md) | fixed | A long copy never ended for a client that gets no early 200. |
 | [parts-starve-an-abort](bug-parts-starve-an-abort.md) | fixed | Parts that kept arriving starved an abort or a completion. |
-| [ledger-restart-fails-a-put](bug-ledger-restart-fails-a-put.md) | open | A ledger's restart can fail a PUT of a key that others are overwriting. |
+| [ledger-restart-fails-a-put](bug-ledger-restart-fails-a-put.md) | fixed | A ledger's restart could fail a PUT of a key that others were overwriting. |
 | [one-part-sent-by-many-starves](bug-one-part-sent-by-many-starves.md) | open | Clients that keep sending the same part can get 503 from a sound cluster. |
 | [old-gateways-parts-starve-an-abort](bug-old-gateways-parts-starve-an-abort.md) | open | During an upgrade, parts through an old gateway can starve an abort. |
 | [parts-starve-a-bucket-delete](bug-parts-starve-a-bucket-delete.md) | fixed | Parts and deletes of absent keys starved the delete of an empty bucket. |
@@ -681,6 +684,9 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [open-slots-crowd-a-node](bug-open-slots-crowd-a-node.md) | fixed | After a bulk delete, one node could take over twice its share of the writes. |
 | [refused-part-returns](bug-refused-part-returns.md) | fixed | A part that had been refused replaced the acknowledged one in a restore. |
 | [put-outlives-its-stripe](bug-put-outlives-its-stripe.md) | fixed | A long PUT was acknowledged after one of its stripes was lost. |
+| [completion-of-lost-parts](bug-completion-of-lost-parts.md) | fixed | An upload was completed although its parts were lost. |
+| [lost-record-erases-write-once](bug-lost-record-erases-write-once.md) | fixed | A write-once object that lost its record was erased unasked. |
+| [time-fills-the-ledgers](bug-time-fills-the-ledgers.md) | fixed | Deleted keys filled the ledgers' memory, and a large catalog's checkpoints stopped changes. |
 | [quantities-as-typed](bug-quantities-as-typed.md) | fixed | A decimal comma multiplied a size by ten, and other slips in flags and in the cluster file were misread without a word. |
 | [check-reads-page-cache](bug-check-reads-page-cache.md) | fixed | The scrub and `regrow check --read` passed rot on the disk while the page cache had the sound bytes. |
 | [console-states-the-unknown](bug-console-states-the-unknown.md) | fixed | The console showed zeros and an old verdict as facts, hid cut links, and billed repair at the mean price of all links. |

@@ -5,6 +5,14 @@
 - **Found by** following a lead on real processes. A search set aside the object of an upload that a loss had opened again, and its client completed it once more.
 - **Cause:** a search gives what it sets aside references of its own. The backup's loader gave every object plain ones, and the later row replaced the earlier.
 - **Fix:** the loader gives them references of their own too (`Entry.LoadedRows`).
-- **Left:** a catalog that 0.2.0 loaded from such a backup is not mended. Upload those live objects again before you delete what was set aside.
 - **Test:** `TestABackupKeepsAnObjectApartFromItsCopyThatWasSetAside`.
 - **Cost:** 16 bytes for each such reference.
+
+## Catalogs that 0.2.0 has loaded
+
+Those kept the shared references, and 0.3.0 mends them. Pruning goes once through what is set aside. An object there that no reference names gets its own. If it holds the plain one, its key leads to the live object or upload, which gets that back in the same step.
+Until a group is done, a change to an object in `regrow-set-aside` mends that object first, since a delete would take away the only clue. The rows are of the kind that 0.2.1 writes, so this does not wait for `upgrade finish`, and protects against older healers too.
+
+- **Not chosen:** To ask about the other object whenever a stripe is about to be buried would cost every delete a read, for ever. To go through all references would take weeks in a large catalog.
+- **What remains:** If the live object holds the reference, and is deleted before pruning has come by, its copy in `regrow-set-aside` is erased with it.
+- **Test:** `TestObjectsThatWereLoadedWithOneReferenceEachKeepTheirStripes` in internal/catalog.

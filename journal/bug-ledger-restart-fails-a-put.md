@@ -1,9 +1,12 @@
 # A ledger's restart can fail a PUT of a busy key
 
-**Open.** It gets 503, which truly says that it may have taken effect. Nothing is lost, but an upgrade is promised to fail no request.
+**Fixed.** It got 503, which truly said that it may have taken effect. Nothing was lost, but an upgrade is promised to fail no request.
 
 - **How it showed:** 32 clients overwrote six keys while the ledgers were restarted in turn. At the ninth restart, 1 of 910 PUTs got 503, with "required revision has been compacted".
 - **Found by:** a script on real processes.
 - **Cause:** A commit whose answer was lost finds its receipt. A restore could have written that too, so `recognise` looks back at the transaction. A ledger that has just started has no history. The [earlier fix](bug-needless-503s.md) then goes by the key's record, which is of no use once that has been overwritten.
-- **What a fix needs:** a receipt that says whether a restore wrote it, which changes a format, or a look back at another ledger. To trust the receipt alone could acknowledge a write that lacks a site's fragments. No fix was tried.
-- **Test:** `TestACommitWhoseAnswerWasLostIsRecognisedAfterAnOverwriteWithoutHistory` in internal/meta/catalog is marked.
+- **Fix:** From format 3 on, a commit's reference says that the commit wrote it. No restore writes that, so the commit needs no history to recognise it.
+- **Not chosen:** To trust any receipt could acknowledge a write that lacks a site's fragments. To have restores mark theirs would cost no bytes, but would rest on every way of restoring doing so. Another ledger may have restarted too.
+- **What remains:** Until `regrow upgrade finish`, and so in the upgrade from 0.2.1, such a PUT can still get 503.
+- **Test:** `TestACommitWhoseAnswerWasLostIsRecognisedAfterAnOverwriteWithoutHistory` in internal/catalog.
+- **Cost:** two bytes in each reference.

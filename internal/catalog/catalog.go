@@ -35,6 +35,7 @@
 //	N exact              the date since which no key's own mark is missing
 //	N accounted          nor is that of any key with a reference that has lost its owner
 //	N ended id           an access key that was revoked, and whose changes no longer apply
+//	N separated          every object that was set aside has references of its own
 //	N marks              the date since which the cells have every mark, if some were lost
 //	h lease              a Hold
 //	g                    the stamp: which group of how many this is
@@ -76,6 +77,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/etcd/ledgerapi"
+	"github.com/regrow-archive/regrow/internal/release"
 )
 
 // Catalog is safe for concurrent use. No call waits more than about five seconds for a group that
@@ -94,12 +96,15 @@ type Catalog struct {
 	full         func(stripe.Group) bool     // optional
 	scarcity     func() int64                // optional
 
+	clusterFormat func() release.Format // see WithFormat
+
 	stranded func([]stripe.Extent) map[stripe.ID]bool // optional: see WithStranded
 }
 
 // New returns the catalog kept in these groups. Each KV must be a ledgerapi.KV, and their number and order must never change.
 func New(groups []*clientv3.Client) *Catalog {
 	c := &Catalog{now: time.Now, draw: rand.Uint64, bulk: make(chan struct{}, bulkAtOnce)}
+	c.clusterFormat = func() release.Format { return release.ThirdFormat }
 	for i, store := range groups {
 		stamp := encode(stampRecord{Group: i, Of: len(groups)})
 		ledger := store.KV.(ledgerapi.KV)
@@ -115,6 +120,13 @@ func New(groups []*clientv3.Client) *Catalog {
 	c.gauges, _ = lru.New[string, *gauge](mostCached)
 	c.writeOnce, _ = lru.New[string, struct{}](writeOnceBuckets)
 	return c
+}
+
+// WithFormat gives the same catalog, whose commits store nothing of a later format than the cluster's.
+func (c *Catalog) WithFormat(of func() release.Format) *Catalog {
+	limited := *c
+	limited.clusterFormat = of
+	return &limited
 }
 
 // Group is the group that must own the stripes of this key, and of its multipart uploads.

@@ -10,12 +10,14 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/etcd/access"
+	"github.com/regrow-archive/regrow/internal/release"
 )
 
 // change is one write on behalf of a client, to be applied at most once.
 type change struct {
 	group   *group
 	bucket  string          // must be open; empty if the change does not need it
+	key     string          // whose version it replaces or amends, if any
 	owner   reference       // of the extents
 	extents []stripe.Extent // newly written, if any
 	reads   []span
@@ -59,6 +61,11 @@ func (c *Catalog) apply(ctx context.Context, ch change) error {
 		return err
 	}
 	g, spans := ch.group, ch.spans()
+	if ch.bucket == AsideBucket && ch.key != "" {
+		if err := g.separateKey(ctx, ch.key); err != nil {
+			return err
+		}
+	}
 	seen, err := ch.firstGuess(ctx)
 	var inDoubt bool // some transaction went unanswered
 	for err == nil || errors.Is(err, errUndone) {
@@ -71,7 +78,7 @@ func (c *Catalog) apply(ctx context.Context, ch change) error {
 		case receipt == nil:
 		case !inDoubt:
 			return errRecordedByAnother
-		case string(receipt.Value) != encode(ch.owner):
+		case !ch.owns(receipt):
 			return ErrAbandoned
 		default:
 			return ch.recognise(ctx, receipt)
@@ -106,13 +113,25 @@ func (c *Catalog) apply(ctx context.Context, ch change) error {
 // would have left. What it found may be an attempt that then failed, and lacks a site's fragments.
 var errRecordedByAnother = fmt.Errorf("%w: a restore has recorded this write while it was under way", ErrUnknown)
 
+// owns says that a receipt, which may be nil, names this change's owner.
+func (ch *change) owns(receipt *keyValue) bool {
+	return string(receipt.GetValue()) == encode(ch.owner) || ch.wrote(receipt)
+}
+
+// wrote says that no restore can have written it. That needs no history, which a ledger loses when it restarts.
+func (ch *change) wrote(receipt *keyValue) bool {
+	own := ch.owner
+	own.Committed = true
+	return string(receipt.GetValue()) == encode(own)
+}
+
 // recognise is for a change whose receipt is there although no answer said so. It looks back at the transaction
 // that wrote the receipt, to see whether that was this change's own, and what it replaced.
 func (ch *change) recognise(ctx context.Context, receipt *keyValue) error {
 	err := ch.lookBack(ctx, receipt)
 	if errors.Is(err, ErrUnavailable) {
 		ch.postpone()
-		if len(ch.extents) > 0 && !ch.isCurrent(ctx) {
+		if len(ch.extents) > 0 && !ch.wrote(receipt) && !ch.isCurrent(ctx) {
 			return unknown(err)
 		}
 	} else if err != nil {
@@ -121,7 +140,7 @@ func (ch *change) recognise(ctx context.Context, receipt *keyValue) error {
 	return nil
 }
 
-// isCurrent says that the record is now as this change would have left it. That needs no history, which a ledger loses when it restarts.
+// isCurrent says that the record is now as this change would have left it. Nor does that need history.
 func (ch *change) isCurrent(ctx context.Context) bool {
 	seen, err := ch.group.read(ctx, linearizable, one(ch.record))
 	return err == nil && slices.Contains(ch.sent, string(seen.first(0).GetValue()))
@@ -178,7 +197,7 @@ func (g *group) followUp(ctx context.Context) {
 			g.memory.unsettled.add(mostUnsettled, changes[i:]...)
 			return
 		}
-		if receipt := seen.first(0); seen.first(1) == nil && string(receipt.GetValue()) == encode(ch.owner) {
+		if receipt := seen.first(0); seen.first(1) == nil && ch.owns(receipt) {
 			_ = ch.lookBack(ctx, receipt) // which fails for good once the ledgers have dropped that revision
 		}
 	}
@@ -282,7 +301,9 @@ func (c *Catalog) prepare(ctx context.Context, ch *change, seen snapshot) (txn, 
 		unchanged(ch.receipt, nil),
 		unchanged(blobKey(markSpace, ch.blob), seen.first(seenTombstone)),
 		unchanged(copySpace+ch.bucket, seen.first(seenBucket)))
-	t.then = slices.Concat(t.then, ch.putReceipt(encode(ch.owner)), floors.then, c.occupy(ch.owner.Bucket, ch.extents, t.then))
+	receipt := ch.owner
+	receipt.Committed = len(ch.extents) > 0 && c.clusterFormat() >= release.ThirdFormat
+	t.then = slices.Concat(t.then, ch.putReceipt(encode(receipt)), floors.then, c.occupy(ch.owner.Bucket, ch.extents, t.then))
 	return t, err
 }
 
@@ -312,7 +333,7 @@ func (ch *change) cancel(ctx context.Context, refusal error) error {
 	switch receipt := snapshotOf(r, linearizable).first(0); {
 	case receipt == nil:
 		return unknown(refusal) // behind the floor, where a receipt may have been pruned
-	case string(receipt.Value) == encode(ch.owner):
+	case ch.owns(receipt):
 		return ch.recognise(ctx, receipt)
 	default:
 		return refusal

@@ -58,6 +58,8 @@ type objectRecord struct {
 	Parts      []partRun       `cbor:"8,keyasint,omitempty"`
 	Trace      []stripe.Extent `cbor:"9,keyasint,omitempty"`
 	OtherUntil int64           `cbor:"21,keyasint,omitempty"` // a release that does not know it loses nothing else by dropping it
+
+	SecondShared bool `cbor:"22,keyasint,omitempty"` // from format 3 on
 	identity
 }
 
@@ -91,7 +93,7 @@ type partRun struct {
 func encodeObject(o *Object) string {
 	r := objectRecord{
 		Size: o.Size, MD5: o.MD5, CRC: o.CRC, Modified: o.Modified.UnixMilli(),
-		Headers: o.Headers, Checksum: o.Checksum, Upload: o.Upload, Trace: o.Trace,
+		Headers: o.Headers, Checksum: o.Checksum, Upload: o.Upload, Trace: o.Trace, SecondShared: o.secondShared,
 	}
 	if !o.otherUntil.IsZero() {
 		r.OtherUntil = o.otherUntil.UnixMilli()
@@ -129,7 +131,7 @@ func decodeObject(key string, kv *keyValue) (*Object, error) {
 	o := &Object{
 		Key: key, Size: r.Size, MD5: r.MD5, CRC: r.CRC, Modified: fromMillis(r.Modified), Headers: r.Headers,
 		Checksum: r.Checksum, Upload: r.Upload, Trace: r.Trace, Revision: kv.ModRevision,
-		VersionID: r.Version, DeleteMarker: r.Marker, rank: r.Rank,
+		VersionID: r.Version, DeleteMarker: r.Marker, rank: r.Rank, secondShared: r.SecondShared,
 	}
 	if r.OtherUntil != 0 {
 		o.otherUntil = fromMillis(r.OtherUntil)
@@ -194,6 +196,8 @@ type reference struct {
 	Part   uint16 `cbor:"4,keyasint,omitzero"`
 	// Version is empty if the owner had no id yet. It is then the null version, or the one with the upload's id.
 	Version string `cbor:"5,keyasint,omitzero"`
+	// Committed says that the commit of these stripes wrote it, and not a restore. It is set from format 3 on.
+	Committed bool `cbor:"6,keyasint,omitzero"`
 }
 
 // cancelled takes the place of a reference or a receipt, so that its change can no longer apply.

@@ -30,25 +30,31 @@ const (
 )
 
 // mark dates a cell, and another mark if the group has begun to keep those.
-func (c *Catalog) mark(cell, own string) clientv3.Op {
-	shared := c.markCell(cell)
-	return clientv3.OpTxn([]clientv3.Cmp{unchanged(exactSinceKey, nil)}, []clientv3.Op{shared}, []clientv3.Op{shared, c.markCell(own)})
+func mark(cell, own string, at time.Time) clientv3.Op {
+	date := timeKey("", at)
+	shared := raiseDate(cell, date)
+	return clientv3.OpTxn([]clientv3.Cmp{unchanged(exactSinceKey, nil)}, []clientv3.Op{shared}, []clientv3.Op{shared, raiseDate(own, date)})
 }
 
-func (c *Catalog) markDeleted(bucket, key string) clientv3.Op {
-	return c.mark(cellOf(bucket, key), markOf(bucket, key))
+// markDeleted dates a delete no earlier than the version that it removes, if there is one, although clocks differ.
+func (c *Catalog) markDeleted(bucket, key string, removed *Object) clientv3.Op {
+	at := c.now()
+	if removed != nil {
+		at = follow(at, at, removed.Modified)
+	}
+	return mark(cellOf(bucket, key), markOf(bucket, key), at)
 }
 
 // markAbsent is for a delete that frees nothing, and so may add no row to a full catalog.
 func (c *Catalog) markAbsent(bucket, key string) clientv3.Op {
 	if c.Room(bucket, key) != nil {
-		return c.mark(cellOf(bucket, key), crowdedCellOf(bucket, key))
+		return mark(cellOf(bucket, key), crowdedCellOf(bucket, key), c.now())
 	}
-	return c.markDeleted(bucket, key)
+	return c.markDeleted(bucket, key, nil)
 }
 
 func (c *Catalog) markRefused(bucket, key string) clientv3.Op {
-	return c.mark(refusalCellOf(bucket, key), markOf(bucket, key))
+	return mark(refusalCellOf(bucket, key), markOf(bucket, key), c.now())
 }
 
 // markCell dates a cell.

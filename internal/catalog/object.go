@@ -34,14 +34,8 @@ func (cond Condition) check(b bucketRecord, old *Object) error {
 		return UnmetCondition("If-Match")
 	case cond.IfAbsent, cond.IfNot == old.ETag():
 		return UnmetCondition("If-None-Match")
-	case cond.AddOnly:
-		return ErrAddOnly
-	case b.WriteOnce:
-		return ErrWriteOnce
-	case b.Unconfirmed:
-		return fmt.Errorf("%w until an operator confirms its settings after a restore", ErrWriteOnce)
 	}
-	return nil
+	return cond.mayReplace(b)
 }
 
 // Admission is a write that was not refused before its body was stored.
@@ -220,14 +214,8 @@ func replacementReads(bucket, key string) []span {
 func (s *replacement) change(decide func(context.Context, bucketRecord, snapshot) (txn, error)) change {
 	key := objectKey(s.bucket, s.key)
 	return change{
-		group: s.c.groupOf(s.bucket, s.key), bucket: s.bucket, reads: replacementReads(s.bucket, s.key), record: key, decide: decide,
-		release: func(kv *keyValue) []clientv3.Op {
-			old, _ := decodeObject(s.key, kv)                                 // an unreadable record names no stripes
-			if old != nil && s.version != nil && old.id() != s.version.id() { // it is kept
-				return nil
-			}
-			return s.release(old)
-		},
+		group: s.c.groupOf(s.bucket, s.key), bucket: s.bucket, key: s.key, reads: replacementReads(s.bucket, s.key), record: key,
+		decide: decide, release: s.releaseOvertaken,
 		version: func() string {
 			if s.version == nil {
 				return ""
@@ -264,16 +252,21 @@ func (s *replacement) replace(next *Object, b bucketRecord, seen snapshot) (t tx
 	if err := s.cond.check(b, old); err != nil {
 		return t, err
 	}
+	removal, err := s.remove(b, old, key)
+	if err != nil {
+		return t, err
+	}
 	date, when := s.try(b, old, next, seen)
 	date, t.when = cmp.Or(s.date, date), when
 	if next != nil {
 		next.Modified, next.VersionID, next.rank = fromMillis(date.UnixMilli()), "", 0
 		next.succeed(old, seen)
+		next.secondShared = s.sharesSecond(next, old, seen)
 		t.then = g.putListed(key, encodeObject(next))
 	} else {
-		t.then = append(g.deleteListed(key), s.c.markDeleted(s.bucket, s.key))
+		t.then = append(g.deleteListed(key), s.c.markDeleted(s.bucket, s.key, old))
 	}
-	t.then = slices.Concat(t.then, markSecond(date), s.release(old))
+	t.then = slices.Concat(t.then, markSecond(date), removal)
 	return t, nil
 }
 
@@ -334,17 +327,6 @@ func follow(now, date, other time.Time) time.Time {
 		return other
 	}
 	return date
-}
-
-func (s *replacement) release(old *Object) []clientv3.Op {
-	switch g := s.c.groupOf(s.bucket, s.key); {
-	case old == nil:
-		return nil
-	case old.paged():
-		return s.c.log(g, logRecord{Refs: stripe.RefsOf(old.Trace), Upload: old.Upload})
-	default:
-		return s.c.giveUp(g, s.bucket, slices.Concat(old.Extents, old.Trace))
-	}
 }
 
 // Lookup reads a key's current version in one linearizable call. If there is none, the error is

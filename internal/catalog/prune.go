@@ -63,7 +63,7 @@ func (c *Catalog) prune(ctx context.Context, pages int) error {
 				}
 			}
 		}
-		return nil
+		return g.separateAll(ctx)
 	})
 	if err == nil && unfinished.Load() {
 		return ErrMoreToPrune

@@ -110,47 +110,35 @@ func (h *Hold) Follow(ctx context.Context, e Entry, old Write, copied []stripe.E
 }
 
 func (c *Catalog) relocation(bucket string, o *Object, old Write, copied []stripe.Extent) change {
-	g, key := c.groupOf(bucket, o.Key), o.recordKey(bucket)
-	ch := change{
-		group: g, bucket: bucket, extents: copied, owner: reference{Bucket: bucket, Key: o.Key}, reads: []span{one(key)},
-		record: key,
+	inPart := o.paged() && old.Part != TracePart
+	var part []span
+	if inPart {
+		part = []span{one(partKey(o.Upload, old.Part))}
 	}
+	ch := c.amendment(bucket, o, part, func(now *Object, seen snapshot) ([]clientv3.Op, error) {
+		e := Entry{Object: now}
+		if inPart && seen.first(0) != nil {
+			p, err := decodePart(seen.first(0))
+			if err != nil {
+				return nil, err
+			}
+			e.Parts = []Part{p}
+		}
+		if !e.Replace(old, copied) {
+			return nil, ErrPrecondition
+		}
+		ops := c.giveUp(c.groupOf(bucket, o.Key), bucket, old.Extents)
+		for _, p := range e.Parts {
+			ops = append(ops, clientv3.OpPut(partKey(o.Upload, p.Number), encodePart(&p)))
+		}
+		return ops, nil
+	})
+	ch.extents, ch.owner = copied, reference{Bucket: bucket, Key: o.Key}
 	if o.rank != 0 {
 		ch.owner.Version = o.VersionID
 	}
-	inPart := o.paged() && old.Part != TracePart
 	if inPart {
-		ch.owner.Upload, ch.owner.Part = o.Upload, uint16(old.Part)
-		ch.record = partKey(o.Upload, old.Part)
-		ch.reads = append(ch.reads, one(ch.record))
-	}
-	ch.decide = func(_ context.Context, _ bucketRecord, seen snapshot) (t txn, err error) {
-		var now Entry
-		if now.Object, err = decodeObject(o.Key, seen.first(0)); err != nil {
-			return t, err
-		} else if now.Object == nil || now.Object.Upload != o.Upload || now.Object.rank != o.rank {
-			return t, ErrPrecondition
-		}
-		if inPart && seen.first(1) != nil {
-			now.Parts = make([]Part, 1)
-			if now.Parts[0], err = decodePart(seen.first(1)); err != nil {
-				return t, err
-			}
-		}
-		if !now.Replace(old, copied) {
-			return t, ErrPrecondition
-		}
-		// The record is written even if only a part changes. That guards the part, and tells readers.
-		t.when = []clientv3.Cmp{unchanged(key, seen.first(0))}
-		t.then = append(c.giveUp(g, bucket, old.Extents), clientv3.OpPut(key, encodeObject(now.Object)))
-		if current := objectKey(bucket, o.Key); key != current {
-			isCopy := clientv3.Compare(clientv3.Value(current), "=", string(seen.first(0).Value))
-			t.then = append(t.then, clientv3.OpTxn([]clientv3.Cmp{isCopy}, []clientv3.Op{clientv3.OpPut(current, encodeObject(now.Object))}, nil))
-		}
-		for _, p := range now.Parts {
-			t.then = append(t.then, clientv3.OpPut(partKey(o.Upload, p.Number), encodePart(&p)))
-		}
-		return t, nil
+		ch.owner.Upload, ch.owner.Part, ch.record = o.Upload, uint16(old.Part), part[0].from
 	}
 	return ch
 }

@@ -18,6 +18,9 @@ import (
 // AsideBucket gets the objects that a restore found whole, and could not give their keys back.
 const AsideBucket = "regrow-set-aside"
 
+// maxOldName is how much of its former name such an object's key has. S3 allows 1,024 bytes.
+const maxOldName = 900
+
 // Found is an object that was put together from its stripes.
 type Found struct {
 	Entry
@@ -115,7 +118,7 @@ func (h *Hold) SetAside(ctx context.Context, e Entry) error {
 	if err != nil {
 		return err
 	}
-	const maxOldName, tries = 900, 8 // S3 allows 1,024 bytes
+	const tries = 8
 	o, first := *e.Object, e.Extents()[0]
 	old := []rune(e.Bucket + "/" + o.Key)
 	for len(string(old)) > maxOldName {

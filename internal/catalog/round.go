@@ -127,11 +127,6 @@ func (s *replacement) keepToRound(t txn, seen snapshot) txn {
 	return t
 }
 
-// mayOvertake says that the change does not depend on which version its key holds.
-func (s *replacement) mayOvertake(b bucketRecord) bool {
-	return (s.cond == Condition{} || s.cond == Condition{IfMatch: "*"}) && !b.WriteOnce && !b.Unconfirmed
-}
-
 // awaitChange gives whoever wrote a row 1.5 s to take the next step. It returns early if the row changes.
 func (g *group) awaitChange(ctx context.Context, row *keyValue) error {
 	for pause := roundLookEvery; 2*pause <= mostRoundLooks*roundLookEvery; pause *= 2 {

@@ -3,16 +3,38 @@ package catalog
 import (
 	"slices"
 	"time"
+
+	"github.com/regrow-archive/regrow/internal/release"
 )
 
 // A version keeps its date, as in S3. So a key's date goes back when its newest version is deleted, or when it was written by a
 // clock that was far ahead. The record then says until when the key may have shown another version.
 
 // ChangedSince says whether a key whose current version is o may have had another at a date, which is in whole seconds.
-// Whoever gives o's own date has it from o.
+// It takes o's own date to be from o: see SharesDate.
 func (o *Object) ChangedSince(date time.Time) bool {
 	own := o.Modified.Truncate(time.Second)
 	return own.After(date) || own.Before(date) && !o.otherUntil.Before(date)
+}
+
+// SharesDate says that a date is o's own, and that another version of its key may have had it too.
+func (o *Object) SharesDate(date time.Time) bool {
+	return o.secondShared && date.Unix() == o.Modified.Unix()
+}
+
+// sharesSecond says whether the key may have had another version with a date in the second of a new one. It errs towards yes,
+// which costs only a 304: a cell or a round may be another key's.
+func (s *replacement) sharesSecond(o, before *Object, seen snapshot) bool {
+	second := o.Modified.Truncate(time.Second)
+	switch {
+	case s.c.clusterFormat() < release.ThirdFormat:
+		return false
+	case seen.first(seenRound) != nil: // it may overtake versions that it has not seen
+		return true
+	case before != nil:
+		return before.Modified.Unix() == second.Unix() || before.otherUntil.Unix() == second.Unix()
+	}
+	return string(seen.first(seenCell).GetValue()) >= timeKey("", second)
 }
 
 // succeed notes what a new version, which has been dated, takes the place of. before is nil if the key has nothing.

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/regrow-archive/regrow/internal/release"
 )
 
 func TestAKeyWhoseDateGoesBackHasChangedSinceTheLaterOne(t *testing.T) {
@@ -89,5 +91,68 @@ func TestNoTwoVersionsAreListedWithOneDateAtTheEndOfASecond(t *testing.T) {
 		if newer := page.Entries[i]; !o.Listed.Before(newer.Listed) || o.Listed.Unix() != o.Modified.Unix() {
 			t.Errorf("a version of %v is listed with %v, and the next with %v", o.Modified, o.Listed, newer.Listed)
 		}
+	}
+}
+
+func TestADateThatTwoVersionsHaveHadVouchesForNeither(t *testing.T) {
+	t.Parallel()
+	for _, versioning := range versionings {
+		for _, between := range []string{"nothing", "a delete", "a delete by a clock that is behind"} {
+			for _, later := range []time.Duration{0, time.Second} {
+				w := start(t, 1).with(versioning)
+				move := shareClock(w.Catalog)
+				shares := func() bool {
+					o, err := w.Lookup(ctx, bucket, key)
+					w.must(err)
+					return o.SharesDate(o.Modified.Truncate(time.Second))
+				}
+				if w.put(key, "cached"); shares() {
+					t.Fatal("a key's first version shares its date")
+				}
+				var behind time.Duration
+				if between == "a delete by a clock that is behind" {
+					behind = 3 * time.Second
+				}
+				if move(-behind); between != "nothing" {
+					w.must(w.Delete(ctx, bucket, key, Condition{}))
+				}
+				move(behind + later)
+				if w.put(key, "new"); shares() != (later == 0) {
+					t.Errorf("with versioning %q, %s between and %v later, the date is shared: %t", versioning, between, later, shares())
+				}
+			}
+		}
+	}
+}
+
+func TestAVersionThatIsCurrentAgainStillSharesItsDate(t *testing.T) {
+	t.Parallel()
+	for _, first := range []Versioning{Unversioned, Enabled} {
+		w := start(t, 1).with(first)
+		move := shareClock(w.Catalog)
+		w.put(key, "oldest")
+		cached := w.with(Enabled).put(key, "cached")
+		move(time.Minute)
+		for _, o := range []*Object{cached, w.put(key, "newest")} {
+			_, err := w.DeleteVersion(ctx, bucket, key, o.VersionID, Condition{})
+			w.must(err)
+		}
+		if o, err := w.Lookup(ctx, bucket, key); err != nil || !o.SharesDate(cached.Modified) {
+			t.Errorf("%+v is current after a version of %v: %v", o, cached.Modified, err)
+		}
+	}
+}
+
+func TestCommitsStoreNothingNewBeforeTheThirdFormat(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	w.Catalog = w.WithFormat(func() release.Format { return release.SecondFormat })
+	shareClock(w.Catalog)
+	w.put(key, "first")
+	o := w.put(key, "second")
+	seen, err := w.home().read(ctx, linearizable, one(refKey(o.Extents[0])))
+	w.must(err)
+	if ref := string(seen.first(0).Value); o.secondShared || ref != encode(reference{Bucket: bucket, Key: key}) {
+		t.Errorf("the record is %+v, and the reference %q", o, ref)
 	}
 }

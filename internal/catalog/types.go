@@ -68,6 +68,8 @@ type Object struct {
 	Listed     time.Time
 	rank       int64
 	otherUntil time.Time // see ChangedSince
+
+	secondShared bool // see SharesDate
 }
 
 // PartSize is one part of a completed object.

@@ -119,7 +119,10 @@ func (s *replacement) addVersion(ctx context.Context, next *Object, b bucketReco
 	rank := s.bid(h, before)
 	if newest := identityOf(h.newest.GetValue()); newest.Version == id {
 		// Null versions that follow each other keep one rank. If a try overtakes one, apply releases that.
-		rank, t.then = newest.Rank, s.release(old)
+		rank = newest.Rank
+		if t.then, err = s.remove(b, old, versionKey(s.bucket, s.key, rank), indexKey(s.bucket, s.key, id)); err != nil {
+			return t, err
+		}
 		t.when = []clientv3.Cmp{hasRank(indexKey(s.bucket, s.key, id), rank), noneAbove(s.bucket, s.key, rank)}
 	} else {
 		if !fresh {
@@ -129,13 +132,16 @@ func (s *replacement) addVersion(ctx context.Context, next *Object, b bucketReco
 		}
 		t.when = append(t.when, noneAbove(s.bucket, s.key, rank-1))
 	}
-	if old != nil && old.rank == 0 && id != NullVersion {
-		old.VersionID, old.rank = NullVersion, firstRank
-		t.then = append(t.then, puts(old.versionRows(s.bucket))...)
-	}
 	date, inOrder := s.dateVersion(before, h, seen, overtakes)
 	next.VersionID, next.rank, next.Modified = id, rank, fromMillis(cmp.Or(s.date, date).UnixMilli())
 	next.succeed(before, seen)
+	next.secondShared = s.sharesSecond(next, before, seen)
+	if old != nil && old.rank == 0 {
+		before = old
+	}
+	if before != nil && before.id() != id {
+		t.then = append(t.then, s.cover(before, next)...)
+	}
 	s.version, s.triedOn = next, h.newest.GetModRevision()
 	t.when = slices.Concat(t.when, inOrder, asJudged)
 	if !inRound && (h.current == nil || !fresh) { // a delete by id may leave no other trace
@@ -143,6 +149,22 @@ func (s *replacement) addVersion(ctx context.Context, next *Object, b bucketReco
 	}
 	t.then = slices.Concat(s.makeCurrent([]byte(encodeObject(next))), t.then, puts(next.versionRows(s.bucket)), markSecond(next.Modified))
 	return t, nil
+}
+
+// cover keeps a key's newest version under the next. Its record moves to v if it is only under o.
+func (s *replacement) cover(o, next *Object) []clientv3.Op {
+	// It may be current again one day, when nothing else recalls the version with which it shared its second.
+	shared := next.secondShared && !o.secondShared && o.Modified.Unix() == next.Modified.Unix()
+	o.secondShared = o.secondShared || shared
+	switch {
+	case o.rank == 0:
+		o.VersionID, o.rank = NullVersion, firstRank
+		return puts(o.versionRows(s.bucket))
+	case shared: // a try that overtakes has not compared this record
+		rewrite := []clientv3.Op{clientv3.OpPut(o.recordKey(s.bucket), encodeObject(o))}
+		return []clientv3.Op{clientv3.OpTxn([]clientv3.Cmp{o.unchanged(s.bucket)}, rewrite, nil)}
+	}
+	return nil
 }
 
 // dateVersion also gives the conditions under which that date is in order.
@@ -198,11 +220,9 @@ func (s *replacement) displace(ctx context.Context, id string, b bucketRecord, h
 	if o == nil {
 		return txn{when: []clientv3.Cmp{s.stillAbsent(id, h)}}, err
 	}
-	t = txn{when: []clientv3.Cmp{o.unchanged(s.bucket)}, then: s.release(o)}
-	if o.rank != 0 {
-		t.then = append(t.then, clientv3.OpDelete(o.recordKey(s.bucket)))
-	}
-	return t, Condition{AddOnly: s.cond.AddOnly}.check(b, o)
+	t.when = []clientv3.Cmp{o.unchanged(s.bucket)}
+	t.then, err = s.remove(b, o, objectKey(s.bucket, s.key), indexKey(s.bucket, s.key, id))
+	return t, err
 }
 
 // stillAbsent holds while no version has been given an id that none had.
@@ -253,7 +273,10 @@ func (s *replacement) removeVersion(ctx context.Context, id string, b bucketReco
 	s.version = o
 	key, all := o.recordKey(s.bucket), versionsOf(s.bucket, s.key)
 	t.when = append(asJudged, o.unchanged(s.bucket))
-	t.then = append(s.release(o), clientv3.OpDelete(key), clientv3.OpDelete(indexKey(s.bucket, s.key, id)), s.c.markDeleted(s.bucket, s.key))
+	if t.then, err = s.remove(b, o); err != nil {
+		return t, err
+	}
+	t.then = append(t.then, s.c.markDeleted(s.bucket, s.key, o))
 	if id == NullVersion || key == string(h.newest.GetKey()) { // no write could undo the delete of another
 		if err := s.awaitTurn(ctx, seen); err != nil {
 			return t, err

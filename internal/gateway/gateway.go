@@ -97,7 +97,8 @@ func New(c Config) *Gateway {
 	c.Wall.Serve(g.server)
 	protocol.AnswerLatest(g.server, c.Cluster)
 	g.clock = clock.New(clock.Config{Cluster: c.Cluster, Self: c.Self, Wall: c.Wall, Read: clock.OverWire(g.client)})
-	g.S3.Catalog = c.S3.Catalog.WithClock(g.clock).WithStranded(g.stranded)
+	g.S3.Catalog = c.S3.Catalog.WithClock(g.clock).WithStranded(g.stranded).
+		WithFormat(func() release.Format { return c.Cluster().Edition.ClusterFormat() })
 	g.watcher = fence.NewWatcher(fence.Config{
 		Cluster: c.Cluster, Site: c.Self.Site, Ask: census.Ask(g.client, c.Map.Cluster), Map: c.Map,
 		Now: g.clock.AtLeast, Log: c.Log, Standby: true, Seed: c.Seed.For("fence"),
@@ -129,7 +130,7 @@ func New(c Config) *Gateway {
 		})
 	}
 	g.archive = archiveFor(pace.Foreground)
-	g.S3.LogRoom = g.archive.AwaitRoom
+	g.S3.LogRoom, g.S3.Lost = g.archive.AwaitRoom, g.archive.Lost
 	g.S3.OldLedgers = func() bool { return c.Cluster().Edition.ClusterFormat() < release.SecondFormat }
 	background := archiveFor(pace.Recode)
 	g.serveFiles(background)

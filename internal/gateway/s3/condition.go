@@ -30,8 +30,8 @@ func (r *request) preconditions(prefix string) preconditions {
 // check follows RFC 9110, section 13.2.2: a tag overrides its date, and a date that does not parse is ignored.
 // version is the id by which o was asked for, if any.
 func (p preconditions) check(o *catalog.Object, version string) error {
-	changedSince := o.ChangedSince
-	if writtenVersion(version) != "" { // which has never named another
+	changedSince, byID := o.ChangedSince, writtenVersion(version) != ""
+	if byID { // which has never named another
 		changedSince = o.Modified.Truncate(time.Second).After
 	}
 	if p.match != "" {
@@ -45,7 +45,7 @@ func (p preconditions) check(o *catalog.Object, version string) error {
 		if listsTag(strings.ReplaceAll(p.noneMatch, "W/", ""), o.ETag()) {
 			return p.unchanged("If-None-Match")
 		}
-	} else if since, ok := parseDate(p.modifiedSince); ok && !changedSince(since) {
+	} else if since, ok := parseDate(p.modifiedSince); ok && !changedSince(since) && (byID || !o.SharesDate(since)) {
 		return p.unchanged("If-Modified-Since")
 	}
 	return nil

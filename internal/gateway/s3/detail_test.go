@@ -166,3 +166,17 @@ func TestAKeyThatMayNotWritePartOfABucketCannotDeleteIt(t *testing.T) {
 	f.answers(f.key(map[string]catalog.Access{bucket: write, bucket + "/raw/": read}), 403, "DELETE ")
 	f.want(200, "HEAD", "", nil)
 }
+
+func TestADateThatTwoVersionsShareGetsNo304(t *testing.T) {
+	f := startVersioned(t)
+	second := time.Now().Add(-time.Hour).Truncate(time.Second)
+	date := second.UTC().Format(http.TimeFormat)
+	for i, want := range []int{304, 200} {
+		o := &catalog.Object{Key: "k", Modified: second.Add(time.Duration(i) * time.Millisecond)}
+		f.must(f.catalog.Commit(t.Context(), bucket, o, catalog.Condition{}))
+		f.want(want, "HEAD", "/k", nil, "If-Modified-Since", date)
+		f.want(304, "HEAD", "/k?versionId="+o.VersionID, nil, "If-Modified-Since", date)
+		f.want(304, "HEAD", "/k", nil, "If-Modified-Since", second.Add(time.Second).UTC().Format(http.TimeFormat))
+		f.want(200, "HEAD", "/k", nil, "If-Unmodified-Since", date)
+	}
+}

@@ -6,13 +6,11 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 )
 
 // A ledger that has just started has no earlier revisions.
 func TestACommitWhoseAnswerWasLostIsRecognisedAfterAnOverwriteWithoutHistory(t *testing.T) {
-	bug.Known(t, "ledger_restart_fails_a_put")
+	t.Parallel()
 	w := start(t, 1)
 	var applied atomic.Bool
 	w.must(w.gateway(func(c *call) (*pb.TxnResponse, error) {
