@@ -71,6 +71,8 @@ type Options struct {
 	// LogRoom is set if the catalog keeps its log on the nodes, and is nil once that can be stored. A change that adds
 	// something gets stripe.ErrNoSpace from a full archive, whose last room is for deletes.
 	LogRoom func(_ context.Context, adds bool) error
+	// Lost, if set, gives those of some extents' stripes that the nodes no longer have.
+	Lost func(context.Context, []stripe.Extent) ([]stripe.ID, error)
 	// OldLedgers, if set, says whether any ledger, or other process, may still be of 0.2.0.
 	OldLedgers func() bool
 

@@ -3,6 +3,7 @@ package outage_test
 import (
 	"io"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -43,5 +44,28 @@ func TestAPutIsNotAcknowledgedIfAStripeOfItWasLostMeanwhile(t *testing.T) {
 		} else {
 			c.Note("it gives %v", err)
 		}
+	})
+}
+
+func TestAnUploadIsNotCompletedIfAPartOfItWasLostMeanwhile(t *testing.T) {
+	labtest.Simulate(t, fixture.TinySites, func(t *testing.T, c *labtest.Cluster) {
+		o := load.Object{Key: "in parts", Size: 2 << 20}
+		u, err := c.Clients[0].StartUpload(t.Context(), o)
+		c.Must(err)
+		c.Must(u.SendParts(t.Context(), o.Size))
+		nodes := labtest.Names(c.Processes("node", ""))
+		c.Lab("destroy", nodes...)
+		c.Lab("start", nodes...)
+		time.Sleep(5 * time.Second)
+		c.Eventually("a write", func() error { return c.Clients[0].Put(t.Context(), load.Object{Key: "probe", Size: 2 << 20}) })
+		if err := u.Complete(t.Context()); err == nil {
+			t.Fatalf("it was acknowledged, and a read gives %v", c.Clients[0].Get(t.Context(), o))
+		} else if !strings.Contains(err.Error(), "InvalidPart") {
+			t.Fatalf("its client is not told to send the part again: %v", err)
+		}
+		if keys, err := c.Clients[0].List(t.Context(), o.Key); err != nil || len(keys) > 0 {
+			t.Errorf("the bucket lists %v: %v", keys, err)
+		}
+		c.Must(u.Abort(t.Context())) // so it is still open
 	})
 }
