@@ -125,7 +125,7 @@ func New(c Config) *Gateway {
 		return object.New(object.Config{
 			Cluster: c.Cluster, Map: c.Map, Sites: g.relay, Registry: g.S3.Catalog, Class: class, Dispute: g.disputes.Add, Log: c.Log,
 			Keys: c.Ring.Keys, Discard: g.discard, Disk: g.diskCache, Seed: c.Seed.For("archive", class),
-			Writes: &g.writes, OpenDetours: g.opener.wantDetours,
+			Writes: &g.writes, OpenDetours: g.opener.wantDetours, OpenInTwoSites: g.opener.wantTwoSites,
 			Lacking: g.newLacking(),
 		})
 	}
