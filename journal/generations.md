@@ -39,7 +39,7 @@ The first two rows were decided by reasoning, and the others' alternatives were 
 
 ## What failed
 
-- At first a segment for readers always went on from what two sites had. After a restart every entry of the new epoch counted as a change, and each confirmation made another. So three sites never got their turn, and a simulation stored 6,008 segments in under a minute, with no write acknowledged.
+- At first a segment for readers always went on from what two sites had. After a restart every entry of the new epoch counted as a change, and each confirmation made another. So three sites never got their turn, and a simulation left 6,008 fragments of the log in one site within about a minute, with no write acknowledged.
 - A ledger whose segment had failed tried again only while a change was pending. If another ledger stored that, it went on refusing writes. That was found by reading, as a wrong guess at the cause of the failure above, and has its own test.
 - The first random test of openings passed with three rules removed. It needed short-lived openings and overlapping segments.
 
