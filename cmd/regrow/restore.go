@@ -82,6 +82,10 @@ func describeDoubts(w io.Writer, r *recovery.Report) {
 	if len(r.SilentNodes) > 0 {
 		fmt.Fprintf(w, "These nodes did not answer: %s\n", strings.Join(r.SilentNodes, ", "))
 	}
+	if len(r.DoubtfulNodes) > 0 {
+		fmt.Fprintf(w, "These holders of the log are silent, on new disks or damaged, so only the others show where it ends: %s\n",
+			strings.Join(r.DoubtfulNodes, ", "))
+	}
 	for _, doubt := range r.Doubts {
 		fmt.Fprintf(w, "Data may be lost: %s.\n", doubt)
 	}

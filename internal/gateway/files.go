@@ -103,11 +103,9 @@ func (g *Gateway) listFiles(ctx context.Context, q protocol.FilesPage) (files st
 	said, through := census.Page(q, func(q protocol.FilesPage) map[topology.SiteID]protocol.FilesOfSite {
 		return g.filesOfSites(ctx, c, m, q)
 	})
-	files.Through, files.Rotten = through, slices.Concat(census.RottenFiles(layoutOf(m), said), census.HiddenSegments(layoutOf(m), said))
-	files.All, err = census.Files(c, layoutOf(m), said, g.relay.Health().Sites())
-	if errors.As(err, &files.Erased) {
-		return files, nil
-	} else if m.Loss.Log {
+	files, err = census.Files(c, layoutOf(m), said, g.relay.Health().Sites())
+	files.Through = through
+	if files.Erased == nil && m.Loss.Log {
 		files.Erased = &stripe.Erasure{ID: uint64(m.Loss.Era)}
 	}
 	return files, err

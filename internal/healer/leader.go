@@ -10,6 +10,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/clustermap"
 	"github.com/regrow-archive/regrow/internal/healer/core"
 	"github.com/regrow-archive/regrow/internal/healer/progress"
@@ -123,8 +124,13 @@ func (h *leader) lock() {
 	}
 	h.cluster, h.snapshot, h.windows = c, m, len(open)
 	budget, narrow := linkBudgets(c, m, h.site)
+	var next volume.ID
+	if m.Founded() && m.Fenced == "" {
+		next = m.NextVolume
+	}
 	h.step(core.MapChanged{
-		Cluster: c, Volumes: m.Volumes, Standings: m.Nodes, Draining: m.Draining, Maintenance: open.Nodes(c),
+		NextVolume: next,
+		Cluster:    c, Volumes: m.Volumes, Standings: m.Nodes, Draining: m.Draining, Maintenance: open.Nodes(c),
 		LinkBudget: budget, Narrow: narrow, Budgets: allBudgets(c, m), Limit: m.LimitIn(h.site), Paused: m.PausedIn(h.site),
 	})
 }

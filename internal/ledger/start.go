@@ -49,6 +49,9 @@ func Start(ctx context.Context, config Config) (*Ledger, error) {
 	}
 	survey, err := config.Archive.Remains(ctx)
 	if err == nil {
+		if unproven := survey.Unproven(); unproven != nil && survey.Doubt == nil && survey.Begun() && !config.Consent {
+			survey.Doubt = fmt.Errorf("it cannot be sure where the log ends, because %w; %s", unproven, archive.AskConsent)
+		}
 		err = prepare(ctx, config, survey, condemned)
 	}
 	// The others are asked in any case, since that has them mend the archive.

@@ -21,7 +21,7 @@ func othersServe(ctx context.Context, c Config) bool {
 // of the log is known, and it has that: no ledger recovers before it has caught up with all the others, or with the archive.
 // The survey is nil if there is none.
 func othersStandIn(ctx context.Context, c Config, survey *archive.Survey) bool {
-	if survey == nil || survey.End().Index == 0 || errors.As(survey.Doubt, new(*stripe.Erasure)) {
+	if survey == nil || survey.End().Index == 0 || survey.Unproven() != nil && !c.Consent || errors.As(survey.Doubt, new(*stripe.Erasure)) {
 		return mostServe(c, askOthers(ctx, c, fetchRequest{Stuck: &c.Self}))
 	}
 	answers := askOthers(ctx, c, fetchRequest{Fetch: consensus.Fetch{After: []consensus.Position{survey.End()}}, Stuck: &c.Self})

@@ -19,10 +19,7 @@ func (n *node) files(_ context.Context, after *protocol.FilesAfter) (*protocol.F
 	if err != nil {
 		return nil, err
 	}
-	page.Disk = n.boot.Disk()
-	for slot, id := range n.store.Rotten() {
-		page.Rotten = append(page.Rotten, protocol.FilesOfSlot{Slot: slot, Files: []stripe.Entry{{ID: id}}})
-	}
+	page.Disk, page.Damage = n.boot.Disk(), n.store.Damage() // after the list, since a flag comes before its loss
 	return &page, nil
 }
 

@@ -77,7 +77,7 @@ func listLongLog(t *testing.T, files, mostPages int, answer answerFunc) {
 			pages++
 			said, through := census.Page(q, askSites)
 			all, err := census.Files(c, m, said, len(c.Sites))
-			return stripe.Files{All: all, Through: through}, err
+			return stripe.Files{All: all.All, Through: through}, err
 		})
 		whole := make(map[stripe.ID]bool)
 		for _, f := range got.All {

@@ -38,7 +38,7 @@ func (n *node) have(ctx context.Context, q *protocol.HaveRequest) (*protocol.Abs
 			}
 		}
 		if q.Depth == protocol.Demand && len(absent.Stripes[i]) > 0 {
-			n.damaged(s.Slot.Volume)
+			n.store.MarkDamaged(s.Slot.Volume)
 		}
 	}
 	return absent, nil

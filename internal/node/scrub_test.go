@@ -48,8 +48,8 @@ func TestTheScrubGoesOnWhereItStopped(t *testing.T) {
 			cancel()
 			held := len(s.Slots())
 			s.Close()
-			if found := n.damage[slots] > 0; found != (life == slots/2) || found != (held == slots-1) {
-				t.Fatalf("in life %d the damage is %v, and %d slots are held", life, n.damage, held)
+			if found := n.store.Damaged(slots); found != (life == slots/2) || found != (held == slots-1) {
+				t.Fatalf("in life %d the damage is %v, and %d slots are held", life, n.store.Damage(), held)
 			} else if found {
 				return
 			}

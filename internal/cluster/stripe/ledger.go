@@ -3,6 +3,8 @@ package stripe
 import (
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
@@ -45,27 +47,59 @@ type Files struct {
 	All []File
 	// NewCluster says that no node holds anything, and that the cluster map has never had a volume.
 	NewCluster bool
-	// Erased is set if a volume that takes the log has lost so many disks that files may be gone without a trace.
+	// Erased is set if a volume that takes the log has too few clean witnesses, so that files may be gone without a trace.
 	Erased *Erasure `cbor:",omitempty"`
 	// Through is where this page ends, if another follows.
 	Through ID `cbor:",omitzero"`
-	// Rotten are segments that may have been acknowledged or shown, and that holders have dropped as corrupt, or that cannot be
-	// read without silent holders. They may be in All too.
-	Rotten []Ref `cbor:",omitempty"`
+	// Doubtful is set unless every holder of every volume that takes the log is a clean witness.
+	Doubtful *Doubtful `cbor:",omitempty"`
 }
 
-// Erasure is the loss of some volumes' disks, whose nodes run on others.
+// Doubtful names the holders of the log that are no clean witnesses. Such a witness answers from its own disk, without damage.
+type Doubtful struct {
+	Silent   []string // they do not answer, or have left the cluster
+	Unfilled []string // they are on new disks, or stand in for another node, and repair has yet to fill them
+	Damaged  []string // they may have lost fragments, and repair has yet to compare them
+}
+
+// Names gives them all.
+func (d *Doubtful) Names() []string { return slices.Concat(d.Silent, d.Unfilled, d.Damaged) }
+
+func (d *Doubtful) Error() string {
+	const mostNamed = 16
+	var parts []string
+	add := func(what string, names []string) {
+		if len(names) > mostNamed {
+			names = append(names[:mostNamed:mostNamed], fmt.Sprintf("and %d more", len(names)-mostNamed))
+		}
+		if len(names) > 0 {
+			parts = append(parts, fmt.Sprintf("nodes that %s (%s)", what, strings.Join(names, ", ")))
+		}
+	}
+	add("do not answer", d.Silent)
+	add("are on new disks", d.Unfilled)
+	add("have found damage", d.Damaged)
+	return "the log's holders include " + strings.Join(parts, " and ")
+}
+
+// Erasure says that some volumes have too few clean witnesses.
 type Erasure struct {
 	Volumes []volume.ID // none if the cluster map was rebuilt without them
 	// ID tells this loss from any other, also of the same volumes.
 	ID uint64
+	// Holders are the doubtful ones of those volumes.
+	Holders *Doubtful `cbor:",omitempty"`
 }
 
 func (e *Erasure) Error() string {
 	if len(e.Volumes) == 0 {
 		return "the cluster map was rebuilt without some disks, which may hold the end of the log"
 	}
-	return fmt.Sprintf("the nodes of volumes %v are on new disks, and their old ones may hold the end of the log", e.Volumes)
+	text := fmt.Sprintf("volumes %v may hold the end of the log, and too few of their nodes can show that it is complete", e.Volumes)
+	if e.Holders != nil {
+		text += ": " + e.Holders.Error()
+	}
+	return text
 }
 
 // FirstReserved is the first sequence number of a stripe that holds no object's bytes. No write has so many stripes.

@@ -17,10 +17,12 @@ type Tick struct{}
 
 // MapChanged is the cluster file and the cluster map as they are now.
 type MapChanged struct {
-	Cluster   *topology.Cluster
-	Volumes   map[volume.ID]*volume.Volume
-	Standings map[topology.NodeID]health.Standing
-	Draining  map[topology.NodeID]bool
+	Cluster *topology.Cluster
+	Volumes map[volume.ID]*volume.Volume
+	// NextVolume is above all that the cluster has had, or zero if the map cannot say.
+	NextVolume volume.ID
+	Standings  map[topology.NodeID]health.Standing
+	Draining   map[topology.NodeID]bool
 	// Maintenance has the nodes, of all sites, that may be absent without coming to count as dead.
 	Maintenance map[topology.NodeID]bool
 	// LinkBudget is the bytes a second that repair may bring into this site, or zero if any link has no cap.

@@ -70,8 +70,8 @@ func (c *Core) noteDamage(n *node, damage map[volume.ID]uint64) {
 	maps.DeleteFunc(n.mended, func(id volume.ID, count uint64) bool { return damage[id] != count })
 	for _, id := range slices.Sorted(maps.Keys(damage)) {
 		switch v, count := c.world.Volumes[id], damage[id]; {
-		case v == nil || n.mended[id] == count:
-		case !c.involves(v, n.ID):
+		case v == nil && id >= c.world.NextVolume || n.mended[id] == count:
+		case v == nil || !c.involves(v, n.ID): // a restore has left the volume out, or the node has no part in it
 			n.mended[id] = count
 		case c.markOf(id, n.ID).damage != count:
 			c.warn("a node has lost fragments", "node", n.Name, "volume", id)

@@ -61,10 +61,10 @@ func (c *Core) onOwnDisks(v *volume.Volume, witnesses code.Set, boots map[code.P
 	return same, unknown
 }
 
-// blind says that the volume takes the ledgers' log, and that too few witnesses are known to have kept their disks to show all of it.
+// blind says that the volume takes the ledgers' log, and that too few witnesses are known to have kept their disks, undamaged, to show all of it.
 func (c *Core) blind(v *volume.Volume, witnesses code.Set, boots map[code.Position]health.Boot) bool {
 	same, unknown := c.onOwnDisks(v, witnesses, boots)
-	return placement.TakesLog(c.world.Cluster, v.Shape) && !enough(v, same.Union(unknown))
+	return placement.TakesLog(c.world.Cluster, v.Shape) && !placement.ShowsLog(v, same.Union(unknown))
 }
 
 // lastWitnesses says that some would be enough without any one of them, and that no others are to be expected: the

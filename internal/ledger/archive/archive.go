@@ -34,7 +34,7 @@
 //   - Any ledger may store any stable entries that follow the stored ones, so segments may overlap.
 //   - A file is deleted only when Whole ones make it needless. Every operation may be broken off and run again, and may run
 //     beside any other. At worst a reader that loses such a race fails, and surveys again.
-//   - A Survey reaches the last entry of every Sure or Rotten file of the history that it follows, or has a Doubt. Reading changes nothing.
+//   - A Survey reaches the last entry of every Sure file of the history that it follows, or has a Doubt. Reading changes nothing.
 package archive
 
 import (
@@ -182,7 +182,7 @@ func (f file) String() string { return f.name.String() }
 // listing has each kind of file by its index.
 type listing struct {
 	segments, checkpoints, pieces []file
-	rotten                        []name // see stripe.Files
+	doubtful                      *stripe.Doubtful
 	newCluster                    bool
 	erased                        *stripe.Erasure
 }
@@ -212,14 +212,9 @@ func (a *Archive) list(ctx context.Context) (l listing, _ error) {
 			}
 		}
 	}
-	for _, ref := range found.Rotten {
-		if n := name(ref.ID.Blob()); n == a.signed(n) {
-			l.rotten = append(l.rotten, n)
-		}
-	}
 	slices.SortFunc(l.segments, byIndex)
 	slices.SortFunc(l.checkpoints, byIndex)
-	l.newCluster, l.erased = found.NewCluster, found.Erased
+	l.newCluster, l.erased, l.doubtful = found.NewCluster, found.Erased, found.Doubtful
 	return l, nil
 }
 

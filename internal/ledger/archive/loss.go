@@ -26,8 +26,14 @@ const Bequeathed = "it has stored all that it has for those that cannot start"
 // Lost says of an error that the archive lacks some of the log, or may.
 func Lost(err error) bool { return errors.Is(err, ErrGap) || errors.As(err, new(*stripe.Erasure)) }
 
-// Gone says that the nodes have no segment and no checkpoint, and that no erased disk had any. They may still name some that they
-// have lost, which is a Doubt, but nothing can be read by those names.
+// Unproven names the holders of the log that cannot confirm where it ends, or is nil. Within the tolerances the others have
+// shown that. But they may be on old copies of their disks, so an empty ledger goes by them only with an operator's consent.
+func (s *Survey) Unproven() *stripe.Doubtful { return s.files.doubtful }
+
+// AskConsent is what an empty ledger says that waits only because the log's end is Unproven.
+const AskConsent = "start those nodes on their own disks, or wait for repair; to open on the word of the log's other holders, run `regrow restore`"
+
+// Gone says that the nodes have no segment and no checkpoint, and that no erased or damaged disk had any.
 func (s *Survey) Gone() bool {
 	return len(s.files.segments) == 0 && len(s.files.checkpoints) == 0 && s.files.erased == nil
 }

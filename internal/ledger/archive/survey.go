@@ -114,11 +114,6 @@ func (a *Archive) surveyList(ctx context.Context, failed map[file]error, most in
 			return nil, s.Doubt
 		}
 	}
-	for _, n := range files.rotten {
-		if n.last() > s.End().Index {
-			s.Doubt, s.Reach = fmt.Errorf("%w after %v: the nodes have found %v corrupt, or too few of its holders answer", ErrGap, s.End(), n), max(s.Reach, n.last())
-		}
-	}
 	if files.erased != nil && !s.madeUpFor(ctx) {
 		s.Doubt = files.erased
 	}

@@ -188,7 +188,7 @@ func TestABadSectorCostsOneFragmentAndADeadDiskNone(t *testing.T) {
 	wantErr(t, both[0].Err, ErrCorrupt)
 	must(t, both[1].Err)
 	wantStored(t, s, neighbour, good)
-	if damaged := s.Damaged(); !slices.Equal(damaged, []volume.ID{1}) || s.Slots()[0].Fragments != 1 {
+	if damaged := takeDamage(s); !slices.Equal(damaged, []volume.ID{1}) || s.Slots()[0].Fragments != 1 {
 		t.Errorf("damaged: %v, slots: %v", damaged, s.Slots())
 	}
 }
@@ -207,7 +207,7 @@ func TestEveryBitOfARecordIsChecked(t *testing.T) {
 		_, err := readBack(s, k, len(f.Data))
 		wantErr(t, err, ErrCorrupt)
 		list, err := s.List(f.Slot, stripe.ID{}, 1)
-		if err != nil || len(list) > 0 || !slices.Equal(s.Damaged(), []volume.ID{1}) {
+		if err != nil || len(list) > 0 || !slices.Equal(takeDamage(s), []volume.ID{1}) {
 			t.Fatalf("bit %d: the fragment is still listed, or was not reported: %v", bit, err)
 		}
 	}
@@ -241,7 +241,7 @@ func TestCompactionDropsRotAndReportsIt(t *testing.T) {
 	must(t, s.Delete(dead.Slot, dead.Stripe))
 	must(t, settle(s))
 	wantStored(t, s, sound)
-	if damaged := s.Damaged(); !slices.Equal(damaged, []volume.ID{1}) || s.log.allocated() > pageSize {
+	if damaged := takeDamage(s); !slices.Equal(damaged, []volume.ID{1}) || s.log.allocated() > pageSize {
 		t.Errorf("damaged: %v, and the log takes %d bytes", damaged, s.log.allocated())
 	}
 }
@@ -332,7 +332,7 @@ func readable(t *testing.T, s *Store, path string) map[key]int {
 
 func checkAfterDamage(t *testing.T, s *Store, path string, model promises) {
 	lengths := readable(t, s, path)
-	damaged := s.Damaged()
+	damaged := takeDamage(s)
 	for k := range model.versions {
 		if lengths[k] == 0 && strings.HasSuffix(path, ".seg") && slices.Contains(damaged, k.slot().Volume) {
 			delete(model.versions, k)
@@ -418,7 +418,7 @@ func TestAReopenedIndexReportsWhatItHasLost(t *testing.T) {
 	}
 	copyOver(t, dir, old)
 	must(t, s.mend(s.index.Load()))
-	if damaged := s.Damaged(); !slices.Equal(damaged, []volume.ID{2, 3}) {
+	if damaged := takeDamage(s); !slices.Equal(damaged, []volume.ID{2, 3}) {
 		t.Errorf("damaged: %v, slots: %v", damaged, s.Slots())
 	}
 }
@@ -511,7 +511,7 @@ func TestOnlyADiskThatCannotBeReadHasFailed(t *testing.T) {
 	disk.mend()
 	s.Probe(false)
 	must(t, s.Unreadable())
-	if damaged := s.Damaged(); !slices.Equal(damaged, []volume.ID{1}) {
+	if damaged := takeDamage(s); !slices.Equal(damaged, []volume.ID{1}) {
 		t.Errorf("of a disk that has come back, the volumes %v are to be compared", damaged)
 	}
 }

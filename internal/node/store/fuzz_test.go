@@ -30,8 +30,8 @@ func FuzzSegment(f *testing.F) {
 		if r, p, err := scan.next(); err != nil || p.position != at || !bytes.Equal(r, h) {
 			t.Fatalf("found a record at %v, want %v: %v", p.position, at, err)
 		}
-		if _, _, err := scan.next(); !errors.Is(err, io.EOF) || scan.junk != (!allZero(before) || !allZero(after)) {
-			t.Fatalf("after the record: junk %v, %v", scan.junk, err)
+		if _, _, err := scan.next(); !errors.Is(err, io.EOF) {
+			t.Fatalf("after the record: %v", err)
 		}
 	})
 }

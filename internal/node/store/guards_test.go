@@ -103,7 +103,7 @@ func TestAFragmentWhoseFileWasCutShortIsReportedAndNotListed(t *testing.T) {
 	must(t, s.Close())
 	must(t, os.Truncate(path, at.offset+100))
 	s = open(t, dir, options(nil, 8<<20))
-	if wantStored(t, s, kept); s.Slot(cut.Slot).Fragments != 1 || len(s.Damaged()) != 1 {
+	if wantStored(t, s, kept); s.Slot(cut.Slot).Fragments != 1 || len(takeDamage(s)) != 1 {
 		t.Errorf("the slot has %+v", s.Slot(cut.Slot))
 	}
 }
@@ -173,7 +173,7 @@ func TestAReplayReportsRotAndTakesNoOtherErrorForIt(t *testing.T) {
 	}
 	s = open(t, memDir, options(afterCut, 8<<20))
 	wantStored(t, s, sound)
-	if damaged := s.Damaged(); !slices.Equal(damaged, []volume.ID{1}) {
+	if damaged := takeDamage(s); !slices.Equal(damaged, []volume.ID{1}) {
 		t.Errorf("the damaged volumes are %v", damaged)
 	}
 }

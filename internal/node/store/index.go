@@ -19,6 +19,7 @@ import (
 
 // The first byte of an index key says what it holds. Values are runs of unsigned varints.
 const (
+	damageRow   = 'd' // volume → the number of its flag
 	fragmentRow = 'f' // key → segment, offset, size of the head, length of the data, part size, serial
 	garbageRow  = 'g' // number → segment, offset and size of each of some extents to erase
 	segmentRow  = 's' // segment → bytes of live records, offset up to which it is indexed
@@ -44,6 +45,7 @@ type index struct {
 	tally    tally
 
 	progress  progress
+	damage    Damage
 	unflushed int64 // bytes of log that a crash would replay
 
 	// The index on the disk has all the removals before garbage number saved, and may lack those in unsaved.
@@ -154,7 +156,7 @@ func (x *index) load() error {
 	}
 	x.progress = progress{serial(p[0]), p[1], p[2]}
 	x.saved = x.progress.nextGarbage
-	return x.tally.load(x)
+	return errors.Join(x.tally.load(x), x.loadDamage())
 }
 
 // failed records that the index must be reopened, at least.

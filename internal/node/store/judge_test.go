@@ -96,7 +96,7 @@ func TestAFragmentThatCanNeverBeReadIsNotCountedForEver(t *testing.T) {
 			disk := newFaultyDisk()
 			s, lost := open(t, memDir, options(disk, 8<<20)), fragment(1, 1, 1, 500)
 			must(t, s.Write(0, lost))
-			s.Damaged() // a new store may report anything
+			takeDamage(s) // a new store may report anything
 			_, path := whereIs(t, s, lost)
 			disk.set(func(op errorfs.Op) error {
 				switch {
@@ -119,7 +119,7 @@ func TestAFragmentThatCanNeverBeReadIsNotCountedForEver(t *testing.T) {
 
 			list, err := s.List(lost.Slot, stripe.ID{}, 1)
 			must(t, err)
-			givenUp := len(list) == 0 && slices.Contains(s.Damaged(), lost.Slot.Volume)
+			givenUp := len(list) == 0 && slices.Contains(takeDamage(s), lost.Slot.Volume)
 			if failed := s.Unreadable() != nil || s.Usage().Failed != nil; !givenUp && !failed {
 				t.Errorf("the fragment is still listed and nothing is reported, though every read of it ends with: %v", last)
 			}
@@ -203,7 +203,7 @@ func TestABadInodeDoesNotKeepAStoreFromStarting(t *testing.T) {
 	})
 	s = open(t, memDir, options(disk, 8<<20))
 	wantStored(t, s, kept)
-	if damaged := s.Damaged(); !slices.Equal(damaged, []volume.ID{1}) || len(s.Slots()) != 1 {
+	if damaged := takeDamage(s); !slices.Equal(damaged, []volume.ID{1}) || len(s.Slots()) != 1 {
 		t.Errorf("damaged: %v, slots: %v", damaged, s.Slots())
 	}
 }

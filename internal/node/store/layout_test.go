@@ -142,7 +142,7 @@ func TestTheIndexIsRebuiltInTheBackground(t *testing.T) {
 		}
 		time.Sleep(10 * time.Minute)
 		wantStored(t, s, frags...)
-		if damaged := s.Damaged(); s.Recovering() || len(damaged) != 2 {
+		if damaged := takeDamage(s); s.Recovering() || len(damaged) != 2 {
 			t.Errorf("still recovering, or only %v are to be compared with their peers", damaged)
 		}
 	})

@@ -64,7 +64,9 @@ func (s *Store) tidy() (more bool, err error) {
 		unwritable = s.resume(s.index.Load())
 	}
 	x := s.index.Load()
-	more, err = s.collect(x)
+	if err = s.editIndex(x, noChange); err == nil {
+		more, err = s.collect(x)
+	}
 	if isIndexError(err) {
 		err = s.replace(x)
 		return err == nil, err
@@ -130,7 +132,6 @@ func (s *Store) collect(x *index) (bool, error) {
 	if err := turn.Slice(0, func() error { return s.markErased(x, pending.nextGarbage, removals) }); err != nil {
 		return false, err
 	}
-	s.unmark(empty, extents)
 	if len(empty) > 0 {
 		if err := turn.Slice(0, func() error { return s.log.remove(empty) }); err != nil {
 			return false, err

@@ -146,11 +146,14 @@ func (s *Store) catchUp(fresh bool) error {
 		return err
 	}
 	old := s.index.Load()
+	var marks []string
 	err = x.edit(func(c *change) error {
+		s.adoptDamage(c)
 		dead := map[position]bool{}
 		switch {
 		case fresh:
 			c.progress.firstGarbage, c.progress.nextGarbage = s.erased, s.erased
+			s.flagAll(c, old)
 		case c.progress.nextGarbage < min(s.erased, old.saved):
 			return indexError{errStale}
 		default:
@@ -162,7 +165,11 @@ func (s *Store) catchUp(fresh bool) error {
 		if err := s.dropCutOff(c, lengths); err != nil {
 			return err
 		}
-		return s.replay(c, lengths, dead)
+		if err := s.replay(c, lengths, dead); err != nil {
+			return err
+		}
+		marks, err = s.convertMarks(c)
+		return err
 	})
 	if err == nil && x.saved < s.erased { // or a crash would find it stale
 		err = x.use(x.flush)
@@ -171,15 +178,12 @@ func (s *Store) catchUp(fresh bool) error {
 		x.close()
 		return err
 	}
+	s.dropMarks(x, marks)
 	defer s.tablesChanged()
 	s.serial.Store(max(s.serial.Load(), uint64(x.progress.serial)))
 	s.recoveries.Add(1)
 	s.index.Store(x)
-	if fresh {
-		s.reportAll(old, x)
-	} else {
-		s.reportChanged(old, x)
-	}
+	s.reportChanged(old, x)
 	return nil
 }
 
@@ -202,14 +206,9 @@ func (s *Store) dropCutOff(c *change, lengths map[segmentID]int64) error {
 }
 
 func (s *Store) dropLost(c *change, slot volume.Slot, lost func(place) bool) error {
-	var last key
-	defer func() { s.noteRotten(last) }() // once, since that takes a sync
-	return c.removeWhere(slot, func(k key, p place) bool {
+	return c.removeWhere(slot, func(_ key, p place) bool {
 		if lost(p) {
-			s.markDamaged(slot.Volume)
-			if isLogSegment(k) {
-				last = k
-			}
+			s.flag(c, slot.Volume)
 		}
 		return lost(p)
 	})
@@ -218,8 +217,7 @@ func (s *Store) dropLost(c *change, slot volume.Slot, lost func(place) bool) err
 // replay indexes each segment from where the index ends. The dead records are those that the last index had made garbage.
 // To index one and remove it afterwards would not do: meanwhile it would have displaced a compaction's copy of it.
 func (s *Store) replay(c *change, lengths map[segmentID]int64, dead map[position]bool) error {
-	segments, marked := s.log.list(), s.synced.at
-	lacksMarked := marked.segment != 0 && marked.offset >= c.segment(marked.segment).end
+	segments := s.log.list()
 	for _, id := range slices.Sorted(maps.Keys(lengths)) {
 		slot := segments[id].slot
 		scan := scanner{folder: s.folder, name: id.name(slot), via: s.unlessClosed, at: position{id, c.segment(id).end}, size: lengths[id]}
@@ -231,9 +229,14 @@ func (s *Store) replay(c *change, lengths map[segmentID]int64, dead map[position
 		if err := s.folder.try(scan.name, func(f vfs.File) error { defer uncache(f, 0, scan.size); return f.SyncData() }); err != nil {
 			s.fail(err)
 		}
+		// Zeros count as a loss too. The store erases only what a durable index has passed.
+		end := scan.at.offset
 		r, p, err := scan.next()
 		for ; err == nil && c.err == nil; r, p, err = scan.next() {
-			lacksMarked = lacksMarked && p.position != marked
+			if p.offset != end {
+				s.flag(c, slot.Volume)
+			}
+			end = p.end()
 			if dead[p.position] {
 				c.skip(r.key(), p)
 			} else if r.key().slot() == slot {
@@ -243,14 +246,10 @@ func (s *Store) replay(c *change, lengths map[segmentID]int64, dead map[position
 		if !errors.Is(err, io.EOF) {
 			return err
 		}
-		c.passed(id, scan.size)
-		if scan.junk {
-			s.markDamaged(slot.Volume)
+		if end != scan.size {
+			s.flag(c, slot.Volume)
 		}
-	}
-	if lacksMarked && c.err == nil {
-		s.markDamaged(s.synced.key.slot().Volume)
-		s.noteRotten(s.synced.key)
+		c.passed(id, scan.size)
 	}
 	return nil
 }
@@ -267,19 +266,21 @@ func (s *Store) unlessClosed(_ int, call func() error) error {
 func (s *Store) reportChanged(old, x *index) {
 	for slot, was := range old.tally.slots {
 		if x.tally.slots[slot] != was {
-			s.markDamaged(slot.Volume)
+			s.MarkDamaged(slot.Volume)
 		}
 	}
 }
 
-// reportAll reports every volume that the store has heard of.
-func (s *Store) reportAll(indexes ...*index) {
-	for _, x := range indexes {
-		for slot := range x.tally.slots {
-			s.markDamaged(slot.Volume)
-		}
+// flagAll flags every volume that the store has heard of.
+func (s *Store) flagAll(c *change, old *index) {
+	for slot := range old.tally.slots {
+		s.MarkDamaged(slot.Volume)
+	}
+	for _, segment := range s.log.list() {
+		s.MarkDamaged(segment.slot.Volume)
 	}
 	for _, seal := range s.seals.rows {
-		s.markDamaged(seal.volume)
+		s.MarkDamaged(seal.volume)
 	}
+	s.saveDamage(c)
 }

@@ -18,7 +18,6 @@ type scanner struct {
 	step   int64    // of each read; zero is a whole slice
 	at     position // of the next byte to look at
 	size   int64
-	junk   bool // whether it has passed anything but records and zeros
 
 	window []byte
 	start  int64 // the window's offset in the segment
@@ -42,7 +41,6 @@ func (s *scanner) next() (record, place, error) {
 		if r.sound() {
 			return r, p, nil
 		}
-		s.junk = true
 	}
 	return nil, place{}, io.EOF
 }
@@ -72,7 +70,6 @@ func (s *scanner) skip() error {
 	if n == 0 {
 		n = len(p)
 	}
-	s.junk = s.junk || !allZero(p[:n])
 	s.at.offset += int64(n)
 	return nil
 }
@@ -110,7 +107,6 @@ func (s *scanner) fill(p []byte, offset int64) error {
 		return err
 	}
 	if len(p) <= pageSize || !opened {
-		s.junk = true
 		clear(p[read:]) // a file that was cut short may hold whole records up to the cut
 		return nil
 	}

@@ -11,8 +11,6 @@
 //	index/                           Pebble, without a write-ahead log (keys in index.go), read from memory (resident.go)
 //	erased-<n>                       empty; the index's garbage up to number n may be gone from the log
 //	scrubbed-<key>                   empty; the scrub's bookmark
-//	rotten-<key>                     empty; the last segment of the ledgers' log that a slot has lost (rotten.go)
-//	synced-<key>-<id>-<offset>       empty; the last such segment that was synced, and where (synced.go)
 //	seals.a, seals.b                 two copies of the seal table (seals.go)
 //	reserve                          room that is given up for verdicts when the disk has no other (reserve.go)
 //	LOCK
@@ -36,6 +34,7 @@
 //  6. No byte is returned unless its block's checksum, which is bound to its fragment and place, holds.
 //  7. A fragment is given up only if its own file is at fault, in the folder that was opened (home.go) and on a disk that is seen
 //     to work (folder.judge). If it cannot be read for another reason, it is kept, and the store reports the failure.
+//  8. The index forgets no loss, and passes nothing but sound records, without flagging the volume first (damage.go).
 package store
 
 import (
@@ -46,8 +45,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"maps"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -145,7 +142,6 @@ type Store struct {
 	rounds rounds
 
 	turn       lock // held to change the index or the seals
-	synced     syncedMark
 	index      atomic.Pointer[index]
 	recovering atomic.Bool
 	recoveries atomic.Int64
@@ -163,8 +159,8 @@ type Store struct {
 	failure                error      // the last failed write, until the disk works again
 	unreadable             error      // as of the last Probe
 	withheld               withheld   // the last read that failed for no fault of the file, until it works
-	damaged                map[volume.ID]struct{}
-	rotten                 map[volume.Slot]stripe.ID
+	damage                 Damage
+	damageUnsaved          bool // the index may have other flags
 	mending                *mending
 	bookmark               key
 	free, margin, promised int64 // see space.go
@@ -179,7 +175,7 @@ type Store struct {
 
 // Open opens the store in dir, and formats a folder that holds none. It refuses a folder that is in
 // use, or that belongs to another cluster or node. It repairs what it can, and reports the rest
-// through Damaged. With Options.Patience, it may return while the store is still Recovering.
+// through Damage. With Options.Patience, it may return while the store is still Recovering.
 func Open(dir string, o Options) (*Store, error) {
 	if o.Cluster == "" || o.Node == "" || o.Capacity <= 0 {
 		return nil, errors.New("a store needs a cluster, a node and a capacity")
@@ -190,9 +186,9 @@ func Open(dir string, o Options) (*Store, error) {
 		logger: cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
 		queue:  cmp.Or(o.Queue, queue.New(0)),
 		upkeep: make(lock, 1), installing: make(lock, 1), turn: make(lock, 1), reserving: make(lock, 1),
-		rounds:  rounds{underWay: map[volume.Slot]company{}, open: map[volume.Slot]*round{}},
-		damaged: map[volume.ID]struct{}{},
-		wake:    make(chan struct{}, 1), newTables: make(chan struct{}, 1),
+		rounds: rounds{underWay: map[volume.Slot]company{}, open: map[volume.Slot]*round{}},
+		damage: make(Damage),
+		wake:   make(chan struct{}, 1), newTables: make(chan struct{}, 1),
 	}
 	s.life, s.end = context.WithCancel(context.Background())
 	var err error
@@ -213,9 +209,6 @@ func (s *Store) load() (err error) {
 		return err
 	}
 	if s.erased, err = s.folder.erased(); err != nil {
-		return err
-	}
-	if err := errors.Join(s.loadRotten(), s.loadSynced()); err != nil {
 		return err
 	}
 	bookmarks, err := s.folder.names(scrubPrefix)
@@ -249,7 +242,7 @@ func (s *Store) Close() error {
 		}
 		s.log.rollAll()
 		x := s.index.Load()
-		if err := x.use(x.flush); err != nil {
+		if err := cmp.Or(s.editInTurn(x, noChange), x.use(x.flush)); err != nil {
 			s.logger.Warn("the next start will replay more of the log", "err", err)
 		}
 		x.close()
@@ -300,7 +293,7 @@ func (s *Store) Probe(read bool) {
 		s.logger.Error("the disk has failed", "err", err)
 	case err == nil && was != nil: // it may have come back without some of what it had
 		for _, u := range s.Slots() {
-			s.markDamaged(u.Slot.Volume)
+			s.MarkDamaged(u.Slot.Volume)
 		}
 		_ = s.mend(s.index.Load()) // until that succeeds, the store is Recovering
 	}
@@ -325,20 +318,4 @@ func (s *Store) Slot(slot volume.Slot) SlotUsage {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.slots[slot]
-}
-
-// Damaged returns the volumes in which the store has dropped fragments by itself since the last call.
-// Where rot left no trace of whose fragment it was, or a failed disk has come back, that is all of them.
-func (s *Store) Damaged() []volume.ID {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	volumes := slices.Sorted(maps.Keys(s.damaged))
-	clear(s.damaged)
-	return volumes
-}
-
-func (s *Store) markDamaged(v volume.ID) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.damaged[v] = struct{}{}
 }

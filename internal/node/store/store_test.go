@@ -28,7 +28,7 @@ func TestAgainstAModel(t *testing.T) {
 		w := workload{rng: rand.New(rand.NewPCG(seed, 1)), promise: func(f func(*promises)) { f(&model) }}
 		for i := range 400 {
 			must(t, w.step(s))
-			if damaged := s.Damaged(); len(damaged) > 0 {
+			if damaged := takeDamage(s); len(damaged) > 0 {
 				t.Fatalf("seed %d, step %d: volumes %v are damaged", seed, i, damaged)
 			}
 			if w.rng.IntN(40) == 0 {
@@ -213,7 +213,7 @@ func TestReadsGoOnWhileFragmentsMove(t *testing.T) {
 	}
 	close(stop)
 	readers.Wait()
-	if damaged := s.Damaged(); len(damaged) > 0 {
+	if damaged := takeDamage(s); len(damaged) > 0 {
 		t.Errorf("volumes %v are damaged", damaged)
 	}
 }

@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/clustermap"
 	"github.com/regrow-archive/regrow/internal/etcd/access"
 	"github.com/regrow-archive/regrow/internal/ledger/archive"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
 
@@ -20,11 +22,12 @@ const (
 	// The ledgers get so long, and a second more for each leastLoadRate bytes in the archive.
 	ledgersPatience = time.Minute
 	leastLoadRate   = 10 << 20
+	consentLimit    = 3 * time.Second
 	askEvery        = 250 * time.Millisecond
 )
 
 // awaitCatalog follows the map's restore. The ledgers load the checkpoint and replay the log by themselves, as after any
-// start. So all that is left is to say why they cannot, or to wait for them.
+// start. So all that is left is to consent to that, and to wait for them or say why they cannot.
 func (c Cluster) awaitCatalog(ctx context.Context, o Options, report *Report) error {
 	o.Progress("finding the end of the log", 0, 0)
 	survey, err := c.Survey(ctx)
@@ -33,6 +36,9 @@ func (c Cluster) awaitCatalog(ctx context.Context, o Options, report *Report) er
 		return nil
 	} else if err != nil {
 		return fmt.Errorf("the ledgers cannot start: %w", err)
+	}
+	if unproven := survey.Unproven(); unproven != nil {
+		report.DoubtfulNodes = unproven.Names()
 	}
 	loss := survey.Loss(ctx)
 	if report.LogEntries = survey.End().Index; loss == nil && !survey.Begun() {
@@ -88,10 +94,12 @@ func (c Cluster) Survey(ctx context.Context) (*archive.Survey, error) {
 	}
 }
 
-// AwaitLedgers returns once they answer, which is after they have loaded an archive of so many bytes.
+// AwaitLedgers returns once they answer, which is after they have loaded an archive of so many bytes. Meanwhile it lets
+// those that are empty do without doubtful holders of the log. Each still needs two clean witnesses in every volume.
 func (c Cluster) AwaitLedgers(ctx context.Context, bytes uint64, progress Progress) error {
 	progress("waiting for the ledgers to load the catalog", 0, 0)
 	for began, limit := time.Now(), ledgersPatience+time.Duration(bytes/leastLoadRate)*time.Second; ; {
+		c.consent(ctx)
 		err := c.Catalog.Format(access.Unarchived(ctx)) // which changes nothing, unless a thief has deleted a stamp
 		if err == nil {
 			return nil
@@ -100,4 +108,15 @@ func (c Cluster) AwaitLedgers(ctx context.Context, bytes uint64, progress Progre
 				err, c.File.LogGroup().Name)
 		}
 	}
+}
+
+// consent is good for one try of each ledger. One that runs or is down does not answer, and needs none.
+func (c Cluster) consent(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, consentLimit)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, p := range c.File.Ledgers.Members {
+		calls.Go(func() { _, _ = protocol.Consent.Call(ctx, c.Via(p.Site), wire.Control, p, new(wire.Empty)) })
+	}
+	calls.Wait()
 }

@@ -179,6 +179,11 @@ func (r remap) findVolumes(
 	if unreadable {
 		r.report.Doubts = append(r.report.Doubts, "some volumes cannot be read without sites whose nodes are silent, or on empty or new disks")
 	}
+	if ids := nodes.now().Unwitnessed(r.File, found); len(ids) > 0 && r.File.OnLedgers() {
+		doubt := fmt.Sprintf("volumes %v may hold the end of the log, and too many of their nodes are silent, on new disks or damaged: %s",
+			ids, nodes.now().Doubtful(ids))
+		r.report.Doubts, logInDoubt = append(r.report.Doubts, doubt), true
+	}
 	r.report.Volumes = len(found)
 	return found, logInDoubt, err
 }

@@ -32,8 +32,10 @@ type Report struct {
 	LostGroups   []string `json:"lost_groups"`   // the map, if it was empty
 	MergedGroups []string `json:"merged_groups"` // or if it was behind
 	SilentNodes  []string `json:"silent_nodes"`
-	Volumes      int      `json:"volumes"`
-	LogEntries   uint64   `json:"log_entries,omitempty"` // how far the ledgers' log in the archive reaches
+	// DoubtfulNodes hold some of the log, and could not confirm its end: they are silent, on new disks or damaged.
+	DoubtfulNodes []string `json:"doubtful_nodes,omitempty"`
+	Volumes       int      `json:"volumes"`
+	LogEntries    uint64   `json:"log_entries,omitempty"` // how far the ledgers' log in the archive reaches
 
 	Searched      []string `json:"searched_groups"`        // for lost objects
 	FromFragments int      `json:"objects_from_fragments"` // that have their keys back

@@ -93,7 +93,7 @@ func (c Cluster) countStopped(ctx context.Context, names []string) int {
 func mostAreStuck(g report.Group, stopped int) error {
 	stuck, unfinished := 0, ""
 	for _, why := range g.Troubles {
-		if strings.Contains(why, archive.Remedy) {
+		if strings.Contains(why, archive.Remedy) || strings.Contains(why, archive.AskConsent) {
 			stuck++
 		} else if !strings.Contains(why, archive.Bequeathed) {
 			unfinished = why

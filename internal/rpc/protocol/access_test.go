@@ -102,6 +102,7 @@ var doors = []door{
 	opensFor(SiteFiles, gateway),
 	opensFor(NodeFiles, gateway),
 	opensFor(FreeFiles, gateway),
+	opensFor(Consent, admin),
 }
 
 func TestEveryEndpointIsAmongTheDoors(t *testing.T) {

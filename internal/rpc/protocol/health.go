@@ -124,6 +124,8 @@ type Holdings struct {
 	Roll  *lineage.Roll `cbor:",omitzero"` // the last that it was given. Only an operator is shown it
 
 	Fill *placement.Fill `cbor:",omitzero"` // from release.SecondFormat on
+
+	Damage Damage `cbor:",omitempty"` // the volumes in which it may have lost fragments
 }
 
 // SlotUsage is what a node has in one slot.

@@ -43,9 +43,10 @@ type Census struct {
 
 // disk is the one that a node answered from.
 type disk struct {
-	id    uint32
-	since time.Time // when it was first used
-	blank bool
+	id     uint32
+	since  time.Time // when it was first used
+	blank  bool
+	damage protocol.Damage
 }
 
 // Without gives the census in which a node is silent, for one that has stopped answering since.
@@ -89,7 +90,7 @@ func Of(ctx context.Context, sites []*topology.Site, ask func(context.Context, *
 			return
 		}
 		c.stamps[state.Stamp], c.used = n, c.used || state.Used
-		c.disks[n.ID] = disk{state.Disk, time.UnixMilli(state.Since), len(state.Slots) == 0}
+		c.disks[n.ID] = disk{state.Disk, time.UnixMilli(state.Since), len(state.Slots) == 0, state.Damage}
 		if state.Roll != nil {
 			rolls = append(rolls, state.Roll)
 		}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/regrow-archive/regrow/code"
@@ -36,6 +38,7 @@ type AskFiles func(context.Context, *topology.Process, protocol.FilesAfter) (*pr
 // all joins a node's pages. With More or an error the list is cut short, and serves only to delete what is needless.
 func (ask AskFiles) all(ctx context.Context, n *topology.Process) (list protocol.FilesOfNode, _ error) {
 	var after protocol.FilesAfter
+	list.Damage = make(protocol.Damage)
 	for i := range mostPages {
 		limited, cancel := context.WithTimeout(ctx, pollLimit)
 		page, err := ask(limited, n, after)
@@ -45,7 +48,11 @@ func (ask AskFiles) all(ctx context.Context, n *topology.Process) (list protocol
 		} else if i > 0 && page.Disk != list.Disk {
 			return list, errors.New("its disk was replaced meanwhile")
 		}
-		list = protocol.FilesOfNode{Slots: append(list.Slots, page.Slots...), Disk: page.Disk, More: page.More, Cut: page.Cut, Rotten: page.Rotten}
+		list.Slots, list.Disk, list.More, list.Cut = append(list.Slots, page.Slots...), page.Disk, page.More, page.Cut
+		maps.Copy(list.Damage, page.Damage)
+		for _, s := range page.Rotten {
+			list.Damage[s.Slot.Volume] = 1
+		}
 		if !page.More || len(page.Slots) == 0 {
 			break
 		}
@@ -62,7 +69,7 @@ func (ask AskFiles) all(ctx context.Context, n *topology.Process) (list protocol
 func SiteFiles(ctx context.Context, site *topology.Site, m Layout, ask AskFiles) (said protocol.FilesOfSite) {
 	var mu sync.Mutex
 	held := make(map[fileKey]code.Set)
-	said.NewDisks = make(map[topology.NodeID]uint32)
+	said.NewDisks, said.Damage = make(map[topology.NodeID]uint32), make(map[topology.NodeID]protocol.Damage)
 	each(ctx, []*topology.Site{site}, func(_ context.Context, n *topology.Process) { // each page has a limit of its own
 		answer, err := ask.all(ctx, n)
 		mu.Lock()
@@ -75,7 +82,13 @@ func SiteFiles(ctx context.Context, site *topology.Site, m Layout, ask AskFiles)
 		} else if known && disk != answer.Disk {
 			said.Silent, said.NewDisks[n.ID] = append(said.Silent, n.ID), answer.Disk
 		}
-		said.Rotten = append(said.Rotten, rottenOn(n, m, answer.Rotten)...)
+		maps.DeleteFunc(answer.Damage, func(id volume.ID, _ uint64) bool {
+			v := m.Volumes[id]
+			return v == nil || !slices.Contains(v.Nodes, n.ID)
+		})
+		if len(answer.Damage) > 0 {
+			said.Damage[n.ID] = answer.Damage
+		}
 		for _, s := range answer.Slots {
 			var by code.Set
 			if v, p := m.Volumes[s.Slot.Volume], int(s.Slot.Position); v != nil && p < len(v.Nodes) && holds(v, code.Position(p), n) {
@@ -108,12 +121,12 @@ func holds(v *volume.Volume, p code.Position, n *topology.Process) bool {
 	return v.Destined(n.Site)[p] == n.ID || v.Explains(p, n.ID)
 }
 
-// Files puts together what the sites have said. One that has not is left out. The error says why a segment that was stored may be missing.
-// If it is a *stripe.Erasure, no silent node can have that, and the files come with it. width is how many sites a new file would lie on.
-func Files(c *topology.Cluster, m Layout, said map[topology.SiteID]protocol.FilesOfSite, width int) ([]stripe.File, error) {
-	silent, erased, err := answers(said).vouch(c, m)
+// Files puts together what the sites have said. One that has not is left out. It fails if silent nodes may have a segment that
+// no other shows. width is how many sites a new file would lie on.
+func Files(c *topology.Cluster, m Layout, said map[topology.SiteID]protocol.FilesOfSite, width int) (files stripe.Files, _ error) {
+	silent, err := answers(said).silent(c, m)
 	if err != nil {
-		return nil, err
+		return files, err
 	}
 	held, unmapped := make(map[fileKey]code.Set), make(map[fileKey]int)
 	for site, answer := range said {
@@ -122,11 +135,10 @@ func Files(c *topology.Cluster, m Layout, said map[topology.SiteID]protocol.File
 			if v := m.Volumes[f.Volume]; v != nil {
 				held[k] = held[k].Union(f.By.Intersect(v.Positions(site)))
 			} else if unmapped[k]++; unmapped[k] >= lineage.Quorum && f.Volume >= m.Next {
-				return nil, fmt.Errorf("the nodes have a volume %d, which the cluster map lacks; if that lasts, run `regrow restore`", f.Volume)
+				return files, fmt.Errorf("the nodes have a volume %d, which the cluster map lacks; if that lasts, run `regrow restore`", f.Volume)
 			}
 		}
 	}
-	var files []stripe.File
 	for k, by := range held {
 		v := m.Volumes[k.volume]
 		if by.Empty() || !k.entry.Possible(v.Code()) {
@@ -139,10 +151,8 @@ func Files(c *topology.Cluster, m Layout, said map[topology.SiteID]protocol.File
 		lacking := v.Everywhere().Minus(by).Minus(silent[v.ID])
 		f.Sure = readable(v, by) && (inSeveralSites(v, by) || by.Minus(silent[v.ID]).Len() > lacking.Len())
 		f.Whole = f.Sure && 2*by.Len() > len(v.Nodes) && lacking.Len() <= 1
-		files = append(files, f)
+		files.All = append(files.All, f)
 	}
-	if erased != nil {
-		return files, erased
-	}
+	files.Doubtful, files.Erased = answers(said).doubts(c, m, silent)
 	return files, nil
 }

@@ -76,7 +76,7 @@ func AllPages(ask func(protocol.FilesPage) (stripe.Files, error)) (all stripe.Fi
 		}
 		page.All = slices.DeleteFunc(page.All, func(f stripe.File) bool { return !q.Range.Has(f.Ref.ID) })
 		all.All, all.Erased, all.NewCluster = append(all.All, page.All...), cmp.Or(page.Erased, all.Erased), page.NewCluster && cuts == 0
-		all.Rotten = append(all.Rotten, slices.DeleteFunc(page.Rotten, func(r stripe.Ref) bool { return !q.Range.Has(r.ID) })...)
+		all.Doubtful = cmp.Or(page.Doubtful, all.Doubtful)
 		if q.Range.Through == noCut {
 			return all, nil
 		}

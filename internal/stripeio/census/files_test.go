@@ -74,11 +74,11 @@ func judgeStory(t *testing.T, story, want string) {
 	switch files, err := Files(c, m, said, 4); {
 	case err != nil:
 		got = "unknown"
-	case len(files) == 0:
+	case len(files.All) == 0:
 		got = "absent"
-	case files[0].Whole:
+	case files.All[0].Whole:
 		got = "whole"
-	case files[0].Sure:
+	case files.All[0].Sure:
 		got = "sure"
 	}
 	if got != want {

@@ -17,17 +17,19 @@ import (
 
 // A file was acknowledged only when all of its volume's holders had it. So the holders that answer from the disks which the map
 // has for them, its witnesses, show every such file if they are enough to read one. Of whole copies, any ten nodes may leave two,
-// and those may be in one site. They need not have had a deposit, which is therefore spread over more nodes than may be silent.
+// and those may be in one site.
+//
+// But a witness may be on an old copy of its disk, or have lost a file to rot. Ledgers that have kept their own logs make up
+// for that. Empty ones cannot, so they are also told which holders are doubtful.
 
 // answers are those of the sites that have listed the ledgers' files.
 type answers map[topology.SiteID]protocol.FilesOfSite
 
-// vouch gives each volume's positions that have no witness. It fails if the end of the log may lie on silent nodes.
-func (said answers) vouch(c *topology.Cluster, m Layout) (silent map[volume.ID]code.Set, erased *stripe.Erasure, _ error) {
-	silent = make(map[volume.ID]code.Set, len(m.Volumes))
+// silent gives each volume's positions that have no witness. It fails if the end of the log may lie on silent nodes alone.
+func (said answers) silent(c *topology.Cluster, m Layout) (map[volume.ID]code.Set, error) {
+	silent := make(map[volume.ID]code.Set, len(m.Volumes))
 	// A gateway that is cut off has an old map, and its own site may show nothing of the later volumes.
-	cutOff, loss := said.sitesOut(c) > 1, fnv.New64a()
-	var lost []volume.ID
+	cutOff := said.sitesOut(c) > 1
 	for _, id := range slices.Sorted(maps.Keys(m.Volumes)) {
 		v := m.Volumes[id]
 		silent[id] = said.unheard(v, v.Where(func(n topology.NodeID) bool { return c.Node(n) == nil }))
@@ -36,29 +38,96 @@ func (said answers) vouch(c *topology.Cluster, m Layout) (silent map[volume.ID]c
 			_, isNew := said.newDisk(c, n)
 			return isNew || c.Node(n) == nil
 		}))
-		switch {
-		case !placement.TakesLog(c, v.Shape):
-		case cutOff && !inSeveralSites(v, witnesses), mustAwait(c, v, witnesses, away):
-			return nil, nil, fmt.Errorf("%d of the %d nodes of volume %d do not answer, and it may hold the end of the log", silent[id].Len(), len(v.Nodes), id)
-		case !readable(v, witnesses):
-			lost = append(lost, id)
-			for _, n := range v.Nodes {
-				disk, _ := said.newDisk(c, n)
-				fmt.Fprintln(loss, id, n, disk)
+		if placement.TakesLog(c, v.Shape) && (cutOff && !inSeveralSites(v, witnesses) || mustAwait(c, v, witnesses, away)) {
+			var holders doubtful
+			holders.add(c, said, v, silent[id])
+			return nil, fmt.Errorf("%d of the %d nodes of volume %d do not answer, and it may hold the end of the log: %v. "+
+				"Start them, on empty disks if theirs are lost", silent[id].Len(), len(v.Nodes), id, holders.sorted())
+		}
+	}
+	return silent, nil
+}
+
+// doubts names the holders of the log that are no clean witnesses, and the volumes in which too few are. Either may be nil.
+func (said answers) doubts(c *topology.Cluster, m Layout, silent map[volume.ID]code.Set) (*stripe.Doubtful, *stripe.Erasure) {
+	var all, ofLost doubtful
+	var lost []volume.ID
+	loss := fnv.New64a()
+	for _, id := range slices.Sorted(maps.Keys(m.Volumes)) {
+		v := m.Volumes[id]
+		if !placement.TakesLog(c, v.Shape) {
+			continue
+		}
+		unclean := silent[id].Union(v.Where(func(n topology.NodeID) bool { return said.damage(c, v, n) != 0 }))
+		all.add(c, said, v, unclean.Union(v.Guessed))
+		if placement.ShowsLog(v, v.Everywhere().Minus(unclean)) {
+			continue
+		}
+		lost = append(lost, id)
+		ofLost.add(c, said, v, unclean)
+		for _, n := range v.Nodes {
+			disk, _ := said.newDisk(c, n)
+			fmt.Fprintln(loss, id, n, disk)
+			if flag := said.damage(c, v, n); flag != 0 {
+				fmt.Fprintln(loss, flag)
 			}
 		}
 	}
-	if len(lost) > 0 {
-		erased = &stripe.Erasure{Volumes: lost, ID: loss.Sum64()}
+	if len(lost) == 0 {
+		return all.sorted(), nil
 	}
-	return silent, erased, nil
+	return all.sorted(), &stripe.Erasure{Volumes: lost, ID: loss.Sum64(), Holders: ofLost.sorted()}
+}
+
+// damage gives the number of a holder's flag for a volume, or zero.
+func (said answers) damage(c *topology.Cluster, v *volume.Volume, id topology.NodeID) uint64 {
+	n := c.Node(id)
+	if n == nil {
+		return 0
+	}
+	p := code.Position(slices.Index(v.Nodes, id))
+	if slices.ContainsFunc(said[n.Site].Rotten, func(f protocol.HeldFile) bool { return f.Volume == v.ID && f.By.Has(p) }) {
+		return 1
+	}
+	return said[n.Site].Damage[id][v.ID]
+}
+
+// doubtful gathers the names of holders, by what is wrong with them.
+type doubtful struct{ stripe.Doubtful }
+
+func (d *doubtful) add(c *topology.Cluster, said answers, v *volume.Volume, positions code.Set) {
+	for p := range positions.All() {
+		n := c.Node(v.Nodes[p])
+		if n == nil {
+			d.Silent = append(d.Silent, "a removed node")
+			continue
+		}
+		answer, answered := said[n.Site]
+		switch _, isNew := answer.NewDisks[n.ID]; {
+		case !answered || !isNew && slices.Contains(answer.Silent, n.ID):
+			d.Silent = append(d.Silent, n.Name)
+		case isNew || v.Guessed.Has(p):
+			d.Unfilled = append(d.Unfilled, n.Name)
+		default:
+			d.Damaged = append(d.Damaged, n.Name)
+		}
+	}
+}
+
+// sorted has each name once, or is nil if there is none.
+func (d *doubtful) sorted() *stripe.Doubtful {
+	once := func(names []string) []string { return slices.Compact(slices.Sorted(slices.Values(names))) }
+	if len(d.Names()) == 0 {
+		return nil
+	}
+	return &stripe.Doubtful{Silent: once(d.Silent), Unfilled: once(d.Unfilled), Damaged: once(d.Damaged)}
 }
 
 // mustAwait says that the holders which are away may have a file that the witnesses do not show. One whole copy can be read, but
 // its disk may be old or rotten. So it is enough only if the tolerance may leave no more.
 func mustAwait(c *topology.Cluster, v *volume.Volume, witnesses, away code.Set) bool {
 	if witnesses.Len() == 1 && readable(v, witnesses) {
-		data, err := code.New(c.Shape(len(v.Sites)))
+		data, err := code.New(c.Shape(max(len(v.Sites), 3)))
 		return err == nil && !away.Empty() && len(v.Nodes)-1 > data.Tolerance()
 	}
 	return !readable(v, witnesses) && readable(v, witnesses.Union(away))

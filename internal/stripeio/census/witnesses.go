@@ -138,7 +138,6 @@ func (c Census) rulesOut(cluster *topology.Cluster, shapes []code.Shape) error {
 
 // describe names some of the nodes that have these worths.
 func (c Census) describe(worths []worth) string {
-	const mostNamed = 16
 	var silent, other []string
 	for _, site := range c.asked {
 		for _, n := range site.Nodes {
@@ -151,13 +150,15 @@ func (c Census) describe(worths []worth) string {
 			}
 		}
 	}
-	some := func(names []string) string {
-		if len(names) > mostNamed {
-			return fmt.Sprintf("%d, such as %v,", len(names), names[:mostNamed])
-		} else if len(names) > 0 {
-			return fmt.Sprint(names)
-		}
-		return "none"
-	}
 	return fmt.Sprintf("%s do not answer, and %s are on empty or new disks", some(silent), some(other))
+}
+
+func some(names []string) string {
+	const mostNamed = 16
+	if len(names) > mostNamed {
+		return fmt.Sprintf("%d, such as %v,", len(names), names[:mostNamed])
+	} else if len(names) > 0 {
+		return fmt.Sprint(names)
+	}
+	return "none"
 }

@@ -1,0 +1,154 @@
+package store
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"strings"
+
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+)
+
+// Nothing refers to the last segment of the ledgers' log, so a list that lacks it looks like a shorter log. The store
+// therefore flags each volume in which it may have lost anything, until repair has compared it with other nodes' slots.
+// A torn write counts too, since a replay cannot tell it from a record that has rotted.
+//
+// A flag is a row of the index, and is written before the change that forgets what was lost. What reaches the disk is a prefix
+// of the index's changes. So after any crash the flag is there, or the loss is found again, and that takes no sync.
+
+// Damage has a random number for each flagged volume, which changes with each new loss.
+type Damage = map[volume.ID]uint64
+
+// Damage gives the volumes in which the store may have lost fragments. It does not touch the disk.
+// Where rot left no trace of whose fragment it was, or a failed disk has come back, that is all of them.
+func (s *Store) Damage() Damage {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return maps.Clone(s.damage)
+}
+
+// Damaged says whether Damage has the volume.
+func (s *Store) Damaged(v volume.ID) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.damage[v] != 0
+}
+
+// MarkDamaged flags a volume. That is durable no later than any Delete that follows.
+func (s *Store) MarkDamaged(v volume.ID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.damage[v], s.damageUnsaved = rand.Uint64()|1, true
+	s.wakeJanitor()
+}
+
+// Mended clears the flags that still have these numbers. A crash may bring them back.
+func (s *Store) Mended(compared Damage) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for v, number := range compared {
+		if number != 0 && s.damage[v] == number {
+			delete(s.damage, v)
+			s.damageUnsaved = true
+			s.wakeJanitor()
+		}
+	}
+}
+
+// saveDamage brings the index's flags up to date. Every edit begins with it, and one that flags a volume calls it again.
+func (s *Store) saveDamage(c *change) {
+	s.mu.Lock()
+	if !s.damageUnsaved {
+		s.mu.Unlock()
+		return
+	}
+	now := maps.Clone(s.damage)
+	s.damageUnsaved = false
+	s.mu.Unlock()
+	for v := range c.x.damage {
+		if now[v] == 0 {
+			c.set(row(damageRow, uint64(v)), nil)
+		}
+	}
+	for v, number := range now {
+		if c.x.damage[v] != number {
+			c.set(row(damageRow, uint64(v)), encodeValue(number))
+		}
+	}
+	c.x.damage = now
+}
+
+// flag is MarkDamaged within a change.
+func (s *Store) flag(c *change, v volume.ID) {
+	s.MarkDamaged(v)
+	s.saveDamage(c)
+}
+
+// adoptDamage joins the flags of an index that has just been opened with those that the store has.
+func (s *Store) adoptDamage(c *change) {
+	s.mu.Lock()
+	for v, number := range c.x.damage {
+		if s.damage[v] == 0 {
+			s.damage[v] = number
+		}
+	}
+	s.damageUnsaved = true
+	s.mu.Unlock()
+	s.saveDamage(c)
+}
+
+func (x *index) loadDamage() (err error) {
+	x.damage = make(Damage)
+	for row, value := range x.rows([]byte{damageRow}, []byte{damageRow + 1}, &err) {
+		var number [1]uint64
+		if _, malformed := decodeValue(value, number[:]); malformed != nil || len(row) != 9 {
+			return x.failed(errMalformed)
+		}
+		x.damage[volume.ID(binary.BigEndian.Uint64(row[1:]))] = number[0]
+	}
+	return err
+}
+
+// Release 0.2.1 kept two kinds of empty file instead.
+const (
+	rottenPrefix = "rotten-" // and the key of a segment of the ledgers' log that it had dropped
+	syncedPrefix = "synced-" // and the key, file and offset of the last such segment that it had synced
+)
+
+// convertMarks flags the volumes in which the files of 0.2.1 show a loss, and gives the names of all those files.
+func (s *Store) convertMarks(c *change) (names []string, _ error) {
+	rotten, rottenErr := s.folder.names(rottenPrefix)
+	for _, name := range rotten {
+		var k key
+		if decoded, _ := hex.DecodeString(strings.TrimPrefix(name, rottenPrefix)); copy(k[:], decoded) == keySize {
+			if _, repaired := c.find(k); !repaired {
+				s.flag(c, k.slot().Volume)
+			}
+		}
+	}
+	synced, syncedErr := s.folder.names(syncedPrefix)
+	for _, name := range synced {
+		var k key
+		var decoded []byte
+		var at position
+		_, err := fmt.Sscanf(name, syncedPrefix+"%x-%x-%d", &decoded, &at.segment, &at.offset)
+		// If its file reaches that far, the replay has judged the record.
+		if err == nil && copy(k[:], decoded) == keySize && at.offset >= c.segment(at.segment).end {
+			s.flag(c, k.slot().Volume)
+		}
+	}
+	return append(rotten, synced...), errors.Join(rottenErr, syncedErr)
+}
+
+// dropMarks removes the files of 0.2.1 once the flags that replace them are durable. If it cannot, the next start converts them again.
+func (s *Store) dropMarks(x *index, names []string) {
+	if len(names) == 0 || x.use(x.flush) != nil || x.fs.Err() != nil {
+		return
+	}
+	for _, name := range names {
+		_ = s.folder.remove(name)
+	}
+}

@@ -1,0 +1,194 @@
+package store
+
+import (
+	"encoding/hex"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+)
+
+// takeDamage gives the flagged volumes, and clears their flags as repair would.
+func takeDamage(s *Store) []volume.ID {
+	damage := s.Damage()
+	s.Mended(damage)
+	return slices.Sorted(maps.Keys(damage))
+}
+
+func logSegment(index byte) Fragment {
+	f := fragment(1, 0, 0, 1000)
+	f.Stripe = stripe.Blob{stripe.FirstLedgerByte, index}.Stripe(stripe.FirstReserved)
+	return f
+}
+
+func afterPowerCut(disk *vfs.MemFS) *vfs.MemFS { return disk.CrashClone(vfs.CrashCloneCfg{}) }
+
+func afterKill(disk *vfs.MemFS) *vfs.MemFS {
+	return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+}
+
+func TestARecordThatRotsBeforeTheIndexHasItFlagsItsVolume(t *testing.T) {
+	spoilers := map[string]func(content []byte, p place) []byte{
+		"its body":        func(b []byte, p place) []byte { b[p.offset+int64(p.headSize)]++; return b },
+		"its head":        func(b []byte, p place) []byte { b[p.offset]++; return b },
+		"all of it":       func(b []byte, p place) []byte { clear(b[p.offset:p.end()]); return b },
+		"its second half": func(b []byte, p place) []byte { return b[:p.offset+p.size()/2] },
+	}
+	stores := map[string]func(*Store, ...Fragment) error{
+		"written":  func(s *Store, all ...Fragment) error { return s.Write(1, all...) },
+		"repaired": func(s *Store, all ...Fragment) error { return s.Install(t.Context(), all...) },
+	}
+	for part, spoil := range spoilers {
+		for how, store := range stores {
+			for _, lost := range []Fragment{logSegment(1), logSegment(2)} {
+				disk := vfs.NewCrashableMem()
+				s := open(t, memDir, options(disk, 1<<30))
+				must(t, store(s, logSegment(1), logSegment(2)))
+				left := afterPowerCut(disk)
+				p, path := whereIs(t, s, lost)
+				writeFile(t, left, path, spoil(readFile(t, left, path), p))
+				if !open(t, memDir, options(left, 1<<30)).Damaged(1) {
+					t.Errorf("segment %v was %s and has lost %s, and there is no flag", lost.Stripe, how, part)
+				}
+			}
+		}
+	}
+}
+
+// The power is cut at every step from the read that finds the rot until the janitor has erased the record.
+func TestNoCrashKeepsALossWithoutItsFlag(t *testing.T) {
+	disk, f := vfs.NewCrashableMem(), logSegment(1)
+	cuts := make(chan *vfs.MemFS, 10_000)
+	watch := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if errorfs.Writes.Evaluate(op) {
+			cuts <- afterPowerCut(disk)
+			cuts <- afterKill(disk)
+		}
+		return nil
+	})}
+	s := open(t, memDir, options(errorfs.Wrap(disk, watch), 1<<30))
+	must(t, s.Write(1, f, logSegment(2)))
+	must(t, s.withIndex(func(x *index) error { return x.use(x.flush) }))
+	p, path := whereIs(t, s, f)
+	flip(t, disk, path, 8*(p.offset+int64(p.headSize)))
+	watch.On()
+	must(t, s.retry(nil, &target{key: keyOf(f.Slot, f.Stripe), place: p, Want: &Want{
+		Stripe: f.Stripe, Spans: []Span{{0, len(f.Data)}}, Dst: make([]byte, len(f.Data)), Err: ErrCorrupt,
+	}}))
+	_, err := s.tidy()
+	must(t, err)
+	must(t, s.Close())
+	close(cuts)
+	lost := 0
+	for left := range cuts {
+		if again := open(t, memDir, options(left, 1<<30)); again.Slot(f.Slot).Fragments < 2 {
+			lost++
+			if !again.Damaged(1) {
+				t.Fatal("a fragment is gone, and there is no flag")
+			}
+		}
+	}
+	if lost == 0 {
+		t.Error("no cut came after the loss")
+	}
+}
+
+func TestAFlagStaysUntilItsLatestLossIsMended(t *testing.T) {
+	fs := vfs.NewMem()
+	s := open(t, memDir, options(fs, 1<<30))
+	restart := func() {
+		must(t, s.Close())
+		s = open(t, memDir, options(fs, 1<<30))
+	}
+	s.MarkDamaged(1)
+	first := s.Damage()
+	if restart(); !maps.Equal(s.Damage(), first) {
+		t.Fatalf("after a restart the flags are %v, want %v", s.Damage(), first)
+	}
+	s.MarkDamaged(1)
+	if s.Mended(first); !s.Damaged(1) {
+		t.Fatal("a comparison from before the second loss has cleared the flag")
+	}
+	s.Mended(s.Damage())
+	if restart(); s.Damaged(1) {
+		t.Error("the flag is back after a restart")
+	}
+}
+
+func TestWhatTheStoreHasErasedIsNoDamage(t *testing.T) {
+	for name, written := range map[string][]Fragment{"with its file": {logSegment(2)}, "beside another": {logSegment(1), logSegment(2)}} {
+		disk, f := vfs.NewCrashableMem(), logSegment(2)
+		s := open(t, memDir, options(disk, 1<<30))
+		must(t, s.Write(1, written...))
+		must(t, s.Delete(f.Slot, f.Stripe))
+		_, err := s.tidy()
+		must(t, err)
+		for _, left := range []*vfs.MemFS{afterKill(disk), afterPowerCut(disk)} {
+			if got := open(t, memDir, options(left, 1<<30)).Damage(); len(got) > 0 {
+				t.Errorf("after one was erased %s, it flags %v", name, got)
+			}
+		}
+	}
+}
+
+func TestASegmentOfTheLogTakesOneSync(t *testing.T) {
+	syncs := 0
+	count := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && !strings.Contains(op.Path, indexFolder) {
+			syncs++
+		}
+		return nil
+	})}
+	s := open(t, memDir, options(errorfs.Wrap(vfs.NewMem(), count), 1<<30))
+	must(t, s.Write(1, logSegment(1)))
+	count.On()
+	must(t, s.Write(1, logSegment(2)))
+	if count.Off(); syncs != 1 {
+		t.Errorf("it takes %d", syncs)
+	}
+}
+
+func TestTheMarksOfAnEarlierReleaseBecomeFlags(t *testing.T) {
+	kept, lost := logSegment(1), logSegment(2)
+	rotten := func(f Fragment) func(place) string {
+		k := keyOf(f.Slot, f.Stripe)
+		return func(place) string { return "rotten-" + hex.EncodeToString(k[:]) }
+	}
+	synced := func(f Fragment, at func(place) position) func(place) string {
+		k := keyOf(f.Slot, f.Stripe)
+		return func(p place) string { return fmt.Sprintf("synced-%x-%x-%d", k[:], uint64(at(p).segment), at(p).offset) }
+	}
+	for name, k := range map[string]struct {
+		mark    func(ofKept place) string
+		damaged bool
+	}{
+		"a segment has rotted":       {rotten(lost), true},
+		"repair has put it back":     {rotten(kept), false},
+		"a synced segment is there":  {synced(kept, func(p place) position { return p.position }), false},
+		"its file is cut before it":  {synced(lost, func(p place) position { return position{p.segment, p.end()} }), true},
+		"its file has gone entirely": {synced(lost, func(p place) position { return position{p.segment + 1, 0} }), true},
+	} {
+		disk := vfs.NewCrashableMem()
+		s := open(t, memDir, options(disk, 1<<30))
+		must(t, s.Write(1, kept))
+		p, _ := whereIs(t, s, kept)
+		must(t, s.Close())
+		must(t, s.folder.touch(k.mark(p)))
+		must(t, open(t, memDir, options(disk, 1<<30)).folder.sync())
+		left := afterPowerCut(disk)
+		if _, err := left.Stat(s.folder.path(k.mark(p))); err == nil {
+			t.Errorf("if %s, the mark stays", name)
+		}
+		if got := open(t, memDir, options(left, 1<<30)).Damaged(1); got != k.damaged {
+			t.Errorf("if %s, the flag is %t", name, got)
+		}
+	}
+}
