@@ -103,7 +103,7 @@ func TestAListOfADamagedSlotHasNoBoot(t *testing.T) {
 	if err := s.Install(t.Context(), store.Fragment{Slot: slot, Stripe: stripe.ID{1}, PartSize: len(data), Manifest: []byte{1}, Data: data}); err != nil {
 		t.Fatal(err)
 	}
-	n := &node{boot: 1, store: s, damage: make(protocol.Damage)}
+	n := &node{boot: 1, store: s}
 	want := func(stripes int, boot protocol.Boot) {
 		t.Helper()
 		if l, err := n.list(t.Context(), &protocol.ListRequest{Slot: slot}); err != nil || len(l.Entries) != stripes || l.Boot != boot {

@@ -41,7 +41,7 @@ func TestTheScrubGoesOnWhereItStopped(t *testing.T) {
 			}
 			n := &node{
 				Config: Config{Cluster: func() *topology.Cluster { return c }, Log: slog.New(slog.DiscardHandler)},
-				store:  s, disk: disk, damage: make(map[volume.ID]uint64),
+				store:  s, disk: disk,
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), 2500*time.Millisecond)
 			n.scrub(ctx)
@@ -113,7 +113,7 @@ func TestRotIsFoundUnderThePageCache(t *testing.T) {
 			defer cancel()
 			look(ctx, &node{
 				Config: Config{Cluster: func() *topology.Cluster { return c }, Log: slog.New(slog.DiscardHandler)},
-				store:  s, disk: disk, damage: make(map[volume.ID]uint64),
+				store:  s, disk: disk,
 			})
 			if len(s.Slots()) > 0 {
 				t.Errorf("the rot was not found %s", name)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/regrow-archive/regrow/code"
@@ -36,7 +37,63 @@ func TestHowMuchAListOfFilesIsWorth(t *testing.T) {
 	}
 }
 
-func judgeStory(t *testing.T, story, want string) {
+// A story may also have holders that lack the file and have found damage (d), run 0.2.1 and name a rotten segment (r), or
+// have found damage only in another volume (o).
+func TestWhoMayOpenTheLogOnAList(t *testing.T) {
+	for story, want := range map[string]string{
+		"hhhhhhhhhhhh": "anyone",
+		"------------": "anyone",
+		"oooooooooooo": "anyone",
+		"hhhhhhhhhhhs": "restore, without 12",
+		"hnhhhhhhhhhh": "restore, without 2",
+		"dhhhhhhhhhhh": "restore, without 1",
+		"rhhhhhhhhhhh": "restore, without 1",
+		"-ss-ssssssss": "restore, without 10 11 12 2 3 5 6 7 8 9", // the two may be on old copies of their disks
+		"--sndddddddd": "restore, without 3 4 10 11 12 5 6 7 8 9",
+		"-ddddddddddd": "accept-loss",
+		"dddddddddddd": "accept-loss",
+		"rrrrrrrrrrrr": "accept-loss",
+		"dddsssssssss": "accept-loss",
+		"dnsdssssssss": "accept-loss",
+		"-nddnddndddd": "accept-loss",
+	} {
+		c, m, said := tellStory(t, story)
+		files, err := Files(c, m, said, 4)
+		got := "anyone"
+		switch {
+		case err != nil && want == "accept-loss": // which is stricter still
+			continue
+		case err != nil:
+			got = err.Error()
+		case files.Erased != nil:
+			got = "accept-loss"
+		case files.Doubtful != nil:
+			got = "restore, without " + strings.Join(files.Doubtful.Names(), " ")
+		}
+		if got != want {
+			t.Errorf("%s: it takes %s, want %s", story, got, want)
+		}
+	}
+}
+
+// Or the checkpoint that made up for one loss would excuse the next.
+func TestEachLossOfAVolumeHasItsOwnID(t *testing.T) {
+	c, m, said := tellStory(t, "dddddddddddd")
+	id := func() uint64 {
+		files, err := Files(c, m, said, 4)
+		if err != nil || files.Erased == nil {
+			t.Fatalf("it gives %+v, %v", files, err)
+		}
+		return files.Erased.ID
+	}
+	first, again := id(), id()
+	said[0].Damage[1][1]++
+	if later := id(); first != again || first == later {
+		t.Errorf("one loss has the ids %d and %d, and the next has %d", first, again, later)
+	}
+}
+
+func tellStory(t *testing.T, story string) (*topology.Cluster, Layout, map[topology.SiteID]protocol.FilesOfSite) {
 	c := &topology.Cluster{Profile: "local", PerSite: 10, CopiesUpTo: 1}
 	v := &volume.Volume{ID: 1, Shape: c.Shape(4).Copies()}
 	m := Layout{Volumes: map[volume.ID]*volume.Volume{1: v}, Next: 2, Disks: map[topology.NodeID]uint32{}}
@@ -57,6 +114,14 @@ func judgeStory(t *testing.T, story, want string) {
 				answer.Slots = append(answer.Slots, protocol.FilesOfSlot{Slot: v.Slot(p), Files: file})
 			}
 		}
+		switch story[own] {
+		case 'd':
+			answer.Damage = protocol.Damage{v.ID: 5}
+		case 'o':
+			answer.Damage = protocol.Damage{v.ID + 1: 5}
+		case 'r':
+			answer.Rotten = []protocol.FilesOfSlot{{Slot: v.Slot(own), Files: file}}
+		}
 		if story[own] == 'n' && own%2 == 0 { // or its list is cut short
 			answer.More = true
 		} else if story[own] == 'n' {
@@ -70,6 +135,11 @@ func judgeStory(t *testing.T, story, want string) {
 	for _, site := range c.Sites {
 		said[site.ID] = SiteFiles(t.Context(), site, m, ask)
 	}
+	return c, m, said
+}
+
+func judgeStory(t *testing.T, story, want string) {
+	c, m, said := tellStory(t, story)
 	got := "listed"
 	switch files, err := Files(c, m, said, 4); {
 	case err != nil:

@@ -10,14 +10,12 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
 // The end of the log is left as a failed write leaves it: on two nodes, in two sites. Then both copies rot.
 func TestRotInASegmentThatWasPartlyStoredLetsEmptyLedgersOpen(t *testing.T) {
-	bug.Known(t, "rotten_partial_segment_closes_catalog")
 	labtest.Simulate(t, onRealFiles, func(t *testing.T, c *labtest.Cluster) {
 		object, end := endWithADelete(t, c, 0)
 		keptIn := make(map[stripe.ID][]topology.SiteID)

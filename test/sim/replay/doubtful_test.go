@@ -1,0 +1,138 @@
+package replay_test
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/test/fixture"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+// wantClosed leaves the ledgers and the healers some time. Then a read must get 503, and the status must say these things.
+func wantClosed(t *testing.T, c *labtest.Cluster, o load.Object, said ...string) {
+	t.Helper()
+	time.Sleep(30 * time.Second)
+	if err := c.Clients[0].Get(t.Context(), o); load.StatusOf(err) != 503 {
+		t.Fatalf("a read gives %v", err)
+	}
+	c.Await(fmt.Sprintf("the status says %q", said), func(s *report.Status) bool {
+		return !slices.ContainsFunc(said, func(text string) bool { return !strings.Contains(fmt.Sprint(s.Problems), text) })
+	})
+}
+
+func wantDeleted(t *testing.T, c *labtest.Cluster, o load.Object) {
+	t.Helper()
+	if err := fixture.SettledRead(t, c, c.Clients[0], o); load.StatusOf(err) != 404 {
+		t.Errorf("a read of the deleted object gives %v", err)
+	}
+}
+
+// Their lists are the same as those of the sound survivors of any ten nodes.
+func TestTwoHoldersOnOldDisksDoNotEndTheLog(t *testing.T) {
+	labtest.Simulate(t, onRealFiles+" --dead-after 10m", func(t *testing.T, c *labtest.Cluster) {
+		goBack := make(map[string]func())
+		deleted := load.Object{Key: "deleted"}
+		c.Must(c.Clients[0].Put(t.Context(), deleted))
+		c.Lab("kill", ledgers(c)...)
+		for _, node := range c.Processes("node", "") {
+			goBack[node.Name] = c.CopyLedgers([]labtest.Process{node})
+		}
+		c.Lab("start", ledgers(c)...)
+		c.Healed()
+		c.Must(c.Clients[0].Delete(t.Context(), deleted.Key))
+		c.Lab("destroy", ledgers(c)...)
+		holders := holdersOfTheEnd(t, c)
+		old, off := []string{holders[0], holders[11]}, holders[1:11]
+		c.Lab("kill", off...)
+		for _, node := range old {
+			goBack[node]()
+		}
+		c.Lab("start", append(old, ledgers(c)...)...)
+		wantClosed(t, c, deleted, off[0], off[9])
+		c.Lab("start", off...)
+		wantDeleted(t, c, deleted)
+	})
+}
+
+func TestEmptyLedgersWaitForOneSilentHolderUntilARestore(t *testing.T) {
+	labtest.Simulate(t, onRealFiles+" --dead-after 10m", func(t *testing.T, c *labtest.Cluster) {
+		deleted, _ := endWithADelete(t, c, 0)
+		off := holdersOfTheEnd(t, c)[:1]
+		c.Lab("kill", off...)
+		for range 2 { // the first restore's consent does not last
+			c.Lab("destroy", ledgers(c)...)
+			c.Lab("start", ledgers(c)...)
+			if r := fixture.RestoreMetadata(c, "--dry-run"); !slices.Equal(r.DoubtfulNodes, off) {
+				t.Errorf("a dry run gives %+v", r)
+			}
+			wantClosed(t, c, deleted, off[0], "run `regrow restore`")
+			if c.Logged("do not answer ("+off[0]+")") == 0 {
+				t.Error("no ledger's log names the node")
+			}
+			if r := fixture.RestoreMetadata(c); !slices.Equal(r.DoubtfulNodes, off) || len(r.Doubts) > 0 {
+				t.Errorf("a restore gives %+v", r)
+			}
+			wantDeleted(t, c, deleted)
+		}
+	})
+}
+
+func TestEmptyLedgersOpenByThemselvesOnceRepairHasReplacedADeadHolder(t *testing.T) {
+	labtest.Simulate(t, onRealFiles, func(t *testing.T, c *labtest.Cluster) {
+		deleted, _ := endWithADelete(t, c, 0)
+		c.Lab("destroy", append(ledgers(c), holdersOfTheEnd(t, c)[0])...)
+		c.Lab("start", ledgers(c)...)
+		wantDeleted(t, c, deleted)
+	})
+}
+
+// The holders lose their indexes' last changes, as in a crash, and the last records read as zeros from their first byte on.
+func TestRecordsThatVanishOnEveryHolderKeepEmptyLedgersClosed(t *testing.T) {
+	labtest.Simulate(t, onRealFiles+" --dead-after 10m", func(t *testing.T, c *labtest.Cluster) {
+		deleted, end := endWithADelete(t, c, 0)
+		holders := holdersOfTheEnd(t, c)
+		c.Lab("kill", holders...)
+		c.Must(c.Sim.AwaitEnd(holders...))
+		for _, node := range c.Processes("node", "") {
+			if !slices.Contains(holders, node.Name) {
+				continue
+			}
+			c.Must(os.RemoveAll(filepath.Join(node.Dir, "index")))
+			paths, err := filepath.Glob(filepath.Join(node.Dir, "*.seg"))
+			c.Must(err)
+			for _, path := range paths {
+				content, err := os.ReadFile(path)
+				c.Must(err)
+				for _, f := range end {
+					if at := bytes.Index(content, f.Ref.ID[:]); at >= 0 {
+						clear(content[bytes.LastIndex(content[:at], content[:4]):]) // from the magic with which each record begins
+						c.Must(os.WriteFile(path, content, 0o600))
+					}
+				}
+			}
+		}
+		c.Lab("destroy", ledgers(c)...)
+		c.Lab("start", append(holders[:3:3], ledgers(c)...)...)
+		wantClosed(t, c, deleted, "have found damage", holders[0])
+		c.Lab("start", holders[3:]...)
+		time.Sleep(30 * time.Second) // in which the healers find that all the lists agree
+		c.Lab("restart", holders...)
+		wantClosed(t, c, deleted, "have found damage", holders[11], "--accept-loss")
+		if _, refusal := c.Try("restore"); !strings.Contains(fmt.Sprint(refusal), holders[0]) {
+			t.Errorf("a restore gives %v", refusal)
+		}
+		if r := fixture.RestoreMetadata(c, "--accept-loss"); len(r.Doubts) == 0 {
+			t.Errorf("a restore does not say what is lost: %+v", r)
+		}
+		c.Eventually("a new object is stored", func() error { return c.Clients[0].Put(t.Context(), load.Object{Key: "after"}) })
+		c.Healed()
+	})
+}
