@@ -3,8 +3,6 @@ package store
 import (
 	"encoding/binary"
 	"encoding/hex"
-	"errors"
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"strings"
@@ -112,16 +110,13 @@ func (x *index) loadDamage() (err error) {
 	return err
 }
 
-// Release 0.2.1 kept two kinds of empty file instead.
-const (
-	rottenPrefix = "rotten-" // and the key of a segment of the ledgers' log that it had dropped
-	syncedPrefix = "synced-" // and the key, file and offset of the last such segment that it had synced
-)
+// rottenPrefix begins the names in which 0.2.1 kept the key of each slot's last lost segment of the ledgers' log.
+const rottenPrefix = "rotten-"
 
-// convertMarks flags the volumes in which the files of 0.2.1 show a loss, and gives the names of all those files.
-func (s *Store) convertMarks(c *change) (names []string, _ error) {
-	rotten, rottenErr := s.folder.names(rottenPrefix)
-	for _, name := range rotten {
+// convertRotten flags the volumes of those that repair has not put back, and gives all the names.
+func (s *Store) convertRotten(c *change) ([]string, error) {
+	names, err := s.folder.names(rottenPrefix)
+	for _, name := range names {
 		var k key
 		if decoded, _ := hex.DecodeString(strings.TrimPrefix(name, rottenPrefix)); copy(k[:], decoded) == keySize {
 			if _, repaired := c.find(k); !repaired {
@@ -129,22 +124,11 @@ func (s *Store) convertMarks(c *change) (names []string, _ error) {
 			}
 		}
 	}
-	synced, syncedErr := s.folder.names(syncedPrefix)
-	for _, name := range synced {
-		var k key
-		var decoded []byte
-		var at position
-		_, err := fmt.Sscanf(name, syncedPrefix+"%x-%x-%d", &decoded, &at.segment, &at.offset)
-		// If its file reaches that far, the replay has judged the record.
-		if err == nil && copy(k[:], decoded) == keySize && at.offset >= c.segment(at.segment).end {
-			s.flag(c, k.slot().Volume)
-		}
-	}
-	return append(rotten, synced...), errors.Join(rottenErr, syncedErr)
+	return names, err
 }
 
-// dropMarks removes the files of 0.2.1 once the flags that replace them are durable. If it cannot, the next start converts them again.
-func (s *Store) dropMarks(x *index, names []string) {
+// dropNames removes empty files once the flags that replace them are durable. If it cannot, the next start reads them again.
+func (s *Store) dropNames(x *index, names []string) {
 	if len(names) == 0 || x.use(x.flush) != nil || x.fs.Err() != nil {
 		return
 	}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -60,6 +61,44 @@ func TestARecordThatRotsBeforeTheIndexHasItFlagsItsVolume(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestAKilledStoreFlagsItsLatestSegmentIfNothingIsLeftOfIt(t *testing.T) {
+	for name, spoil := range map[string]func(left *vfs.MemFS, path string, p place){
+		"its file is gone": func(left *vfs.MemFS, path string, _ place) { must(t, left.Remove(path)) },
+		"that ends before it": func(left *vfs.MemFS, path string, p place) {
+			writeFile(t, left, path, readFile(t, left, path)[:p.offset])
+		},
+	} {
+		disk, f := vfs.NewCrashableMem(), logSegment(3)
+		s := open(t, memDir, options(disk, 1<<30))
+		must(t, s.Write(1, logSegment(1), f))
+		must(t, s.Write(1, logSegment(2))) // which comes late
+		left := afterKill(disk)
+		p, path := whereIs(t, s, f)
+		spoil(left, path, p)
+		if !open(t, memDir, options(left, 1<<30)).Damaged(1) {
+			t.Errorf("%s, and there is no flag", name)
+		}
+	}
+}
+
+func TestADiskThatHasNoRoomForTheMarkTakesTheLog(t *testing.T) {
+	full := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRename && !strings.Contains(op.Path, indexFolder) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})}
+	s := open(t, memDir, options(errorfs.Wrap(vfs.NewMem(), full), 1<<30))
+	must(t, s.Write(1, logSegment(1)))
+	full.On()
+	must(t, s.Write(1, logSegment(2)))
+	full.Off()
+	must(t, s.Write(1, logSegment(3)))
+	if marks, err := s.folder.names(syncedPrefix); err != nil || len(marks) != 1 {
+		t.Errorf("the marks are %v: %v", marks, err)
 	}
 }
 
@@ -184,11 +223,13 @@ func TestTheMarksOfAnEarlierReleaseBecomeFlags(t *testing.T) {
 		must(t, s.folder.touch(k.mark(p)))
 		must(t, open(t, memDir, options(disk, 1<<30)).folder.sync())
 		left := afterPowerCut(disk)
-		if _, err := left.Stat(s.folder.path(k.mark(p))); err == nil {
-			t.Errorf("if %s, the mark stays", name)
-		}
-		if got := open(t, memDir, options(left, 1<<30)).Damaged(1); got != k.damaged {
+		s = open(t, memDir, options(left, 1<<30))
+		if got := len(takeDamage(s)) > 0; got != k.damaged {
 			t.Errorf("if %s, the flag is %t", name, got)
+		}
+		must(t, s.Close())
+		if open(t, memDir, options(left, 1<<30)).Damaged(1) {
+			t.Errorf("if %s, the flag comes back after repair has cleared it", name)
 		}
 	}
 }

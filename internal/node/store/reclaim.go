@@ -133,6 +133,7 @@ func (s *Store) collect(x *index) (bool, error) {
 		return false, err
 	}
 	if len(empty) > 0 {
+		s.unmark(empty)
 		if err := turn.Slice(0, func() error { return s.log.remove(empty) }); err != nil {
 			return false, err
 		}

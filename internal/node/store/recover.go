@@ -146,7 +146,7 @@ func (s *Store) catchUp(fresh bool) error {
 		return err
 	}
 	old := s.index.Load()
-	var marks []string
+	var needless []string
 	err = x.edit(func(c *change) error {
 		s.adoptDamage(c)
 		dead := map[position]bool{}
@@ -168,8 +168,10 @@ func (s *Store) catchUp(fresh bool) error {
 		if err := s.replay(c, lengths, dead); err != nil {
 			return err
 		}
-		marks, err = s.convertMarks(c)
-		return err
+		marks, marksErr := s.checkSynced(c)
+		rotten, rottenErr := s.convertRotten(c)
+		needless = append(marks, rotten...)
+		return errors.Join(marksErr, rottenErr)
 	})
 	if err == nil && x.saved < s.erased { // or a crash would find it stale
 		err = x.use(x.flush)
@@ -178,7 +180,7 @@ func (s *Store) catchUp(fresh bool) error {
 		x.close()
 		return err
 	}
-	s.dropMarks(x, marks)
+	s.dropNames(x, needless)
 	defer s.tablesChanged()
 	s.serial.Store(max(s.serial.Load(), uint64(x.progress.serial)))
 	s.recoveries.Add(1)

@@ -11,6 +11,7 @@
 //	index/                           Pebble, without a write-ahead log (keys in index.go), read from memory (resident.go)
 //	erased-<n>                       empty; the index's garbage up to number n may be gone from the log
 //	scrubbed-<key>                   empty; the scrub's bookmark
+//	synced-<key>-<id>-<offset>       empty; the last segment of the ledgers' log that was synced, and where (synced.go)
 //	seals.a, seals.b                 two copies of the seal table (seals.go)
 //	reserve                          room that is given up for verdicts when the disk has no other (reserve.go)
 //	LOCK
@@ -143,6 +144,7 @@ type Store struct {
 	rounds rounds
 
 	turn       lock // held to change the index or the seals
+	synced     syncedMark
 	index      atomic.Pointer[index]
 	recovering atomic.Bool
 	recoveries atomic.Int64

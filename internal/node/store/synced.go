@@ -1,0 +1,78 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+)
+
+// A replay finds rot in the records that the index had yet to save, but not a file that has gone, or that ends just before
+// one. So the store names its latest segment of the ledgers' log in an empty file, and flags the volume if that record's place
+// is gone. The mark is not synced, since every change of the catalog would wait for that, and nothing else relies on it.
+
+const (
+	syncedPrefix = "synced-"
+	syncedFormat = syncedPrefix + "%x-%x-%d"
+)
+
+// A syncedMark is a segment of the ledgers' log that was synced, and where.
+type syncedMark struct {
+	key key
+	at  position
+}
+
+func (m syncedMark) name() string {
+	return fmt.Sprintf(syncedFormat, m.key[:], uint64(m.at.segment), m.at.offset)
+}
+
+func (m syncedMark) yieldsTo(k key) bool {
+	return k.stripe().Ledger() && !k.stripe().Tidies() && k.stripe().Compare(m.key.stripe()) >= 0
+}
+
+// checkSynced follows a replay. It flags the volumes of the marks that no file reaches, and gives those that are now needless.
+func (s *Store) checkSynced(c *change) (needless []string, _ error) {
+	names, err := s.folder.names(syncedPrefix)
+	s.synced = syncedMark{}
+	for _, name := range names { // copying an old folder over this one leaves two
+		var m syncedMark
+		var k []byte
+		if _, err := fmt.Sscanf(name, syncedFormat, &k, &m.at.segment, &m.at.offset); err != nil || copy(m.key[:], k) != keySize {
+			continue
+		}
+		if m.at.offset >= c.segment(m.at.segment).end {
+			s.flag(c, m.key.slot().Volume)
+		} else if s.synced.yieldsTo(m.key) {
+			s.synced = m
+		}
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return name == s.synced.name() }), err
+}
+
+// markSynced is given batches that are durable. It needs the turn. It fails no write, since a full disk must still take the log.
+func (s *Store) markSynced(batches []*batch) {
+	latest := s.synced
+	for _, b := range batches {
+		for i, r := range b.records {
+			if latest.yieldsTo(r.key()) {
+				latest = syncedMark{r.key(), b.places[i].position}
+			}
+		}
+	}
+	if latest == s.synced {
+		return
+	}
+	if err := s.folder.moveMark(s.synced.name(), latest.name()); err != nil {
+		s.logger.Debug("cannot mark a segment of the ledgers' log as synced", "err", err)
+		return
+	}
+	s.synced = latest
+}
+
+// unmark comes before these files are removed. If it fails, the next start flags a volume for no reason.
+func (s *Store) unmark(files map[segmentID]segment) {
+	s.turn.Lock()
+	defer s.turn.Unlock()
+	if _, marked := files[s.synced.at.segment]; marked && s.folder.remove(s.synced.name()) == nil {
+		s.synced = syncedMark{}
+		_ = s.folder.sync()
+	}
+}
