@@ -54,6 +54,12 @@ func (said Testimonies) Cluster(sites []*topology.Site) (cluster topology.Cluste
 	return cluster
 }
 
+// Foreign says that a node's last token is known to be from another cluster than this one.
+func (t *Testimony) Foreign(own topology.ClusterID) bool {
+	latest := t.latestEra()
+	return latest != 0 && own.Foreign(ClusterOf(t.Cluster, latest))
+}
+
 func (t *Testimony) latestEra() (latest Era) {
 	if t != nil {
 		for _, token := range t.Tokens {

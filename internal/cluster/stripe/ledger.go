@@ -51,7 +51,7 @@ type Files struct {
 	Erased *Erasure `cbor:",omitempty"`
 	// Through is where this page ends, if another follows.
 	Through ID `cbor:",omitzero"`
-	// Doubtful is set unless every holder of every volume that takes the log is a clean witness.
+	// Doubtful is set if a holder of a volume that takes the log is no clean witness, and Erased does not cover that.
 	Doubtful *Doubtful `cbor:",omitempty"`
 }
 
@@ -89,6 +89,11 @@ type Erasure struct {
 	ID uint64
 	// Holders are the doubtful ones of those volumes.
 	Holders *Doubtful `cbor:",omitempty"`
+}
+
+// OnlyDamage says that all the holders of its volumes answer from their own disks.
+func (e *Erasure) OnlyDamage() bool {
+	return e.Holders != nil && len(e.Holders.Silent)+len(e.Holders.Unfilled) == 0
 }
 
 func (e *Erasure) Error() string {

@@ -31,11 +31,11 @@ func Lost(err error) bool { return errors.Is(err, ErrGap) || errors.As(err, new(
 func (s *Survey) Unproven() *stripe.Doubtful { return s.files.doubtful }
 
 // AskConsent is what an empty ledger says that waits only because the log's end is Unproven.
-const AskConsent = "start those nodes on their own disks, or wait for repair; to open on the word of the log's other holders, run `regrow restore`"
+const AskConsent = "start those nodes on their own disks; or, to open on the word of the log's other holders, run `regrow restore`"
 
-// Gone says that the nodes have no segment and no checkpoint, and that no erased or damaged disk had any.
+// Gone says that the nodes have no segment and no checkpoint, and that no disk which may yet turn up had any.
 func (s *Survey) Gone() bool {
-	return len(s.files.segments) == 0 && len(s.files.checkpoints) == 0 && s.files.erased == nil
+	return len(s.files.segments) == 0 && len(s.files.checkpoints) == 0 && (s.files.erased == nil || s.files.erased.OnlyDamage())
 }
 
 // Loss says why empty ledgers cannot load the catalog, as far as the list shows. It reads only the checkpoints' own lists.

@@ -150,6 +150,7 @@ func Run(ctx context.Context, client *admin.Client, o Options) (report *Report, 
 		if err := move(ctx, client.Cluster(), from, save, o, report); err != nil {
 			return err
 		}
+		c.Consent(ctx) // this run knows where the log ends
 		return old.markMoved(ctx)
 	})
 }

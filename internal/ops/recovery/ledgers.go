@@ -99,7 +99,7 @@ func (c Cluster) Survey(ctx context.Context) (*archive.Survey, error) {
 func (c Cluster) AwaitLedgers(ctx context.Context, bytes uint64, progress Progress) error {
 	progress("waiting for the ledgers to load the catalog", 0, 0)
 	for began, limit := time.Now(), ledgersPatience+time.Duration(bytes/leastLoadRate)*time.Second; ; {
-		c.consent(ctx)
+		c.Consent(ctx)
 		err := c.Catalog.Format(access.Unarchived(ctx)) // which changes nothing, unless a thief has deleted a stamp
 		if err == nil {
 			return nil
@@ -110,8 +110,8 @@ func (c Cluster) AwaitLedgers(ctx context.Context, bytes uint64, progress Progre
 	}
 }
 
-// consent is good for one try of each ledger. One that runs or is down does not answer, and needs none.
-func (c Cluster) consent(ctx context.Context) {
+// Consent lets each ledger that is waiting to start do without doubtful holders of the log, in its next try.
+func (c Cluster) Consent(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, consentLimit)
 	defer cancel()
 	var calls sync.WaitGroup

@@ -71,7 +71,7 @@ func (r remap) run(ctx context.Context) error {
 		}
 		census.SealAll(ctx, r.File.Sites, r.Via, epoch) // so that a gateway with the old map completes no write
 	}
-	found, logInDoubt, err := r.findVolumes(ctx, was.Volumes, lastToken(said))
+	found, logInDoubt, err := r.findVolumes(ctx, was.Volumes, said)
 	switch {
 	case err != nil:
 		return err
@@ -133,10 +133,10 @@ func lastToken(said lineage.Testimonies) (last time.Time) {
 
 // findVolumes takes a census, and lays out every volume that is known or holds anything.
 func (r remap) findVolumes(
-	ctx context.Context, was map[volume.ID]*volume.Volume, lastToken time.Time,
+	ctx context.Context, was map[volume.ID]*volume.Volume, said lineage.Testimonies,
 ) (_ map[volume.ID]*volume.Volume, logInDoubt bool, _ error) {
-	nodes := &roster{census: census.Take(ctx, r.File.Sites, r.Via)}
-	nodes.census.LastToken = lastToken
+	nodes := &roster{census: census.Take(ctx, r.File.Sites, r.Via).WithoutForeign(said)}
+	nodes.census.LastToken = lastToken(said)
 	if err := nodes.now().Fits(r.File); err != nil {
 		return nil, false, err
 	}

@@ -58,6 +58,21 @@ func (c Census) Without(n *topology.Process) Census {
 	return c
 }
 
+// WithoutForeign gives the census in which the disks of an earlier cluster are silent. They may hold a longer log than its own.
+func (c Census) WithoutForeign(said lineage.Testimonies) Census {
+	own := said.Cluster(c.asked)
+	foreign := func(n *topology.Process) bool { return said[n.ID].Foreign(own) }
+	for _, site := range c.asked {
+		for _, n := range site.Nodes {
+			if foreign(n) {
+				c = c.Without(n)
+			}
+		}
+	}
+	c.Holdings = slices.DeleteFunc(slices.Clone(c.Holdings), func(h Holding) bool { return foreign(h.Node) })
+	return c
+}
+
 // SilentIn counts a site's nodes that did not answer.
 func (c Census) SilentIn(site topology.SiteID) int {
 	return len(slices.DeleteFunc(slices.Clone(c.Silent), func(n *topology.Process) bool { return n.Site != site }))

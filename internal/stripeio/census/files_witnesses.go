@@ -59,8 +59,8 @@ func (said answers) doubts(c *topology.Cluster, m Layout, silent map[volume.ID]c
 			continue
 		}
 		unclean := silent[id].Union(v.Where(func(n topology.NodeID) bool { return said.damage(c, v, n) != 0 }))
-		all.add(c, said, v, unclean.Union(v.Guessed))
 		if placement.ShowsLog(v, v.Everywhere().Minus(unclean)) {
+			all.add(c, said, v, unclean.Union(v.Guessed))
 			continue
 		}
 		lost = append(lost, id)
@@ -76,6 +76,8 @@ func (said answers) doubts(c *topology.Cluster, m Layout, silent map[volume.ID]c
 	if len(lost) == 0 {
 		return all.sorted(), nil
 	}
+	// A checkpoint can make up for those disks and flags, which the ID names. But a node may be silent again after later writes.
+	all.Silent = append(all.Silent, ofLost.Silent...)
 	return all.sorted(), &stripe.Erasure{Volumes: lost, ID: loss.Sum64(), Holders: ofLost.sorted()}
 }
 
