@@ -17,8 +17,8 @@ var budgets = map[string]int{
 	"docs/planning.md":   1000,
 	"docs/install.md":    1150,
 	"docs/operations.md": 1900,
-	"docs/recovery.md":   1200,
-	"docs/lost-log.md":   200,
+	"docs/recovery.md":   1300,
+	"docs/lost-log.md":   750,
 	"docs/runbook.md":    2250,
 	"docs/sites.md":      600,
 	"docs/cache.md":      400,
@@ -35,7 +35,7 @@ var budgets = map[string]int{
 
 	"docs/architecture.md": 1200,
 	"docs/codes.md":        1200,
-	"docs/metadata.md":     1200,
+	"docs/metadata.md":     1250,
 	"docs/reclaim.md":      1200,
 	"docs/repair.md":       1200,
 

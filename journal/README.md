@@ -102,6 +102,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | entry | decision |
 |---|---|
 | [catalog-transactions](catalog-transactions.md) | A commit is one etcd transaction, which applies at most once. |
+| [absence-is-no-proof](absence-is-no-proof.md) | Empty ledgers open by themselves only if every holder of the log answers from its own disk, undamaged. Otherwise they wait for `regrow restore`. |
 | [catalog-at-size](catalog-at-size.md) | The catalog stays a fixed number of etcd groups, of 10 million objects each. |
 | [small-records](small-records.md) | Old references are compressed into bundles, so that an object takes little more than one key. |
 | [etcd-latency](etcd-latency.md) | Reads go to the site's own etcd member, and take two round trips between sites. |
@@ -723,9 +724,9 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [second-accepted-loss-ignores-returned-nodes](bug-second-accepted-loss-ignores-returned-nodes.md) | fixed | A second `restore --accept-loss` gave up an end of the log that had returned. |
 | [old-full-archive-cannot-prune](bug-old-full-archive-cannot-prune.md) | open | An archive that 0.2.0 filled with tiny objects may refuse deletes for good. |
 | [deposit-is-undone](bug-deposit-is-undone.md) | open | A change that reads showed with one of three sites out can be undone by the loss of all ledgers, while its holders are off. |
-| [torn-coded-segment-closes-catalog](bug-torn-coded-segment-closes-catalog.md) | open | A half-stored segment of a coded log keeps empty ledgers closed while nodes are out. |
+| [torn-coded-segment-closes-catalog](bug-torn-coded-segment-closes-catalog.md) | fixed | A half-stored segment of a coded log keeps empty ledgers closed while nodes are out. |
 | [one-witness-ends-the-log](bug-one-witness-ends-the-log.md) | fixed | Empty ledgers took one old or rotten holder's word for the end of the log. |
-| [rotten-partial-segment-closes-catalog](bug-rotten-partial-segment-closes-catalog.md) | open | Rot in all copies of a half-stored last segment keeps empty ledgers closed. |
+| [rotten-partial-segment-closes-catalog](bug-rotten-partial-segment-closes-catalog.md) | fixed | Rot in all copies of a half-stored last segment keeps empty ledgers closed. |
 | [survey-reads-dropped-files](bug-survey-reads-dropped-files.md) | fixed | Hundreds of rotten segments kept ledgers reading for minutes, and a backup from being loaded. |
 | [second-backup-is-undone](bug-second-backup-is-undone.md) | fixed | After a second backup was loaded, ledgers on their old disks brought the lost history back. |
 | [earlier-clock-undoes-a-backup](bug-earlier-clock-undoes-a-backup.md) | open | Nodes on old disks still can if the second is loaded under an earlier clock. |
@@ -733,8 +734,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [backup-passes-paused-ledgers](bug-backup-passes-paused-ledgers.md) | fixed | A backup was loaded beside paused ledgers, whose later changes a restart then undid. |
 | [late-migrate-undoes-writes](bug-late-migrate-undoes-writes.md) | fixed | A load of a backup that stalled, and went on after another, undid the changes since. |
 | [overlapping-loads-undo-writes](bug-overlapping-loads-undo-writes.md) | open | It still can if both run at once, and it stalls right after its last look. |
-| [old-witnesses-end-the-log](bug-old-witnesses-end-the-log.md) | open | Empty ledgers believe two holders on old disks while the others are off. |
-| [unmarked-segment-rots-unnamed](bug-unmarked-segment-rots-unnamed.md) | open | Rot in the log's end leaves no trace on a node that could not mark it. |
+| [old-witnesses-end-the-log](bug-old-witnesses-end-the-log.md) | fixed | Empty ledgers believe two holders on old disks while the others are off. |
+| [unmarked-segment-rots-unnamed](bug-unmarked-segment-rots-unnamed.md) | fixed | Rot in the log's end leaves no trace on a node that could not mark it. |
 | [rebuilt-map-hides-a-rotten-log-end](bug-rebuilt-map-hides-a-rotten-log-end.md) | fixed | If the map was lost too, `restore` gave up a rotten end of the log unasked. |
 | [forks-digest-outvotes-a-sound-store](bug-forks-digest-outvotes-a-sound-store.md) | fixed | Ledgers that came back with a lost fork made another throw its store away. |
 | [long-entry-keeps-archive-full](bug-long-entry-keeps-archive-full.md) | fixed | One long entry of the log kept an emptied archive of tiny disks full. |

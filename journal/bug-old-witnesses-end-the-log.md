@@ -1,6 +1,8 @@
 # Empty ledgers believe two holders on old disks while the others are off
 
-**Open.** All ledgers lose their disks, and start while ten of a volume's twelve holders are off. If the other two are on old copies of their disks, the catalog opens without its last changes. With `msr` one such holder is enough. That is past the tolerances, but the answer should be 503.
+**Fixed.** Empty ledgers no longer open by themselves while any holder is away: see [absence is no proof](absence-is-no-proof.md). `TestTwoHoldersOnOldDisksDoNotEndTheLog` is now a simulation in test/sim/replay. The rest of this entry is from before the fix.
+
+All ledgers lose their disks, and start while ten of a volume's twelve holders are off. If the other two are on old copies of their disks, the catalog opens without its last changes. With `msr` one such holder is enough. That is past the tolerances, but the answer should be 503.
 
 - **Found by:** working out the limits of [the fix for one witness](bug-one-witness-ends-the-log.md). It was not run on a cluster.
 - **Cause:** those two give the same lists as the sound survivors of any ten nodes, with which the catalog must open.

@@ -1,6 +1,8 @@
 # Rot in a segment that was only partly stored keeps empty ledgers closed
 
-**Open.** All ledgers lose their disks while their last segment has reached only some nodes, in two sites or more. Then every one of those copies rots. That may be just two nodes, and nothing acknowledged is lost, but the catalog stays closed.
+**Fixed.** Nodes name no rotten segment any more. The other holders are clean witnesses, so repair clears the [flags](absence-is-no-proof.md) and the ledgers open. The test has lost its mark, and is otherwise unchanged. The rest of this entry is from before the fix.
+
+All ledgers lose their disks while their last segment has reached only some nodes, in two sites or more. Then every one of those copies rots. That may be just two nodes, and nothing acknowledged is lost, but the catalog stays closed.
 
 - **Found by:** reading [the fix for a rotten end](bug-rotten-log-end-opens-older-catalog.md), and then a simulation.
 - **Cause:** `census.RottenFiles` counts a segment that nodes of two sites have dropped, whether or not it was ever on the others.

@@ -1,6 +1,8 @@
 # Rot in the log's end leaves no trace on a node that could not mark it
 
-**Open.** Every copy of the last segment rots, on nodes that stop before they have indexed it durably, and all ledgers lose their disks. If those nodes had no room for the mark even after giving up some of their reserve, or ran 0.2.0, the catalog can open unasked without its last changes.
+**Fixed.** A replay flags the volume for any record that it cannot read, with or without a mark: see [absence is no proof](absence-is-no-proof.md). The tests are `TestARecordThatRotsBeforeTheIndexHasItFlagsItsVolume` and `TestRecordsThatVanishOnEveryHolderKeepEmptyLedgersClosed`. The rest of this entry is from before the fix.
+
+Every copy of the last segment rots, on nodes that stop before they have indexed it durably, and all ledgers lose their disks. If those nodes had no room for the mark even after giving up some of their reserve, or ran 0.2.0, the catalog can open unasked without its last changes.
 
 - **Found by:** working out the limits of [the fix that syncs the mark](bug-rot-found-at-start-leaves-no-name.md). It was not run on a cluster.
 - **Cause:** `markSynced` fails no write, and without the mark a replay takes rot for a torn write.

@@ -6,14 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
 // Only the first site gets the segment, and no read shows its change.
-func TestEmptyLedgersOpenBesideATornCodedSegmentWithoutOneSitesNodes(t *testing.T) {
-	bug.Known(t, "torn_coded_segment_closes_catalog")
+func TestARestoreOpensBesideATornCodedSegmentWithoutOneSitesNodes(t *testing.T) {
 	labtest.Simulate(t, fixture.TinySites+" --sites 3 --copies-up-to 0 --dead-after 1h", func(t *testing.T, c *labtest.Cluster) {
 		objects := fixture.PutEach(t, c, "kept/", 2)
 		time.Sleep(5 * time.Second) // so that no other segment is under way
@@ -26,6 +24,7 @@ func TestEmptyLedgersOpenBesideATornCodedSegmentWithoutOneSitesNodes(t *testing.
 		c.Lab("kill", unreached...)
 		time.Sleep(10 * time.Second)
 		c.Lab("start", append(c.Nodes("c"), ledgers...)...)
+		fixture.RestoreMetadata(c)
 		c.Eventually("a read", func() error { return c.At("a")[0].Get(t.Context(), objects[1]) })
 	})
 }
