@@ -462,7 +462,7 @@ func TestASoundGroupKeepsTheRecordsOfLostObjects(t *testing.T) {
 }
 
 // Every holder of a small object is silent or on a new disk, and no site has a spare node. The map knows their volume, so the
-// restore knows what it has not seen. Then one copy is enough.
+// restore knows what it has not seen. Then one copy is enough for the object, but it takes two to show where the log ends.
 func TestARestoreMissesNoVolumeOfCopies(t *testing.T) {
 	t.Parallel()
 	for name, kept := range map[string][]int{"ten disks are lost": {0, 1}, "eleven disks are lost": {0}} {
@@ -489,8 +489,15 @@ func TestARestoreMissesNoVolumeOfCopies(t *testing.T) {
 				}
 				c.Lab("start", silent...)
 				time.Sleep(5 * time.Second)
-				fixture.RestoreMetadata(c, "--no-backup")
+				if len(kept) > 1 {
+					fixture.RestoreMetadata(c, "--no-backup")
+				} else if out, err := c.Try("restore"); err == nil {
+					t.Fatalf("the restore went by one witness: %s", out)
+				} else {
+					fixture.RestoreMetadata(c, "--accept-loss")
+				}
 				c.Must(fixture.SettledRead(t, c, c.Clients[0], o))
+				c.Verify(c.Clients)
 			})
 		})
 	}
