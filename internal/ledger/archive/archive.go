@@ -187,7 +187,7 @@ func (f file) String() string { return f.name.String() }
 // listing has each kind of file by its index.
 type listing struct {
 	segments, checkpoints, pieces, claims []file
-	rotten                                []name // see stripe.Files
+	doubtful                              *stripe.Doubtful
 	newCluster                            bool
 	erased                                *stripe.Erasure
 }
@@ -222,14 +222,9 @@ func (a *Archive) list(ctx context.Context) (l listing, _ error) {
 			}
 		}
 	}
-	for _, ref := range found.Rotten {
-		if n := name(ref.ID.Blob()); n == a.signed(n) {
-			l.rotten = append(l.rotten, n)
-		}
-	}
 	slices.SortFunc(l.segments, byIndex)
 	slices.SortFunc(l.checkpoints, byIndex)
-	l.newCluster, l.erased = found.NewCluster, found.Erased
+	l.newCluster, l.erased, l.doubtful = found.NewCluster, found.Erased, found.Doubtful
 	return l, nil
 }
 

@@ -1,0 +1,138 @@
+package store
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"maps"
+	"math/rand/v2"
+	"strings"
+
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+)
+
+// Nothing refers to the last segment of the ledgers' log, so a list that lacks it looks like a shorter log. The store
+// therefore flags each volume in which it may have lost anything, until repair has compared it with other nodes' slots.
+// A torn write counts too, since a replay cannot tell it from a record that has rotted.
+//
+// A flag is a row of the index, and is written before the change that forgets what was lost. What reaches the disk is a prefix
+// of the index's changes. So after any crash the flag is there, or the loss is found again, and that takes no sync.
+
+// Damage has a random number for each flagged volume, which changes with each new loss.
+type Damage = map[volume.ID]uint64
+
+// Damage gives the volumes in which the store may have lost fragments. It does not touch the disk.
+// Where rot left no trace of whose fragment it was, or a failed disk has come back, that is all of them.
+func (s *Store) Damage() Damage {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return maps.Clone(s.damage)
+}
+
+// Damaged says whether Damage has the volume.
+func (s *Store) Damaged(v volume.ID) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.damage[v] != 0
+}
+
+// MarkDamaged flags a volume. That is durable no later than any Delete that follows.
+func (s *Store) MarkDamaged(v volume.ID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.damage[v], s.damageUnsaved = rand.Uint64()|1, true
+	s.wakeJanitor()
+}
+
+// Mended clears the flags that still have these numbers. A crash may bring them back.
+func (s *Store) Mended(compared Damage) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for v, number := range compared {
+		if number != 0 && s.damage[v] == number {
+			delete(s.damage, v)
+			s.damageUnsaved = true
+			s.wakeJanitor()
+		}
+	}
+}
+
+// saveDamage brings the index's flags up to date. Every edit begins with it, and one that flags a volume calls it again.
+func (s *Store) saveDamage(c *change) {
+	s.mu.Lock()
+	if !s.damageUnsaved {
+		s.mu.Unlock()
+		return
+	}
+	now := maps.Clone(s.damage)
+	s.damageUnsaved = false
+	s.mu.Unlock()
+	for v := range c.x.damage {
+		if now[v] == 0 {
+			c.set(row(damageRow, uint64(v)), nil)
+		}
+	}
+	for v, number := range now {
+		if c.x.damage[v] != number {
+			c.set(row(damageRow, uint64(v)), encodeValue(number))
+		}
+	}
+	c.x.damage = now
+}
+
+// flag is MarkDamaged within a change.
+func (s *Store) flag(c *change, v volume.ID) {
+	s.MarkDamaged(v)
+	s.saveDamage(c)
+}
+
+// adoptDamage joins the flags of an index that has just been opened with those that the store has.
+func (s *Store) adoptDamage(c *change) {
+	s.mu.Lock()
+	for v, number := range c.x.damage {
+		if s.damage[v] == 0 {
+			s.damage[v] = number
+		}
+	}
+	s.damageUnsaved = true
+	s.mu.Unlock()
+	s.saveDamage(c)
+}
+
+func (x *index) loadDamage() (err error) {
+	x.damage = make(Damage)
+	for row, value := range x.rows([]byte{damageRow}, []byte{damageRow + 1}, &err) {
+		var number [1]uint64
+		if _, malformed := decodeValue(value, number[:]); malformed != nil || len(row) != 9 {
+			return x.failed(errMalformed)
+		}
+		x.damage[volume.ID(binary.BigEndian.Uint64(row[1:]))] = number[0]
+	}
+	return err
+}
+
+// rottenPrefix begins the names in which 0.2.1 kept the key of each slot's last lost segment of the ledgers' log.
+const rottenPrefix = "rotten-"
+
+// convertRotten flags the volumes of those that repair has not put back, and gives all the names.
+func (s *Store) convertRotten(c *change) ([]string, error) {
+	names, err := s.folder.names(rottenPrefix)
+	for _, name := range names {
+		var k key
+		if decoded, _ := hex.DecodeString(strings.TrimPrefix(name, rottenPrefix)); copy(k[:], decoded) == keySize {
+			if _, repaired := c.find(k); !repaired {
+				s.flag(c, k.slot().Volume)
+			}
+		}
+	}
+	return names, err
+}
+
+// dropNames removes empty files once the flags that replace them are durable. If it cannot, the next start reads them again.
+func (s *Store) dropNames(x *index, names []string) {
+	if len(names) == 0 || x.use(x.flush) != nil || x.fs.Err() != nil {
+		return
+	}
+	for _, name := range names {
+		_ = s.folder.remove(name)
+	}
+}
