@@ -8,8 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/ledger/archive"
+	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 )
 
@@ -129,5 +133,52 @@ func TestASegmentFromBeforeAnOpeningIsStoredAgainBeforeItCounts(t *testing.T) {
 		v.delay(segmentTime)
 		v.start(v.machines...)
 		v.verify(v.machines...)
+	})
+}
+
+// loadBackup stores a ledger's store as a new root, as an operator does.
+func (v *vault) loadBackup(from *machine) {
+	ctx, config := v.t.Context(), from.config
+	l, err := Open(config)
+	must(v.t, err)
+	at, err := v.survey().Succeed(ctx, lineage.Token{Era: 1 << 40})
+	must(v.t, err)
+	at.Members = consensus.Members{Index: at.Index, Voters: config.Voters}
+	must(v.t, l.store.Leap(at))
+	must(v.t, config.Archive.Checkpoint(ctx, l.store, config.FS, "scratch", func(context.Context, consensus.Position) error { return nil }))
+	must(v.t, l.Close())
+	from.config.FS = vfs.NewCrashableMem()
+}
+
+// The backup's log begins at entry 1, so the superseded one is far longer. One ledger has gone on running with that.
+func TestALoadedBackupOutranksALongerLogOnALedgerAndOnTheNodes(t *testing.T) {
+	simulateVault(t, func(t *testing.T, v *vault) {
+		stale, others := v.machines[0], v.machines[1:]
+		for range 100 {
+			v.mustWrite(stale, "v")
+		}
+		stale.cut.Store(true)
+		v.halt(others...)
+		v.destroy(others[1:]...)
+		superseded := v.storage.Files()
+		v.storage.SetFiles(nil)
+		v.loadBackup(others[0])
+		v.replaceEtcd(v.machines...)
+		v.start(others...)
+		v.mustWrite(others[0], "v")
+		stale.cut.Store(false)
+		time.Sleep(10 * time.Second)
+		if aside, err := isThere(stale.config, asideFolder); !aside {
+			t.Errorf("the ledger of the superseded log has not set that aside (%v)", err)
+		}
+		v.verify(v.machines...)
+
+		// The nodes go back too, and have only the superseded log.
+		v.halt(v.machines...)
+		v.storage.SetFiles(superseded)
+		v.start(v.machines...)
+		v.verify(v.machines...)
+		v.mustWrite(stale, "v")
+		v.verifyArchive()
 	})
 }

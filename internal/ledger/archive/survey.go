@@ -139,9 +139,12 @@ func (s *Survey) findEnd(ctx context.Context, r *reader) error {
 // Heed takes the root of a ledger's log. If that began after all that the survey has found, then the nodes have lost its files,
 // and have only those of a history that it has superseded. The survey forgets those.
 func (s *Survey) Heed(root consensus.Epoch) {
-	if root > s.End().Epoch {
-		*s = Survey{Of: Generation{Root: root}, Claimed: s.Claimed, Doubt: s.Doubt, archive: s.archive, all: s.all}
+	if root <= s.End().Epoch {
+		return
+	} else if s.Doubt == nil { // or else the file that cannot be read may be of that log
+		s.Reach = 0
 	}
+	*s = Survey{Of: Generation{Root: root}, Claimed: s.Claimed, Doubt: s.Doubt, Reach: s.Reach, archive: s.archive, all: s.all}
 }
 
 // madeUpFor says that a checkpoint was stored despite the erasure, however far the log has gone on since.
