@@ -19,9 +19,19 @@
 //   - If etcd is lost, calls that were under way are proposed again in the next epoch. Their callers see only a delay.
 //   - A ledger stops if its disk fails, if its log conflicts with another's, or if the others outvote its store's digest.
 //
+// # The log on the nodes
+//
+// Stable entries would not outlive the ledgers' disks, so they also go to an archive. Package archive has that protocol.
+//
+//   - A change is shown only once it is safe there, and acknowledged only once it is so in three sites.
+//   - A file counts only if a majority vouch for its writer's log after it was stored, and are still in its epoch.
+//   - A start takes what the archive has, and stores the end of that again before anything rests on it.
+//   - A store that opens is never erased because the archive differs from it. It is set aside.
+//
 // # Formats
 //
-// The folder holds log (see package wal) and store (see package kv). The value in etcd, and each message between ledgers,
+// The folder holds log (see package wal), store (see package kv) and perhaps set-aside, with an earlier pair of those.
+// The value in etcd, and each message between ledgers,
 // is a format byte, CBOR and a CRC-32C.
 //
 // The package keeps to the rules for virtual time: it holds no mutex across I/O, and opens no connection itself.
