@@ -64,6 +64,7 @@ func TestADepositOutlastsAnyTenNodes(t *testing.T) {
 		time.Sleep(150 * time.Second) // tidying must not take its further copies for needless
 		holders := holdersOfLatest(t, c)
 		loseLedgers(c, holders[:min(10, len(holders))])
+		fixture.RestoreMetadata(c)
 		c.Eventually("the delete stands", isGone(t, c.Clients[0], doomed))
 	})
 }
@@ -106,6 +107,7 @@ func TestAChangeThatRestartedLedgersShowFromTwoSitesOutlastsTenNodes(t *testing.
 		holders := holdersOfLatest(t, c)
 		loseLedgers(c, holders[:min(10, len(holders))])
 		staysGone(t, c, doomed)
+		fixture.RestoreMetadata(c)
 		c.Eventually("the delete stands", isGone(t, c.Clients[0], doomed))
 	})
 }
