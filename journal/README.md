@@ -148,6 +148,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 
 | entry | decision |
 |---|---|
+| [console-figures](console-figures.md) | The status gives the room in bytes of objects, and warns at nine tenths. The console has a password of its own. |
 | [operators-troubles](operators-troubles.md) | A process fetches the topology before it ends with an error, a node starts on a read-only disk, and a wrong certificate is refused. |
 | [topology](topology.md) | The cluster's description is signed, kept in the metadata, and reviewed before each change. |
 | [takeovers](takeovers.md) | A site takes over another's share of a volume as an ordinary repair job, which copies ten fragments of twelve. |
@@ -485,9 +486,9 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [drain-asks-to-start-running-nodes](bug-drain-asks-to-start-running-nodes.md) | fixed | A site's move logged that stripes might be left only on its old nodes. |
 | [draining-site-in-maintenance-is-rebuilt](bug-draining-site-in-maintenance-is-rebuilt.md) | fixed | A draining site that was stopped for maintenance was rebuilt over the links. |
 | [packing-undoes-cache-fetch](bug-packing-undoes-cache-fetch.md) | open | Objects that are packed after `cache fetch` are read over the links again. |
-| [old-resume-leaves-repair-paused](bug-old-resume-leaves-repair-paused.md) | open | 0.2.0 cannot lift a pause for everywhere that 0.2.1 set. |
+| [old-resume-leaves-repair-paused](bug-old-resume-leaves-repair-paused.md) | fixed | 0.2.0 cannot lift a pause for everywhere that 0.2.1 set. |
 | [outgrown-tally-is-dropped](bug-outgrown-tally-is-dropped.md) | fixed | The bill lost a process's old counts if its new ones had outgrown them. |
-| [empty-gateway-lowers-the-bill](bug-empty-gateway-lowers-the-bill.md) | open | A gateway that was down, or is on an empty disk, gives too low a bill while its peers are down. |
+| [empty-gateway-lowers-the-bill](bug-empty-gateway-lowers-the-bill.md) | fixed | A gateway that was down, or is on an empty disk, gives too low a bill while its peers are down. |
 | [healer-buries-copies](bug-healer-buries-copies.md) | fixed | A healer could fail long copies, packing and recoding. |
 | [healer-fills-the-map](bug-healer-fills-the-map.md) | fixed | A healer's certificate could fill the map's etcd. |
 | [detours-after-a-restore](bug-detours-after-a-restore.md) | fixed | After a restore with a rack dead, writes left out a sound site. |
@@ -762,8 +763,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [late-site-slows-all-writes](bug-late-site-slows-all-writes.md) | open | A site that answers late slows writes in every site. |
 | [cut-link-holds-a-write](bug-cut-link-holds-a-write.md) | open | A cut link holds a write for 5 s. |
 | [own-etcds-hung-member-keeps-clients](bug-own-etcds-hung-member-keeps-clients.md) | open | A hung member of the user's own etcd keeps its clients. |
-| [healthy-outlasts-a-cut](bug-healthy-outlasts-a-cut.md) | open | The console says "Healthy" for seconds after a site is cut off. |
-| [stored-counts-failed-uploads](bug-stored-counts-failed-uploads.md) | open | "Stored" counts uploads that failed. |
+| [healthy-outlasts-a-cut](bug-healthy-outlasts-a-cut.md) | fixed | The console says "Healthy" for seconds after a site is cut off. |
+| [stored-counts-failed-uploads](bug-stored-counts-failed-uploads.md) | fixed | "Stored" counts uploads that failed. |
 | [console-misleads](bug-console-misleads.md) | fixed | The console drew a thin margin in green, advised starting processes that ran, and hid warnings on a phone. |
 | [room-counts-all-of-a-large-disk](bug-room-counts-all-of-a-large-disk.md) | fixed | The status gave a site with one large disk room that it lacked. |
 | [apply-omits-machine-warnings](bug-apply-omits-machine-warnings.md) | fixed | `apply` did not repeat `plan`'s warnings about machines. |

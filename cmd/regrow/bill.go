@@ -9,6 +9,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/cluster/bill"
 	"github.com/regrow-archive/regrow/internal/ops/admin"
+	"github.com/regrow-archive/regrow/internal/ops/monitor"
 )
 
 type billCmd struct{ clusterFlags }
@@ -30,8 +31,8 @@ func (c *billCmd) Run(ctx context.Context) error {
 	}
 	return c.print(s, func(w io.Writer) {
 		fmt.Fprintf(w, "%s have crossed between sites, for %s.\n", units.Bytes(s.Bytes), units.Dollars(s.Dollars))
-		if len(s.Silent) > 0 {
-			fmt.Fprintf(w, "That leaves out what was counted in %s, where no gateway answers.\n", strings.Join(s.Silent, ", "))
+		if lacks := monitor.Lacks(s); lacks != "" {
+			fmt.Fprintln(w, lacks)
 		}
 		printItems(w, "CAUSE", s.Causes)
 		printItems(w, "BUCKET", s.Buckets, bill.Reads, bill.Writes)

@@ -33,7 +33,7 @@ type consoleCmd struct {
 }
 
 func (*consoleCmd) Help() string {
-	return "Sign in with the cluster's root S3 key. The console only looks: it changes nothing.\n\n" + example(
+	return "Sign in as viewer, with the password in pki/identity/console/password, or with the root S3 key. The console only looks: it changes nothing.\n\n" + example(
 		"regrow console --dir /tmp/lab",
 		"regrow console --cluster tidewater/cluster.yaml --listen :7480 --tls-cert console.pem --metrics 127.0.0.1:7410")
 }
@@ -47,21 +47,24 @@ func (c *consoleCmd) Run(ctx context.Context) error {
 	}
 	defer client.Close()
 	o := console.Options{Cluster: client.Cluster().Name, Log: log}
-	if o.Login, err = pki.Login(keys); err != nil {
+	isRoot, err := pki.Login(keys)
+	if err != nil {
 		return err
 	}
+	o.Login = func(name, secret string) bool { return pki.IsViewer(keys, name, secret) || isRoot(name, secret) }
 	identity, err := pki.Load(keys, string(topology.Console))
 	if err != nil {
 		return err
 	}
 	// Half the page's interval, so that a page that asks on time never gets the same answer twice.
-	o.Latest = monitor.New(ctx, func(ctx context.Context) (*report.Status, error) { return client.Status(ctx, true) }, pollEvery/2).Latest
+	watch := monitor.New(ctx, func(ctx context.Context) (*report.Status, error) { return client.Status(ctx, true) }, pollEvery/2)
+	o.Latest = watch.Prompt
 	const names = 100 // from each site, of which the page shows the first few
 	o.Statement = monitor.Statements(ctx, func(ctx context.Context) (*bill.Statement, error) { return client.Bill(ctx, names) })
 
 	m := metrics.New(metrics.Owner{Cluster: o.Cluster, Name: "console", Role: topology.Console, NotAfter: identity.NotAfter})
 	m.SetHealth(func() error { return nil }) // whether the cluster answers is regrow_cluster_up
-	m.Cluster(o.Cluster, o.Latest)
+	m.Cluster(o.Cluster, watch.Latest)
 	m.Bill(o.Cluster, o.Statement)
 	m.Targets(client.Cluster)
 	if err := serveMetrics(ctx, c.Metrics, m, log); err != nil {
@@ -74,7 +77,7 @@ func (c *consoleCmd) Run(ctx context.Context) error {
 	}
 	defer l.Close()
 	if err := c.print(map[string]string{"url": url}, func(w io.Writer) {
-		fmt.Fprintf(w, "The console is at %s. Sign in with the root S3 key, which is in %s where the cluster was made.\n", url, pki.RootKeyFile(keys))
+		fmt.Fprintf(w, "The console is at %s. Sign in as %s, with the password in %s, or with the root S3 key.\n", url, pki.Viewer, pki.ViewerFile(keys))
 	}); err != nil {
 		return err
 	}

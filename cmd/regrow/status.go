@@ -86,8 +86,9 @@ func (c *statusCmd) show(sample monitor.Sample) error {
 		}
 		printProgress(w, s.Repair)
 		fmt.Fprintf(w, "Stored: %s. %s\n", monitor.Stored(s), monitor.Tolerance(s))
+		fmt.Fprintf(w, "On the nodes, with garbage and unfinished uploads: %s. Room for more objects: %s.\n", monitor.Held(s), monitor.Room(s))
 		if s.CopiedBytes > 0 {
-			fmt.Fprintf(w, "%s of it is small objects, kept as whole copies. With them it takes %.3f times its size.\n",
+			fmt.Fprintf(w, "%s on the nodes is small objects, kept as whole copies. With them the data takes %.3f times its size.\n",
 				units.Bytes(s.CopiedBytes), float64(s.FragmentBytes)/float64(s.StoredBytes))
 		}
 		printProblems(w, s.Problems)
@@ -261,7 +262,7 @@ func printLinks(w io.Writer, flows []monitor.Flow, watching bool) {
 	} else {
 		fmt.Fprintln(w, "\nLinks, since the gateways started")
 	}
-	row(w, "link", "state", "clients", "repair", "repair budget", "rate")
+	row(w, "link", "state", "clients", "repair", "packing", "repair budget", "rate")
 	limit := func(rate int64) string {
 		if rate == 0 {
 			return "no cap"
@@ -269,13 +270,13 @@ func printLinks(w io.Writer, flows []monitor.Flow, watching bool) {
 		return units.Rate(rate)
 	}
 	for _, f := range flows {
-		clients, repair := units.Bytes(f.ForegroundBytes), units.Bytes(f.RepairBytes)
+		clients, repair, packing := units.Bytes(f.ForegroundBytes), units.Bytes(f.OnlyRepair()), units.Bytes(f.RecodingBytes)
 		switch {
 		case f.Known:
-			clients, repair = units.Rate(f.Foreground), units.Rate(f.Repair)
+			clients, repair, packing = units.Rate(f.Foreground), units.Rate(f.Repair), units.Rate(f.Recoding)
 		case watching || !f.Counted:
-			clients, repair = "-", "-"
+			clients, repair, packing = "-", "-", "-"
 		}
-		row(w, f.From+" to "+f.To, string(f.State), clients, repair, limit(f.RepairBudget), limit(f.Rate))
+		row(w, f.From+" to "+f.To, string(f.State), clients, repair, packing, limit(f.RepairBudget), limit(f.Rate))
 	}
 }

@@ -65,8 +65,11 @@ func (g *group) eachUsage(ctx context.Context, revision int64, visit func(bucket
 }
 
 // Objects counts a group's objects, as this site has them. It is a guess, for the status.
-func (c *Catalog) Objects(ctx context.Context, group stripe.Group) (n int64, _ error) {
-	err := c.groups[group].eachUsage(access.Unarchived(ctx), 0, func(_ string, u Usage) { n += u.Objects })
+// It adds each bucket's share to buckets.
+func (c *Catalog) Objects(ctx context.Context, group stripe.Group, buckets map[string]Usage) (n int64, _ error) {
+	err := c.groups[group].eachUsage(access.Unarchived(ctx), 0, func(bucket string, u Usage) {
+		n, buckets[bucket] = n+u.Objects, buckets[bucket].plus(u)
+	})
 	return n, err
 }
 

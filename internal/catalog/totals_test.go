@@ -50,7 +50,7 @@ func TestALedgersTotalsAreExactAtOnce(t *testing.T) {
 			want[nameOf(kv.Key).Bucket], objects = want[nameOf(kv.Key).Bucket].plus(Usage{1, r.Size}), objects+1
 			return nil
 		}))
-		if got, err := w.Objects(ctx, g.id); got != objects {
+		if got, err := w.Objects(ctx, g.id, map[string]Usage{}); got != objects {
 			t.Errorf("group %d has %d objects and counts %d, %v", g.id, objects, got, err)
 		}
 	}

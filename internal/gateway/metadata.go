@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -15,24 +16,25 @@ import (
 var errMapEmpty = errors.New("it is empty, so the cluster is new or the map was erased")
 
 // examineGroups tries the map's group and each of the catalog's. Ledgers make one entry for all of those, and their log's group another.
-func (g *Gateway) examineGroups(ctx context.Context) []report.Group {
+func (g *Gateway) examineGroups(ctx context.Context) ([]report.Group, map[string]catalog.Usage) {
 	var log report.Group
 	var wg sync.WaitGroup
 	wg.Go(func() { log = g.Groups[1].ExamineLog(ctx) })
-	groups := g.examineEach(ctx, 2)
+	buckets := make(map[string]catalog.Usage)
+	groups := g.examineEach(ctx, 2, buckets)
 	for id, ledgers := stripe.Group(1), &groups[1]; int(id) < len(g.Groups)-1 && ledgers.Writable(); id++ {
-		objects, err := g.S3.Catalog.Objects(ctx, id)
+		objects, err := g.S3.Catalog.Objects(ctx, id, buckets)
 		ledgers.Objects += objects
 		if err != nil {
 			ledgers.Refusal = err.Error()
 		}
 	}
 	wg.Wait()
-	return append(groups, log)
+	return append(groups, log), buckets
 }
 
 // examineEach tries the first n groups. One that takes writes but is not in use, as when it was erased, counts as refusing them.
-func (g *Gateway) examineEach(ctx context.Context, n int) []report.Group {
+func (g *Gateway) examineEach(ctx context.Context, n int, buckets map[string]catalog.Usage) []report.Group {
 	groups := make([]report.Group, n)
 	var wg sync.WaitGroup
 	for i, conn := range g.Groups[:n] {
@@ -45,7 +47,7 @@ func (g *Gateway) examineEach(ctx context.Context, n int) []report.Group {
 			case i == 0 && !m.Founded():
 				err = errMapEmpty
 			case i > 0 && group.Quorum:
-				group.Objects, err = g.S3.Catalog.Objects(ctx, stripe.Group(i-1))
+				group.Objects, err = g.S3.Catalog.Objects(ctx, stripe.Group(i-1), buckets)
 			}
 			if err != nil && group.Refusal == "" {
 				group.Refusal = err.Error()

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
@@ -20,8 +21,9 @@ import (
 
 func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*report.Status, error) {
 	var groups []report.Group
+	var buckets map[string]catalog.Usage
 	var examined sync.WaitGroup
-	examined.Go(func() { groups = g.examineGroups(ctx) })
+	examined.Go(func() { groups, buckets = g.examineGroups(ctx) })
 	look := func(q protocol.StatusRequest) *report.Status {
 		sites := g.survey(ctx, q)
 		c := sites.cluster
@@ -31,6 +33,9 @@ func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*repor
 		g.Map.Snapshot().Maintenance.Open(now).Report(c, s)
 		examined.Wait()
 		s.Metadata = groups
+		if groups[1].Writable() { // or they were not all counted
+			s.SetBuckets(bucketSizes(buckets))
+		}
 		for _, group := range groups {
 			s.Add(groupProblems(group, sites)...)
 		}
@@ -75,6 +80,13 @@ func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*repor
 		})
 	}
 	return s, nil
+}
+
+func bucketSizes(usage map[string]catalog.Usage) (all []report.Bucket) {
+	for name, u := range usage {
+		all = append(all, report.Bucket{Name: name, Objects: u.Objects, Bytes: u.Bytes})
+	}
+	return all
 }
 
 // groupProblems does not advise starting members whose whole sites are out of reach, since they may well be running.
@@ -154,6 +166,10 @@ func compose(m *clustermap.Snapshot, sites *survey) *report.Status {
 		s.Add(crowdedRacks(c.Sites[id], m, r.Volumes)...)
 		r.Site.NodeCount, r.Site.WritesRefused = len(c.Sites[id].Nodes), sites.refusal(from)
 		s.Sites = append(s.Sites, r.Site)
+		if !out[id] {
+			s.Add(r.Site.RoomProblems()...)
+			s.Add(serversDown(c.Sites[id], r.Site)...)
+		}
 		s.Add(r.Problems...)
 		linkWait = max(linkWait, r.LinkWait)
 		for _, to := range c.LiveSites() {
@@ -164,10 +180,16 @@ func compose(m *clustermap.Snapshot, sites *survey) *report.Status {
 			if int(to.ID) < len(r.Sent) {
 				l.ForegroundBytes, l.RepairBytes = r.Sent[to.ID].Foreground, r.Sent[to.ID].Repair
 			}
+			if int(to.ID) < len(r.Recoded) {
+				l.RecodingBytes = r.Recoded[to.ID]
+			}
 			if to.ID != from {
 				s.Links = append(s.Links, l)
 			}
 		}
+	}
+	if cd, err := code.New(shape); err == nil {
+		s.SetRoom(shape.Sites, float64(cd.DataParts())/float64(cd.Parts()*cd.Width()))
 	}
 	s.JudgeLinks()
 	s.JudgeRunning(uint64(c.Edition.Version))
@@ -176,6 +198,24 @@ func compose(m *clustermap.Snapshot, sites *survey) *report.Status {
 		r.LimitedBy = report.Limit(s.Sites, linkWait)
 	}
 	return s
+}
+
+// serversDown names the gateways and healers that have not checked in, in a site that goes on without them.
+func serversDown(site *topology.Site, heard report.Site) []report.Problem {
+	var down []string
+	for _, p := range slices.Concat(site.Gateways, site.Healers) {
+		if len(heard.Running) > 0 && !heard.Hears(p.Name) && p.Name != heard.Healer {
+			down = append(down, p.Name)
+		}
+	}
+	if len(down) == 0 {
+		return nil
+	}
+	return []report.Problem{{
+		Kind: "server-down", Severity: report.Warning, Subject: site.Name,
+		Text:   fmt.Sprintf("Site %s goes on without some of its gateways or healers. Down: %s.", site.Name, report.Some(down)),
+		Action: "Start them, or mend their network, before the last one fails.",
+	}}
 }
 
 func addRepair(sum, r *report.Repair) {

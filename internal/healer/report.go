@@ -196,6 +196,14 @@ func (h *leader) reportProcesses(r *protocol.SiteReport, asked time.Time, detail
 			r.Sent[to].Foreground += t.Foreground
 			r.Sent[to].Repair += t.Repair
 		}
+		for to, bytes := range w.gateway.Recoded[:min(len(w.gateway.Recoded), len(r.Sent))] {
+			if bytes > 0 && r.Recoded == nil { // a report crosses the links, so it has none until there is something to tell
+				r.Recoded = make([]int64, len(r.Sent))
+			}
+			if bytes > 0 {
+				r.Recoded[to] += bytes
+			}
+		}
 	}
 	r.Problems = append(r.Problems, r.Site.Overload()...)
 }

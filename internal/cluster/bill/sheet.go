@@ -89,8 +89,9 @@ type Statement struct {
 	Buckets []Item `json:"buckets"`
 	Keys    []Item `json:"keys"`
 	Links   []Item `json:"links"`
-	// Silent are the sites that gave no sheet. What their processes have counted is left out.
-	Silent []string `json:"silent_sites"`
+	// Silent are the sites whose counts are left out, in whole or perhaps in part, because the gateways in Unheard do not answer.
+	Silent  []string `json:"silent_sites"`
+	Unheard []string `json:"silent_gateways"`
 }
 
 // Item is one cause, bucket, key or link.
@@ -110,7 +111,7 @@ func (s Sheet) Statement() *Statement {
 			causes[of] = Item{Name: string(line.Cause), Sum: causes[of].plus(sum)}
 		}
 	}
-	return &Statement{s.Total(), ranked(causes), s.items(ByBucket), s.items(ByKey), s.items(ByLink), []string{}}
+	return &Statement{s.Total(), ranked(causes), s.items(ByBucket), s.items(ByKey), s.items(ByLink), []string{}, []string{}}
 }
 
 func (s Sheet) items(kind Kind) []Item {

@@ -35,7 +35,11 @@ func (g Group) ledgerProblems() (problems []Problem) {
 		add(QuotaFull, Error, grow, "are nearly full, and refuse new objects. Reads, deletes and repair go on.")
 	}
 	if g.Quorum && len(g.Down)+len(g.Troubles) > 0 {
-		add(MemberDown, Warning, start, "still commit, and %s.", up)
+		still := "commit"
+		if !g.Writable() {
+			still = "have a majority"
+		}
+		add(MemberDown, Warning, start, "still %s, and %s.", still, up)
 	}
 	if len(g.Untidy) > 0 {
 		add(LogUntidy, Warning, "Start the nodes, gateways and healers that are down, or mend their network, within the hour.",

@@ -14,8 +14,12 @@ type Link struct {
 	RepairBudget    int64     `json:"repair_budget"` // bytes a second, or 0 for no cap
 	PricePerGB      float64   `json:"price_per_gb"`
 	ForegroundBytes int64     `json:"foreground_bytes"` // since the gateways started
-	RepairBytes     int64     `json:"repair_bytes"`
+	RepairBytes     int64     `json:"repair_bytes"`     // all that repair's budget covers
+	RecodingBytes   int64     `json:"recoding_bytes"`   // of those, for packing and recoding
 }
+
+// OnlyRepair is RepairBytes without packing and recoding.
+func (l Link) OnlyRepair() int64 { return l.RepairBytes - l.RecodingBytes }
 
 // LinkState says whether two sites' gateways reach each other. A call needs both directions, so they have one state.
 type LinkState string

@@ -21,7 +21,7 @@ type Status struct {
 	StripesByMissing  map[int]int64 `json:"stripes_by_missing"`
 	StripesByMargin   map[int]int64 `json:"stripes_by_margin"`
 	LostStripes       int64         `json:"lost_stripes"`        // that repair has too few fragments of
-	StoredBytes       int64         `json:"stored_bytes"`        // before coding
+	StoredBytes       int64         `json:"stored_bytes"`        // on the nodes, before coding, with garbage and unfinished uploads
 	ThreeSiteBytes    int64         `json:"three_site_bytes"`    // of those, stored while a site was out
 	CopiedBytes       int64         `json:"copied_bytes"`        // of those, in small objects that are kept as whole copies
 	FragmentBytes     int64         `json:"fragment_bytes"`      // what all of them take on the nodes, with every fragment there
@@ -38,6 +38,9 @@ type Status struct {
 	Maintenance       []Window      `json:"maintenance,omitempty"`
 	SeenFrom          string        `json:"seen_from"` // the site of the gateway that gave the status, whose own are the figures on writes
 	Time              int64         `json:"time_ms"`   // the cluster's, in Unix milliseconds
+
+	Contents *Contents `json:"contents,omitempty"` // nil while the catalog cannot say
+	Room     *Room     `json:"room,omitempty"`     // nil unless every site reports
 
 	Jobs []BackgroundJob `json:"jobs,omitempty"`
 }

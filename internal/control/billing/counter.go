@@ -8,12 +8,14 @@ package billing
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/bill"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
@@ -21,6 +23,12 @@ import (
 
 // handInEvery is about how much of its count a process loses when it is killed. It also limits each call.
 const handInEvery = 2 * time.Second
+
+const (
+	unknownBoots protocol.Boot = 0
+	// A tally names its first boots, which every tally that follows from it shares, and its last ones.
+	mostBoots = 32
+)
 
 // Counter is one process's topology.Meter.
 type Counter struct {
@@ -30,7 +38,8 @@ type Counter struct {
 	meter   bill.Meter
 
 	mu      sync.Mutex
-	earlier bill.Sheet // of its other boots
+	earlier bill.Sheet      // of its other boots
+	boots   []protocol.Boot // which those are, as in a Tally
 }
 
 // NewCounter returns a counter that knows of no earlier boot.
@@ -63,15 +72,34 @@ func (c *Counter) eachWay(count func(bill.Crossing, []bill.Share), far topology.
 func (c *Counter) tally() protocol.Tally {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return protocol.Tally{Boot: c.boot, Sheet: c.earlier.Plus(c.meter.Sheet()).Top(bill.MostNames)}
+	t := protocol.Tally{Boot: c.boot, Sheet: c.earlier.Plus(c.meter.Sheet()).Top(bill.MostNames)}
+	if c.cluster().Edition.ClusterFormat() >= release.ThirdFormat {
+		t.Boots = append(slices.Clone(c.boots), c.boot)
+	}
+	return t
 }
 
-// resume counts on from an earlier boot's tally, unless it knows of a larger one.
+// resume counts on from an earlier boot's tally. If that has a boot in common with what it knows already, the larger of the two
+// counts. If not, both do: the later one began from nothing, while no gateway that had the other was running.
 func (c *Counter) resume(t protocol.Tally) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if t.Boot != c.boot && t.Sheet.Total().Bytes > c.earlier.Total().Bytes {
-		c.earlier = t.Sheet
+	if t.Boot == c.boot || t.Sheet.Total().Bytes == 0 {
+		return
+	}
+	boots := t.Boots
+	if len(boots) == 0 {
+		boots = []protocol.Boot{unknownBoots, t.Boot}
+	}
+	switch {
+	case !slices.ContainsFunc(boots, func(b protocol.Boot) bool { return slices.Contains(c.boots, b) }):
+		c.earlier = c.earlier.Plus(t.Sheet)
+		c.boots = slices.Insert(c.boots, min(1, len(c.boots)), boots...) // so that the first of each stay near the front
+	case t.Sheet.Total().Bytes > c.earlier.Total().Bytes:
+		c.earlier, c.boots = t.Sheet, boots
+	}
+	if len(c.boots) > mostBoots {
+		c.boots = slices.Concat(c.boots[:mostBoots/2], c.boots[len(c.boots)-mostBoots/2:])
 	}
 }
 

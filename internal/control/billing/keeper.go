@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/base/atomicfile"
@@ -30,10 +31,12 @@ var format = versioned.Format{Version: 1}
 
 // Keeper is a gateway's copy of its site's tallies.
 type Keeper struct {
-	own    *Counter
-	path   string
-	client *wire.Client
-	log    *slog.Logger
+	own      *Counter
+	path     string
+	client   *wire.Client
+	log      *slog.Logger
+	heard    sync.Map    // the names of the gateways whose tallies it has taken since it started
+	returned atomic.Bool // one of the others has shown that it runs
 
 	mu      sync.Mutex
 	tallies map[string]protocol.Tally // by process; their sheets never change
@@ -68,13 +71,32 @@ func (k *Keeper) Serve(s *wire.Server) {
 	})
 	protocol.SiteBill.Handle(s, func(ctx context.Context, names *uint16) (*bill.Sheet, error) {
 		k.catchUp(ctx)
-		return new(sumOf(k.all()).Top(min(int(*names), bill.MostNames))), nil
+		return new(k.sheet(*names).Sheet), nil
+	})
+	protocol.SiteStatement.Handle(s, func(ctx context.Context, names *uint16) (*protocol.SiteSheet, error) {
+		k.catchUp(ctx)
+		return new(k.sheet(*names)), nil
 	})
 }
 
+// sheet names the gateways that may have been handed counts while this one was down, or before its disk was replaced.
+func (k *Keeper) sheet(names uint16) (s protocol.SiteSheet) {
+	for _, g := range k.own.cluster().Sites[k.own.self.Site].Gateways {
+		if _, heard := k.heard.Load(g.Name); !heard && g.Name != k.own.self.Name {
+			s.Unheard = append(s.Unheard, g.Name)
+		}
+	}
+	s.Sheet = sumOf(k.all()).Top(min(int(names), bill.MostNames))
+	return s
+}
+
 func (k *Keeper) handIn(name string, t protocol.Tally) (*protocol.Tally, error) {
-	if !plausible(k.own.cluster(), k.own.self.Site, name, t.Sheet) {
+	if len(t.Boots) > mostBoots+1 || !plausible(k.own.cluster(), k.own.self.Site, name, t.Sheet) {
 		return nil, errors.New("the tally is not one that this process can have counted here")
+	}
+	p := k.own.cluster().Process(name)
+	if _, heard := k.heard.Load(name); !heard && p != nil && p.Role == topology.Gateway {
+		k.returned.Store(true)
 	}
 	return new(k.keep(name, t)), nil
 }
@@ -131,6 +153,7 @@ func (k *Keeper) catchUp(ctx context.Context) {
 		}
 		if tallies, err := answer.Value(); err == nil {
 			k.merge(tallies)
+			k.heard.Store(g.Name, true)
 		}
 	})
 }
@@ -160,6 +183,8 @@ func (k *Keeper) Run(ctx context.Context) {
 		late := time.Now().After(due)
 		if late {
 			due = time.Now().Add(saveEvery)
+		}
+		if k.returned.Swap(false) || late {
 			k.catchUp(ctx)
 		}
 		if bytes := sumOf(k.all()).Total().Bytes; late || bytes-saved >= worthSaving {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/bill"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
@@ -85,5 +86,45 @@ func TestAnOutgrownTallyIsStillHandedBack(t *testing.T) {
 		if total := sumOf(k.all()).Total(); total.Bytes != 300 {
 			t.Errorf("if the new tally is first %s, the total is %+v", how, total)
 		}
+	}
+}
+
+// The only gateway that has the healer's first count is down, while the healer restarts twice.
+func TestCountsThatBeganFromNothingAreAddedToThoseThatReturn(t *testing.T) {
+	for _, first := range []int{100, 10} {
+		away, c := newKeeper(t)
+		empty, _ := newKeeper(t)
+		c.Edition.Format = release.ThirdFormat
+		healer := c.Sites[0].Healers[0]
+		run := func(bytes int, k *Keeper) *Counter {
+			boot := NewCounter(away.own.cluster, healer)
+			boot.Add(1, bytes, 0, nil)
+			exchange(t, boot, k)
+			return boot
+		}
+		run(first, away)
+		run(30, empty)
+		last := run(5, empty)
+		for range 2 {
+			exchange(t, last, away)
+			exchange(t, last, empty)
+		}
+		for range 2 * mostBoots {
+			last = run(1, empty)
+		}
+		exchange(t, last, away) // whose tally is old by now, and included
+		if total, want := sumOf(away.all()).Total().Bytes, int64(first+35+2*mostBoots); total != want {
+			t.Errorf("the total is %d, want %d", total, want)
+		}
+	}
+}
+
+func exchange(t *testing.T, boot *Counter, k *Keeper) {
+	for range 3 {
+		old, err := k.handIn(boot.self.Name, boot.tally())
+		if err != nil {
+			t.Fatal(err)
+		}
+		boot.resume(*old)
 	}
 }

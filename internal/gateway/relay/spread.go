@@ -52,7 +52,7 @@ func (r *Relay) Spread(
 				return nil
 			}
 		} else {
-			q.Before = r.paced(ctx, site, q.Len(), false, countedAs(manifest))
+			q.Before = r.paced(ctx, site, q.Len(), false, countedAs(class, manifest))
 		}
 		answer, err = protocol.Spread.Call(ctx, r.Client, lane, gateway, q)
 		return err
@@ -68,11 +68,11 @@ func (r *Relay) Spread(
 
 // countedAs gives the counter for a stripe that no client waits for. The ledgers' merged log and checkpoints keep to repair's
 // budget, but they follow from clients' changes and mend nothing. So they count with the log's segments.
-func countedAs(manifest []byte) pace.Class {
+func countedAs(class pace.Class, manifest []byte) pace.Class {
 	if m, err := stripe.ParseManifest(manifest); err == nil && m.ID.Ledger() {
 		return pace.Foreground
 	}
-	return pace.Repair
+	return class
 }
 
 func (r *Relay) serveSpread(ctx context.Context, q *protocol.SpreadRequest) (*protocol.Spreading, error) {

@@ -11,6 +11,7 @@ import (
 	"html/template"
 	"log/slog"
 	"net/http"
+	"strings"
 
 	"github.com/regrow-archive/regrow/internal/cluster/bill"
 	"github.com/regrow-archive/regrow/internal/ops/monitor"
@@ -87,14 +88,16 @@ func (c *console) current() *view {
 }
 
 func (c *console) login(w http.ResponseWriter, r *http.Request) {
-	if !c.gate.mayTry(r.RemoteAddr) {
+	r.Body = http.MaxBytesReader(w, r.Body, 4096)
+	name, secret := strings.TrimSpace(r.PostFormValue("access")), strings.TrimSpace(r.PostFormValue("secret"))
+	tried, right := c.gate.try(r.RemoteAddr, func() bool { return c.Login(name, secret) })
+	if !tried {
 		c.render(w, http.StatusTooManyRequests, "login", "Too many attempts. Wait a minute, then try again.")
 		return
 	}
-	r.Body = http.MaxBytesReader(w, r.Body, 4096)
-	if !c.Login(r.PostFormValue("access"), r.PostFormValue("secret")) {
+	if !right {
 		c.Log.Warn("console login refused", "from", r.RemoteAddr)
-		c.render(w, http.StatusUnauthorized, "login", "That is not this cluster's root key.")
+		c.render(w, http.StatusUnauthorized, "login", "That is not the viewer's password, and not this cluster's root key.")
 		return
 	}
 	c.Log.Info("console login", "from", r.RemoteAddr)

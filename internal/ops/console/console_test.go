@@ -264,3 +264,12 @@ func TestAdviceStaysText(t *testing.T) {
 	s.Add(report.Problem{Text: "the key a`b`c", Action: "<b>Run `<i>` on a`b"})
 	page(t, monitor.Sample{Status: s}, "the key a`b`c", "&lt;b&gt;Run <code>&lt;i&gt;</code> on a`b")
 }
+
+func TestRightSignInsUseUpNoAttemptsAndMayHaveSpaces(t *testing.T) {
+	v := visit(rackDown())
+	for i := range 3 * triesAtOnce {
+		if code := v.login(" "+access+"\t", secret+" \n"); !v.signedIn() {
+			t.Fatalf("sign-in %d got status %d", i, code)
+		}
+	}
+}

@@ -3,8 +3,10 @@ package console
 import (
 	"crypto/rand"
 	"crypto/sha256"
+	"net"
 	"net/http"
 	"net/netip"
+	"sync"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -28,6 +30,7 @@ func digestOf(secret string) digest { return sha256.Sum256([]byte(secret)) }
 // gate keeps the sessions, in memory: a restart signs everyone out.
 type gate struct {
 	sessions *lru.Cache[digest, time.Time] // when each ends
+	trying   sync.Mutex                    // so that guesses sent together are each counted
 	tries    *lru.Cache[netip.Prefix, *rate.Limiter]
 }
 
@@ -38,8 +41,8 @@ func newGate() *gate {
 	return g
 }
 
-// mayTry limits logins by address and not in all, so that a guesser cannot lock the operators out.
-func (g *gate) mayTry(remote string) bool {
+// try checks a login, unless its address has failed too often. The limit is not one for all, or a guesser could lock the operators out.
+func (g *gate) try(remote string, check func() bool) (tried, right bool) {
 	addrPort, _ := netip.ParseAddrPort(remote) // those that do not parse share one allowance
 	addr := addrPort.Addr().Unmap()
 	host, _ := addr.Prefix(min(addr.BitLen(), 64)) // an IPv6 host has a whole /64
@@ -47,7 +50,21 @@ func (g *gate) mayTry(remote string) bool {
 	if known, ok, _ := g.tries.PeekOrAdd(host, limiter); ok {
 		limiter = known
 	}
-	return limiter.Allow()
+	g.trying.Lock()
+	defer g.trying.Unlock()
+	if limiter.Tokens() < 1 {
+		return false, false
+	} else if check() {
+		return true, true
+	}
+	limiter.Allow()
+	return true, false
+}
+
+// cookieOf names the cookie by the console's port, since a browser shares cookies among all ports of a host.
+func cookieOf(r *http.Request) string {
+	_, port, _ := net.SplitHostPort(r.Host) // empty for the usual one
+	return cookieName + port
 }
 
 func (g *gate) open(w http.ResponseWriter, r *http.Request) {
@@ -57,14 +74,14 @@ func (g *gate) open(w http.ResponseWriter, r *http.Request) {
 }
 
 func (g *gate) close(w http.ResponseWriter, r *http.Request) {
-	if cookie, err := r.Cookie(cookieName); err == nil {
+	if cookie, err := r.Cookie(cookieOf(r)); err == nil {
 		g.sessions.Remove(digestOf(cookie.Value))
 	}
 	setCookie(w, r, "", -1)
 }
 
 func (g *gate) admits(r *http.Request) bool {
-	cookie, err := r.Cookie(cookieName)
+	cookie, err := r.Cookie(cookieOf(r))
 	if err != nil {
 		return false
 	}
@@ -74,7 +91,7 @@ func (g *gate) admits(r *http.Request) bool {
 
 func setCookie(w http.ResponseWriter, r *http.Request, token string, maxAge int) {
 	http.SetCookie(w, &http.Cookie{
-		Name: cookieName, Value: token, Path: "/", MaxAge: maxAge,
+		Name: cookieOf(r), Value: token, Path: "/", MaxAge: maxAge,
 		HttpOnly: true, Secure: r.TLS != nil, SameSite: http.SameSiteStrictMode,
 	})
 }

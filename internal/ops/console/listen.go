@@ -10,7 +10,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
-// Listen opens the console's port, and gives its URL. The login is the root key, so without a
+// Listen opens the console's port, and gives its URL. The login may be the root key, so without a
 // certificate only loopback will do. An empty keyFile means that certFile holds the key too.
 func Listen(addr, certFile, keyFile string) (l net.Listener, url string, err error) {
 	var pair *pki.KeyPair

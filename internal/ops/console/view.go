@@ -26,6 +26,10 @@ var formats = template.FuncMap{
 	"count":     units.Count[int64],
 	"figure":    units.Figure,
 	"stored":    monitor.Stored,
+	"held":      monitor.Held,
+	"garbage":   monitor.Garbage,
+	"room":      monitor.Room,
+	"lacks":     monitor.Lacks,
 	"tolerance": monitor.Tolerance,
 	"margin":    monitor.Margin,
 	"silence":   monitor.Silence,
@@ -107,6 +111,7 @@ type (
 	linkBar struct {
 		monitor.Flow
 		ForegroundLength, RepairLength float64
+		RecodingLength, RecodingAt     float64
 	}
 )
 
@@ -245,7 +250,7 @@ func (v *view) addMargins(s *report.Status) {
 func (v *view) addLinks(s *report.Status) {
 	busiest := 0.0
 	for _, f := range v.Flows {
-		busiest = max(busiest, f.Foreground+f.Repair)
+		busiest = max(busiest, f.Foreground+f.Repair+f.Recoding)
 	}
 	for _, from := range s.Sites {
 		row := linkRow{From: from.Name, To: make([]*linkBar, len(s.Sites))}
@@ -256,9 +261,10 @@ func (v *view) addLinks(s *report.Status) {
 			}
 			track := busiest
 			if f.Rate > 0 {
-				track = max(float64(f.Rate), f.Foreground+f.Repair)
+				track = max(float64(f.Rate), f.Foreground+f.Repair+f.Recoding)
 			}
-			row.To[to] = &linkBar{f, length(f.Foreground, track), length(f.Repair, track)}
+			clients, repair := length(f.Foreground, track), length(f.Repair, track)
+			row.To[to] = &linkBar{f, clients, repair, length(f.Recoding, track), clients + repair}
 		}
 		v.Links = append(v.Links, row)
 	}

@@ -83,8 +83,14 @@ func (out sink) data(s *report.Status) {
 	out.gauge("healthy", "1 if every stripe has all its fragments on nodes that answer, and no problem is an error.", truth(s.Healthy))
 	out.gauge("writable_volumes", "Volumes that take writes.", float64(s.WritableVolumes))
 	out.gauge("writes_refused", "1 if writes are refused.", truth(s.WritesRefused != ""))
+	if s.Contents != nil {
+		out.gauge("object_bytes", "The size of the clients' objects, with their old versions.", float64(s.Contents.Bytes))
+	}
+	if s.Room != nil {
+		out.gauge("room_bytes", "What clients can still write, in large objects.", float64(s.Room.Bytes))
+	}
 	if !s.Uncounted {
-		out.gauge("stored_bytes", "Bytes stored, before coding.", float64(s.StoredBytes))
+		out.gauge("stored_bytes", "Bytes on the nodes, before coding, with garbage and unfinished uploads.", float64(s.StoredBytes))
 		out.gauge("three_site_bytes", "Bytes stored on three sites, while one was out.", float64(s.ThreeSiteBytes))
 	}
 	if damaged := monitor.Damaged(s); damaged > 0 || !s.Uncounted {

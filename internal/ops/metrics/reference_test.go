@@ -29,6 +29,7 @@ func exportAsGateway(p *Process) {
 // exportAsConsole has a status in which every figure is known, since the others are left out.
 func exportAsConsole(p *Process) {
 	status := &report.Status{
+		Contents: new(report.Contents), Room: new(report.Room),
 		StripesByMargin: map[int]int64{10: 1},
 		Metadata:        []report.Group{{Name: "map", Quorum: true, Used: 1}},
 		Sites:           []report.Site{{Name: "a", Reachable: true, Running: []report.Running{{Runs: report.Runs{Version: "1", Commit: "c"}}}}},

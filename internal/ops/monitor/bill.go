@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/cluster/bill"
@@ -26,19 +27,38 @@ func Bill(s *report.Status) []Charge {
 		}
 		return c
 	}
+	// The sockets' count has questions, lists and TLS too. It is the smaller only while it trails, or lacks a site.
+	sent, cost := max(r.CrossSiteBytes, s.Billed[bill.Repair]), r.CrossSiteCost
+	cost += report.CostOf(float64(sent-r.CrossSiteBytes), meanPrice(s.Links))
 	return []Charge{
-		charge("Measured", r.CrossSiteBytes, r.CrossSiteCost),
+		charge("Measured", sent, cost),
 		charge("Optimum", r.OptimumCrossSiteBytes, r.OptimumCost),
 		charge("Reed-Solomon, summed in each site", r.ReedSolomonSumsBytes, r.ReedSolomonSumsCost),
 		charge("Reed-Solomon", r.ReedSolomonBytes, r.ReedSolomonCost),
 	}
 }
 
+func meanPrice(links []report.Link) (perGB float64) {
+	for _, l := range links {
+		perGB += l.PricePerGB / float64(len(links))
+	}
+	return perGB
+}
+
+// Lacks says in a sentence what a statement leaves out, if anything.
+func Lacks(s *bill.Statement) string {
+	if len(s.Silent) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("This leaves out what was counted in %s and is known only to gateways that do not answer: %s.",
+		strings.Join(s.Silent, ", "), report.Some(s.Unheard))
+}
+
 // BillNotes says in whole sentences where the bill is not exact, or not repair's alone.
 func BillNotes(s *report.Status) (notes []string) {
-	if all := s.Billed[bill.Repair]; all > 0 {
-		notes = append(notes, fmt.Sprintf("Measured counts pieces. With questions, lists and TLS, repair has sent %s. Its changes to the map are among %s of metadata.",
-			units.Bytes(all), units.Bytes(s.Billed[bill.Metadata])))
+	if calls := s.Billed[bill.Repair] - s.Repair.CrossSiteBytes; calls > 0 {
+		notes = append(notes, fmt.Sprintf("Measured includes %s of questions, lists and TLS, at the links' mean price. "+
+			"Repair's changes to the map are among %s of metadata.", units.Bytes(calls), units.Bytes(s.Billed[bill.Metadata])))
 	}
 	if s.Repair.RemainingBytes > 0 {
 		notes = append(notes, "Measured includes pieces of stripes that are still being rebuilt.")

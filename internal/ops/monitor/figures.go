@@ -29,8 +29,32 @@ func Silence(s *report.Status, site string) string {
 	return "cannot be reached"
 }
 
-// Stored writes what the archive holds, before coding.
+// Stored writes the size of the clients' objects.
 func Stored(s *report.Status) string {
+	if s.Contents == nil {
+		return unknown
+	}
+	return units.Bytes(s.Contents.Bytes)
+}
+
+// Garbage writes what the nodes hold beside that. It includes uploads under way, and the stripes' labels and padding.
+func Garbage(s *report.Status) string {
+	if s.Contents == nil || s.Uncounted {
+		return unknown
+	}
+	return units.Bytes(max(0, s.StoredBytes-s.Contents.Bytes))
+}
+
+// Room writes what clients can still store.
+func Room(s *report.Status) string {
+	if s.Room == nil {
+		return unknown
+	}
+	return units.Bytes(s.Room.Bytes)
+}
+
+// Held writes all that the nodes hold, before coding.
+func Held(s *report.Status) string {
 	switch {
 	case !s.Uncounted:
 		return units.Bytes(s.StoredBytes)

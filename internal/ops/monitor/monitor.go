@@ -15,6 +15,8 @@ import (
 
 const (
 	pollTimeout = 14 * time.Second
+	promptWait  = 750 * time.Millisecond
+	recentGap   = 5 * time.Second
 	scrubMemory = 5 * time.Minute
 	historyLen  = 150         // samples
 	longestGap  = time.Minute // samples further apart say nothing about the present
@@ -25,6 +27,7 @@ type Sample struct {
 	Status    *report.Status // the latest answer, or nil if there has been none
 	At        time.Time      // of that answer
 	Err       error          // if the latest poll failed, in which case Status is old
+	Late      bool           // the next answer has taken over twice as long as this one did
 	Flows     []Flow         // one for each of Status.Links
 	Paces     []Pace         // one for each of Status.Sites
 	Remaining []int64        // bytes left to repair at the latest few answers, oldest first
@@ -33,9 +36,9 @@ type Sample struct {
 // Flow is a link's traffic since the answer before, in bytes a second.
 type Flow struct {
 	report.Link
-	Counted            bool // the sending site has gateways that report its bytes
-	Known              bool // false until there are two answers that can be compared
-	Foreground, Repair float64
+	Counted                      bool    // the sending site has gateways that report its bytes
+	Known                        bool    // false until there are two answers that can be compared
+	Foreground, Repair, Recoding float64 // the last is packing too
 }
 
 // Pace is what a site has done each second since the answer before.
@@ -71,9 +74,11 @@ type Monitor struct {
 	poll     func(context.Context) (*report.Status, error)
 	interval time.Duration
 
-	mu     sync.Mutex // held through a poll, so that those who wait share its answer
-	polled time.Time
-	latest Sample
+	mu            sync.Mutex
+	polling       chan struct{} // closed when the poll under way ends; nil if there is none
+	began, polled time.Time     // when the last poll began, and when one last ended
+	took          time.Duration // that one
+	latest        Sample
 }
 
 // New returns a Monitor that gets its answers from poll, until ctx ends.
@@ -83,21 +88,60 @@ func New(ctx context.Context, poll func(context.Context) (*report.Status, error)
 
 // Latest returns a sample that is no older than the interval, or one that says why there is none.
 func (m *Monitor) Latest() Sample {
+	if polling, _ := m.refresh(); polling != nil {
+		<-polling
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if time.Since(m.polled) < m.interval {
-		return m.latest
+	return m.latest
+}
+
+// Prompt is Latest for a page that keeps asking. A poll waits seconds for a site that has been cut off, and the page must not
+// stay green meanwhile. So this soon gives the sample before, if that is recent, and says whether the next is overdue.
+func (m *Monitor) Prompt() Sample {
+	polling, recent := m.refresh()
+	var impatient <-chan time.Time
+	if recent {
+		impatient = time.After(promptWait)
 	}
+	if polling != nil {
+		select {
+		case <-polling:
+		case <-impatient:
+		}
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	s := m.latest
+	s.Late = m.polling != nil && m.polling == polling && time.Since(m.began) > 2*m.took // so a large cluster may always take its time
+	return s
+}
+
+// refresh begins a poll if one is due, and gives the one under way. It also says whether that follows closely on the last.
+func (m *Monitor) refresh() (polling <-chan struct{}, recent bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.polling == nil && time.Since(m.polled) >= m.interval {
+		m.polling, m.began = make(chan struct{}), time.Now()
+		go m.pollOnce()
+	}
+	return m.polling, m.began.Sub(m.polled) < recentGap
+}
+
+func (m *Monitor) pollOnce() {
 	ctx, cancel := context.WithTimeout(m.ctx, pollTimeout)
 	defer cancel()
 	status, err := m.poll(ctx)
-	m.polled = time.Now()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.polled, m.took = time.Now(), time.Since(m.began)
 	if err != nil {
 		m.latest.Err = err
 	} else {
 		m.latest = m.latest.next(status, m.polled)
 	}
-	return m.latest
+	close(m.polling)
+	m.polling = nil
 }
 
 func (s Sample) next(status *report.Status, at time.Time) Sample {
@@ -122,9 +166,12 @@ func (s Sample) next(status *report.Status, at time.Time) Sample {
 		i := slices.IndexFunc(s.Flows, func(f Flow) bool { return f.From == link.From && f.To == link.To })
 		// The counters are sums over the gateways that answer, so they jump when one comes or goes.
 		if i >= 0 && flow.Counted && gateways(s.Status) == gateways(status) {
-			foreground, repair := link.ForegroundBytes-s.Flows[i].ForegroundBytes, link.RepairBytes-s.Flows[i].RepairBytes
+			was := s.Flows[i]
+			foreground, repair := link.ForegroundBytes-was.ForegroundBytes, link.RepairBytes-was.RepairBytes
+			recoding := min(repair, max(0, link.RecodingBytes-was.RecodingBytes))
 			if seconds := at.Sub(s.At).Seconds(); foreground >= 0 && repair >= 0 && seconds > 0 {
-				flow.Known, flow.Foreground, flow.Repair = true, float64(foreground)/seconds, float64(repair)/seconds
+				flow.Known, flow.Foreground, flow.Repair = true, float64(foreground)/seconds, float64(repair-recoding)/seconds
+				flow.Recoding = float64(recoding) / seconds
 			}
 		}
 		next.Flows = append(next.Flows, flow)

@@ -3,8 +3,10 @@ package monitor
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -145,4 +147,33 @@ func TestASitesPaceIsKnownOnlyWhileItsProcessesStay(t *testing.T) {
 			t.Errorf("%+v gives %+v", now, got)
 		}
 	}
+}
+
+func TestASlowClusterIsLateOnlyWhenItIsSlowerThanItWas(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var takes atomic.Int64
+		takes.Store(int64(3 * time.Second))
+		m := New(t.Context(), func(context.Context) (*report.Status, error) {
+			time.Sleep(time.Duration(takes.Load()))
+			return &report.Status{Healthy: true}, nil
+		}, time.Second)
+		shown := func(looks int) (headlines []string) {
+			for range looks {
+				time.Sleep(2 * time.Second)
+				headlines = append(headlines, m.Prompt().Verdict().Headline)
+			}
+			return slices.Compact(headlines)
+		}
+		if got := shown(10); !slices.Equal(got, []string{"Healthy"}) {
+			t.Errorf("a cluster that always takes 3 s shows %q", got)
+		}
+		takes.Store(int64(13 * time.Second))
+		if got := shown(5); !slices.Contains(got, "Waiting for an answer") {
+			t.Errorf("one that then takes 13 s shows %q", got)
+		}
+		time.Sleep(time.Hour)
+		if s := m.Prompt(); time.Since(s.At) > 0 {
+			t.Errorf("after an hour it shows an answer that is %v old", time.Since(s.At))
+		}
+	})
 }

@@ -34,7 +34,9 @@ func Judge(s *report.Status) Verdict {
 	v := Verdict{Level: Warning, Facts: slices.Concat(siteFacts(s), dataFacts(s))}
 	margin, stripes := LowestMargin(s)
 	unreachable := Reporting(s) < len(s.Sites)
-	switch {
+	switch out := sitesOut(s); {
+	case out > 1:
+		v.Level, v.Headline = Danger, fmt.Sprint(out, " sites are out")
 	case !metadataWorks(s):
 		v.Level, v.Headline = Danger, "Metadata is out of service"
 	case len(s.Check.Unreadable) > 0:
@@ -70,7 +72,19 @@ func (s Sample) Verdict() Verdict {
 	if s.Err != nil || s.Status == nil {
 		return Verdict{Danger, "No answer", []string{"Nothing is known of how the cluster is now."}}
 	}
+	if s.Late && s.Status.Healthy {
+		return Verdict{Warning, "Waiting for an answer", []string{"The cluster is slower to answer than it was. It may no longer be as shown."}}
+	}
 	return Judge(s.Status)
+}
+
+func sitesOut(s *report.Status) (n int) {
+	for _, site := range s.Sites {
+		if !site.Reachable && !s.Connected(site.Name) {
+			n++
+		}
+	}
+	return n
 }
 
 func metadataWorks(s *report.Status) bool {
@@ -107,7 +121,6 @@ func dataFacts(s *report.Status) (f facts) {
 	} else if s.Healthy {
 		f.add("Every stripe has all its fragments.")
 	}
-	siteOut := slices.ContainsFunc(s.Sites, func(site report.Site) bool { return !site.Reachable && !s.Connected(site.Name) })
 	switch {
 	case slices.ContainsFunc(s.Metadata, func(g report.Group) bool { return g.Ledgers && !g.Quorum }):
 		f.add("The ledgers cannot commit, so writes fail, and reads may.")
@@ -119,7 +132,7 @@ func dataFacts(s *report.Status) (f facts) {
 		}
 	case s.WritesRefused != "":
 		f.add("Writes are refused: %s.", strings.TrimSuffix(s.WritesRefused, "."))
-	case siteOut && servesAll(s):
+	case sitesOut(s) > 0 && servesAll(s):
 		f.add("Clients of the other sites can still read, and their writes go to %s.", units.Plural(s.WriteSites, "site"))
 	}
 	if s.ThreeSiteBytes > 0 {

@@ -10,6 +10,7 @@
 //	identity/NAME/s3.pem              the same for a gateway's HTTPS
 //	identity/NAME/https.pem           the user's own, which is served in its place; regrow never writes it
 //	identity/console/login            a hash of the first S3 key, by which the console knows it
+//	identity/console/password         that of the console's own login
 //	root-key.json                     the first S3 key; gateways and operators only
 //	keyring                           the keys of the data; gateways and operators only
 //	root-key.used                     the same hash of every such key so far; it stays with the operator

@@ -76,6 +76,9 @@ func Renew(f Folder, c *topology.Cluster, window time.Duration) ([]Issued, error
 	if err := f.initArchiveKey(c); err != nil {
 		return nil, err
 	}
+	if err := f.initViewer(); err != nil {
+		return nil, err
+	}
 	issued := []Issued{}
 	var g errgroup.Group
 	g.SetLimit(parallelIssues)

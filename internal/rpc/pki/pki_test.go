@@ -275,3 +275,20 @@ func TestAnInitThatIsRefusedWritesNothing(t *testing.T) {
 		t.Error("it made an authority that the cluster does not trust")
 	}
 }
+
+func TestTheViewersPasswordLastsUntilItIsRemoved(t *testing.T) {
+	file, c := newCluster(t, "x", false)
+	keys := Beside(file)
+	password := strings.TrimSpace(string(must(os.ReadFile(ViewerFile(keys)))))
+	must(Renew(keys, c, All))
+	if !IsViewer(keys, "Viewer", password) || IsViewer(keys, "admin", password) || IsViewer(keys, Viewer, password[1:]) {
+		t.Error("it is not just the viewer's password that fits")
+	}
+	must(0, os.Remove(ViewerFile(keys)))
+	if IsViewer(keys, Viewer, "") {
+		t.Error("an empty password fits a missing file")
+	}
+	if must(Renew(keys, c, 0)); missing(ViewerFile(keys)) || IsViewer(keys, Viewer, password) {
+		t.Error("no new password was made")
+	}
+}

@@ -149,7 +149,8 @@ type GatewayState struct {
 	LinkWait time.Duration                      // for which its links have held repair back, since it started
 	Refusing float32                            `cbor:",omitzero"` // the share of the last seconds' S3 requests that it had no room for
 	Requests report.Requests
-	Failing  string `cbor:",omitzero"` // which kind of S3 request mostly fails now, and why
+	Failing  string  `cbor:",omitzero"` // which kind of S3 request mostly fails now, and why
+	Recoded  []int64 `cbor:",omitzero"` // of the repair in Sent, what was for packing and recoding
 }
 
 // Traffic is the bytes sent over one link.
@@ -170,8 +171,9 @@ type SiteReport struct {
 	Site     report.Site      `cbor:"1,keyasint,omitzero"`
 	Repair   report.Repair    `cbor:"2,keyasint,omitzero"`
 	Sent     []Traffic        `cbor:"3,keyasint,omitzero"`
-	LinkWait float32          `cbor:"4,keyasint,omitzero"` // the share of the last seconds for which the most loaded link held repair back
-	Volumes  []VolumeReport   `cbor:"5,keyasint,omitzero"` // those that hold anything, or may
+	Recoded  []int64          `cbor:"20,keyasint,omitzero"` // as in GatewayState
+	LinkWait float32          `cbor:"4,keyasint,omitzero"`  // the share of the last seconds for which the most loaded link held repair back
+	Volumes  []VolumeReport   `cbor:"5,keyasint,omitzero"`  // those that hold anything, or may
 	Problems []report.Problem `cbor:"6,keyasint,omitzero"`
 
 	// Some of the stripes that are to be erased after the grace period: whole ones that nothing refers to, and

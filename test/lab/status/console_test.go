@@ -3,6 +3,7 @@ package status_test
 import (
 	"encoding/json"
 	"fmt"
+	"os"
 	"os/exec"
 	"strings"
 	"syscall"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -61,6 +63,7 @@ func TestTheConsoleFollowsARackFailure(t *testing.T) {
 	b.Await(`/[1-9]/.test(text(".link span.repair")) && /[1-9]/.test(text(".link span.foreground"))`)
 	b.Await(`/[1-9]/.test(text("#requests .reads")) && /[1-9]/.test(text("#requests .writes")) && /[1-9]/.test(text("#scrub .pace"))`)
 	b.Await(`count("#disks .track") == 4 && count(".loss .warning") == 1`)
+	fitsAPhone(b)
 	if out := string(c.Run("status", "--detail")); !strings.Contains(out, rack[0]) || !strings.Contains(out, "Limited by") {
 		t.Errorf("regrow status does not tell of the failure:\n%s", out)
 	}
@@ -79,22 +82,36 @@ func TestTheConsoleFollowsARackFailure(t *testing.T) {
 	b.Await(`!document.getElementById("offline").hidden`)
 }
 
+// fitsAPhone demands that nothing lies past the edge of its card, or of the screen.
+func fitsAPhone(b fixture.Browser) {
+	b.Do(chromedp.EmulateViewport(375, 700))
+	defer b.Do(chromedp.EmulateViewport(1440, 900))
+	b.Screenshot("phone")
+	b.Await(`innerWidth == 375 && [document.documentElement, ...document.querySelectorAll(".card")].every(e => e.scrollWidth <= e.clientWidth)`)
+}
+
 // lacks is an expression for await.
 func lacks(pattern string) string { return fmt.Sprintf(`!/%s/.test(text("body"))`, pattern) }
 
-func openConsole(t *testing.T, c *labtest.Cluster) (_ fixture.Browser, stop func()) {
-	url, stop := startConsole(t, c)
+func signInAsViewer(b fixture.Browser) {
+	password, err := os.ReadFile(pki.ViewerFile(b.PKI()))
+	b.Must(err)
+	b.SignIn("viewer ", " "+strings.TrimSpace(string(password)))
+}
+
+func openConsole(t *testing.T, c *labtest.Cluster) (_ fixture.Browser, url string, stop func()) {
+	url, stop = startConsole(t, c)
 	b := fixture.StartBrowser(t, c)
 	b.Do(chromedp.Navigate(url))
-	b.SignIn(c.File().AccessKey, c.File().SecretKey)
+	signInAsViewer(b)
 	b.Await(`text("#verdict h2") == "Healthy" && text("#verdict").includes("any 10 nodes may fail")`)
-	return b, stop
+	return b, url, stop
 }
 
 func TestTheConsoleStatesOnlyWhatItKnows(t *testing.T) {
 	c := labtest.Start(t, "--nodes-per-site", "14", "--dead-after", "1h")
 	c.Fill(20e6, labtest.Mixed)
-	b, _ := openConsole(t, c)
+	b, _, _ := openConsole(t, c)
 
 	c.Lab("cut", "c", "--to", "d")
 	b.Await(`text("#verdict h2") == "A link is cut" && count(".link.down") == 2 && /56\s+of 56/.test(text("#answering"))`)
@@ -107,7 +124,8 @@ func TestTheConsoleStatesOnlyWhatItKnows(t *testing.T) {
 	b.Screenshot("site")
 
 	c.Lab("cut", "b")
-	b.Await(`text("#verdict h2") == "Metadata is out of service" && ["#answering", "#stored", "#lowest", "#ends"].every(s => /unknown/.test(text(s))) && ` +
+	b.Await(`text("#verdict h2") == "2 sites are out" && text("#verdict").includes("cannot commit") && !text("body").includes("still commit")`)
+	b.Await(`text("#verdict h2") == "2 sites are out" && ["#room", "#garbage"].every(s => /unknown/.test(text(s))) && ["#answering", "#stored", "#lowest", "#ends"].every(s => /unknown/.test(text(s))) && ` +
 		lacks(`[Nn]othing (is )?(stored|queued)|Nothing has been|\b0 B|0% full`))
 	b.Screenshot("two-sites")
 
@@ -122,12 +140,22 @@ func TestTheConsoleStatesOnlyWhatItKnows(t *testing.T) {
 func TestTheConsoleNamesDeadNodesAndPromisesNothingBesideThem(t *testing.T) {
 	c := labtest.Start(t, "--nodes-per-site", "14")
 	c.Fill(20e6, labtest.Mixed)
-	b, stopConsole := openConsole(t, c)
+	b, first, stopConsole := openConsole(t, c)
+	b.Await(fmt.Sprintf(`/%s\s+%d\s+[\d.]+ MB/.test(text(".bucket")) && /[\d.]+ GB/.test(text("#room"))`, labtest.Bucket, len(c.Stored)))
+	b.Screenshot("healthy")
+
+	second, _ := startConsole(t, c)
+	b.Do(chromedp.Navigate(second))
+	signInAsViewer(b)
+	b.Await(`count("#verdict") == 1`)
+	b.Do(chromedp.Navigate(first))
+	b.Await(`count("#verdict") == 1`) // the second console has not signed it out
 
 	c.Run("repair", "pause")
 	c.Lab("destroy", "a-node001", "a-node005")
 	b.Await(`text("#losses").includes("a-node005") && text("#ends").includes("paused") && ` + lacks("may fail"))
 	b.Screenshot("paused")
+	fitsAPhone(b)
 
 	c.Lab("kill", labtest.Names(append(c.Processes("node", "b"), c.Processes("node", "c")...))...)
 	b.Await(`count(".node.dead[title]") == 30 && text("#lowest").includes("may be unreadable") && ` + lacks("may fail|full speed|losses survived|of 0 B"))

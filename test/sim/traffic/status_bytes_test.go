@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/bill"
+	"github.com/regrow-archive/regrow/internal/ops/monitor"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -27,6 +28,9 @@ func TestTheStatusBillsAllThatCrossesInASitesRebuild(t *testing.T) {
 		fixture.AtMost(t, "the status's error", math.Abs(float64(metered-meteredBefore)/float64(counted-countedBefore)-1), 0.001)
 		if pieces := s.Repair.CrossSiteBytes; pieces == 0 || s.Billed[bill.Repair] <= pieces {
 			t.Errorf("repair's pieces take %d bytes, and all its calls %d", pieces, s.Billed[bill.Repair])
+		}
+		if shown := monitor.Bill(s)[0].Bytes; shown != s.Billed[bill.Repair] {
+			t.Errorf("operators are shown %d bytes of repair", shown)
 		}
 	})
 }

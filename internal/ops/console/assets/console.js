@@ -3,6 +3,7 @@
 "use strict";
 
 const everyMs = 2000;
+const lateMs = 3000; // the console answers sooner, even if the cluster does not
 const patienceMs = 20000;
 
 function patch(old, fresh) {
@@ -31,7 +32,9 @@ async function refresh() {
 async function keepFresh() {
   // Each view polls every node, so a tab that nobody sees asks for none.
   if (!document.hidden) {
+    const late = setTimeout(() => document.querySelector("main").classList.add("stale"), lateMs);
     const online = await refresh().then(() => true, () => false);
+    clearTimeout(late);
     document.getElementById("offline").hidden = online;
     document.querySelector("main").classList.toggle("stale", !online);
   }

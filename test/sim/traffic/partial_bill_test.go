@@ -6,13 +6,11 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
 func TestABillThatLacksAGatewaysCountsSaysSo(t *testing.T) {
-	bug.Known(t, "empty_gateway_lowers_the_bill")
 	labtest.Simulate(t, fixture.TinySites+" --gateways-per-site 2", func(t *testing.T, c *labtest.Cluster) {
 		wantBillToOutlast(t, c, func() {
 			c.Lab("kill", "a-gateway2")
@@ -23,7 +21,6 @@ func TestABillThatLacksAGatewaysCountsSaysSo(t *testing.T) {
 }
 
 func TestABillFromAGatewayThatWasDownSaysWhatItLacks(t *testing.T) {
-	bug.Known(t, "empty_gateway_lowers_the_bill")
 	labtest.Simulate(t, fixture.TinySites+" --gateways-per-site 2", func(t *testing.T, c *labtest.Cluster) {
 		c.Lab("kill", "a-gateway2")
 		wantBillToOutlast(t, c, func() {
@@ -53,5 +50,11 @@ func wantBillToOutlast(t *testing.T, c *labtest.Cluster, fault func()) {
 	time.Sleep(5 * time.Second)
 	if after, silent := billed(); after < before && !slices.Contains(silent, "a") {
 		t.Errorf("the bill has fallen from %d bytes to %d, and names no site as left out", before, after)
+	}
+	c.Lab("start", "a-gateway1", "a-gateway2")
+	time.Sleep(5 * time.Second)
+	c.Lab("kill", "a-gateway1")
+	if after, silent := billed(); after < before || len(silent) > 0 {
+		t.Errorf("once the gateways have met, one alone gives %d bytes of %d, and leaves out %v", after, before, silent)
 	}
 }
