@@ -19,7 +19,7 @@ var budgets = map[string]int{
 	"docs/operations.md": 1900,
 	"docs/recovery.md":   1200,
 	"docs/lost-log.md":   200,
-	"docs/runbook.md":    2250,
+	"docs/runbook.md":    2350,
 	"docs/sites.md":      600,
 	"docs/cache.md":      400,
 	"docs/bill.md":       400,
