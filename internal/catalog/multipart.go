@@ -97,41 +97,6 @@ func (c *Catalog) Upload(ctx context.Context, bucket, key, id string) (u *Upload
 	return u, err
 }
 
-// PutPart adds a part, or replaces the one that it has seen, so that a try which is held up undoes no later one.
-// After an error the caller should Release the stripes.
-func (c *Catalog) PutPart(ctx context.Context, u *Upload, p *Part) error {
-	if p.Number < 1 || p.Number > MaxParts {
-		return fmt.Errorf("%w: part %d is not between 1 and %d", ErrInvalid, p.Number, MaxParts)
-	}
-	if err := checkSize(p.Size, p.Extents); err != nil {
-		return err
-	}
-	c.date(&p.Modified)
-	g, key := c.groupOf(u.Bucket, u.Key), partKey(u.ID, p.Number)
-	release := func(kv *keyValue) []clientv3.Op {
-		if kv == nil {
-			return nil
-		}
-		old, _ := decodePart(kv) // an unreadable part names no stripes
-		return c.log(g, logRecord{Refs: stripe.RefsOf(old.Extents)})
-	}
-	late := latecomer{c: c, upload: u}
-	return c.apply(ctx, change{
-		group: g, bucket: u.Bucket, extents: p.Extents, reads: []span{one(u.key()), one(key), one(u.round())},
-		owner:  reference{Bucket: u.Bucket, Key: u.Key, Upload: u.ID, Part: uint16(p.Number)},
-		record: key,
-		decide: func(ctx context.Context, b bucketRecord, seen snapshot) (txn, error) {
-			if _, err := openUpload(b, seen.first(0)); err != nil {
-				return txn{}, err
-			}
-			return late.giveWay(ctx, txn{
-				when: []clientv3.Cmp{unchanged(u.key(), seen.first(0)), unchanged(key, seen.first(1))},
-				then: append([]clientv3.Op{clientv3.OpPut(key, encodePart(p))}, release(seen.first(1))...),
-			}, seen.first(2))
-		},
-	})
-}
-
 // Parts lists up to limit parts with numbers above after, linearizably. limit may be MaxParts.
 func (c *Catalog) Parts(ctx context.Context, u *Upload, after, limit int) (parts []Part, more bool, err error) {
 	ctx, cancel := c.bound(ctx)

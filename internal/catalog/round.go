@@ -62,31 +62,35 @@ func (e *entrant) patience(round *keyValue, now time.Time) time.Duration {
 
 // awaitTurn gives errReread unless a try may be made by what was seen.
 func (s *replacement) awaitTurn(ctx context.Context, seen snapshot) error {
-	if s.began == 0 && seen.how == linearizable {
-		s.began = seen.revision
+	return s.await(ctx, s.c.groupOf(s.bucket, s.key), s.c.now, seen, seen.first(seenRound))
+}
+
+// await is awaitTurn for any round, which is nil if none was seen.
+func (e *entrant) await(ctx context.Context, g *group, clock func() time.Time, seen snapshot, round *keyValue) error {
+	if e.began == 0 && seen.how == linearizable {
+		e.began = seen.revision
 	}
-	round := seen.first(seenRound)
-	if round != nil && string(round.Value) == s.offer {
-		s.waited = round.CreateRevision
+	if round != nil && string(round.Value) == e.offer {
+		e.waited = round.CreateRevision
 	}
-	left := s.patience(round, s.c.now())
+	left := e.patience(round, clock())
 	if left <= 0 {
 		return nil
-	} else if s.began == 0 { // it would wait, and still be no member of the next
+	} else if e.began == 0 { // it would wait, and still be no member of the next
 		return errReread
 	}
 	for last, looks := round, 0; left > 0 && looks < mostRoundLooks; looks++ {
 		pace.Sleep(ctx, min(left, roundLookEvery))
-		now, err := s.c.groupOf(s.bucket, s.key).read(ctx, local, one(roundOf(s.bucket, s.key)))
+		now, err := g.read(ctx, local, one(string(round.Key)))
 		if err != nil {
 			return err
 		}
 		if left -= roundLookEvery; now.revision >= seen.revision && now.first(0).GetModRevision() != last.ModRevision {
 			last = now.first(0)
-			left = s.patience(last, s.c.now())
+			left = e.patience(last, clock())
 		}
 	}
-	s.waited = round.CreateRevision
+	e.waited = round.CreateRevision
 	return errReread
 }
 
@@ -96,35 +100,46 @@ func (s *replacement) inRound(t txn, b bucketRecord, seen snapshot) (txn, error)
 	if !s.mayOvertake(b) && s.tries == mostStrictTries {
 		return txn{}, ErrContended
 	}
-	key := roundOf(s.bucket, s.key)
-	opened := func(how string, revision int64) []clientv3.Cmp {
-		return []clientv3.Cmp{clientv3.Compare(clientv3.CreateRevision(key), how, revision)}
-	}
 	t = s.keepToRound(t, seen)
 	if s.cond.IfMatch == "*" { // which is all that it asks of a version that it overtakes
 		t.when = append(t.when, clientv3.Compare(clientv3.ModRevision(objectKey(s.bucket, s.key)), ">", 0))
 	}
 	if s.mayOvertake(b) || s.tries > 0 {
-		s.offer = encode(roundRecord{s.c.now().Add(roundLasts).UnixMilli(), rand.Uint64()})
-		put := []clientv3.Op{clientv3.OpPut(key, s.offer)}
-		var prolong []clientv3.Op
-		if s.began != 0 {
-			prolong = []clientv3.Op{clientv3.OpTxn(opened(">", s.began), put, nil)}
-		}
-		t.otherwise = []clientv3.Op{clientv3.OpTxn(opened("=", 0), put, prolong)}
+		t.otherwise = []clientv3.Op{s.openRound(roundOf(s.bucket, s.key), s.c.now())}
 	}
 	s.tries++
 	return t, nil
 }
 
-// keepToRound has a try apply only in the round that it saw, and end that unless it is a member.
+// openRound is for a try that has lost. It opens a round in this row, or prolongs one of which the change is a member.
+func (e *entrant) openRound(row string, now time.Time) clientv3.Op {
+	opened := func(how string, revision int64) []clientv3.Cmp {
+		return []clientv3.Cmp{clientv3.Compare(clientv3.CreateRevision(row), how, revision)}
+	}
+	e.offer = encode(roundRecord{now.Add(roundLasts).UnixMilli(), rand.Uint64()})
+	put := []clientv3.Op{clientv3.OpPut(row, e.offer)}
+	var prolong []clientv3.Op
+	if e.began != 0 {
+		prolong = []clientv3.Op{clientv3.OpTxn(opened(">", e.began), put, nil)}
+	}
+	return clientv3.OpTxn(opened("=", 0), put, prolong)
+}
+
 func (s *replacement) keepToRound(t txn, seen snapshot) txn {
-	key, round := roundOf(s.bucket, s.key), seen.first(seenRound)
-	t.when = append(t.when, clientv3.Compare(clientv3.CreateRevision(key), "=", round.GetCreateRevision()))
-	if round != nil && !s.isMember(round) {
-		t.then = append(t.then, clientv3.OpDelete(key))
+	return s.keepTo(t, roundOf(s.bucket, s.key), seen.first(seenRound))
+}
+
+// keepTo has a try apply only in the round that it saw in this row, and end that unless it is a member.
+func (e *entrant) keepTo(t txn, row string, round *keyValue) txn {
+	t.when = append(t.when, sameRound(row, round))
+	if round != nil && !e.isMember(round) {
+		t.then = append(t.then, clientv3.OpDelete(row))
 	}
 	return t
+}
+
+func sameRound(row string, round *keyValue) clientv3.Cmp {
+	return clientv3.Compare(clientv3.CreateRevision(row), "=", round.GetCreateRevision())
 }
 
 // awaitChange gives whoever wrote a row 1.5 s to take the next step. It returns early if the row changes.
