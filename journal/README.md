@@ -606,7 +606,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [long-copy-never-ends](bug-long-copy-never-ends.md) | fixed | A long copy never ended for a client that gets no early 200. |
 | [parts-starve-an-abort](bug-parts-starve-an-abort.md) | fixed | Parts that kept arriving starved an abort or a completion. |
 | [ledger-restart-fails-a-put](bug-ledger-restart-fails-a-put.md) | fixed | A ledger's restart could fail a PUT of a key that others were overwriting. |
-| [one-part-sent-by-many-starves](bug-one-part-sent-by-many-starves.md) | fixed | Clients that kept sending the same part could get 503 from a sound cluster. |
+| [one-part-sent-by-many-starves](bug-one-part-sent-by-many-starves.md) | open | Clients that keep sending the same part can get 503 from a sound cluster. |
 | [old-gateways-parts-starve-an-abort](bug-old-gateways-parts-starve-an-abort.md) | open | During an upgrade, parts through an old gateway can starve an abort. |
 | [parts-starve-a-bucket-delete](bug-parts-starve-a-bucket-delete.md) | fixed | Parts and deletes of absent keys starved the delete of an empty bucket. |
 | [settings-starve-changes](bug-settings-starve-changes.md) | fixed | Settings that kept arriving starved a bucket's other changes. |
@@ -688,7 +688,6 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [completion-of-lost-parts](bug-completion-of-lost-parts.md) | fixed | An upload was completed although its parts were lost. |
 | [lost-record-erases-write-once](bug-lost-record-erases-write-once.md) | fixed | A write-once object that lost its record was erased unasked. |
 | [time-fills-the-ledgers](bug-time-fills-the-ledgers.md) | fixed | Deleted keys filled the ledgers' memory, and a large catalog's checkpoints stopped changes. |
-| [audit-flags-segments-in-flight](bug-audit-flags-segments-in-flight.md) | fixed | The audit took a segment that was being written for a missing one. |
 | [quantities-as-typed](bug-quantities-as-typed.md) | fixed | A decimal comma multiplied a size by ten, and other slips in flags and in the cluster file were misread without a word. |
 | [check-reads-page-cache](bug-check-reads-page-cache.md) | fixed | The scrub and `regrow check --read` passed rot on the disk while the page cache had the sound bytes. |
 | [console-states-the-unknown](bug-console-states-the-unknown.md) | fixed | The console showed zeros and an old verdict as facts, hid cut links, and billed repair at the mean price of all links. |

@@ -46,13 +46,11 @@ type auditor struct {
 
 	leftovers map[stripe.ID]bool      // of this pass: on too few nodes to be of an object. The Reclaimer's lock guards it
 	lone      map[topology.NodeID]int // likewise: see mostLone
-	partial   []partialFiles          // the oldest first
 }
 
 func (a *auditor) audit(ctx context.Context) error {
 	ctx = access.Unarchived(ctx) // it only raises suspicions
 	for ctx.Err() == nil {
-		a.completeFiles(ctx, time.Now())
 		p, every := a.saved(), a.Cluster().Timing.AuditEvery
 		a.mu.Lock()
 		stripes := a.stripes
@@ -163,7 +161,7 @@ func (a *auditor) page(
 		page = list.Take(ctx, q)
 	}
 	page.Reached = page.Reached.Intersect(ours)
-	a.notePartialFiles(v, page)
+	a.completeFiles(ctx, v, page)
 	lacking := make(map[stripe.ID]code.Set)
 	for _, s := range page.Stripes {
 		if s.ID.Ledger() || now.Sub(s.ID.Blob().Time()).Abs() <= young {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -37,50 +36,22 @@ func (a *auditor) freeVerdicts(ctx context.Context, swept []stripe.Ref) {
 	}
 }
 
-// A file's name has no date, so one that is being written looks like one that a holder has missed. Only a second look tells.
-const (
-	fileWriteLimit = 10 * time.Second // a slower write costs only a repair that finds nothing to do
-	mostPartial    = 1024             // pages. Any more are found again by the next pass
-)
-
-// partialFiles are those on one page of a volume that some of the site's holders lacked.
-type partialFiles struct {
-	volume  volume.ID
-	seen    time.Time
-	lacking map[stripe.ID]code.Set
-}
-
-func (a *auditor) notePartialFiles(v *volume.Volume, page listing.Page) {
+// completeFiles has repair give a holder the files that it lacks, if most of the volume's nodes have them.
+func (a *auditor) completeFiles(ctx context.Context, v *volume.Volume, page listing.Page) {
 	lacking := make(map[stripe.ID]code.Set)
 	for _, s := range page.Stripes {
 		if lacks := page.Reached.Minus(s.Has); s.ID.Ledger() && !lacks.Empty() && lacks.Len() <= s.Has.Len() {
 			lacking[s.ID] = lacks
 		}
 	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if len(lacking) > 0 && len(a.partial) < mostPartial {
-		a.partial = append(a.partial, partialFiles{v.ID, time.Now(), lacking})
+	var unverified code.Set
+	for id, seen := range a.Site.Inspect(ctx, v, slices.Collect(maps.Keys(lacking))) {
+		if missing := seen.Lacking.Union(seen.Silent); 2*missing.Len() < len(v.Nodes) && v.Code().Decodable(missing) {
+			unverified = unverified.Union(lacking[id])
+		}
 	}
-}
-
-// completeFiles has repair give a holder the files that it still lacks, if most of the volume's nodes have them.
-// It runs between the audit's pages, and so needs no lock.
-func (a *auditor) completeFiles(ctx context.Context, now time.Time) {
-	for ; len(a.partial) > 0 && now.Sub(a.partial[0].seen) >= fileWriteLimit; a.partial = a.partial[1:] {
-		v, lacking := a.Map.Snapshot().Volumes[a.partial[0].volume], a.partial[0].lacking
-		if v == nil {
-			continue
-		}
-		var unverified code.Set
-		for id, seen := range a.Site.Inspect(ctx, v, slices.Collect(maps.Keys(lacking))) {
-			if missing := seen.Lacking.Union(seen.Silent); 2*missing.Len() < len(v.Nodes) && v.Code().Decodable(missing) {
-				unverified = unverified.Union(lacking[id].Intersect(seen.Lacking))
-			}
-		}
-		for p := range unverified.All() {
-			a.Site.Unverify(v, p)
-		}
+	for p := range unverified.All() {
+		a.Site.Unverify(v, p)
 	}
 }
 
