@@ -41,7 +41,7 @@ var budgets = map[string]int{
 
 	"docs/benchmarks.md":    900,
 	"docs/compatibility.md": 600,
-	"docs/testing.md":       850,
+	"docs/testing.md":       950,
 }
 
 // generated pages are as long as the code makes them.

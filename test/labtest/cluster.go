@@ -134,12 +134,16 @@ func (c *Cluster) stop() {
 	if c.t.Failed() {
 		c.t.Logf("the last warning of each kind:\n%s", warnings)
 	}
+	removeUnlessKept(c.t, c.Dir)
+}
+
+func removeUnlessKept(t *testing.T, dir string) {
 	// REGROW_TEST_KEEP keeps every process's log. It is off because the folders are large, and often in memory. Set it to look into a
 	// failure. See docs/testing.md.
-	if c.t.Failed() && os.Getenv("REGROW_TEST_KEEP") != "" {
-		c.t.Logf("kept %s", c.Dir)
-	} else if err := os.RemoveAll(c.Dir); err != nil {
-		c.t.Error(err)
+	if t.Failed() && os.Getenv("REGROW_TEST_KEEP") != "" {
+		t.Logf("kept %s", dir)
+	} else if err := os.RemoveAll(dir); err != nil {
+		t.Error(err)
 	}
 }
 

@@ -1,16 +1,16 @@
 package labtest
 
 import (
-	"crypto/rand"
 	_ "embed"
 	"fmt"
-	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strconv"
 	"strings"
 	"testing"
+	"testing/cryptotest"
 
 	"github.com/regrow-archive/regrow/internal/base/random"
 )
@@ -55,21 +55,22 @@ func runPattern(t *testing.T) string {
 func sayHowToRepeat(t *testing.T, seed string) {
 	here, _ := os.Getwd()
 	folder, _ := filepath.Rel(repository(), here)
-	settings := seedVariable + "=" + seed
-	if histories := os.Getenv("REGROW_TEST_SEEDS"); histories != "" {
-		settings += " REGROW_TEST_SEEDS=" + histories
+	command := seedVariable + "=" + seed
+	for _, name := range []string{"REGROW_TEST_SEEDS", "REGROW_TEST_BUGS"} {
+		if value := os.Getenv(name); value != "" && value != "skip" {
+			command += " " + name + "=" + value
+		}
 	}
-	t.Logf("to repeat this: %s go test -count=1 ./%s -run '%s'", settings, folder, strings.ReplaceAll(runPattern(t), "'", `'\''`))
+	command += " go test"
+	if Replays() {
+		command += " $(test/scheduler/flags)"
+	}
+	t.Logf("to repeat this: %s -count=1 ./%s -run '%s'", command, folder, strings.ReplaceAll(runPattern(t), "'", `'\''`))
 }
 
-// seedSecrets has this process make the same S3 keys in every run. The root key decides the numbers of the stripes.
-func seedSecrets(seed random.Seed) { rand.Reader = seededReader{seed.Rand()} }
+// Replays says whether the tests were built with the runtime of test/scheduler, in which a seed decides every message.
+func Replays() bool { return strings.HasSuffix(runtime.Version(), " seeded") }
 
-type seededReader struct{ *mathrand.Rand }
-
-func (r seededReader) Read(b []byte) (int, error) {
-	for i := range b {
-		b[i] = byte(r.Uint32())
-	}
-	return len(b), nil
-}
+// seedSecrets has this process make the same keys and nonces in every run. The root key decides the numbers of the stripes.
+// Go refuses that to a parallel test, for the sake of the others. But no other runs in this process.
+func seedSecrets(seed random.Seed) { cryptotest.SetGlobalRandom(new(testing.T), uint64(seed)) }

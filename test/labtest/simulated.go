@@ -37,6 +37,7 @@ func Simulate(t *testing.T, flags string, body func(*testing.T, *Cluster)) {
 		c.Must(err)
 		c.Sim, err = sim.Up(o)
 		c.Must(err)
+		t.Cleanup(func() { t.Log("the network carried", c.Sim.Network.Fingerprint()) })
 		t.Cleanup(c.stop)
 		c.Await("", func(s *report.Status) bool { return s.Healthy && s.WritableVolumes > 0 && s.WritesRefused == "" })
 		// The other gateways get a second to hear of it. The body begins on a whole second, the same in nearly every run.

@@ -13,7 +13,8 @@ import (
 )
 
 // AppendSite gives a lab's topology one more site, with the processes, racks, disks and links of its first active one.
-func AppendSite(c *topology.Cluster, name string) error {
+// Virtual is as in Options.
+func AppendSite(c *topology.Cluster, name string, virtual bool) error {
 	switch other := c.Site(name); {
 	case other != nil:
 		return fmt.Errorf("the lab has a site named %s, which is %v; choose another name", name, other.State)
@@ -27,6 +28,7 @@ func AppendSite(c *topology.Cluster, name string) error {
 		return fmt.Errorf("%s is the name of a process or a rack; choose another", name)
 	}
 	active, ports := c.ActiveSites(), portsAfter(c)
+	ports.virtual = virtual
 	like := active[0]
 	size := Options{GatewaysPerSite: len(like.Gateways), NodesPerSite: len(like.Nodes), RacksPerSite: 1}
 	site := size.site(topology.SiteID(len(c.Sites)), name, ports)
@@ -48,7 +50,7 @@ func AppendSite(c *topology.Cluster, name string) error {
 func (l *Lab) AddSite(ctx context.Context, name string, progress io.Writer) ([]Process, error) {
 	var info Info
 	err := l.change(func(s *session) error {
-		if err := AppendSite(s.cluster, name); err != nil {
+		if err := AppendSite(s.cluster, name, false); err != nil {
 			return err
 		}
 		if err := s.publish(); err != nil {

@@ -1,9 +1,10 @@
 package sim
 
 import (
+	"sync"
 	_ "unsafe" // for go:linkname
 
-	"github.com/valyala/fasthttp"
+	_ "github.com/valyala/fasthttp" // for the same
 )
 
 // neverDone is the Done channel of the context under each of etcd's watches. Nothing closes it, so nil does as well.
@@ -11,8 +12,14 @@ import (
 //go:linkname neverDone go.etcd.io/etcd/client/v3.valCtxCh
 var neverDone chan struct{}
 
-// Two libraries have global state that would hold a bubble up.
-func init() {
-	neverDone = nil                       // a wait for a channel from outside the bubble stops its clock
-	new(fasthttp.ResponseHeader).Header() // starts a goroutine that never ends, so a bubble must not be the first to
-}
+//go:linkname dateKeeper github.com/valyala/fasthttp.serverDateOnce
+var dateKeeper sync.Once
+
+//go:linkname setDate github.com/valyala/fasthttp.refreshServerDate
+func setDate()
+
+func init() { neverDone = nil } // a wait for a channel from outside the bubble stops its clock
+
+// freezeDate has the gateways' answers all bear the present date. Otherwise fasthttp starts a goroutine to keep that up to date.
+// In a bubble that would never end, and outside one it would put the real time into the messages.
+func freezeDate() { dateKeeper.Do(setDate) }

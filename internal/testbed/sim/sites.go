@@ -16,7 +16,7 @@ func (c *Cluster) AddSite(name string) error {
 
 // ListSite adds a site like the first active one to the topology.
 func (c *Cluster) ListSite(name string) error {
-	if err := lab.AppendSite(c.file, name); err != nil {
+	if err := lab.AppendSite(c.file, name, c.options.Virtual); err != nil {
 		return err
 	}
 	c.Network.Extend(c.file.Links)

@@ -56,6 +56,7 @@ func (p *pipe) take(shared bool) []byte {
 }
 
 func (p *pipe) deliver(data []byte, at time.Time) {
+	p.writer.host.n.history.add(p.writer.addr, data, at)
 	p.arriving = append(p.arriving, packet{data, at})
 	if len(p.arriving) == 1 {
 		p.readable.ring()

@@ -7,8 +7,12 @@
 package network
 
 import (
+	"encoding/binary"
+	"fmt"
 	"sync"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
@@ -31,6 +35,29 @@ type Network struct {
 	listeners map[string]*listener
 	slowed    map[string]time.Duration
 	mended    chan struct{} // closed and replaced whenever a cut changes
+	history   Fingerprint
+}
+
+// Fingerprint sums up all that a network has delivered: the bytes, their order, their addresses and their times.
+type Fingerprint struct {
+	Messages int
+	Hash     uint64
+}
+
+func (f Fingerprint) String() string {
+	return fmt.Sprintf("%d messages with the fingerprint %016x", f.Messages, f.Hash)
+}
+
+func (f *Fingerprint) add(addr string, data []byte, at time.Time) {
+	header := append(binary.BigEndian.AppendUint64(make([]byte, 0, 64), uint64(at.UnixNano())), addr...)
+	f.Messages, f.Hash = f.Messages+1, xxh3.HashSeed(header, f.Hash^xxh3.Hash(data))
+}
+
+// Fingerprint is the same in two runs if one has replayed the other so far.
+func (n *Network) Fingerprint() Fingerprint {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.history
 }
 
 // link is one direction between two sites.
