@@ -47,7 +47,7 @@ func (a *auditor) completeFiles(ctx context.Context, v *volume.Volume, page list
 	var unverified code.Set
 	for id, seen := range a.Site.Inspect(ctx, v, slices.Collect(maps.Keys(lacking))) {
 		if missing := seen.Lacking.Union(seen.Silent); 2*missing.Len() < len(v.Nodes) && v.Code().Decodable(missing) {
-			unverified = unverified.Union(lacking[id])
+			unverified = unverified.Union(lacking[id].Intersect(missing)) // the others have got it since they were listed
 		}
 	}
 	for p := range unverified.All() {
@@ -65,7 +65,7 @@ func (r *Reclaimer) freeUnasked(ctx context.Context, refs []stripe.Ref) error {
 	for id, files := range byVolume {
 		frees.Go(func() error {
 			if v := r.Map.Snapshot().Volumes[id]; v != nil && v.Touches(r.Self.Site) {
-				r.free(ctx, v.SeenBy(r.Self.Site), files, r.Site.Permits())
+				r.free(ctx, v.SeenBy(r.Self.Site), files, r.Site.Permits(), byRecord)
 			}
 			return nil
 		})
