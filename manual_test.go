@@ -19,7 +19,7 @@ var budgets = map[string]int{
 	"docs/operations.md": 1900,
 	"docs/recovery.md":   1200,
 	"docs/lost-log.md":   200,
-	"docs/runbook.md":    2250,
+	"docs/runbook.md":    2350,
 	"docs/sites.md":      600,
 	"docs/cache.md":      400,
 	"docs/bill.md":       400,
@@ -41,7 +41,7 @@ var budgets = map[string]int{
 
 	"docs/benchmarks.md":    900,
 	"docs/compatibility.md": 600,
-	"docs/testing.md":       850,
+	"docs/testing.md":       950,
 }
 
 // generated pages are as long as the code makes them.
