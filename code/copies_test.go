@@ -12,6 +12,10 @@ func TestCopiesTolerateWhatTheirProfileDoes(t *testing.T) {
 			if whole.Tolerance() < c.Tolerance() || whole.Width() < 3 || whole.Width() > c.Width() || whole.shape.Sites != shape.Sites {
 				t.Errorf("%v has %v", shape, whole.shape)
 			}
+			shape.Sites = 2
+			if two := mustNew(t, shape.Copies()); two.Tolerance() < c.Tolerance() || two.Width() < 3 || two.Width() > c.Width() {
+				t.Errorf("%v has %v", shape, two.shape)
+			}
 		}
 	}
 	for shape, want := range map[Shape]int{{"local", 4, 10, 0, 0}: 3, {"local", 3, 10, 0, 0}: 4, {"local", 3, 10, 0, 2}: 4, {"mbr", 4, 10, 0, 0}: 4, {"mbr", 3, 10, 0, 0}: 5} {
@@ -23,7 +27,7 @@ func TestCopiesTolerateWhatTheirProfileDoes(t *testing.T) {
 
 func TestAnyCopyLeftIsEnoughAndTheNearestIsUsed(t *testing.T) {
 	t.Parallel()
-	for _, shape := range []Shape{{copies, 4, 3, 0, 0}, {copies, 3, 4, 0, 0}} {
+	for _, shape := range []Shape{{copies, 4, 3, 0, 0}, {copies, 3, 4, 0, 0}, {copies, 2, 6, 0, 0}} {
 		c := mustNew(t, shape)
 		s := newStripe(c, 100)
 		if !bytes.Equal(s.fragments, bytes.Repeat(s.data, 12)) {

@@ -64,7 +64,7 @@ func (o *opener) wantDetours(kind placement.Kind, round []topology.SiteID) {
 			_, _ = o.serve(ctx, &protocol.OpenRequest{Kind: kind}) // the write asks again
 		} else if len(opened) > 0 {
 			err := o.create(ctx, m, opened)
-			o.Log.Warn("no volume takes writes, so this gateway opens some that each leave out a site", "error", err)
+			o.Log.Warn("writes are held up, so this gateway opens volumes that each leave out a site", "error", err)
 		}
 	})
 }

@@ -6,14 +6,15 @@ import (
 	"time"
 )
 
-// Call is a kind of read, whose times can be compared between peers.
+// Call is a kind of call, whose times can be compared between peers.
 type Call uint8
 
-// The kinds. A write is none: it is never given up for being late.
+// The kinds. An object's write is none: it is never hedged or given up for being late.
 const (
 	SmallRead Call = iota // for a client
 	LargeRead
-	Run // a read for repair, which queues behind clients by design
+	Run     // a read for repair, which queues behind clients by design
+	Segment // a write of the ledgers' log, to all the holders of a volume
 	calls
 )
 
@@ -22,6 +23,7 @@ var patience = [calls]struct{ least, most time.Duration }{
 	SmallRead: {60 * time.Millisecond, 6 * time.Second},
 	LargeRead: {150 * time.Millisecond, 15 * time.Second},
 	Run:       {10 * time.Second, 15 * time.Minute},
+	Segment:   {100 * time.Millisecond, 6 * time.Second},
 }
 
 const (

@@ -20,16 +20,18 @@ var errHeldUp = errors.New("was given up, since none of its nodes in one site an
 
 // holdout watches an attempt for the last of its sites. One that is only busy is worth waiting for, and only its gateway can tell.
 type holdout struct {
-	stop func()
+	v *volume.Volume
 
 	mu      sync.Mutex
 	awaited []topology.SiteID
 }
 
+func newHoldout(v *volume.Volume) *holdout { return &holdout{v: v, awaited: slices.Clone(v.Sites)} }
+
 // watchHoldout gives a context that ends if that site's nodes do not answer, and the stripe can go round it.
-func (a *Archive) watchHoldout(ctx context.Context, b *blob, v *volume.Volume) (context.Context, *holdout) {
+func (a *Archive) watchHoldout(ctx context.Context, b *blob, h *holdout) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	h := &holdout{awaited: slices.Clone(v.Sites)}
+	v := h.v
 	timer := time.AfterFunc(askHoldoutAfter, func() {
 		for ; a.mayDetour(b.verdict()) && ctx.Err() == nil; pace.Sleep(ctx, askHoldoutEvery) {
 			site, alone := h.last()
@@ -41,17 +43,22 @@ func (a *Archive) watchHoldout(ctx context.Context, b *blob, v *volume.Volume) (
 			}
 		}
 	})
-	h.stop = func() {
+	return ctx, func() {
 		timer.Stop()
 		cancel(nil)
 	}
-	return ctx, h
 }
 
 func (h *holdout) answered(site topology.SiteID) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.awaited = slices.DeleteFunc(h.awaited, func(s topology.SiteID) bool { return s == site })
+}
+
+func (h *holdout) late() placement.Late {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return placement.Late{Volume: h.v, Sites: slices.Clone(h.awaited)}
 }
 
 func (h *holdout) last() (_ topology.SiteID, alone bool) {

@@ -100,6 +100,7 @@ type Archive struct {
 	// Reads for other gateways do not share the clients' budgets, or two busy gateways would wait for each other.
 	smallPeerReads, largePeerReads *buffer.Budget
 	impatience                     health.Budget
+	hedging                        hedging
 
 	mu         sync.Mutex
 	choices    [2]choices // by kind

@@ -110,7 +110,7 @@ func (s answering) Spread(_ context.Context, _ *volume.Volume, site topology.Sit
 func TestAStripeIsWrittenOnlyIfEveryNodeHasItsFragment(t *testing.T) {
 	v := &volume.Volume{Shape: code.Shape{Profile: "mbr", Sites: 3, PerSite: 3}, Sites: []topology.SiteID{0, 1, 2}, Nodes: make([]topology.NodeID, 9)}
 	attempt := func(sites answering, b *blob) error {
-		_, err := archiveOn(sites).attempt(t.Context(), b, v, make([]byte, 100), nil, 0)
+		_, err := archiveOn(sites).attempt(t.Context(), b, newHoldout(v), make([]byte, 100), nil, 0)
 		return err
 	}
 	well := answering{last: protocol.Durable}

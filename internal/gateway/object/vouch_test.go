@@ -63,7 +63,7 @@ func hold(t *testing.T, shape code.Shape, macs bool) *held {
 	}
 	run := make([]byte, label.RunSize(heldBytes))
 	label, _ = (&source{body: bytes.NewReader(h.object)}).whole(run, label, heldBytes)
-	extents, err := h.gateway(0, writersSecret).attempt(t.Context(), new(blob), h.v, run, []stripe.Label{label}, 0)
+	extents, err := h.gateway(0, writersSecret).attempt(t.Context(), new(blob), newHoldout(h.v), run, []stripe.Label{label}, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
