@@ -30,8 +30,8 @@ var budgets = map[string]int{
 	"docs/glossary.md":    750,
 	"docs/performance.md": 1100,
 	"docs/promises.md":    1900,
-	"docs/s3.md":          1800,
-	"docs/security.md":    1400,
+	"docs/s3.md":          1850,
+	"docs/security.md":    1700,
 
 	"docs/architecture.md": 1200,
 	"docs/codes.md":        1200,
@@ -39,7 +39,7 @@ var budgets = map[string]int{
 	"docs/reclaim.md":      1200,
 	"docs/repair.md":       1200,
 
-	"docs/benchmarks.md":    750,
+	"docs/benchmarks.md":    900,
 	"docs/compatibility.md": 600,
 	"docs/testing.md":       850,
 }

@@ -16,6 +16,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [joint-solve](joint-solve.md) | As a last resort, the planner solves all sites' equations together. Whatever has full rank is decoded. |
 | [words](words.md) | The code across sites can be cut into shorter words, so that a range of a lost site reads fewer disks. The default stays whole, and survives any 10. |
 | [code-kernels](code-kernels.md) | The arithmetic runs on a Reed-Solomon library's kernels, with no SIMD of our own. |
+| [spares-code](spares-code.md) | Two spare parities extend a site's fragments without changing them, and any ten of the fourteen give the rest. |
 | [checksums](checksums.md) | Checksums are stored inside the data, so that a range is verified however it was decoded. |
 | [block-framing](block-framing.md) | Each block's MAC is stored after its checksum, so a range takes no access of its own for MACs. |
 | [forecast](forecast.md) | `regrow plan` counts the bytes of real plans, and uses no formula for them. |
@@ -26,6 +27,8 @@ An entry's figures are those of the commit at which it was written. Today's figu
 |---|---|
 | [s3-front](s3-front.md) | We use versitygw's code for signatures and chunked bodies, behind our own table of operations. |
 | [virtual-hosts](virtual-hosts.md) | A bucket may be named in the host. A host that the cluster does not know is refused. |
+| [folders-of-the-metadata](folders-of-the-metadata.md) | The catalog, the map and etcd's client are packages apart from the servers, and commands fetch the topology once. |
+| [key-ring](key-ring.md) | Data has keys of its own, in copies that merge on the gateways' disks. A new S3 key makes no read dearer. |
 | [grants](grants.md) | Keys can be limited to a prefix or to adding, and a public bucket is one more key. |
 | [usage](usage.md) | A bucket's usage is counted by following etcd's history, so a commit costs no more. |
 | [versions](versions.md) | A key has all its versions in one range, and a copy of the newest serves plain reads and listings. |
@@ -144,6 +147,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 
 | entry | decision |
 |---|---|
+| [operators-troubles](operators-troubles.md) | A process fetches the topology before it ends with an error, a node starts on a read-only disk, and a wrong certificate is refused. |
 | [topology](topology.md) | The cluster's description is signed, kept in the metadata, and reviewed before each change. |
 | [takeovers](takeovers.md) | A site takes over another's share of a volume as an ordinary repair job, which copies ten fragments of twelve. |
 | [sites](sites.md) | The list of sites only grows, each has a state, and clients of the metadata follow its members with no restart. |
@@ -187,6 +191,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [measuring-repair](measuring-repair.md) | Repair's traffic is what the link meter shows, less what the clients sent. |
 | [modelled-disk](modelled-disk.md) | The model of a spinning disk sits under the store, so that it can judge a layout. |
 | [projection](projection.md) | Full-size heals are projected by running the real core on a model, which is checked against labs. |
+| [scale-test](scale-test.md) | The real roles heal a full site in virtual time, with bytes shrunk by a compiler overlay. |
 | [real-machines](real-machines.md) | Runs on separate virtual machines: power cuts, scaling, capped disks and overload. |
 
 ## Superseded figures
@@ -406,7 +411,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [other-calls-hide-a-hung-one](bug-other-calls-hide-a-hung-one.md) | fixed | A disk that still read could hide a hung write for a minute. |
 | [writes-hide-a-hung-read](bug-writes-hide-a-hung-read.md) | open | A disk that still writes and reads hides one hung read for a minute. |
 | [new-leader-pays-twice](bug-new-leader-pays-twice.md) | open | A restart of the leading healer makes a site's rebuild send more than its plan. |
-| [site-is-rebuilt-piecemeal](bug-site-is-rebuilt-piecemeal.md) | open | A site whose empty nodes start one by one costs more than its plan. |
+| [site-is-rebuilt-piecemeal](bug-site-is-rebuilt-piecemeal.md) | fixed | A site whose empty nodes started one by one cost more than its plan. |
 | [removed-gateway-leaves-no-gap](bug-removed-gateway-leaves-no-gap.md) | fixed | A search of the access log did not say that a removed gateway's entries are missing. |
 | [lost-object-in-a-pack-is-unnamed](bug-lost-object-in-a-pack-is-unnamed.md) | fixed | The status named a lost object only once no other was left in its stripe. |
 | [unpacked-lost-object-is-unnamed](bug-unpacked-lost-object-is-unnamed.md) | fixed | The status does not name an unpacked object that lost its record and its reference. |
@@ -467,7 +472,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [healer-stops-writes](bug-healer-stops-writes.md) | fixed | A healer's certificate could stop any site's writes, by the fence, by tombstones or by spoiling volumes. |
 | [healer-calls-its-site-full](bug-healer-calls-its-site-full.md) | fixed | A healer that called its site full had every site refuse writes. |
 | [healer-calls-a-nearly-full-site-full](bug-healer-calls-a-nearly-full-site-full.md) | fixed | A healer that called a nearly full site full stopped all writes. |
-| [worker-passes-on-old-junk](bug-worker-passes-on-old-junk.md) | open | In a repair over the links, a worker can pass on junk for a stripe of 0.1.0. |
+| [worker-passes-on-old-junk](bug-worker-passes-on-old-junk.md) | fixed | In a repair over the links, a worker could pass on junk for a stripe of 0.1.0. |
 | [old-junk-is-rebuilt-within-a-site](bug-old-junk-is-rebuilt-within-a-site.md) | fixed | Within a site, repair took junk that had the true digest of a stripe of 0.1.0. |
 | [worker-is-believed](bug-worker-is-believed.md) | fixed | A node could call a repair done that was not. |
 | [healer-voids-other-sites-repairs](bug-healer-voids-other-sites-repairs.md) | fixed | A healer that kept moving its own slots held up other sites' repairs. |
@@ -522,6 +527,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [read-only-site-stops-listings](bug-read-only-site-stops-listings.md) | fixed | Read-only disks in one of three sites stopped listings everywhere. |
 | [site-and-node-strand-reads](bug-site-and-node-strand-reads.md) | fixed | One more dead node kept a deposit from being made. |
 | [new-gateways-old-ledgers-stop-reads](bug-new-gateways-old-ledgers-stop-reads.md) | fixed | In mid-upgrade, the loss of one of three sites stopped every read. |
+| [search-for-a-forger-outlasts-the-read](bug-search-for-a-forger-outlasts-the-read.md) | fixed | At the tolerance, a read that looked forged waited for a silent site once for each helper. |
 | [map-goes-back-while-no-gateway-runs](bug-map-goes-back-while-no-gateway-runs.md) | fixed | A rollback of the map went unnoticed if no gateway had run meanwhile. |
 | [site-out-stops-commands](bug-site-out-stops-commands.md) | fixed | With one of three sites out, `check`, `backup` and the lists of keys and buckets failed. |
 | [tiny-stripes-never-heal](bug-tiny-stripes-never-heal.md) | fixed | A site on new disks never got back a coded stripe with parts of one byte. |
