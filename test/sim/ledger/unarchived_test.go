@@ -58,6 +58,15 @@ func TestAChangeThatWasUnderWayWhenOneOfThreeSitesStoppedIsShownAndStays(t *test
 					dead = c.Nodes("a")[:1]
 				}
 				doomed, kept := strandDelete(t, c, dead)
+				if len(dead) > 0 { // no volume is left whose holders all run
+					for began := time.Now(); time.Since(began) < 45*time.Second; time.Sleep(time.Second) {
+						if err := c.Clients[0].Get(t.Context(), doomed); load.StatusOf(err) != http.StatusServiceUnavailable {
+							t.Fatalf("a read of the key gives %v", err)
+						}
+					}
+					c.Must(c.Clients[0].Get(t.Context(), kept[0]))
+					c.Lab("start", dead...)
+				}
 				began := time.Now()
 				for _, client := range c.At("a", "b") {
 					c.Eventually("the delete", isGone(t, client, doomed))
@@ -71,7 +80,7 @@ func TestAChangeThatWasUnderWayWhenOneOfThreeSitesStoppedIsShownAndStays(t *test
 				}
 
 				c.Lab("destroy", ledgersOf(c, "a", "b", "c")...)
-				c.Lab("start", slices.Concat(ledgersOf(c, "a", "b"), dead, []string{"c"})...)
+				c.Lab("start", append(ledgersOf(c, "a", "b"), "c")...)
 				c.Healed()
 				c.Must(isGone(t, c.Clients[0], doomed)())
 			})
@@ -79,7 +88,7 @@ func TestAChangeThatWasUnderWayWhenOneOfThreeSitesStoppedIsShownAndStays(t *test
 	}
 }
 
-// The disks of a second site take no writes, so not even a deposit can be made.
+// The disks of a second site take no writes, so not even two sites can store the segment.
 func TestAChangeThatCannotBeStoredIsShownToNobodyAndHoldsUpNoOtherKey(t *testing.T) {
 	labtest.Simulate(t, fixture.TinySites+" --sites 3", func(t *testing.T, c *labtest.Cluster) {
 		setReadOnly := func(readOnly bool) {
