@@ -21,7 +21,7 @@ func filesInTwoSites(t *testing.T, c *labtest.Cluster) map[volume.ID][]int {
 	_, file := fixture.Stolen(c, "admin")
 	counts := make(map[volume.ID][]int)
 	for id, v := range c.Map().Volumes {
-		if len(v.Sites) != 2 {
+		if len(v.Sites) != 2 || v.Index(file.Site("c").ID) >= 0 { // one may have been opened before that site was missed
 			continue
 		}
 		held := make([]int, len(v.Nodes))

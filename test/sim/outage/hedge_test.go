@@ -11,7 +11,7 @@ import (
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
-// A delete stores nothing but its segment. What is slow here still answers its probes in time, so no healer takes it out of use.
+// A delete stores nothing but its segment. Without hedges, those that come before the healers notice would wait for the slow nodes.
 func TestDeletesDoNotWaitForASlowPart(t *testing.T) {
 	const slowBy = 600 * time.Millisecond
 	for name, k := range map[string]struct {
@@ -38,7 +38,7 @@ func TestDeletesDoNotWaitForASlowPart(t *testing.T) {
 				}
 				slices.Sort(took)
 				c.Note("of %d deletes the median takes %v, the 90th %v and the slowest %v", len(took), took[50], took[89], took[99])
-				fixture.AtMost(t, "seconds for the 95th delete", took[94].Seconds(), slowBy.Seconds())
+				fixture.AtMost(t, "seconds for the slowest delete", took[99].Seconds(), slowBy.Seconds())
 
 				c.Must(c.Sim.Slow(0, k.slow(c)...))
 				ledgers := labtest.Names(c.Processes("ledger", ""))
