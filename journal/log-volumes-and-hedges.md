@@ -21,7 +21,7 @@ It is an ordinary volume in the map, of the shape `copies on 2 sites of 6`. Repa
 - Recoding took any volume on too few sites for a sign of an outage, and gave the work to its sites. It now passes over these, which hold no objects.
 
 **It is opened at the first need, and then kept.** The plan was to keep one open for each pair of sites from the start. But each volume that takes the log is one more for which a start must find witnesses, and most clusters never need these.
-Opening one is a single change of the map. In the simulation, a delete that was stranded by the third site is shown about 1.3 s after the other two sites' nodes are back.
+Opening one is a single change of the map. In the simulation, a delete that was stranded by the third site is shown about 1.2 s after the other two sites' nodes are back.
 
 What is given up: a site with fewer than six nodes that answer cannot take part, so those keys then get 503.
 
