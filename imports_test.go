@@ -172,3 +172,18 @@ func TestOnlyTheCommandsForOneMachineUseTheScaffolding(t *testing.T) {
 		}
 	}
 }
+
+// A command that opens its client offline goes by a topology that may be out of date. These find the latest in ways of their own.
+func TestOnlyNamedCommandsDoWithoutTheLatestTopology(t *testing.T) {
+	want := []string{"apply.go", "certs.go", "console.go", "log.go", "reform.go", "status.go", "upgrade.go"}
+	var offline []string
+	files, _ := filepath.Glob("cmd/regrow/*.go")
+	for _, name := range files {
+		if !strings.HasSuffix(name, "_test.go") && strings.Contains(document(t, name), "admin.Open") {
+			offline = append(offline, filepath.Base(name))
+		}
+	}
+	if !slices.Equal(offline, want) {
+		t.Errorf("the commands in %v open a client offline, want those in %v; the others call admin.Connect", offline, want)
+	}
+}
