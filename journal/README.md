@@ -125,6 +125,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 |---|---|
 | [recovery](recovery.md) | A restore merges a backup of the records with what the fragments say about themselves. |
 | [rollback](rollback.md) | Nodes remember tokens from each etcd group, so a group that goes back in time is noticed and closed. |
+| [log-volumes-and-hedges](log-volumes-and-hedges.md) | A segment goes whole to one volume: of two sites while a third is out, and to another if it is late. |
 | [ledger-archive](ledger-archive.md) | Ledgers answer a change once their log is on the nodes, so a restore only replays it. |
 | [ledger-reads](ledger-reads.md) | A read asks a majority of the ledgers, in one round trip and with no sync. |
 | [erased-in-mid-repair](erased-in-mid-repair.md) | Repair forgets the stripes that are erased after it has listed them. |
@@ -609,7 +610,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [long-copy-never-ends](bug-long-copy-never-ends.md) | fixed | A long copy never ended for a client that gets no early 200. |
 | [parts-starve-an-abort](bug-parts-starve-an-abort.md) | fixed | Parts that kept arriving starved an abort or a completion. |
 | [ledger-restart-fails-a-put](bug-ledger-restart-fails-a-put.md) | fixed | A ledger's restart could fail a PUT of a key that others were overwriting. |
-| [one-part-sent-by-many-starves](bug-one-part-sent-by-many-starves.md) | open | Clients that keep sending the same part can get 503 from a sound cluster. |
+| [one-part-sent-by-many-starves](bug-one-part-sent-by-many-starves.md) | fixed | Clients that kept sending the same part could get 503 from a sound cluster. |
 | [old-gateways-parts-starve-an-abort](bug-old-gateways-parts-starve-an-abort.md) | open | During an upgrade, parts through an old gateway can starve an abort. |
 | [parts-starve-a-bucket-delete](bug-parts-starve-a-bucket-delete.md) | fixed | Parts and deletes of absent keys starved the delete of an empty bucket. |
 | [settings-starve-changes](bug-settings-starve-changes.md) | fixed | Settings that kept arriving starved a bucket's other changes. |
