@@ -273,3 +273,10 @@ func TestRightSignInsUseUpNoAttemptsAndMayHaveSpaces(t *testing.T) {
 		}
 	}
 }
+
+func TestThePagePromisesNothingWhileAnAnswerIsLate(t *testing.T) {
+	late := monitor.Sample{Status: &report.Status{Healthy: true, ToleratedFailures: 10}, Late: true}
+	if body := page(t, late, `<h2 class="warning">Waiting for an answer`); strings.Contains(body, "Healthy") || strings.Contains(body, "may fail") {
+		t.Errorf("it is as sure as before: %s", body)
+	}
+}

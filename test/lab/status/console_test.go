@@ -19,6 +19,12 @@ import (
 // startConsole runs `regrow console` until stop is called or the test ends.
 func startConsole(t *testing.T, c *labtest.Cluster, flags ...string) (url string, stop func()) {
 	t.Helper()
+	_, url, stop = startConsoleProcess(t, c, flags...)
+	return url, stop
+}
+
+func startConsoleProcess(t *testing.T, c *labtest.Cluster, flags ...string) (_ *os.Process, url string, stop func()) {
+	t.Helper()
 	args := append([]string{"console", "--json", "--dir", c.Dir, "--listen", "127.0.0.1:0"}, flags...)
 	cmd := exec.Command(labtest.Binary(t), args...)
 	cmd.Stderr = t.Output()
@@ -34,7 +40,7 @@ func startConsole(t *testing.T, c *labtest.Cluster, flags ...string) (url string
 	t.Cleanup(stop)
 	var started struct{ URL string }
 	c.Must(json.NewDecoder(out).Decode(&started))
-	return started.URL, stop
+	return cmd.Process, started.URL, stop
 }
 
 func TestTheConsoleFollowsARackFailure(t *testing.T) {
@@ -144,10 +150,15 @@ func TestTheConsoleNamesDeadNodesAndPromisesNothingBesideThem(t *testing.T) {
 	b.Await(fmt.Sprintf(`/%s\s+%d\s+[\d.]+ MB/.test(text(".bucket")) && /[\d.]+ GB/.test(text("#room"))`, labtest.Bucket, len(c.Stored)))
 	b.Screenshot("healthy")
 
-	second, _ := startConsole(t, c)
+	process, second, _ := startConsoleProcess(t, c)
 	b.Do(chromedp.Navigate(second))
 	signInAsViewer(b)
 	b.Await(`count("#verdict") == 1`)
+	c.Must(process.Signal(syscall.SIGSTOP))
+	func() { // the page drops its verdict before it gives up on the console
+		defer process.Signal(syscall.SIGCONT)
+		b.Await(`!document.getElementById("verdict").checkVisibility() && document.getElementById("offline").hidden`)
+	}()
 	b.Do(chromedp.Navigate(first))
 	b.Await(`count("#verdict") == 1`) // the second console has not signed it out
 
