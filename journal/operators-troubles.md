@@ -23,6 +23,9 @@ Going without a lock would let two nodes share the folder once it is mounted for
 We guessed that a damaged index would be rebuilt in memory too. It is not: the old one cannot be removed, and a detached index does not compact, so a large disk would leave thousands of tables to search.
 The node now says to copy the folder to another disk.
 
+On real processes, all 28 nodes of two sites were started on read-only mounts, and an object that had been unreadable without them came back whole.
+A gateway and a healer already started on such a mount. A ledger and an etcd member cannot vote there, and say why.
+
 ## Wrong certificates
 
 A file that a start would refuse is now refused by a running process too. The certificates for etcd and S3 may come from the user's own authority, so they are checked only if they name one of ours, and otherwise only for their dates.
