@@ -41,6 +41,7 @@ The first two rows were decided by reasoning, and the others' alternatives were 
 
 - At first a segment for readers always went on from what two sites had. After a restart every entry of the new epoch counted as a change, and each confirmation made another. So three sites never got their turn, and a simulation left 6,008 fragments of the log in one site within about a minute, with no write acknowledged.
 - A ledger whose segment had failed tried again only while a change was pending. If another ledger stored that, it went on refusing writes. That was found by reading, as a wrong guess at the cause of the failure above, and has its own test.
+- The generation of files that cannot be read was at first guessed from their tag, and any other such file stopped all tidying. A test with 320,000 junk names had a few that passed the MAC, and the log was never pruned. The claims decide that now: without a higher claim there is no higher generation.
 - The first random test of openings passed with three rules removed. It needed short-lived openings and overlapping segments.
 
 ## The cost

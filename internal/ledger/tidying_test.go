@@ -48,9 +48,9 @@ func TestChangesAreRefusedBeforeTheLogOutgrowsItsList(t *testing.T) {
 	simulateVault(t, func(t *testing.T, v *vault) {
 		m, crowd := v.machines[0], make(map[stripe.Blob]ledgertest.Stored)
 		v.stopAfterWrites()
-		for i := range uint32(320_000) { // pieces of a checkpoint that is yet to come, which nothing prunes
-			name := stripe.Blob{pieceByte, 1}
-			binary.BigEndian.PutUint32(name[8:], i)
+		for i := range uint32(320_000) { // merged segments, which nothing prunes until there are two checkpoints
+			name := stripe.Blob{0: stripe.FirstLedgerByte + 1, 8: 1}
+			binary.BigEndian.PutUint32(name[9:], i)
 			crowd[name] = ledgertest.Stored{Content: []byte{0}}
 		}
 		v.storage.Add(crowd)

@@ -38,21 +38,6 @@ func (g Generation) tag() tag {
 
 func (t tag) number() uint64 { return uint64(t[0])<<16 | uint64(t[1])<<8 | uint64(t[2]) }
 
-// mostBehind bounds the guess of before. One tag in 4,096 of another root would pass.
-const mostBehind = 1 << 12
-
-// before guesses the generation of files that cannot be read, if their tag is this one's or a little lower.
-func (g Generation) before(t tag) (_ Generation, near bool) {
-	behind := (g.tag().number() - t.number()) % (1 << 24)
-	if g.isZero() || behind >= mostBehind {
-		return Generation{}, false
-	}
-	if g.Epoch -= consensus.Epoch(behind << 16); g.Epoch>>16 < g.Root>>16 {
-		g.Root = 0 // or any other that is not this one
-	}
-	return g, true
-}
-
 // nameIn names a segment or a checkpoint.
 func (a *Archive) nameIn(g Generation, k kind, at consensus.Position, entries int) name {
 	if g.isZero() {
@@ -110,24 +95,26 @@ func (l listing) byTag() map[tag][]file {
 
 // parts is a listing as one history sees it.
 type parts struct {
-	listing        // its own files
+	listing        // its own files, and those of earlier generations whose root is not known
 	void    []file // of the histories that it has superseded
-	later   []file // of another root, with a higher generation than its own or one that is not known
+	later   []file // of another root and a higher generation, or perhaps so
 }
 
 // divide sorts the files for a history that has reached an index in some generation.
 func (a *Archive) divide(l listing, own Generation, reached uint64) parts {
 	p := parts{listing: l}
+	// Without a higher claim there is no higher generation, even among the files that cannot be read.
+	highest := !own.isZero() && !slices.ContainsFunc(l.claims, func(f file) bool { return f.claimed() > own.Epoch })
 	keep := func(files []file) (kept []file) {
 		for _, f := range files {
-			known := !f.tagged
 			if f.tagged {
+				var known bool
 				if f.of, known = a.generations.of(f.tag()); !known {
-					f.of, known = own.before(f.tag())
+					f.of.Root = own.Root
 				}
 			}
 			switch {
-			case !known || f.of.Root != own.Root && f.of.Epoch > own.Epoch:
+			case f.unplaced() && !highest, f.of.Root != own.Root && f.of.Epoch > own.Epoch:
 				p.later = append(p.later, f)
 			// An entry of this generation comes after all those of earlier ones.
 			case f.of.Root != own.Root || f.of.Epoch < own.Epoch && f.last() >= reached:
@@ -142,16 +129,37 @@ func (a *Archive) divide(l listing, own Generation, reached uint64) parts {
 	return p
 }
 
+// unplaced says that no file with its tag could be read.
+func (f file) unplaced() bool { return f.tagged && f.of.isZero() }
+
 // listFor is list for a ledger. It reads a file of each generation that this process has not met.
 func (a *Archive) listFor(ctx context.Context, own Generation, reached uint64) (parts, error) {
 	files, err := a.list(ctx)
 	a.generations.learn(own)
 	for t, its := range files.byTag() {
 		if _, known := a.generations.of(t); !known {
-			_, _, _ = a.newReader(firstRelist).furthest(ctx, its) // or else it is guessed, or counts as later
+			_, _, _ = a.newReader(firstRelist).furthest(ctx, its) // or else they stay unplaced
 		}
 	}
-	return a.divide(files, own, reached), err
+	p := a.divide(files, own, reached)
+	for _, files := range [][]file{p.segments, p.checkpoints} {
+		for i, f := range files {
+			if f.unplaced() { // so it may be of another root, and must take no other file's place
+				files[i].Sure, files[i].Whole = false, false
+			}
+		}
+	}
+	return p, err
+}
+
+// overtaken fails if a ledger must leave the files alone. It could otherwise prune the pieces of a later history's checkpoint.
+func (p parts) overtaken() error {
+	for _, f := range those(p.later, isSure) {
+		if !f.unplaced() || f.kind() == checkpointKind {
+			return fmt.Errorf("nothing is tidied, because %v may be of a later history than this ledger's", f)
+		}
+	}
+	return nil
 }
 
 // A claim's name has its epoch's round in the place of an index, and a longer MAC, since nobody reads it.

@@ -45,8 +45,8 @@ func (a *Archive) Tidy(ctx context.Context, log Log, safe, storeBytes uint64) (c
 	listed, err := a.listFor(ctx, own, reached.Index)
 	if err != nil || safe == 0 {
 		return false, err
-	} else if i := slices.IndexFunc(listed.later, isSure); i >= 0 {
-		return false, fmt.Errorf("nothing is tidied, because %v may be of a later history than this ledger's", listed.later[i])
+	} else if err := listed.overtaken(); err != nil {
+		return false, err
 	}
 	files := listed.listing
 	a.audit.findUndeleted(files)
