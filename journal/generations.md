@@ -22,7 +22,7 @@ A randomized model came first. It had four nodes, two volumes, partial writes, o
 | question | chosen | not chosen, and why |
 |---|---|---|
 | What is a generation? | The consensus epoch. The ledgers and the archive then order histories alike, and no founder has to be elected. | A counter of its own in the epoch's top bits, as in the model. Backups of 0.2.1 already use epochs up to 2⁶², so one bit was free. A counter also starts again at one when no log is left, while an epoch can follow the map's tokens. |
-| When is it claimed? | After the epoch's first entry is stable, and before its first segment. | Before that entry, as in the model. That needs I/O inside an election. The price is that a kept log cannot win by its epoch alone, since that may never have been claimed. So the archive wins a fork, unless the log's root is later. |
+| When is it claimed? | After the epoch's first entry is stable, and before its first segment. | Before that entry, as in the model. That needs I/O inside an election. The price is that a kept log cannot win by its epoch alone, since that may never have been claimed. So each ledger notes on its disk the latest generation in which it had a safe entry, and wins by that. |
 | Where does a name keep it? | 24 bits of the round, as a tag. One file of each tag is read for the rest. | The whole epoch: a name has 16 bytes, and needs 13 for other things. |
 | How are old names told apart? | By the key of their MAC. | New kinds of name. Nodes go by a name's first byte for their reserves, and lists are safe beside tidying only in that byte's order. A claim is a new kind, so 0.2.1 still refuses the archive. |
 | When does the format change? | With an election at `regrow upgrade finish`. The log then says how each entry is stored. | When each ledger hears of it. A late one could then have an acknowledged segment in generation zero, beyond the first of generation one. |
@@ -42,6 +42,7 @@ The first two rows were decided by reasoning, and the others' alternatives were 
 - At first a segment for readers always went on from what two sites had. After a restart every entry of the new epoch counted as a change, and each confirmation made another. So three sites never got their turn, and a simulation left 6,008 fragments of the log in one site within about a minute, with no write acknowledged.
 - A ledger whose segment had failed tried again only while a change was pending. If another ledger stored that, it went on refusing writes. That was found by reading, as a wrong guess at the cause of the failure above, and has its own test.
 - The generation of files that cannot be read was at first guessed from their tag, and any other such file stopped all tidying. A test with 320,000 junk names had a few that passed the MAC, and the log was never pruned. The claims decide that now: without a higher claim there is no higher generation.
+- At first the archive won every fork under one root. A test on real processes then put all twelve holders of the later generation back on old disks, and five sound ledgers gave their history up for a half-stored segment. Hence the note on their disks, and `TestSoundLedgersKeepTheirGenerationIfTheNodesHaveOnlyAnEarlierOne`.
 - The first random test of openings passed with three rules removed. It needed short-lived openings and overlapping segments.
 
 ## The cost

@@ -329,6 +329,13 @@ func (s *archiver) read() (leave func()) {
 	}
 }
 
+// generation is the epoch of the last entry that readers may see.
+func (s *archiver) generation() consensus.Epoch {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.shown.safe.Epoch
+}
+
 // shows says whether readers may see an entry.
 func (s *archiver) shows(entry uint64) (safe bool, advanced <-chan struct{}) {
 	s.mu.Lock()

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -181,4 +182,36 @@ func TestALoadedBackupOutranksALongerLogOnALedgerAndOnTheNodes(t *testing.T) {
 		v.mustWrite(stale, "v")
 		v.verifyArchive()
 	})
+}
+
+// All holders of the later generation's files go back to old disks, and those of a segment that it had left return.
+func TestSoundLedgersKeepTheirGenerationIfTheNodesHaveOnlyAnEarlierOne(t *testing.T) {
+	for _, writes := range []int{1, 30} {
+		t.Run(fmt.Sprint(writes, " segments were left"), func(t *testing.T) {
+			simulateVault(t, func(t *testing.T, v *vault) {
+				m := v.machines[0]
+				v.mustWrite(m, "v")
+				time.Sleep(time.Second)
+				old := v.storage.Files()
+				maps.Copy(old, v.takeAway(func() {
+					for range writes {
+						v.mustWrite(m, "v")
+					}
+					v.destroy(v.machines...)
+				}))
+				v.acked = v.acked[:1]
+				v.start(v.machines...)
+				v.mustWrite(m, "v")
+				time.Sleep(time.Second)
+				v.halt(v.machines...)
+				v.storage.SetFiles(old)
+				v.start(v.machines...)
+				v.verify(v.machines...)
+				v.mustWrite(m, "v")
+				v.destroy(v.machines...)
+				v.start(v.machines...)
+				v.verify(v.machines...)
+			})
+		})
+	}
 }

@@ -127,7 +127,7 @@ func catchUp(ctx context.Context, c Config, survey *archive.Survey, replaced boo
 	if err != nil {
 		return err
 	}
-	survey.Heed(l.log.Root())
+	survey.Heed(l.log, l.log.Generation())
 	switch empty := l.log.End().Index == 0; {
 	case stopsShort(l.log, survey):
 		return survey.Doubt
@@ -244,7 +244,7 @@ func (a *appender) add(entries []consensus.Entry) error {
 func (l *Ledger) survey(ctx context.Context) (*archive.Survey, error) {
 	survey, err := l.config.Archive.Remains(ctx)
 	if err == nil {
-		survey.Heed(l.log.Root())
+		survey.Heed(l.log, l.log.Generation())
 	}
 	return survey, err
 }

@@ -18,7 +18,9 @@ const FirstLedgerByte = 0xf0
 func (id ID) Ledger() bool { return id[0] >= FirstLedgerByte && id.Reserved() }
 
 // Tidies says that such a stripe is a merged segment or a part of a checkpoint, and so takes the place of other files.
-func (id ID) Tidies() bool { return id[0] > FirstLedgerByte && id[0] <= FirstLedgerByte+3 && id.Reserved() }
+func (id ID) Tidies() bool {
+	return id[0] > FirstLedgerByte && id[0] <= FirstLedgerByte+3 && id.Reserved()
+}
 
 // Merged says that such a stripe is stored so that others can be freed, which take more room. So it may use a disk's very last.
 func (id ID) Merged() bool { return id[0] == FirstLedgerByte+1 && id.Reserved() }

@@ -36,6 +36,8 @@
 //  5. A survey takes the highest generation that has such a segment or a checkpoint, to its longest end. Each earlier entry comes
 //     from a merged segment, or else from the highest generation that has its index, and is checked by its hash.
 //
+// A ledger notes on its disk the latest generation in which it has had a safe entry. Its log wins over any earlier one.
+//
 // A backup or an accepted loss is an opening whose first file is a checkpoint. Its epoch is the root of all that follows, and
 // files of any other root are no part of that history. Files from before generations have their own rules: see generation_zero.go.
 //

@@ -136,15 +136,20 @@ func (s *Survey) findEnd(ctx context.Context, r *reader) error {
 	return nil
 }
 
-// Heed takes the root of a ledger's log. If that began after all that the survey has found, then the nodes have lost its files,
-// and have only those of a history that it has superseded. The survey forgets those.
-func (s *Survey) Heed(root consensus.Epoch) {
-	if root <= s.End().Epoch {
+// Heed takes a ledger's log, and the latest generation in which that has had a safe entry. If the survey has found only earlier
+// ones, the nodes have lost files, and what they have may be superseded. So it forgets its tail, and unless the log has its
+// anchor, all the rest too.
+func (s *Survey) Heed(log Log, generation consensus.Epoch) {
+	if generation <= s.End().Epoch {
 		return
 	} else if s.Doubt == nil { // or else the file that cannot be read may be of that log
 		s.Reach = 0
 	}
-	*s = Survey{Of: Generation{Root: root}, Claimed: s.Claimed, Doubt: s.Doubt, Reach: s.Reach, archive: s.archive, all: s.all}
+	if own, err := log.Position(s.Anchor.Index); err == nil && own == s.Anchor && log.Root() == s.Of.Root {
+		s.Tail, s.Digest = nil, 0
+		return
+	}
+	*s = Survey{Of: Generation{Root: log.Root()}, Claimed: s.Claimed, Doubt: s.Doubt, Reach: s.Reach, archive: s.archive, all: s.all}
 }
 
 // madeUpFor says that a checkpoint was stored despite the erasure, however far the log has gone on since.

@@ -3,7 +3,7 @@
 // It is a Pebble database of its own, so that the store's compactions never delay a sync. Values are a format byte and CBOR.
 //
 //	e index  an entry, and the size of the log up to it. The index has 8 bytes, big endian
-//	s        the promise, and the log's last trimmed, last stable and very last entry
+//	s        the promise, the generation, and the log's last trimmed, last stable and very last entry
 package wal
 
 import (
@@ -46,10 +46,11 @@ type place struct {
 }
 
 type state struct {
-	Promised consensus.Epoch  `cbor:"1,keyasint"`
-	Trimmed  place            `cbor:"2,keyasint"`
-	Stable   consensus.Prefix `cbor:"3,keyasint"`
-	End      place            `cbor:"4,keyasint"`
+	Promised   consensus.Epoch  `cbor:"1,keyasint"`
+	Trimmed    place            `cbor:"2,keyasint"`
+	Stable     consensus.Prefix `cbor:"3,keyasint"`
+	End        place            `cbor:"4,keyasint"`
+	Generation consensus.Epoch  `cbor:"5,keyasint,omitempty"`
 }
 
 // Log takes one writer at a time, and any number of readers.
