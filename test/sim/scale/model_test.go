@@ -7,10 +7,13 @@ import (
 	"go/parser"
 	"go/token"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/regrow-archive/regrow/test/labtest"
 )
 
 // In the scale model, every size that decides how a disk's time is used is shrunk, and the disks move coded fragments as much more
@@ -114,7 +117,7 @@ func writeOverlay(t *testing.T, root, dir string) string {
 		}
 	}
 
-	replace := map[string]string{}
+	replace := schedulerOverlay(t, root)
 	for path, source := range sources {
 		slices.SortFunc(edits[path], func(a, b edit) int { return b.from - a.from })
 		for _, e := range edits[path] {
@@ -128,6 +131,19 @@ func writeOverlay(t *testing.T, root, dir string) string {
 	overlay := filepath.Join(dir, "overlay.json")
 	must(t, os.WriteFile(overlay, list, 0o600))
 	return overlay
+}
+
+// schedulerOverlay gives the files that make a simulation replay, if this test was compiled with them. Go takes only one overlay.
+func schedulerOverlay(t *testing.T, root string) map[string]string {
+	overlay := struct{ Replace map[string]string }{map[string]string{}}
+	if labtest.Replays() {
+		flag, err := exec.Command(filepath.Join(root, "test/scheduler/flags")).Output()
+		must(t, err)
+		list, err := os.ReadFile(strings.TrimPrefix(strings.TrimSpace(string(flag)), "-overlay="))
+		must(t, err)
+		must(t, json.Unmarshal(list, &overlay))
+	}
+	return overlay.Replace
 }
 
 // places yields all that a change can name in a file: values, and the bodies of functions.
