@@ -196,6 +196,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [modelled-disk](modelled-disk.md) | The model of a spinning disk sits under the store, so that it can judge a layout. |
 | [projection](projection.md) | Full-size heals are projected by running the real core on a model, which is checked against labs. |
 | [scale-test](scale-test.md) | The real roles heal a full site in virtual time, with bytes shrunk by a compiler overlay. |
+| [manifests-without-seeks](manifests-without-seeks.md) | Helpers remember the fingerprints that repair has read, so that comparing them takes no access. |
 | [real-machines](real-machines.md) | Runs on separate virtual machines: power cuts, scaling, capped disks and overload. |
 
 ## Superseded figures

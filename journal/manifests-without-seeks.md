@@ -1,0 +1,25 @@
+# Comparing manifests without a seek for each stripe
+
+## The problem
+
+Since 0.2.1 repair takes a manifest only if a second holder has the same, so that one node's junk is not passed on. The [scale test](scale-test.md) showed what that cost on disks that seek.
+
+- A worker should have compared two helpers' manifests for nothing. But that needed two helpers in one source, and inside a site each helper is its own source. So it always asked a witness afterwards.
+- Each holder that is not the worker asked a witness again.
+- Each question took an access for each stripe, and waited in a busy disk's queue while the batch held its memory.
+
+## Options
+
+| option | result |
+|---|---|
+| Only have a second helper send its manifests with its pieces | A spike on 16 nodes went from 9.4 to 11.6 MB/s a disk. The holders' questions remained. |
+| That, and helpers remember fingerprints for 30 s, by slot and stripe | The spike reached 14.1. But every delete, drop, install and find of rot must then clear an entry, or a node vouches for what it no longer has. |
+| **That, but remembered by the serial number of the fragment's write** | The index gives that number at each question, so nothing has to be cleared and no timer is needed. |
+
+A holder's question says that it wants only fingerprints (`Batch.OnlyPrints`), from cluster format 3 on. Until then only the worker's half is gained. It is never sent to another site, whose answers gateways keep.
+
+The price is up to 5 MB on each node. And helpers now read every record's head, so a rotten head makes a fragment lacking for repair, as it already did for the scrub.
+
+## Measured
+
+`TestRepairSeeksForNoManifest` counts the accesses of reads under 100 kB while a rack heals with no clients. For 32 stripes it counted 53 before, and 4 to 6 now on three seeds, beside 63 or 64 for the runs themselves.
