@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -186,15 +185,18 @@ func TestALoadedBackupOutranksALongerLogOnALedgerAndOnTheNodes(t *testing.T) {
 
 // All holders of the later generation's files go back to old disks, and those of a segment that it had left return.
 func TestSoundLedgersKeepTheirGenerationIfTheNodesHaveOnlyAnEarlierOne(t *testing.T) {
-	for _, writes := range []int{1, 30} {
-		t.Run(fmt.Sprint(writes, " segments were left"), func(t *testing.T) {
+	for name, c := range map[string]struct {
+		writes int
+		erased *stripe.Erasure
+	}{"one segment": {1, nil}, "a longer log": {100, nil}, "and erased disks": {100, &stripe.Erasure{ID: 1}}} {
+		t.Run(name, func(t *testing.T) {
 			simulateVault(t, func(t *testing.T, v *vault) {
 				m := v.machines[0]
 				v.mustWrite(m, "v")
 				time.Sleep(time.Second)
 				old := v.storage.Files()
 				maps.Copy(old, v.takeAway(func() {
-					for range writes {
+					for range c.writes {
 						v.mustWrite(m, "v")
 					}
 					v.destroy(v.machines...)
@@ -205,10 +207,12 @@ func TestSoundLedgersKeepTheirGenerationIfTheNodesHaveOnlyAnEarlierOne(t *testin
 				time.Sleep(time.Second)
 				v.halt(v.machines...)
 				v.storage.SetFiles(old)
+				v.storage.SetErased(c.erased)
 				v.start(v.machines...)
 				v.verify(v.machines...)
 				v.mustWrite(m, "v")
 				v.destroy(v.machines...)
+				v.storage.SetErased(nil)
 				v.start(v.machines...)
 				v.verify(v.machines...)
 			})

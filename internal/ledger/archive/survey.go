@@ -142,7 +142,7 @@ func (s *Survey) findEnd(ctx context.Context, r *reader) error {
 func (s *Survey) Heed(log Log, generation consensus.Epoch) {
 	if generation <= s.End().Epoch {
 		return
-	} else if s.Doubt == nil { // or else the file that cannot be read may be of that log
+	} else if s.Reach == s.End().Index { // or else a file that cannot be read may be of that log
 		s.Reach = 0
 	}
 	if own, err := log.Position(s.Anchor.Index); err == nil && own == s.Anchor && log.Root() == s.Of.Root {
