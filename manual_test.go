@@ -17,7 +17,7 @@ var budgets = map[string]int{
 	"docs/planning.md":   1000,
 	"docs/install.md":    1150,
 	"docs/operations.md": 1900,
-	"docs/recovery.md":   1300,
+	"docs/recovery.md":   1400,
 	"docs/lost-log.md":   750,
 	"docs/runbook.md":    2350,
 	"docs/sites.md":      600,

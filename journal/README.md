@@ -409,7 +409,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [search-gives-key-to-replaced-bytes](bug-search-gives-key-to-replaced-bytes.md) | fixed | The search gave a key to replaced bytes while the later write was out of reach. |
 | [killed-search-leaves-object-without-parts](bug-killed-search-leaves-object-without-parts.md) | fixed | Pruning and a kill could leave a large object that was found without its references. |
 | [neighbours-delete-sets-object-aside](bug-neighbours-delete-sets-object-aside.md) | fixed | In a cluster that deleted steadily, most lost objects came back under other names. |
-| [object-without-reference-is-set-aside](bug-object-without-reference-is-set-aside.md) | open | An old object that has lost its reference too may come back under another name. |
+| [object-without-reference-is-set-aside](bug-object-without-reference-is-set-aside.md) | fixed | An old object that has lost its reference too may come back under another name. |
 | [long-stall-looks-like-loss](bug-long-stall-looks-like-loss.md) | fixed | The status called objects unreadable whose nodes were only frozen. |
 | [long-absence-looks-like-loss](bug-long-absence-looks-like-loss.md) | fixed | A site that was away for over a day called deleted objects lost. |
 | [lost-site-has-no-problem](bug-lost-site-has-no-problem.md) | fixed | A lost site had no problem of its own in the status's JSON. |

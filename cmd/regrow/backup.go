@@ -32,7 +32,7 @@ func (f clusterFlags) withMetadata(ctx context.Context, run func(recovery.Cluste
 	defer cluster.Close()
 	var b bars
 	defer b.abandon()
-	return cluster.WithMetadata(ctx, func(c recovery.Cluster) error {
+	return cluster.AwaitMetadata(ctx, b.count, func(c recovery.Cluster) error {
 		err := run(c, b.count)
 		if err == nil {
 			b.end()

@@ -25,6 +25,7 @@ const (
 func rollOf(c *topology.Cluster, m *clustermap.Snapshot) *lineage.Roll {
 	roll := &lineage.Roll{
 		Era: m.Era, Revision: m.Revision, Disks: make(map[topology.NodeID]uint32), Gaps: make(map[volume.ID][]topology.SiteID),
+		Loss: m.Loss != clustermap.Loss{}, LossOfLog: m.Loss.Log,
 	}
 	idle := make(map[topology.NodeID]bool)
 	for _, site := range c.Sites {

@@ -140,7 +140,7 @@ func (c *Cluster) simulate(args []string) ([]byte, error) {
 			return err
 		})
 	case "restore":
-		err = client.WithMetadata(ctx, func(cluster recovery.Cluster) (err error) {
+		err = client.AwaitMetadata(ctx, quiet, func(cluster recovery.Cluster) (err error) {
 			r := line.Restore
 			result, err = recovery.Restore(ctx, cluster, recovery.Options{
 				Backup: r.File, Groups: r.Group, LostObjects: r.LostObjects, DryRun: r.DryRun, AcceptLoss: r.AcceptLoss, Progress: quiet,

@@ -19,11 +19,16 @@ type Roll struct {
 	Disks map[topology.NodeID]uint32 `cbor:"3,keyasint,omitempty"`
 	// Gaps has the sites that lack live stripes of a volume, although their disks are verified.
 	Gaps map[volume.ID][]topology.SiteID `cbor:"4,keyasint,omitempty"`
+	// Loss says that this map was rebuilt without some disks, and that the catalog has yet to record that. Disks no longer shows it.
+	Loss bool `cbor:"5,keyasint,omitzero"`
+	// LossOfLog says that those disks may hold the end of the ledgers' log.
+	LossOfLog bool `cbor:"6,keyasint,omitzero"`
 }
 
 // Agrees says that two rolls tell the same, whatever their revisions.
 func (r *Roll) Agrees(other *Roll) bool {
-	return r.Era == other.Era && maps.Equal(r.Disks, other.Disks) && maps.EqualFunc(r.Gaps, other.Gaps, slices.Equal)
+	return r.Era == other.Era && r.Loss == other.Loss && r.LossOfLog == other.LossOfLog &&
+		maps.Equal(r.Disks, other.Disks) && maps.EqualFunc(r.Gaps, other.Gaps, slices.Equal)
 }
 
 // LatestRoll gives the latest of some nodes' rolls that Quorum of them have, or nil.

@@ -73,6 +73,18 @@ func (c *Client) WithMetadata(ctx context.Context, f func(recovery.Cluster) erro
 	return errors.Join(err, failure)
 }
 
+// AwaitMetadata is WithMetadata for a restore or a backup. It gives a map whose members are still starting the time to answer.
+func (c *Client) AwaitMetadata(ctx context.Context, progress recovery.Progress, f func(recovery.Cluster) error) error {
+	var failure error
+	err := recovery.Patiently(ctx, progress, "the cluster map", func() error {
+		return c.WithMetadata(ctx, func(cluster recovery.Cluster) error {
+			failure = f(cluster)
+			return nil
+		})
+	})
+	return errors.Join(err, failure)
+}
+
 func (c *Client) examineLedgers(ctx context.Context, from topology.SiteID) (report.Group, error) {
 	conn, err := etcdclient.Connect(c.Cluster(), c.Cluster().Groups[1], from, c.identity, slog.New(slog.DiscardHandler))
 	if err != nil {

@@ -132,7 +132,11 @@ func (s *saved) read(ctx context.Context, take func(stripe.Group, []*mvccpb.KeyV
 		}
 		all := slices.Collect(maps.Values(buckets))
 		s.restrict(ctx, h, all)
-		loaded := slices.MaxFunc([]time.Time{s.old.Now(ctx), h.Began}, time.Time.Compare)
+		agreed, err := s.old.AgreedClock(ctx)
+		if err != nil {
+			return err
+		}
+		loaded := slices.MaxFunc([]time.Time{agreed.Now(), h.Began}, time.Time.Compare)
 		for g := range h.Groups {
 			if err := take(stripe.Group(g), catalog.HeadRows(g, h.Groups, all, h.AccessKeys, h.Began, loaded)); err != nil {
 				return err

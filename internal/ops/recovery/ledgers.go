@@ -88,7 +88,11 @@ func (c Cluster) Survey(ctx context.Context) (*archive.Survey, error) {
 	for began := time.Now(); ; {
 		survey, err := a.Remains(ctx)
 		settled := err == nil && (survey.Gone() || !errors.Is(survey.Doubt, archive.ErrGap)) // or else a read may only have failed
-		if settled || time.Since(began) > surveyPatience || pace.Sleep(ctx, 4*askEvery) != nil {
+		patience := surveyPatience
+		if wire.Refused(err) { // so a gateway runs, and may yet hear from the map or the nodes
+			patience = startPatience
+		}
+		if settled || time.Since(began) > patience || pace.Sleep(ctx, 4*askEvery) != nil {
 			return survey, err
 		}
 	}

@@ -109,7 +109,11 @@ func (c Cluster) Supersede(ctx context.Context, survey *archive.Survey, store *k
 		return err
 	}
 	var commands []kv.Command
-	now := c.clock(ctx).Now()
+	agreed, err := c.AgreedClock(ctx)
+	if err != nil {
+		return err
+	}
+	now := agreed.Now()
 	for g := range stripe.Group(len(c.File.Groups) - 1) {
 		namespace := etcdport.LedgerNamespace(g)
 		rows, err := catalog.HoldBack(func(prefix string) (rows []*mvccpb.KeyValue, err error) {

@@ -37,6 +37,14 @@ func RestoreMap(ctx context.Context, c Cluster, progress Progress) (err error) {
 
 // run rebuilds the map if it is empty or behind the nodes, or is named.
 func (r remap) run(ctx context.Context) error {
+	before := *r.report
+	return Patiently(ctx, r.Progress, "the cluster map", func() error {
+		*r.report = before
+		return r.try(ctx)
+	})
+}
+
+func (r remap) try(ctx context.Context) error {
 	r.Progress("asking the nodes", 0, 0)
 	said := census.Testimonies(ctx, r.File.Sites, r.Via) // first, or a new token would seem lost
 	live, err := clustermap.Load(ctx, r.Map)
@@ -71,7 +79,9 @@ func (r remap) run(ctx context.Context) error {
 		}
 		census.SealAll(ctx, r.File.Sites, r.Via, epoch) // so that a gateway with the old map completes no write
 	}
-	found, logInDoubt, err := r.findVolumes(ctx, was.Volumes, said)
+	nodes := census.Take(ctx, r.File.Sites, r.Via).WithoutForeign(said)
+	nodes.LastToken = lastToken(said)
+	found, logInDoubt, err := r.findVolumes(ctx, was.Volumes, nodes)
 	switch {
 	case err != nil:
 		return err
@@ -90,9 +100,12 @@ func (r remap) run(ctx context.Context) error {
 			next.Held = append(next.Held, site.ID)
 		}
 	}
-	if len(r.report.Doubts) == 0 {
+	// A map that was lost may have had a Loss that the catalog had yet to record. Its disks pass for verified by now.
+	pending, pendingLog := nodes.PendingLoss()
+	if len(r.report.Doubts) == 0 && !pending {
 		return clustermap.Restore(ctx, r.Map, next)
 	}
+	logInDoubt = logInDoubt || pendingLog
 	return clustermap.RestoreDespite(ctx, r.Map, next, clustermap.Loss{Era: next.Era, Log: logInDoubt && r.File.OnLedgers()})
 }
 
@@ -131,12 +144,11 @@ func lastToken(said lineage.Testimonies) (last time.Time) {
 	return last
 }
 
-// findVolumes takes a census, and lays out every volume that is known or holds anything.
+// findVolumes lays out every volume that is known or holds anything.
 func (r remap) findVolumes(
-	ctx context.Context, was map[volume.ID]*volume.Volume, said lineage.Testimonies,
+	ctx context.Context, was map[volume.ID]*volume.Volume, taken census.Census,
 ) (_ map[volume.ID]*volume.Volume, logInDoubt bool, _ error) {
-	nodes := &roster{census: census.Take(ctx, r.File.Sites, r.Via).WithoutForeign(said)}
-	nodes.census.LastToken = lastToken(said)
+	nodes := &roster{census: taken}
 	if err := nodes.now().Fits(r.File); err != nil {
 		return nil, false, err
 	}

@@ -113,7 +113,11 @@ func (c Cluster) recordLoss(ctx context.Context) error {
 	if err != nil || m.Loss == (clustermap.Loss{}) {
 		return err
 	}
-	if err := c.Catalog.WithClock(c.clock(ctx)).DistrustMarks(ctx); err != nil {
+	agreed, err := c.AgreedClock(ctx)
+	if err == nil {
+		err = c.Catalog.WithClock(agreed).DistrustMarks(ctx)
+	}
+	if err != nil {
 		return fmt.Errorf("the catalog has yet to record the loss that was accepted for the map: %w", err)
 	}
 	return clustermap.ForgetLoss(ctx, c.Map, m)

@@ -73,6 +73,14 @@ func (c Census) WithoutForeign(said lineage.Testimonies) Census {
 	return c
 }
 
+// PendingLoss says whether the last map that the nodes have heard of had a clustermap.Loss, and whether that may concern the log.
+func (c Census) PendingLoss() (pending, ofLog bool) {
+	if c.roll == nil {
+		return false, false
+	}
+	return c.roll.Loss, c.roll.LossOfLog
+}
+
 // SilentIn counts a site's nodes that did not answer.
 func (c Census) SilentIn(site topology.SiteID) int {
 	return len(slices.DeleteFunc(slices.Clone(c.Silent), func(n *topology.Process) bool { return n.Site != site }))
