@@ -28,21 +28,23 @@ Each earlier fix made one more kind of loss *nameable*: names of rotten segments
 - **Repair must not launder the doubt.** If all twelve lose the same record, their lists agree, and a comparison would clear every flag. A swap that has fewer than two clean witnesses, or that gives up a segment, therefore waits until the ledgers have stored a later end.
 - **Nor must a rebuilt map.** It gives emptied slots to stand-ins, who have no flags. So the restore of the map counts the flagged and missing nodes itself (`Census.Unwitnessed`).
 
-The names of rotten segments, the census's rules for them, and the second sync are deleted. The four tests that the sync had loosened are back at their old limits. A name that 0.2.1 left becomes a flag, unless repair has put its segment back.
+The files that named rotten segments for good, the census's rules for them, and the second sync are deleted. The four tests that the sync had loosened are back at their old limits. A name that 0.2.1 left becomes a flag, unless repair has put its segment back.
 
 ## Why the unsynced mark stays
 
 It was deleted first. But a replay sees nothing wrong with a segment's file that has vanished, or that ends just before a record, if the index had not saved that record yet. The mark catches that after any crash that keeps its rename.
-It is only one more source of the flag. Without it such a node is the same as one on an old disk.
+Empty ledgers do not rely on it: without it such a node is the same as one on an old disk.
 
 ## Wrong guesses
 
 - **That no test depended on the early opening.** `TestDisksOfAnEarlierClusterBringNoObjectsIntoARestore` failed on three of five seeds. A rebuilt map took in a pilot's volumes, with a longer log under the same key.
   That had passed only because the empty ledgers had opened before the restore, by the gateways' last map. A restore now counts a disk of an earlier cluster as silent.
+- **That a flag alone is enough.** Ledgers on old disks then opened past a rotten end, where 0.2.1 had stayed closed. They cannot wait for every flag, since a power cut can tear one write on all its holders.
+  So a flag also names the latest segment that is known to have been synced, by the index or the mark. If a volume has too few clean witnesses, a ledger whose log ends before that segment stays closed.
 - **That a half-stored segment which rots would take `--accept-loss`.** Its other ten holders are clean witnesses, so repair clears the two flags, and the ledgers open by themselves.
 
 ## What no rule here can see
 
 - Every holder is on an old disk, or has lost the record together with its mark.
 - Two holders are on old disks while the other ten stay away for `dead_after`. Repair then fills ten new holders from those two.
-- Most ledgers are on old disks, and the end of the log is lost too. They cannot be told from sound ledgers after a power cut that has torn a write on all its holders, and those must open.
+- Most ledgers are on old disks, and the end of the log rots just after a power cut that has undone the marks. They cannot be told from sound ledgers after a power cut that has torn a write on all its holders, and those must open.

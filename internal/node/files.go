@@ -20,6 +20,9 @@ func (n *node) files(_ context.Context, after *protocol.FilesAfter) (*protocol.F
 		return nil, err
 	}
 	page.Disk, page.Damage = n.boot.Disk(), n.store.Damage() // after the list, since a flag comes before its loss
+	for slot, id := range n.store.LostSegments() {
+		page.Rotten = append(page.Rotten, protocol.FilesOfSlot{Slot: slot, Files: []stripe.Entry{{ID: id}}})
+	}
 	return &page, nil
 }
 

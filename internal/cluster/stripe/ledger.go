@@ -97,6 +97,8 @@ type Erasure struct {
 	Volumes []volume.ID // none if the cluster map was rebuilt without them
 	// ID tells this loss from any other, also of the same volumes.
 	ID uint64
+	// Segments were synced by their holders, and have been lost since. So the log went at least as far.
+	Segments []ID `cbor:",omitempty"`
 	// Holders are the doubtful ones of those volumes.
 	Holders *Doubtful `cbor:",omitempty"`
 }

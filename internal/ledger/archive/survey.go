@@ -111,6 +111,9 @@ func (a *Archive) surveyList(ctx context.Context, r *reader) (*Survey, error) {
 	}
 	if files.erased != nil && !s.madeUpFor(ctx) {
 		s.Doubt = files.erased
+		for _, id := range files.erased.Segments {
+			s.Reach = max(s.Reach, name(id.Blob()).last())
+		}
 	}
 	return s, ctx.Err()
 }

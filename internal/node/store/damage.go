@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"strings"
 
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
 
@@ -35,6 +36,27 @@ func (s *Store) Damaged(v volume.ID) bool {
 	return s.damage[v] != 0
 }
 
+// LostSegments gives, for some flagged volumes, the latest segment of the ledgers' log that the store had synced and now lacks.
+// A torn one is never among them. So they show how far the log went, to ledgers that may be on old disks themselves.
+func (s *Store) LostSegments() map[volume.Slot]stripe.ID {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	lost := make(map[volume.Slot]stripe.ID, len(s.lost))
+	for _, k := range s.lost {
+		lost[k.slot()] = k.stripe()
+	}
+	return lost
+}
+
+func isLogSegment(k key) bool { return k.stripe().Ledger() && !k.stripe().Tidies() }
+
+// noteLost needs the mutex.
+func (s *Store) noteLost(k key) {
+	if v := k.slot().Volume; isLogSegment(k) && k.stripe().Compare(s.lost[v].stripe()) > 0 {
+		s.lost[v] = k
+	}
+}
+
 // MarkDamaged flags a volume. That is durable no later than any Delete that follows.
 func (s *Store) MarkDamaged(v volume.ID) {
 	s.mu.Lock()
@@ -50,6 +72,7 @@ func (s *Store) Mended(compared Damage) {
 	for v, number := range compared {
 		if number != 0 && s.damage[v] == number {
 			delete(s.damage, v)
+			delete(s.lost, v)
 			s.damageUnsaved = true
 			s.wakeJanitor()
 		}
@@ -63,7 +86,7 @@ func (s *Store) saveDamage(c *change) {
 		s.mu.Unlock()
 		return
 	}
-	now := maps.Clone(s.damage)
+	now, lost := maps.Clone(s.damage), maps.Clone(s.lost)
 	s.damageUnsaved = false
 	s.mu.Unlock()
 	for v := range c.x.damage {
@@ -72,8 +95,8 @@ func (s *Store) saveDamage(c *change) {
 		}
 	}
 	for v, number := range now {
-		if c.x.damage[v] != number {
-			c.set(row(damageRow, uint64(v)), encodeValue(number))
+		if k := lost[v]; c.x.damage[v] != number {
+			c.set(row(damageRow, uint64(v)), append(encodeValue(number), k[:]...))
 		}
 	}
 	c.x.damage = now
@@ -85,6 +108,14 @@ func (s *Store) flag(c *change, v volume.ID) {
 	s.saveDamage(c)
 }
 
+// flagLoss is flag for a fragment that is known to have been synced.
+func (s *Store) flagLoss(c *change, k key) {
+	s.mu.Lock()
+	s.noteLost(k)
+	s.mu.Unlock()
+	s.flag(c, k.slot().Volume)
+}
+
 // adoptDamage joins the flags of an index that has just been opened with those that the store has.
 func (s *Store) adoptDamage(c *change) {
 	s.mu.Lock()
@@ -92,6 +123,9 @@ func (s *Store) adoptDamage(c *change) {
 		if s.damage[v] == 0 {
 			s.damage[v] = number
 		}
+	}
+	for _, k := range c.x.lostAtOpen {
+		s.noteLost(k)
 	}
 	s.damageUnsaved = true
 	s.mu.Unlock()
@@ -102,8 +136,11 @@ func (x *index) loadDamage() (err error) {
 	x.damage = make(Damage)
 	for row, value := range x.rows([]byte{damageRow}, []byte{damageRow + 1}, &err) {
 		var number [1]uint64
-		if _, malformed := decodeValue(value, number[:]); malformed != nil || len(row) != 9 {
+		lost, malformed := decodeValue(value, number[:])
+		if malformed != nil || len(row) != 9 {
 			return x.failed(errMalformed)
+		} else if len(lost) == keySize {
+			x.lostAtOpen = append(x.lostAtOpen, key(lost))
 		}
 		x.damage[volume.ID(binary.BigEndian.Uint64(row[1:]))] = number[0]
 	}
@@ -120,7 +157,7 @@ func (s *Store) convertRotten(c *change) ([]string, error) {
 		var k key
 		if decoded, _ := hex.DecodeString(strings.TrimPrefix(name, rottenPrefix)); copy(k[:], decoded) == keySize {
 			if _, repaired := c.find(k); !repaired {
-				s.flag(c, k.slot().Volume)
+				s.flagLoss(c, k)
 			}
 		}
 	}

@@ -66,7 +66,8 @@ func TestARecordThatRotsBeforeTheIndexHasItFlagsItsVolume(t *testing.T) {
 
 func TestAKilledStoreFlagsItsLatestSegmentIfNothingIsLeftOfIt(t *testing.T) {
 	for name, spoil := range map[string]func(left *vfs.MemFS, path string, p place){
-		"its file is gone": func(left *vfs.MemFS, path string, _ place) { must(t, left.Remove(path)) },
+		"its head has rotted": func(left *vfs.MemFS, path string, p place) { flip(t, left, path, 8*p.offset) },
+		"its file is gone":    func(left *vfs.MemFS, path string, _ place) { must(t, left.Remove(path)) },
 		"that ends before it": func(left *vfs.MemFS, path string, p place) {
 			writeFile(t, left, path, readFile(t, left, path)[:p.offset])
 		},
@@ -78,9 +79,33 @@ func TestAKilledStoreFlagsItsLatestSegmentIfNothingIsLeftOfIt(t *testing.T) {
 		left := afterKill(disk)
 		p, path := whereIs(t, s, f)
 		spoil(left, path, p)
-		if !open(t, memDir, options(left, 1<<30)).Damaged(1) {
-			t.Errorf("%s, and there is no flag", name)
+		for range 2 {
+			s = open(t, memDir, options(left, 1<<30))
+			if named := s.LostSegments()[f.Slot]; !s.Damaged(1) || named != f.Stripe {
+				t.Errorf("%s, and the flags are %v, and name %v", name, s.Damage(), named)
+			}
+			must(t, s.Close())
 		}
+	}
+}
+
+// Or ledgers that have kept their disks would stay closed after a plain power cut.
+func TestATornSegmentIsDamageButIsNotNamed(t *testing.T) {
+	disk, torn := vfs.NewCrashableMem(), logSegment(2)
+	var beforeSync *vfs.MemFS
+	watched := errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".seg") {
+			beforeSync = afterKill(disk)
+		}
+		return nil
+	}))
+	s := open(t, memDir, options(watched, 1<<30))
+	must(t, s.Write(1, logSegment(1)))
+	must(t, s.Write(1, torn, logSegment(3)))
+	p, path := whereIs(t, s, torn)
+	flip(t, beforeSync, path, 8*(p.offset+int64(p.headSize)))
+	if s = open(t, memDir, options(beforeSync, 1<<30)); !s.Damaged(1) || len(s.LostSegments()) > 0 {
+		t.Errorf("the flags are %v, and name %v", s.Damage(), s.LostSegments())
 	}
 }
 

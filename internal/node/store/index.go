@@ -19,7 +19,7 @@ import (
 
 // The first byte of an index key says what it holds. Values are runs of unsigned varints.
 const (
-	damageRow   = 'd' // volume → the number of its flag
+	damageRow   = 'd' // volume → the number of its flag, and then the key of its latest lost segment of the log, or zeros
 	fragmentRow = 'f' // key → segment, offset, size of the head, length of the data, part size, serial
 	garbageRow  = 'g' // number → segment, offset and size of each of some extents to erase
 	segmentRow  = 's' // segment → bytes of live records, offset up to which it is indexed
@@ -44,9 +44,10 @@ type index struct {
 	resident *residentFS
 	tally    tally
 
-	progress  progress
-	damage    Damage
-	unflushed int64 // bytes of log that a crash would replay
+	progress   progress
+	damage     Damage
+	lostAtOpen []key // that its flags named then
+	unflushed  int64 // bytes of log that a crash would replay
 
 	// The index on the disk has all the removals before garbage number saved, and may lack those in unsaved.
 	// They are few, except while it is detached. Then they grow no faster than the tables in memory.

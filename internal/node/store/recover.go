@@ -208,9 +208,9 @@ func (s *Store) dropCutOff(c *change, lengths map[segmentID]int64) error {
 }
 
 func (s *Store) dropLost(c *change, slot volume.Slot, lost func(place) bool) error {
-	return c.removeWhere(slot, func(_ key, p place) bool {
+	return c.removeWhere(slot, func(k key, p place) bool {
 		if lost(p) {
-			s.flag(c, slot.Volume)
+			s.flagLoss(c, k)
 		}
 		return lost(p)
 	})

@@ -163,7 +163,8 @@ type Store struct {
 	unreadable             error      // as of the last Probe
 	withheld               withheld   // the last read that failed for no fault of the file, until it works
 	damage                 Damage
-	damageUnsaved          bool // the index may have other flags
+	lost                   map[volume.ID]key // see LostSegments
+	damageUnsaved          bool              // the index may have other flags
 	mending                *mending
 	bookmark               key
 	free, margin, promised int64 // see space.go
@@ -190,8 +191,8 @@ func Open(dir string, o Options) (*Store, error) {
 		queue:  cmp.Or(o.Queue, queue.New(0)),
 		upkeep: make(lock, 1), installing: make(lock, 1), turn: make(lock, 1), reserving: make(lock, 1),
 		rounds: rounds{underWay: map[volume.Slot]company{}, open: map[volume.Slot]*round{}},
-		damage: make(Damage),
-		wake:   make(chan struct{}, 1), newTables: make(chan struct{}, 1),
+		damage: make(Damage), lost: make(map[volume.ID]key),
+		wake: make(chan struct{}, 1), newTables: make(chan struct{}, 1),
 	}
 	s.life, s.end = context.WithCancel(context.Background())
 	var err error

@@ -7,7 +7,8 @@ import (
 
 // A replay finds rot in the records that the index had yet to save, but not a file that has gone, or that ends just before
 // one. So the store names its latest segment of the ledgers' log in an empty file, and flags the volume if that record's place
-// is gone. The mark is not synced, since every change of the catalog would wait for that, and nothing else relies on it.
+// is gone. The mark also tells a record that has rotted from one that was torn: see LostSegments. It is not synced, since every
+// change of the catalog would wait for that, and empty ledgers do not rely on it.
 
 const (
 	syncedPrefix = "synced-"
@@ -25,10 +26,10 @@ func (m syncedMark) name() string {
 }
 
 func (m syncedMark) yieldsTo(k key) bool {
-	return k.stripe().Ledger() && !k.stripe().Tidies() && k.stripe().Compare(m.key.stripe()) >= 0
+	return isLogSegment(k) && k.stripe().Compare(m.key.stripe()) >= 0
 }
 
-// checkSynced follows a replay. It flags the volumes of the marks that no file reaches, and gives those that are now needless.
+// checkSynced follows a replay. It flags the volumes of the marks whose segments are lost, and gives those that are now needless.
 func (s *Store) checkSynced(c *change) (needless []string, _ error) {
 	names, err := s.folder.names(syncedPrefix)
 	s.synced = syncedMark{}
@@ -38,8 +39,9 @@ func (s *Store) checkSynced(c *change) (needless []string, _ error) {
 		if _, err := fmt.Sscanf(name, syncedFormat, &k, &m.at.segment, &m.at.offset); err != nil || copy(m.key[:], k) != keySize {
 			continue
 		}
-		if m.at.offset >= c.segment(m.at.segment).end {
-			s.flag(c, m.key.slot().Volume)
+		// One that was only deleted may be named too. It lies before the log's end, and so does no harm.
+		if _, held := c.find(m.key); m.at.offset >= c.segment(m.at.segment).end || !held && s.Damaged(m.key.slot().Volume) {
+			s.flagLoss(c, m.key)
 		} else if s.synced.yieldsTo(m.key) {
 			s.synced = m
 		}

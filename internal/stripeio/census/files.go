@@ -50,9 +50,7 @@ func (ask AskFiles) all(ctx context.Context, n *topology.Process) (list protocol
 		}
 		list.Slots, list.Disk, list.More, list.Cut = append(list.Slots, page.Slots...), page.Disk, page.More, page.Cut
 		maps.Copy(list.Damage, page.Damage)
-		for _, s := range page.Rotten {
-			list.Damage[s.Slot.Volume] = 1
-		}
+		list.Rotten = page.Rotten
 		if !page.More || len(page.Slots) == 0 {
 			break
 		}
@@ -88,6 +86,12 @@ func SiteFiles(ctx context.Context, site *topology.Site, m Layout, ask AskFiles)
 		})
 		if len(answer.Damage) > 0 {
 			said.Damage[n.ID] = answer.Damage
+		}
+		for _, s := range answer.Rotten {
+			v, p := m.Volumes[s.Slot.Volume], code.Position(s.Slot.Position)
+			if v != nil && int(p) < len(v.Nodes) && v.Nodes[p] == n.ID && len(s.Files) == 1 {
+				said.Rotten = append(said.Rotten, protocol.HeldFile{Volume: v.ID, Entry: s.Files[0], By: code.SetOf(p)})
+			}
 		}
 		for _, s := range answer.Slots {
 			var by code.Set

@@ -52,6 +52,7 @@ func (said answers) silent(c *topology.Cluster, m Layout) (map[volume.ID]code.Se
 func (said answers) doubts(c *topology.Cluster, m Layout, silent map[volume.ID]code.Set) (*stripe.Doubtful, *stripe.Erasure) {
 	var all, ofLost doubtful
 	var lost []volume.ID
+	var segments []stripe.ID
 	loss := fnv.New64a()
 	for _, id := range slices.Sorted(maps.Keys(m.Volumes)) {
 		v := m.Volumes[id]
@@ -64,6 +65,7 @@ func (said answers) doubts(c *topology.Cluster, m Layout, silent map[volume.ID]c
 			continue
 		}
 		lost = append(lost, id)
+		segments = append(segments, said.lostSegments(v, v.Everywhere().Minus(silent[id]))...)
 		ofLost.add(c, said, v, unclean)
 		for _, n := range v.Nodes {
 			disk, _ := said.newDisk(c, n)
@@ -78,7 +80,7 @@ func (said answers) doubts(c *topology.Cluster, m Layout, silent map[volume.ID]c
 	}
 	// A checkpoint can make up for those disks and flags, which the ID names. But a node may be silent again after later writes.
 	all.Silent = append(all.Silent, ofLost.Silent...)
-	return all.sorted(), &stripe.Erasure{Volumes: lost, ID: loss.Sum64(), Holders: ofLost.sorted()}
+	return all.sorted(), &stripe.Erasure{Volumes: lost, ID: loss.Sum64(), Holders: ofLost.sorted(), Segments: segments}
 }
 
 // damage gives the number of a holder's flag for a volume, or zero.
@@ -88,10 +90,30 @@ func (said answers) damage(c *topology.Cluster, v *volume.Volume, id topology.No
 		return 0
 	}
 	p := code.Position(slices.Index(v.Nodes, id))
-	if slices.ContainsFunc(said[n.Site].Rotten, func(f protocol.HeldFile) bool { return f.Volume == v.ID && f.By.Has(p) }) {
-		return 1
+	flag := said[n.Site].Damage[id][v.ID]
+	if flag == 0 && slices.ContainsFunc(said[n.Site].Rotten, func(f protocol.HeldFile) bool { return f.Volume == v.ID && f.By.Has(p) }) {
+		return 1 // it runs 0.2.1
 	}
-	return said[n.Site].Damage[id][v.ID]
+	return flag
+}
+
+// lostSegments gives a volume's latest segment that two holders have lost, or a later one each. One will do if it is the only witness.
+func (said answers) lostSegments(v *volume.Volume, witnesses code.Set) []stripe.ID {
+	byHolder := make(map[code.Position]stripe.ID)
+	for site, answer := range said {
+		for _, f := range answer.Rotten {
+			for p := range f.By.Intersect(v.Positions(site)).All() {
+				if f.Volume == v.ID && f.Entry.ID.Ledger() {
+					byHolder[p] = f.Entry.ID
+				}
+			}
+		}
+	}
+	ids := slices.SortedFunc(maps.Values(byHolder), stripe.ID.Compare)
+	if needed := min(placement.LeastWitnesses, max(witnesses.Len(), 1)); len(ids) >= needed {
+		return ids[len(ids)-needed:][:1]
+	}
+	return nil
 }
 
 // doubtful gathers the names of holders, by what is wrong with them.

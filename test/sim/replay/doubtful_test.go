@@ -136,3 +136,17 @@ func TestRecordsThatVanishOnEveryHolderKeepEmptyLedgersClosed(t *testing.T) {
 		c.Healed()
 	})
 }
+
+func TestLedgersOnOldDisksStayClosedIfTheEndOfTheLogHasRotted(t *testing.T) {
+	labtest.Simulate(t, onRealFiles+" --dead-after 10m", func(t *testing.T, c *labtest.Cluster) {
+		fixture.AwaitWrites(t, c)
+		goBack := c.CopyLedgers(c.Processes("ledger", ""))
+		fixture.AwaitWrites(t, c)
+		deleted := rotTheEnd(t, c)
+		goBack()
+		c.Lab("start", ledgers(c)...)
+		time.Sleep(10 * time.Second) // in which their reads have the nodes drop it
+		c.Lab("restart", c.Nodes("")...)
+		wantClosed(t, c, deleted, "have found damage")
+	})
+}
