@@ -7,11 +7,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -89,6 +87,18 @@ func newCluster(t *testing.T) *Cluster {
 	return &Cluster{t: t, Dir: dir}
 }
 
+// Folder gives an empty folder to a command that starts and stops a lab of its own. If the test fails, that lab's logs are shown.
+func Folder(t *testing.T) string {
+	c := newCluster(t)
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Log(c.excerptOfLogs())
+		}
+		removeUnlessKept(t, c.Dir)
+	})
+	return c.Dir
+}
+
 func (c *Cluster) makeClients() {
 	f := c.File()
 	creds := load.Credentials{AccessKey: f.AccessKey, SecretKey: f.SecretKey, Region: f.Region}
@@ -122,7 +132,7 @@ func (c *Cluster) stop() {
 	if c.t.Failed() {
 		c.logStatus()
 	}
-	warnings := c.lastWarnings() // before stopping fills the logs with more
+	excerpt := c.excerptOfLogs() // before stopping fills them with more
 	if _, err := c.Try("lab", "down"); err != nil {
 		c.t.Error(err)
 	}
@@ -132,7 +142,7 @@ func (c *Cluster) stop() {
 		}
 	}
 	if c.t.Failed() {
-		c.t.Logf("the last warning of each kind:\n%s", warnings)
+		c.t.Log(excerpt)
 	}
 	removeUnlessKept(c.t, c.Dir)
 }
@@ -147,49 +157,6 @@ func removeUnlessKept(t *testing.T, dir string) {
 	}
 }
 
-var (
-	crashLine   = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)`)
-	troubleLine = regexp.MustCompile(`(?m)^.* level=(?:WARN|ERROR) msg=("[^"]*"|\S*).*$`)
-)
-
-// logs yields the name and text of each process's log.
-func (c *Cluster) logs(yield func(name string, text []byte) bool) {
-	_ = filepath.WalkDir(c.Dir, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || !strings.HasSuffix(path, ".log") || filepath.Base(filepath.Dir(path)) != "logs" {
-			return nil
-		}
-		if text, _ := os.ReadFile(path); !yield(entry.Name(), text) {
-			return fs.SkipAll
-		}
-		return nil
-	})
-}
-
-// Logged counts the lines of all the processes' logs that have this text.
-func (c *Cluster) Logged(text string) (n int) {
-	for _, log := range c.logs {
-		n += bytes.Count(log, []byte(text))
-	}
-	return n
-}
-
-// lastWarnings gives the latest line of each kind of warning in the logs.
-func (c *Cluster) lastWarnings() string {
-	trouble := map[string][]string{} // by message
-	for _, text := range c.logs {
-		for _, line := range troubleLine.FindAllSubmatch(text, -1) {
-			message := string(line[1])
-			trouble[message] = append(trouble[message], fmt.Sprintf("%.400s", line[0]))
-		}
-	}
-	var latest []string
-	for _, lines := range trouble {
-		latest = append(latest, fmt.Sprintf("%s (%d like it)", slices.Max(lines), len(lines))) // lines begin with their time
-	}
-	slices.Sort(latest)
-	return strings.Join(latest, "\n")
-}
-
 // Must fails the test on an error.
 func (c *Cluster) Must(err error) {
 	c.t.Helper()
@@ -201,14 +168,15 @@ func (c *Cluster) Must(err error) {
 // Regrow runs the binary, and gives its standard output.
 func Regrow(t *testing.T, args ...string) ([]byte, error) {
 	t.Helper()
-	return runProgram(Binary(t), args...)
+	return runProgram(t, Binary(t), args...)
 }
 
-func runProgram(path string, args ...string) ([]byte, error) {
+func runProgram(t *testing.T, path string, args ...string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), 3*stuckAfter)
 	defer cancel()
 	var stderr bytes.Buffer
-	cmd := exec.CommandContext(ctx, path, args...)
+	command := OnOwnCores(t, append([]string{path}, args...))
+	cmd := exec.CommandContext(ctx, command[0], command[1:]...)
 	cmd.Stderr = &stderr
 	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(os.Interrupt) }, time.Minute
 	out, err := cmd.Output()
@@ -224,7 +192,7 @@ func (c *Cluster) Try(args ...string) ([]byte, error) {
 	if c.Sim != nil {
 		return c.simulate(args)
 	}
-	return runProgram(cmp.Or(c.Program, Binary(c.t)), slices.Concat(args, []string{"--dir", c.Dir})...)
+	return runProgram(c.t, cmp.Or(c.Program, Binary(c.t)), slices.Concat(args, []string{"--dir", c.Dir})...)
 }
 
 // Run runs a command on this lab.

@@ -27,7 +27,8 @@ var (
 	simulations = &places{kind: "simulation", cores: 1}
 )
 
-// Reserve makes the test parallel, and waits until there is room for one more lab.
+// Reserve makes the test parallel, and waits until there is room for one more lab. What the test then starts through this package
+// runs on that lab's own cores.
 func Reserve(t *testing.T) {
 	t.Cleanup(func() {
 		if t.Failed() {
@@ -35,11 +36,14 @@ func Reserve(t *testing.T) {
 		}
 	})
 	// REGROW_TEST_LABS is off because the cores usually say how many labs fit. Set it on a shared machine. See journal/suite-time.md.
-	if count, _ := strconv.Atoi(os.Getenv("REGROW_TEST_LABS")); count > 0 {
-		labs.take(t, count)
-	} else {
-		labs.take(t, labs.count())
+	count, _ := strconv.Atoi(os.Getenv("REGROW_TEST_LABS"))
+	if count <= 0 {
+		count = labs.count()
 	}
+	shares := shareOut(allowedCores(t), count)
+	place := labs.take(t, count, func(place int) bool { return !takenByOthers(shares[place]) })
+	ownCores.Store(t, shares[place])
+	t.Cleanup(func() { ownCores.Delete(t) })
 }
 
 func (p *places) count() int {
@@ -51,23 +55,28 @@ func (p *places) count() int {
 }
 
 // take makes the test parallel, and holds one of count places until it ends. The time limit of `go test` bounds the wait.
-func (p *places) take(t *testing.T, count int) {
+func (p *places) take(t *testing.T, count int, usable func(place int) bool) (place int) {
 	t.Parallel()
 	p.next.Lock()
 	defer p.next.Unlock()
-	holdOneOf(t, fmt.Sprint(os.Getppid(), "/", p.kind), count)
+	return holdOneOf(t, fmt.Sprint(os.Getppid(), "/", p.kind), count, usable)
 }
 
-// Alone waits until no other test on this machine has taken the name, and holds it until this one ends.
-func Alone(t *testing.T, name string) { holdOneOf(t, name, 1) }
+func anyPlace(int) bool { return true }
 
-func holdOneOf(t *testing.T, name string, count int) {
+// Alone waits until no other test on this machine has taken the name, and holds it until this one ends.
+func Alone(t *testing.T, name string) { holdOneOf(t, name, 1, anyPlace) }
+
+func holdOneOf(t *testing.T, name string, count int, usable func(place int) bool) (place int) {
 	for ; ; time.Sleep(100 * time.Millisecond) {
 		for i := range count {
-			place, err := net.Listen("unix", fmt.Sprintf("@regrow-test/%s/%d", name, i))
+			if !usable(i) {
+				continue
+			}
+			held, err := net.Listen("unix", fmt.Sprintf("@regrow-test/%s/%d", name, i))
 			if err == nil {
-				t.Cleanup(func() { place.Close() })
-				return
+				t.Cleanup(func() { held.Close() })
+				return i
 			}
 			if !errors.Is(err, syscall.EADDRINUSE) {
 				t.Fatal(err)

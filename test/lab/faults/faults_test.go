@@ -52,7 +52,7 @@ func faultsCommand(t *testing.T, flags string) []string {
 	if labtest.RunSeed(t) != 0 {
 		flags += fmt.Sprint(" --seed=", uint32(labtest.Seed(t)))
 	}
-	return strings.Fields("bench faults " + flags)
+	return append(strings.Fields("bench faults "+flags), "--dir", labtest.Folder(t))
 }
 
 func runFaults(t *testing.T, flags string) {

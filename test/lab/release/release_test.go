@@ -46,6 +46,7 @@ const writeOnceBucket, allowedOrigin = "write-once", "https://map.example"
 
 func run(t *testing.T, command ...string) []byte {
 	t.Helper()
+	command = labtest.OnOwnCores(t, command)
 	cmd := exec.Command(command[0], command[1:]...)
 	cmd.Stderr = new(strings.Builder)
 	out, err := cmd.Output()
