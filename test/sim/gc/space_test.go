@@ -90,11 +90,9 @@ func spaceComesBack(t *testing.T, c *labtest.Cluster) {
 	}
 }
 
-// used leaves out the ledgers' log, to which each call for the status adds a segment.
 func used(s *report.Status) (bytes int64) {
-	const framing = 1700 // of a segment's three copies in one site: their headers, manifests and index entries
 	for _, site := range s.Sites {
-		bytes += site.Used - site.Log.Bytes - framing*site.Log.Stripes
+		bytes += site.Used
 	}
 	return bytes
 }
