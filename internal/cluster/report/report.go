@@ -69,6 +69,9 @@ type Totals struct {
 	RebuiltLogBytes      int64 `json:"rebuilt_log_bytes"` // the part of RebuiltBytes that is the ledgers' log, and no object
 	MovedBytes           int64 `json:"moved_bytes"`       // copied by drains and rebalancing, not rebuilt
 
+	// CrossSiteLogBytes is the part of CrossSiteBytes that was for the ledgers' log alone. It is counted from release.ThirdFormat on.
+	CrossSiteLogBytes int64 `json:"cross_site_log_bytes" cbor:"cross_site_log_bytes,omitzero"`
+
 	// TakenBytes are the fragments that a site has copied from another, to fill itself or to empty that one. TakenCrossSiteBytes is
 	// what that sent between sites. It is not part of CrossSiteBytes.
 	TakenBytes          int64 `json:"taken_over_bytes"`
@@ -108,6 +111,7 @@ func (t Totals) Minus(u Totals) Totals { return t.combine(u, -1) }
 func (t Totals) combine(u Totals, sign int64) Totals {
 	t.RebuiltBytes += sign * u.RebuiltBytes
 	t.CrossSiteBytes += sign * u.CrossSiteBytes
+	t.CrossSiteLogBytes += sign * u.CrossSiteLogBytes
 	t.SameSiteBytes += sign * u.SameSiteBytes
 	t.OptimumCrossSiteBytes += sign * u.OptimumCrossSiteBytes
 	t.PlannedCrossSiteBytes += sign * u.PlannedCrossSiteBytes

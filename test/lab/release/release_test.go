@@ -387,6 +387,7 @@ func TestAnUpgradeFailsNoRequestAndRepairsNothing(t *testing.T) {
 	if r := s.Repair; r.RebuiltBytes > r.RebuiltLogBytes || r.CrossSiteBytes > min(r.PlannedCrossSiteBytes, r.RebuiltLogBytes)+lists || s.ThreeSiteBytes > 0 {
 		t.Errorf("repair counts %+v, and %d bytes are on three sites", s.Repair.Totals, s.ThreeSiteBytes)
 	}
+	fixture.AtMost(t, "bytes of objects between sites", float64(s.Repair.CrossSiteBytes-s.Repair.CrossSiteLogBytes), 0)
 	c.Verify(c.Clients)
 }
 

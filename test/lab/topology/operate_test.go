@@ -52,6 +52,7 @@ func TestCertificatesAreRenewedAndEveryProcessRestarted(t *testing.T) {
 	if r := s.Repair; r.CrossSiteBytes > r.RebuiltLogBytes || r.CrossSiteBytes > 0 && r.RebuiltBytes > r.RebuiltLogBytes {
 		t.Error("restarts sent bytes between sites that the log does not explain")
 	}
+	fixture.AtMost(t, "bytes of objects between sites", float64(s.Repair.CrossSiteBytes-s.Repair.CrossSiteLogBytes), 0)
 	c.Verify(c.Clients)
 }
 
