@@ -18,9 +18,10 @@ func Reseat(ctx context.Context, client *admin.Client, site string, settle func(
 	if err := settle(); err != nil { // an earlier call may have been broken off
 		return err
 	}
+	virtual := client.Cluster().Network != nil
 	for _, old := range client.Cluster().MembersIn(client.Cluster().Site(site).ID) {
 		err := client.Insist(ctx, func() (*admin.Reviewed, error) {
-			return client.ReviewEdit(ctx, func(now *topology.Cluster) (string, error) { return withSuccessor(now.Edition, old.Name) })
+			return client.ReviewEdit(ctx, func(now *topology.Cluster) (string, error) { return withSuccessor(now.Edition, old.Name, virtual) })
 		})
 		if err = errors.Join(err, settle()); err != nil {
 			return fmt.Errorf("replacing %s: %w", old.Name, err)
@@ -30,12 +31,13 @@ func Reseat(ctx context.Context, client *admin.Client, site string, settle func(
 }
 
 // withSuccessor gives a member's seat to a new one, in the last of the active sites that have the fewest of its group.
-func withSuccessor(e topology.Edition, member string) (string, error) {
+func withSuccessor(e topology.Edition, member string, virtual bool) (string, error) {
 	c, err := e.Parse()
 	if err != nil {
 		return "", err
 	}
 	ports := portsAfter(c)
+	ports.virtual = virtual
 	for _, g := range slices.Concat(c.Quorums(), c.SpareGroups()) {
 		seat := slices.Index(g.Members, c.Process(member))
 		if seat < 0 {

@@ -2,9 +2,13 @@ package sim
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// hideMachine covers the operator's commands too, which use the default file system.
+var hideMachine = sync.OnceFunc(func() { vfs.Default = anyMachine{vfs.Default} })
 
 // anyMachine hides what differs between the machines that run a simulation: how full their disks are, and in which order
 // they list a folder.
