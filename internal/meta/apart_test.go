@@ -2,6 +2,7 @@ package meta
 
 import (
 	"cmp"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -35,22 +36,31 @@ func runApart() error {
 	flags := slices.DeleteFunc(slices.Clone(os.Args[1:]), func(f string) bool { return strings.HasPrefix(f, "-test.testlogfile=") })
 	var tests errgroup.Group
 	tests.SetLimit(testFlag("parallel").(int))
-	for name := range strings.FieldsSeq(string(names)) {
-		if strings.HasPrefix(name, "Benchmark") {
-			continue
+	listed := strings.Fields(string(names))
+	for _, name := range listed {
+		if name != runsAlone && !strings.HasPrefix(name, "Benchmark") {
+			tests.Go(func() error { return runOne(self, flags, name) })
 		}
-		tests.Go(func() error {
-			runtime.LockOSThread() // the child dies with this thread
-			cmd := exec.Command(self, append(slices.Clip(flags), "-test.run=^"+name+"$")...)
-			cmd.Env = append(os.Environ(), apartEnv+"=1")
-			cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-			out, err := cmd.CombinedOutput()
-			os.Stdout.Write(out)
-			if err != nil {
-				return fmt.Errorf("%s: %w", name, err)
-			}
-			return nil
-		})
 	}
-	return tests.Wait()
+	err = tests.Wait()
+	if slices.Contains(listed, runsAlone) {
+		err = errors.Join(err, runOne(self, flags, runsAlone))
+	}
+	return err
+}
+
+// runsAlone is the test that allows no election, although its members have the usual timeout.
+const runsAlone = "TestRollingRestartFailsNoCall"
+
+func runOne(self string, flags []string, name string) error {
+	runtime.LockOSThread() // the child dies with this thread
+	cmd := exec.Command(self, append(slices.Clip(flags), "-test.run=^"+name+"$")...)
+	cmd.Env = append(os.Environ(), apartEnv+"=1")
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	out, err := cmd.CombinedOutput()
+	os.Stdout.Write(out)
+	if err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return nil
 }

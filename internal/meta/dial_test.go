@@ -119,11 +119,12 @@ func TestPausedLeaderWakesWithNoStaleAnswer(t *testing.T) {
 	l.verify()
 }
 
-// With the usual timeout there may be an election that nobody asked for. The next test excuses none.
+// This has the usual timeout, so a restart that itself causes an election fails it. So would other groups' load, if it held the
+// leader up for a second. So runApart gives it the package's cores to itself.
 func TestRollingRestartFailsNoCall(t *testing.T) {
 	g, l := busyGroup(t)
-	if failed, unasked := restartInTurn(g, l); failed > 0 && !unasked {
-		t.Errorf("%d calls failed", failed)
+	if failed, unasked := restartInTurn(g, l); failed > 0 {
+		t.Errorf("%d calls failed; there was a needless election: %v", failed, unasked)
 	}
 }
 
