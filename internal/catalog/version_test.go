@@ -310,12 +310,14 @@ func TestANullVersionThatIsOvertakenIsReleasedAndNoOther(t *testing.T) {
 		kept, last := w.put(key, "kept"), w.object(key, "last", 1)
 		w.must(w.SetVersioning(ctx, bucket, Suspended))
 		var replaced []stripe.Extent
+		committed := false // answers are lost up to the commit's own. A later write would be retried for the whole patience
 		slow := w.gateway(func(c *call) (*pb.TxnResponse, error) {
 			if c.writes() && len(replaced) < 2 {
 				replaced = append(replaced, w.put(key, "rival").Extents...)
 			}
 			r, err := c.send()
-			if c.writes() && err == nil && succeeded(r) && !answered {
+			if c.writes() && err == nil && succeeded(r) && !answered && !committed {
+				committed = slices.Equal(w.current().Extents, last.Extents)
 				return nil, errLost
 			}
 			return r, err
