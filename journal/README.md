@@ -177,7 +177,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [whole-cluster-tests](whole-cluster-tests.md) | What the tests on whole clusters found, and which of them were wrong. |
 | [mutation](mutation.md) | Conditions are forced false one by one, to find what the tests would not notice. |
 | [suite-time](suite-time.md) | The longest tests run only with `--all`, so that the rest fit on two cores. |
-| [seeds](seeds.md) | Every simulated process draws from a seed that follows from the test's name. New seeds are tried in a soak, outside the gate. |
+| [seeds](seeds.md) | Every simulated process draws from a seed that follows from the test's name, and a seeded scheduler replays every message. New seeds are tried in a soak, outside the gate. |
 | [margins](margins.md) | Simulations that fail now and then are found by repeats, and by how near they come to their limits. |
 | [occasional-failures](occasional-failures.md) | New tests are repeated on their own seeds, on a starved machine. |
 | [steady-tests](steady-tests.md) | The race detector gets a lock around virtual timers. Unit tests and labs build their premises. |

@@ -15,7 +15,7 @@ Seeds alone were not enough, which we had not expected. Two healers that start i
 |---|---|
 | One seeded generator for the whole simulation | Goroutines would draw from it in the scheduler's order. |
 | A different delay on each connection, so that no two things happen in one instant | The network rounds arrivals to 100 µs on purpose, so that a simulation can use several cores. |
-| A patched Go runtime, with a seeded scheduler, `select` and map order | It alone would replay exactly. It would tie the tests to one version of Go. |
+| A patched Go runtime, with a seeded scheduler, `select` and map order | It alone would replay exactly. It would tie the tests to one version of Go. It was [built later](#a-seeded-scheduler). |
 | Seeds in real processes | Their timing differs anyway, and a restarted process must never draw its old stripe ids. |
 
 Boot numbers, nonces, tokens and tickets are still unseeded. They only tell things apart, and no choice depends on their values.
@@ -47,3 +47,37 @@ At 62ccc23c three simulations failed on this seed, and twenty new random histori
 | `TestRacksThatReturnOneByOneCostTheLinksNothing`, all sites | Repair sent 1 MB between sites, with every disk intact. The repeats sent 1 to 4 kB. | By reading, [an undecodable volume did not wait](bug-undecodable-volume-awaits-nobody.md). The kilobytes are [deposits of the log](bug-deposits-cross-after-a-blackout.md). | The first is fixed, and the second is open. |
 
 A donor measures the volumes that it has no share in once a minute, so its consent can rest on figures that old.
+
+## A seeded scheduler
+
+**Problem.** Six of nine runs of CI failed, the last three on a different test each. With 615 simulations that never run the same way twice, one failure in 1,000 each fails 46% of runs.
+`test/detector/flags` already patched Go's runtime, so the reason above for leaving the scheduler alone had gone.
+
+| option | outcome |
+|---|---|
+| One thread, with preemption and the garbage collector off. The test collects at instants when all else waits. | A trial repeated 85,849 messages exactly, with 22% less processor time and up to 300 MB more memory. But it was exact only if it collected at fixed times, which was slow, and it lost the watchdog of the clock. |
+| **Goroutines take turns.** One keeps its turn through preemption, system calls and help for the collector. | Built, in `test/scheduler`. The collector and the watchdog run as usual, since nothing in the bubble can tell when they do. |
+| A random order of turns | Not tried. The order is Go's own: the latest to be woken, then first come, first served. The seed decides selects, timers of one instant and the order of maps. |
+| `labtest` rebuilds its own binary with the overlay, so that a plain `go test` replays | Left out. It would drop the overlays that plant bugs, and those tests would then run clean code. |
+
+Taking turns was not enough. We logged every message, and then the caller of every random draw, and compared two runs up to their first difference.
+
+| what reached the schedule | cure |
+|---|---|
+| Maps hash the addresses in their keys. | An object gets a number when it is first hashed. Our first try forgot that a large object begins 8 bytes into its slot, so new objects kept dead ones' numbers. |
+| Pools and weak pointers are emptied by the collector. | They never are. This was by reading. |
+| The heap of timers is not tidied while the collector waits for the goroutine. | It always is. We took this for the cause of the next row, wrongly, but it is a way in too. |
+| A `select` starts its timers in the order of their channels' addresses. | Channels have serial numbers. With this alone unmended, 2 of 8 simulations differed. |
+| fasthttp puts the real date into each answer. | The date stands still. |
+| A new cluster, a new site and a new member probed the machine's real ports. | A simulated one does not. |
+| Paths are in errors and in the keys of maps. | The temporary folder is `/proc/self/fd/3` everywhere. This was by reading. |
+| The order in which a file system lists a folder, and its free space. | Lists are sorted, and there is always 1 TiB. |
+| TLS draws from the system's generator. | `testing/cryptotest` seeds it. This was by reading. |
+
+We then ran 60 tests, drawn at random from the shorter simulations, twice each: in memory, and in another folder on ext4 with another setting of the collector. The load average was 200 to 450. All passed, and 57 gave the same fingerprints.
+Two of the other 3 showed the probe for a new member's ports and a listing by `migrate`, and replay now.
+**`TestSearchesBesideClientsFindNothing` replays on either file system, but differs between the two.** The first difference is in the content of one message. We suspect the blocks that a node's files take, and have not traced it.
+`test/run` keeps its files in memory where there is room.
+
+One thread hides races between goroutines that never wait, so `./test/run --soak` keeps the ordinary scheduler. A seed that failed there is tried again under the seeded one, where it gives the same placement but another order.
+Any change to the code draws other numbers. So a pass predicts CI for the same commit only, and a test that fails on one seed in 1,000 still does.

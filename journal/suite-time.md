@@ -125,3 +125,18 @@ There is now a place for each core, and the limit of `go test` is 70 minutes. Wh
 ## With the tests of 0.2.1
 
 At 62ccc23c `./test/run` passed in 65 min 30 s, on two cores that it had to itself while the other 30 were busy. The labs took the last 13 minutes. Half an hour is still the goal.
+
+## Labs on their own cores
+
+The last run of CI spent 274 s on the unit tests, and only then 853 s on the labs, five at a time. The labs waited because a lab starves whatever shares its cores.
+
+| option | by arithmetic from that run |
+|---|---|
+| Eight cores for the unit tests and four labs on the rest, throughout | The labs take 1,060 s, which gains nothing. |
+| The fault runs begin at once on 12 cores, and the other labs follow the unit tests | About 1,180 s, since one side ends early. |
+| Eight labs of four cores | 530 s. Left out, since starved labs are what fails now and then. |
+| **The unit tests keep to 19 cores. Two labs begin at once on the other 13, and three more when those are free.** | Built. It gains about 110 s, less what the unit tests lose. |
+
+Each lab's commands run under `taskset`, so its processes inherit its six or seven cores. The test's own process is not confined.
+The libraries are compiled once for the race detector before the steps that need them, and staticcheck runs beside the tests. One test of the catalog idled for five minutes on a write whose answers it dropped for ever, and no longer does.
+**None of these gains has been measured.** `test/races` and the users of `etcdtest` still have real timers.

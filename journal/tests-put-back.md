@@ -71,14 +71,18 @@ The reader wrote none of these. Each is compared with 0.2.0.
 | The calls of each release, in rpc/protocol | Stricter: today's messages must decode too. The framing has a valid value that is not zero. |
 | Who may call `Latest` | Wider on purpose, and still exact. It gives the signed topology, which those roles get when they check in. |
 
+## Put back in 0.3.0
+
+- `TestSpaceComesBack` counts the log again, since [the status no longer stores a segment](bug-status-stores-segments.md). It passed on three seeds.
+- `TestRollingRestartFailsNoCall` allows no failed call again, whatever elections there were. It runs after the package's other tests, so that their load cannot cause one.
+- The relays count what they send for the log apart, as `cross_site_log_bytes`. So the tests of an upgrade and of renewed certificates demand again that no byte of an object crosses. A batch with any object in it counts as objects'.
+
 ## Still looser than they were
 
 | test | what it allows | why it stays |
 |---|---|---|
 | `TestAnUpgradeFailsNoRequestAndRepairsNothing`, `TestCertificatesAreRenewed…` | Repair of the log, also between sites. | A [bug](bug-failed-segments-cross-the-links.md), since fixed unless the writer is restarted. The upgrade may now send only what the plans need and 20 kB, where it had 227 kB to spare. One run of each sent nothing, and that upgrade was from the real 0.2.0. |
-| `TestRollingRestartFailsNoCall` | Failed calls, after an election that nobody asked for. | A starved machine causes those. Its twin allows none, with elections of 10 s. |
 | The catalog's tests of starvation | A writer whose tries take over half a second each is tested only against members of its round. | Later rivals wait no longer than that, so they can starve it. In 0.2.0 it won by overtaking them, which was [a bug](bug-late-try-on-a-hot-key.md). |
-| `TestSpaceComesBack` | The log's bytes. | Each call for the status stores a segment of 10 kB. The log levels off, so no promise is broken. |
 | `TestOverloadIsRefusedQuickly…` | One order of simultaneous requests, which gives 0.98 s against 1. | Other orders take up to 1.10 s. That is a speed, and is not promised. |
 | `TestAnImagesFirstBytesDoNotWaitForItsStripe` | 4.5 round trips, and not 2.5. | A lookup may wait behind another's round. The goal of 2.5 is missed, and nothing guards it. |
 | The fixtures of S3, the check and recoding, and `TestBatchDelete` | The catalog has 5 minutes, and not 5 s. | A large batch can time out on a busy gateway, which the promises allow. |
