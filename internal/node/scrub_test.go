@@ -41,15 +41,15 @@ func TestTheScrubGoesOnWhereItStopped(t *testing.T) {
 			}
 			n := &node{
 				Config: Config{Cluster: func() *topology.Cluster { return c }, Log: slog.New(slog.DiscardHandler)},
-				store:  s, disk: disk, damage: make(map[volume.ID]uint64),
+				store:  s, disk: disk,
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), 2500*time.Millisecond)
 			n.scrub(ctx)
 			cancel()
 			held := len(s.Slots())
 			s.Close()
-			if found := n.damage[slots] > 0; found != (life == slots/2) || found != (held == slots-1) {
-				t.Fatalf("in life %d the damage is %v, and %d slots are held", life, n.damage, held)
+			if found := n.store.Damaged(slots); found != (life == slots/2) || found != (held == slots-1) {
+				t.Fatalf("in life %d the damage is %v, and %d slots are held", life, n.store.Damage(), held)
 			} else if found {
 				return
 			}
@@ -113,7 +113,7 @@ func TestRotIsFoundUnderThePageCache(t *testing.T) {
 			defer cancel()
 			look(ctx, &node{
 				Config: Config{Cluster: func() *topology.Cluster { return c }, Log: slog.New(slog.DiscardHandler)},
-				store:  s, disk: disk, damage: make(map[volume.ID]uint64),
+				store:  s, disk: disk,
 			})
 			if len(s.Slots()) > 0 {
 				t.Errorf("the rot was not found %s", name)

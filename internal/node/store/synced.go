@@ -5,17 +5,16 @@ import (
 	"slices"
 )
 
-// To a replay, a record that has rotted looks like one that a power cut has torn, and nothing that follows it tells them
-// apart. Only the first may be named as a lost segment of the ledgers' log (rotten.go). So the store marks its latest such
-// segment once that is synced, and before it is acknowledged. The mark is never on a record that was not whole, or that the
-// store has erased. So if a replay finds nothing sound in its place, the segment is lost.
+// A replay finds rot in the records that the index had yet to save, but not a file that has gone, or that ends just before
+// one. So the store names its latest segment of the ledgers' log in an empty file, and flags the volume if that record's place
+// is gone. The mark is not synced, since every change of the catalog would wait for that, and nothing else relies on it.
 
 const (
 	syncedPrefix = "synced-"
 	syncedFormat = syncedPrefix + "%x-%x-%d"
 )
 
-// A syncedMark has a position, because a segment may be sent again, and be torn then.
+// A syncedMark is a segment of the ledgers' log that was synced, and where.
 type syncedMark struct {
 	key key
 	at  position
@@ -26,24 +25,30 @@ func (m syncedMark) name() string {
 }
 
 func (m syncedMark) yieldsTo(k key) bool {
-	return isLogSegment(k) && k.stripe().Compare(m.key.stripe()) >= 0
+	return k.stripe().Ledger() && !k.stripe().Tidies() && k.stripe().Compare(m.key.stripe()) >= 0
 }
 
-func (s *Store) loadSynced() error {
+// checkSynced follows a replay. It flags the volumes of the marks that no file reaches, and gives those that are now needless.
+func (s *Store) checkSynced(c *change) (needless []string, _ error) {
 	names, err := s.folder.names(syncedPrefix)
-	for _, name := range names {
+	s.synced = syncedMark{}
+	for _, name := range names { // copying an old folder over this one leaves two
 		var m syncedMark
 		var k []byte
-		_, err := fmt.Sscanf(name, syncedFormat, &k, &m.at.segment, &m.at.offset)
-		if err == nil && copy(m.key[:], k) == keySize && s.synced.yieldsTo(m.key) {
+		if _, err := fmt.Sscanf(name, syncedFormat, &k, &m.at.segment, &m.at.offset); err != nil || copy(m.key[:], k) != keySize {
+			continue
+		}
+		if m.at.offset >= c.segment(m.at.segment).end {
+			s.flag(c, m.key.slot().Volume)
+		} else if s.synced.yieldsTo(m.key) {
 			s.synced = m
 		}
 	}
-	return err
+	return slices.DeleteFunc(names, func(name string) bool { return name == s.synced.name() }), err
 }
 
 // markSynced is given batches that are durable. It needs the turn. It fails no write, since a full disk must still take the log.
-func (s *Store) markSynced(batches ...*batch) {
+func (s *Store) markSynced(batches []*batch) {
 	latest := s.synced
 	for _, b := range batches {
 		for i, r := range b.records {
@@ -55,30 +60,18 @@ func (s *Store) markSynced(batches ...*batch) {
 	if latest == s.synced {
 		return
 	}
-	err := s.folder.moveMark(s.synced.name(), latest.name())
-	if NoRoom(err) { // another program may have taken what was left over for the folder, while the segment was synced
-		s.spendReserve(verdictSlack)
-		err = s.folder.moveMark(s.synced.name(), latest.name())
-	}
-	if err == nil {
-		s.synced = latest
-		err = s.folder.sync()
-	}
-	if err != nil {
+	if err := s.folder.moveMark(s.synced.name(), latest.name()); err != nil {
 		s.logger.Debug("cannot mark a segment of the ledgers' log as synced", "err", err)
-	}
-}
-
-// unmark comes before these files and extents are erased. If it fails, a replay may name a segment that the log no longer
-// needs, which does no harm.
-func (s *Store) unmark(files map[segmentID]segment, extents []extent) {
-	s.turn.Lock()
-	defer s.turn.Unlock()
-	_, inFile := files[s.synced.at.segment]
-	if !inFile && !slices.ContainsFunc(extents, func(e extent) bool { return e.position == s.synced.at }) {
 		return
 	}
-	if s.folder.remove(s.synced.name()) == nil {
+	s.synced = latest
+}
+
+// unmark comes before these files are removed. If it fails, the next start flags a volume for no reason.
+func (s *Store) unmark(files map[segmentID]segment) {
+	s.turn.Lock()
+	defer s.turn.Unlock()
+	if _, marked := files[s.synced.at.segment]; marked && s.folder.remove(s.synced.name()) == nil {
 		s.synced = syncedMark{}
 		_ = s.folder.sync()
 	}
