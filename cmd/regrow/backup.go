@@ -19,7 +19,8 @@ type backupCmd struct {
 func (*backupCmd) Help() string {
 	return "Saves the cluster map, buckets, S3 keys and every object's record, while the cluster serves. " +
 		"`regrow restore` needs no backup, since the nodes hold the catalog's log. This is a copy for the case that they lose it. " +
-		"The S3 keys in it are encrypted under pki/root-key.json. Keep it outside the cluster, and the cluster file and its pki folder too.\n\n" +
+		"It is a copy of the catalog's files on the nodes, so it needs a gateway, and is encrypted under pki/archive-key. " +
+		"`regrow restore --backup` loads it. Keep it outside the cluster, and the cluster file and its pki folder too.\n\n" +
 		example("regrow backup /backups/regrow-$(date +%F) --cluster cluster.yaml")
 }
 

@@ -27,26 +27,35 @@ func (*migrateCmd) Help() string {
 		example("regrow migrate", "regrow migrate /backups/regrow-2027-01-04 --accept-loss")
 }
 
-func (c *migrateCmd) Run(ctx context.Context) error {
-	text, err := os.ReadFile(c.path())
+// migrate stores a first checkpoint of the catalog, from a backup or else from the etcd groups.
+func (f clusterFlags) migrate(ctx context.Context, backup string, acceptLoss bool) (*migrate.Report, error) {
+	text, err := os.ReadFile(f.path())
 	if err != nil {
-		return err
+		return nil, err
 	}
-	client, err := admin.Connect(ctx, c.keys())
+	client, err := admin.Connect(ctx, f.keys())
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer client.Close()
 	var b bars
 	defer b.abandon()
 	r, err := migrate.Run(ctx, client, migrate.Options{
-		Change: admin.Change{File: c.path(), Text: text}, Backup: c.File, AcceptLoss: c.AcceptLoss,
-		Dir: filepath.Join(filepath.Dir(c.path()), "migrating"), Progress: b.count,
+		Change: admin.Change{File: f.path(), Text: text}, Backup: backup, AcceptLoss: acceptLoss,
+		Dir: filepath.Join(filepath.Dir(f.path()), "migrating"), Progress: b.count,
 	})
 	if err != nil {
-		return fmt.Errorf("%w; it is safe to run this again", err)
+		return nil, fmt.Errorf("%w; it is safe to run this again", err)
 	}
 	b.end()
+	return r, nil
+}
+
+func (c *migrateCmd) Run(ctx context.Context) error {
+	r, err := c.migrate(ctx, c.File, c.AcceptLoss)
+	if err != nil {
+		return err
+	}
 	return c.print(r, func(w io.Writer) {
 		if r.Done {
 			fmt.Fprintln(w, "The catalog is on the ledgers already. Nothing was moved.")

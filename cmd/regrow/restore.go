@@ -14,6 +14,7 @@ import (
 
 type restoreCmd struct {
 	File        string `arg:"" optional:"" help:"A backup. It is only checked, since the nodes have all that it has." type:"existingfile"`
+	Backup      string `help:"Load this backup, if the catalog's log is lost. That gives up every later change, so it needs --accept-loss." type:"existingfile" placeholder:"FILE"`
 	NoBackup    bool   `help:"Use no backup, which is the default."`
 	TrustBackup bool   `hidden:""` // of 0.1, and without effect
 	// LostObjects brings back objects whose records were deleted or forged. It is off because it goes through every stripe, and
@@ -35,14 +36,42 @@ func (*restoreCmd) Help() string {
 	return "Rebuilds the cluster map if it is empty or has gone back in time, and waits while the ledgers load their checkpoint and log " +
 		"from the nodes. The nodes, the etcd members, the ledgers and a gateway must be running. It may be broken off and run again. " +
 		"See docs/recovery.md.\n\n" +
-		example("regrow restore --dry-run", "regrow restore", "regrow restore --lost-objects")
+		example("regrow restore --dry-run", "regrow restore", "regrow restore --lost-objects",
+			"regrow restore --backup /backups/regrow-2027-01-04 --accept-loss")
 }
 
 func (c *restoreCmd) Run(ctx context.Context) error {
-	if c.NoBackup && c.File != "" {
+	switch {
+	case c.NoBackup && c.File+c.Backup != "":
 		return errors.New("name a backup file or say --no-backup, but not both")
+	case c.Backup != "" && c.File != "":
+		return errors.New("name one backup: --backup FILE loads it, and FILE alone only checks it")
+	case c.Backup != "" && c.DryRun:
+		return errors.New("--backup has no dry run. To check the file and change nothing, run `regrow restore FILE --dry-run`")
+	case c.Backup != "" && (c.LostObjects || len(c.Group) > 0):
+		return errors.New("load the backup first, and then run `regrow restore` with --lost-objects or --group")
+	case c.Backup != "":
+		return c.loadBackup(ctx)
 	}
 	return c.restore(ctx, recovery.Options{Backup: c.File, Groups: c.Group, LostObjects: c.LostObjects, DryRun: c.DryRun, AcceptLoss: c.AcceptLoss})
+}
+
+func (c *restoreCmd) loadBackup(ctx context.Context) error {
+	r, err := c.migrate(ctx, c.Backup, c.AcceptLoss)
+	if err != nil {
+		return err
+	}
+	return c.print(r, func(w io.Writer) {
+		if r.Done {
+			fmt.Fprintln(w, "Nothing was loaded, since the nodes have a whole log of the catalog. If the ledgers do not serve, run `regrow restore`.")
+			return
+		}
+		fmt.Fprintf(w, "Loaded %s objects in %.1f s.\n", units.Count(r.Objects), r.Seconds)
+		for _, warning := range r.Warnings {
+			fmt.Fprintf(w, "Warning: %s.\n", warning)
+		}
+		fmt.Fprintln(w, "Start any ledgers that are stopped. They load this catalog from the nodes, and `regrow restore` waits until they serve.")
+	})
 }
 
 func (f clusterFlags) restore(ctx context.Context, o recovery.Options) error {

@@ -1,8 +1,11 @@
 // Package backup saves the metadata to a file, and reads such files. Package migrate loads them.
 //
-// A backup file is a line of text with the format's version, a section for each catalog group, one for the header, and the
-// offset of that (8 bytes, big-endian). A section is gzip of CBOR values. A group's has the stripes that had been released,
-// its entries, and an end mark.
+// A backup file is a line of text with the format's version, the catalog, a section for the header, and the offset of that
+// (8 bytes, big-endian). A section is gzip of CBOR values.
+//
+// The catalog is a copy of the files that the ledgers keep on the nodes: their last checkpoint, and the segments after it. So it has
+// every row, whatever a later release adds. Until a cluster has format 3 it is instead a section for each catalog group, with the
+// stripes that had been released, the entries, and an end mark. The rest of the rows are made up when that is loaded.
 package backup
 
 import (
@@ -21,6 +24,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/clustermap"
 	"github.com/regrow-archive/regrow/internal/control/clock"
+	"github.com/regrow-archive/regrow/internal/ledger/archive"
 	"github.com/regrow-archive/regrow/internal/release"
 )
 
@@ -30,6 +34,7 @@ type Source struct {
 	Map     *clientv3.Client
 	Catalog *catalog.Catalog
 	Clock   *clock.Clock
+	Archive func() (*archive.Archive, error)
 
 	RootSecret RootSecret
 }
@@ -46,7 +51,7 @@ type Saved struct {
 
 // Take writes the metadata to a file, while the cluster serves. The file holds every change that
 // was acknowledged before the call. A failed backup leaves an older file as it was.
-func Take(ctx context.Context, c Source, path string, progress func(objects int)) (*Saved, error) {
+func Take(ctx context.Context, c Source, path string, progress func(step string, done int)) (*Saved, error) {
 	began, h := c.Clock.Now(), &Header{Cluster: c.File.Name, Groups: len(c.File.Groups) - 1, Began: c.Clock.AtLeast()}
 	m, err := clustermap.Load(ctx, c.Map)
 	if err != nil {
@@ -59,14 +64,55 @@ func Take(ctx context.Context, c Source, path string, progress func(objects int)
 	if !m.Founded() || slices.Contains(lost, true) {
 		return nil, errors.New("the cluster is not set up yet, or has lost metadata and needs `regrow restore`")
 	}
-	h.Nonces = lineage.Nonces{lineage.NewNonce(), lineage.NewNonce()} // which no node has
 	h.Map, h.Disks = m.Saved(), DisksOf(m)
-	if h.Buckets, err = c.Catalog.Buckets(ctx); err != nil {
+	saved := &Saved{Began: began, Volumes: len(m.Volumes)}
+	if c.File.Edition.ClusterFormat() < release.ThirdFormat {
+		return saved, c.takeEntries(ctx, path, h, saved, func(objects int) { progress("saving the catalog", objects) })
+	}
+	from, err := c.Archive()
+	if err != nil {
 		return nil, err
+	}
+	progress("counting the catalog's objects", 0)
+	if err := c.count(ctx, saved); err != nil {
+		return nil, err
+	}
+	return saved, atomicfile.Stream(path, 0o600, func(w io.Writer) error {
+		return writeArchived(ctx, w, h, from, func(files int) { progress("copying the catalog's files", files) })
+	})
+}
+
+// count asks the ledgers, since the files are copied without being opened. Changes that are under way may or may not be counted.
+func (c Source) count(ctx context.Context, saved *Saved) error {
+	buckets, err := c.Catalog.Buckets(ctx)
+	if err != nil {
+		return err
+	}
+	keys, err := c.Catalog.AccessKeys(ctx)
+	if err != nil {
+		return err
+	}
+	usage, err := c.Catalog.Usage(ctx)
+	if err != nil {
+		return err
+	}
+	for _, u := range usage {
+		saved.Objects += int(u.Objects)
+	}
+	saved.Buckets, saved.AccessKeys = len(buckets), len(keys)
+	saved.Uploads, err = c.Catalog.OpenUploads(ctx)
+	return err
+}
+
+// takeEntries writes the backup that 0.2.1 can read.
+func (c Source) takeEntries(ctx context.Context, path string, h *Header, saved *Saved, progress func(objects int)) (err error) {
+	h.Nonces = lineage.Nonces{lineage.NewNonce(), lineage.NewNonce()} // which no node has
+	if h.Buckets, err = c.Catalog.Buckets(ctx); err != nil {
+		return err
 	}
 	if c.File.Edition.ClusterFormat() >= release.SecondFormat {
 		if h.Settings, err = c.Catalog.MapSettings(ctx); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	keys, err := c.Catalog.AccessKeys(ctx)
@@ -74,10 +120,10 @@ func Take(ctx context.Context, c Source, path string, progress func(objects int)
 		err = h.encryptKeys(keys, c.RootSecret)
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
-	saved := &Saved{Began: began, Volumes: len(m.Volumes), Buckets: len(h.Buckets), AccessKeys: len(keys)}
-	return saved, atomicfile.Stream(path, 0o600, func(w io.Writer) error {
+	saved.Buckets, saved.AccessKeys = len(h.Buckets), len(keys)
+	return atomicfile.Stream(path, 0o600, func(w io.Writer) error {
 		return write(w, h, func(g stripe.Group, add func(Item) error) error {
 			group := c.Catalog.Contents(g)
 			// The log comes first. A stripe released later may hold an object that the export misses.

@@ -22,8 +22,9 @@ import (
 )
 
 const (
-	magic  = "regrow backup 4\n"
-	magic3 = "regrow backup 3\n" // of 0.1.0 and 0.1.1, which differs only in the header's map
+	magic  = "regrow backup 5\n"
+	magic4 = "regrow backup 4\n" // lists entries, and is written until the cluster has format 3
+	magic3 = "regrow backup 3\n" // of 0.1.0 and 0.1.1, which differs from that only in the header's map
 )
 
 // Encoding and Decoding keep times exact, and take any text and any length. The options are constant and valid.
@@ -34,7 +35,8 @@ var (
 	}.DecMode()
 )
 
-// Header is all that a backup holds apart from the objects and uploads.
+// Header is all that a backup holds apart from the objects and uploads. One with Archived has nothing after Disks, since its
+// catalog has the buckets, the keys and the settings.
 type Header struct {
 	Cluster    string
 	Groups     int
@@ -51,6 +53,8 @@ type Header struct {
 
 	EncryptedKeys []byte `cbor:",omitempty"` // AES-256-GCM of the S3 keys' CBOR, with the nonce in front
 	Settings      []byte `cbor:",omitempty"` // the catalog's copy of what operators have set in the Map
+
+	Archived *Archived `cbor:",omitempty"`
 }
 
 // Item has one of its first three fields set.
@@ -70,17 +74,30 @@ func (w *countingWriter) Write(b []byte) (int, error) {
 	return w.Writer.Write(b)
 }
 
+func newCountingWriter(w io.Writer, firstLine string) *countingWriter {
+	out := &countingWriter{Writer: bufio.NewWriterSize(w, 1<<20)}
+	out.Write([]byte(firstLine)) // Flush reports any error
+	return out
+}
+
+func (w *countingWriter) section(write func(*cbor.Encoder) error) error {
+	zipped, _ := gzip.NewWriterLevel(w, gzip.BestSpeed)
+	return errors.Join(write(Encoding.NewEncoder(zipped)), zipped.Close())
+}
+
+// finish writes the header, and where that begins.
+func (w *countingWriter) finish(h *Header) error {
+	start := w.n
+	err := w.section(func(e *cbor.Encoder) error { return e.Encode(h) })
+	return errors.Join(err, binary.Write(w, binary.BigEndian, start), w.Flush())
+}
+
 // write frames the items that fill passes to add, for each of the header's groups.
 func write(w io.Writer, h *Header, fill func(_ stripe.Group, add func(Item) error) error) error {
-	out := &countingWriter{Writer: bufio.NewWriterSize(w, 1<<20)}
-	out.Write([]byte(magic)) // Flush reports any error
-	section := func(write func(*cbor.Encoder) error) error {
-		zipped, _ := gzip.NewWriterLevel(out, gzip.BestSpeed)
-		return errors.Join(write(Encoding.NewEncoder(zipped)), zipped.Close())
-	}
+	out := newCountingWriter(w, magic4)
 	h.Sections = []int64{out.n}
 	for g := range stripe.Group(h.Groups) {
-		err := section(func(items *cbor.Encoder) error {
+		err := out.section(func(items *cbor.Encoder) error {
 			return errors.Join(fill(g, func(i Item) error { return items.Encode(i) }), items.Encode(Item{End: true}))
 		})
 		if err != nil {
@@ -88,8 +105,7 @@ func write(w io.Writer, h *Header, fill func(_ stripe.Group, add func(Item) erro
 		}
 		h.Sections = append(h.Sections, out.n)
 	}
-	err := section(func(e *cbor.Encoder) error { return e.Encode(h) })
-	return errors.Join(err, binary.Write(out, binary.BigEndian, h.Sections[h.Groups]), out.Flush())
+	return out.finish(h)
 }
 
 var errDamaged = errors.New("the backup is damaged or cut short")
@@ -104,7 +120,7 @@ type File struct {
 func Open(file io.ReaderAt, size int64) (*File, error) {
 	line := make([]byte, len(magic))
 	n, _ := file.ReadAt(line, 0)
-	if string(line[:n]) != magic && string(line[:n]) != magic3 {
+	if !slices.Contains([]string{magic, magic4, magic3}, string(line[:n])) {
 		return nil, errors.New("the file is not a backup, or is from a later release of regrow")
 	}
 	b, end := &File{file: file}, size-8
@@ -123,7 +139,7 @@ func Open(file io.ReaderAt, size int64) (*File, error) {
 	})
 }
 
-// Read returns nil only if a group's section is whole. What it has shown before an error is worthless.
+// Read is for a backup without Archived. It returns nil only if a group's section is whole. What it has shown before an error is worthless.
 // A nil File has nothing.
 func (b *File) Read(g stripe.Group, visit func(Item) error) error {
 	if b == nil {
@@ -175,12 +191,14 @@ func (h *Header) parse(firstLine string, stored []byte) (err error) {
 	}
 	if err != nil {
 		return err
+	} else if (firstLine == magic) != (h.Archived != nil) {
+		return errors.New("its header is of another version")
 	}
 	return h.check()
 }
 
 func (h *Header) check() error {
-	if len(h.Sections) != h.Groups+1 {
+	if h.Archived == nil && len(h.Sections) != h.Groups+1 {
 		return errors.New("it lacks a section")
 	}
 	for id, v := range h.Map.Volumes {

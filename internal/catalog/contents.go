@@ -14,6 +14,20 @@ type Contents struct{ group *group }
 // Contents is for a backup.
 func (c *Catalog) Contents(id stripe.Group) Contents { return Contents{c.groups[id]} }
 
+// OpenUploads counts those of all buckets.
+func (c *Catalog) OpenUploads(ctx context.Context) (n int, _ error) {
+	for _, g := range c.groups {
+		latest, err := g.read(ctx, linearizable, one(stampKey))
+		if err == nil {
+			err = g.walk(ctx, latest.revision, under(uploadSpace), func(*keyValue) error { n++; return nil })
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	return n, nil
+}
+
 // Export visits the group's uploads and then its objects and versions, while writes go on. Each is as it was at some time during the
 // call, so an upload that is completed meanwhile may come as both. It does not go by the list of buckets, which may be behind.
 func (s Contents) Export(ctx context.Context, visit func(Entry) error) error {

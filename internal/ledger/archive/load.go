@@ -77,15 +77,15 @@ func (s *Survey) Rehearse(ctx context.Context) error {
 			return err
 		}
 	}
+	// The segments come first, since they are soon merged, while the pieces stay until two more checkpoints are stored.
+	if err := s.Replay(ctx, c.At, func([]consensus.Entry) error { return nil }); err != nil {
+		return err
+	}
 	l := loader{Archive: s.archive, pieces: byName(s.files.pieces)}
-	err := each(ctx, c.pieces(), func(ctx context.Context, _ int, p piece) error {
+	return each(ctx, c.pieces(), func(ctx context.Context, _ int, p piece) error {
 		_, err := l.getPiece(ctx, p.Name)
 		return err
 	})
-	if err != nil {
-		return err
-	}
-	return s.Replay(ctx, c.At, func([]consensus.Entry) error { return nil })
 }
 
 // byName gives the copies of each file, the surest first.

@@ -80,8 +80,8 @@ type source interface {
 func Run(ctx context.Context, client *admin.Client, o Options) (report *Report, err error) {
 	report = new(Report)
 	if o.Backup != "" && !o.AcceptLoss {
-		return nil, errors.New("a backup lacks all that was written, replaced or deleted after it, and a migration gives that up for good. " +
-			"To lose nothing, run `regrow restore` instead. Before a migration, that takes the earlier release and the file. Or add --accept-loss")
+		return nil, errors.New("a backup lacks all that was written, replaced or deleted after it, and to load it gives that up for good. " +
+			"To lose nothing, run `regrow restore` without it. Before a migration, that takes the earlier release and the file. Or add --accept-loss")
 	} else if o.Backup != "" { // the map was most likely lost with the catalog
 		err = client.WithMetadata(ctx, func(c recovery.Cluster) error { return recovery.RestoreMap(ctx, c, o.Progress) })
 	}
@@ -178,14 +178,11 @@ func move(ctx context.Context, c *topology.Cluster, from source, save func(_ *kv
 		return err
 	}
 	defer func() { err = errors.Join(err, fs.RemoveAll(o.Dir)) }()
-	store, err := kv.Open(fs, fs.PathJoin(o.Dir, "store"), slog.Default(), kv.Options{CacheBytes: 512 << 20})
+	store, err := storeOf(ctx, c, from, fs.PathJoin(o.Dir, "store"), o.Progress, report)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, store.Close()) }()
-	if err := build(ctx, c, from, store, o.Progress, report); err != nil {
-		return err
-	}
 	o.Progress("storing the first checkpoint", 0, 0)
 	err = save(store, fs.PathJoin(o.Dir, "checkpoint"))
 	report.Seconds = time.Since(began).Seconds()
@@ -216,6 +213,21 @@ func firstCheckpoint(ctx context.Context, to *archive.Archive, store *kv.Store, 
 			return err
 		}
 	}
+}
+
+func storeOf(
+	ctx context.Context, c *topology.Cluster, from source, dir string, progress recovery.Progress, report *Report,
+) (*kv.Store, error) {
+	if file, is := from.(*saved); is && file.archived {
+		return file.load(ctx, dir)
+	}
+	store, err := kv.Open(vfs.Default, dir, slog.Default(), kv.Options{CacheBytes: 512 << 20})
+	if err != nil {
+		return nil, err
+	} else if err := build(ctx, c, from, store, progress, report); err != nil {
+		return nil, errors.Join(err, store.Close())
+	}
+	return store, nil
 }
 
 // build fills an empty store.

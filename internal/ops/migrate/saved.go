@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/regrow-archive/regrow/internal/backup"
@@ -16,19 +17,22 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/clustermap"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdport"
+	"github.com/regrow-archive/regrow/internal/ledger/kv"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
 	"github.com/regrow-archive/regrow/internal/stripeio/census"
 )
 
 const rowsPerPage = 1 << 17
 
-// saved is a backup of a catalog in etcd. It gives the catalog as it was then.
+// saved is a backup. It gives the catalog as it was then. Only one from before format 3 is read as rows, and that code is frozen.
 type saved struct {
 	old      *groups
 	path     string
 	report   *Report
 	progress recovery.Progress
 
+	archived bool     // it is a copy of the archive's files
 	contents contents // as check has found them
 }
 
@@ -80,6 +84,9 @@ func (s *saved) check(ctx context.Context) error {
 		return err
 	}
 	return s.open(func(b *backup.File) error {
+		if s.archived = b.Header.Archived != nil; s.archived {
+			return b.Verify()
+		}
 		for g := range stripe.Group(b.Header.Groups) { // a damaged file is found before the topology changes
 			err := b.Read(g, func(i backup.Item) error {
 				s.contents.note(i.Entry)
@@ -99,9 +106,8 @@ func (s *saved) read(ctx context.Context, take func(stripe.Group, []*mvccpb.KeyV
 		copies, err := s.old.CopiesSince(ctx, h.Began, s.contents.newestObject, s.progress)
 		if err != nil {
 			return err
-		} else if copies.Unreadable > 0 {
-			s.warn("%d writes since the backup cannot be read. Objects that were packed or recoded into those are unreadable", copies.Unreadable)
 		}
+		s.warnOfUnfollowed(copies.Unreadable)
 		for _, bucket := range h.Buckets {
 			if !slices.Contains(h.Ended, bucket.Name) {
 				buckets[bucket.Name] = bucket
@@ -158,10 +164,64 @@ func (s *saved) warn(format string, args ...any) {
 	s.report.Warnings = append(s.report.Warnings, fmt.Sprintf(format, args...))
 }
 
-// restrict holds back the keys and buckets, unless the nodes show that none was restricted after the backup.
-func (s *saved) restrict(ctx context.Context, h backup.Header, buckets []catalog.Bucket) {
+const (
+	keysHeldBack    = "no S3 key works for now, since any may have been revoked. See `regrow key list` and `regrow key confirm`"
+	bucketsHeldBack = "the buckets refuse overwrites and deletes for now, since any may have been made write-once. See `regrow bucket confirm`"
+)
+
+func (s *saved) warnOfAge(h backup.Header) {
 	s.warn("the catalog is as it was at %s. Objects that were written later are unreferenced, and those that were replaced or deleted later may be unreadable",
 		h.Began.UTC().Format(time.RFC3339))
+}
+
+func (s *saved) warnOfUnfollowed(writes int) {
+	if writes > 0 {
+		s.warn("%d writes since the backup cannot be read. Objects that were packed or recoded into those are unreadable", writes)
+	}
+}
+
+// load builds the store of a backup that is archived.
+func (s *saved) load(ctx context.Context, dir string) (store *kv.Store, err error) {
+	err = s.open(func(b *backup.File) (err error) {
+		var unfollowed int
+		if store, unfollowed, err = s.old.StoreOf(ctx, b, dir, s.progress); err != nil {
+			return fmt.Errorf("%s: %w", s.path, err)
+		}
+		s.warnOfUnfollowed(unfollowed)
+		s.warnOfAge(b.Header)
+		s.warn(keysHeldBack)
+		s.warn(bucketsHeldBack)
+		if s.report.Rows, s.report.Objects, err = count(store); err != nil {
+			return errors.Join(err, store.Close())
+		}
+		return nil
+	})
+	return store, err
+}
+
+// count goes through all of a store's keys.
+func count(store *kv.Store) (rows, objects int64, _ error) {
+	q, prefix := &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, Limit: 1000, KeysOnly: true}, len(etcdport.LedgerNamespace(0))
+	for more := true; more; {
+		answer, err := store.Read(&pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: q}}}})
+		if err != nil {
+			return 0, 0, err
+		}
+		page := answer.Responses[0].GetResponseRange()
+		for _, row := range page.Kvs {
+			if rows++; len(row.Key) > prefix && catalog.IsObject(row.Key[prefix:]) {
+				objects++
+			}
+			q.Key = append(slices.Clone(row.Key), 0)
+		}
+		more = page.More
+	}
+	return rows, objects, nil
+}
+
+// restrict holds back the keys and buckets, unless the nodes show that none was restricted after the backup.
+func (s *saved) restrict(ctx context.Context, h backup.Header, buckets []catalog.Bucket) {
+	s.warnOfAge(h)
 	said := census.Testimonies(ctx, s.old.File.Sites, s.old.Via)
 	current := func(kind lineage.Restriction) bool {
 		_, current := said.Unchanged(s.old.File.Sites, lineage.Group(s.old.name(0)), new(lineage.History), h.Nonces, kind)
@@ -171,12 +231,12 @@ func (s *saved) restrict(ctx context.Context, h backup.Header, buckets []catalog
 		for _, k := range h.AccessKeys {
 			k.Unconfirmed = true
 		}
-		s.warn("no S3 key works for now, since any may have been revoked. See `regrow key list` and `regrow key confirm`")
+		s.warn(keysHeldBack)
 	}
 	if !current(lineage.WriteOnce) {
 		for i := range buckets {
 			buckets[i].Unconfirmed = !buckets[i].WriteOnce
 		}
-		s.warn("the buckets refuse overwrites and deletes for now, since any may have been made write-once. See `regrow bucket confirm`")
+		s.warn(bucketsHeldBack)
 	}
 }

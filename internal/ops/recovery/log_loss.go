@@ -29,7 +29,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/stripeio/census"
 )
 
-var errNothingLeft = errors.New("nothing of the catalog is left from before that. If you have a backup, run `regrow migrate FILE --accept-loss`")
+var errNothingLeft = errors.New("nothing of the catalog is left from before that. If you have a backup, run `regrow restore --backup FILE --accept-loss`")
 
 // awaitBequests is LedgersStuck, but gives a ledger that has kept its disk the time to store a small catalog.
 func (c Cluster) awaitBequests(ctx context.Context, progress Progress) error {
@@ -108,21 +108,9 @@ func (c Cluster) Supersede(ctx context.Context, survey *archive.Survey, store *k
 	if err != nil {
 		return err
 	}
-	var commands []kv.Command
-	now := c.clock(ctx).Now()
-	for g := range stripe.Group(len(c.File.Groups) - 1) {
-		namespace := etcdport.LedgerNamespace(g)
-		rows, err := catalog.HoldBack(func(prefix string) (rows []*mvccpb.KeyValue, err error) {
-			rows = slices.Collect(rowsUnder(store, namespace, prefix, &err))
-			return rows, err
-		}, now)
-		if err != nil {
-			return err
-		}
-		for _, r := range rows {
-			put := &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: append([]byte(namespace), r.Key...), Value: r.Value}}
-			commands = append(commands, kv.Command{Txn: &pb.TxnRequest{Success: []*pb.RequestOp{{Request: put}}}})
-		}
+	commands, err := c.heldBack(ctx, store)
+	if err != nil {
+		return err
 	}
 	if err := c.Leap(ctx, survey, store, commands...); err != nil {
 		return err
@@ -164,6 +152,25 @@ func (c Cluster) Leap(ctx context.Context, survey *archive.Survey, store *kv.Sto
 	return store.Leap(consensus.Prefix{Position: at, Members: consensus.Members{Index: at.Index, Voters: nodes.Voters(c.File)}}, append(deletes, commands...)...)
 }
 
+// heldBack gives the commands of catalog.HoldBack.
+func (c Cluster) heldBack(ctx context.Context, store *kv.Store) (commands []kv.Command, _ error) {
+	now := c.clock(ctx).Now()
+	for g := range stripe.Group(len(c.File.Groups) - 1) {
+		namespace := etcdport.LedgerNamespace(g)
+		rows, err := catalog.HoldBack(func(prefix string) (rows []*mvccpb.KeyValue, err error) {
+			rows = slices.Collect(rowsUnder(store, namespace, prefix, &err))
+			return rows, err
+		}, now)
+		if err != nil {
+			return nil, err
+		}
+		for _, r := range rows {
+			commands = append(commands, putCommand(namespace, r))
+		}
+	}
+	return commands, nil
+}
+
 // outdated gives the deletes of catalog.Outdated.
 func (c Cluster) outdated(ctx context.Context, store *kv.Store, volumes map[volume.ID]*volume.Volume) (deletes []kv.Command, err error) {
 	nodes := census.Take(ctx, c.File.Sites, c.Via)
@@ -183,8 +190,7 @@ func (c Cluster) outdated(ctx context.Context, store *kv.Store, volumes map[volu
 		namespace := etcdport.LedgerNamespace(g)
 		rows := func(prefix string) iter.Seq[*mvccpb.KeyValue] { return rowsUnder(store, namespace, prefix, &err) }
 		for _, key := range catalog.Outdated(rows, gone) {
-			op := &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: append([]byte(namespace), key...)}}
-			deletes = append(deletes, kv.Command{Txn: &pb.TxnRequest{Success: []*pb.RequestOp{{Request: op}}}})
+			deletes = append(deletes, deleteCommand(namespace, key))
 		}
 	}
 	return deletes, errors.Join(err, ctx.Err())
