@@ -32,6 +32,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [grants](grants.md) | Keys can be limited to a prefix or to adding, and a public bucket is one more key. |
 | [usage](usage.md) | A bucket's usage is counted by following etcd's history, so a commit costs no more. |
 | [versions](versions.md) | A key has all its versions in one range, and a copy of the newest serves plain reads and listings. |
+| [two-doors](two-doors.md) | One function removes a version, and one amends its record in place. |
 | [versions-in-s3](versions-in-s3.md) | Only a bucket's owner erases a version. `undelete` removes markers where that is enough, and otherwise copies through S3. |
 | [versions-checked](versions-checked.md) | The outside check judges each key as a stack of versions. Its runs are listed. |
 | [s3-tests](s3-tests.md) | Which of Ceph's s3-tests pass, and why the others are left to fail. |
@@ -123,6 +124,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 |---|---|
 | [recovery](recovery.md) | A restore merges a backup of the records with what the fragments say about themselves. |
 | [rollback](rollback.md) | Nodes remember tokens from each etcd group, so a group that goes back in time is noticed and closed. |
+| [log-volumes-and-hedges](log-volumes-and-hedges.md) | A segment goes whole to one volume: of two sites while a third is out, and to another if it is late. |
 | [ledger-archive](ledger-archive.md) | Ledgers answer a change once their log is on the nodes, so a restore only replays it. |
 | [ledger-reads](ledger-reads.md) | A read asks a majority of the ledgers, in one round trip and with no sync. |
 | [erased-in-mid-repair](erased-in-mid-repair.md) | Repair forgets the stripes that are erased after it has listed them. |
@@ -147,6 +149,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 
 | entry | decision |
 |---|---|
+| [console-figures](console-figures.md) | The status gives the room in bytes of objects, and warns at nine tenths. The console has a password of its own. |
 | [operators-troubles](operators-troubles.md) | A process fetches the topology before it ends with an error, a node starts on a read-only disk, and a wrong certificate is refused. |
 | [topology](topology.md) | The cluster's description is signed, kept in the metadata, and reviewed before each change. |
 | [takeovers](takeovers.md) | A site takes over another's share of a volume as an ordinary repair job, which copies ten fragments of twelve. |
@@ -244,6 +247,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [batch-empty-id-erases-null](bug-batch-empty-id-erases-null.md) | fixed | In DeleteObjects an empty `VersionId` became a plain delete. |
 | [stopped-cleanup-undeletes](bug-stopped-cleanup-undeletes.md) | fixed | If `rclone backend cleanup-hidden`, which the manual advised, was interrupted, deleted objects became current again for good. |
 | [erased-version-gives-false-304](bug-erased-version-gives-false-304.md) | fixed | When a key's `Last-Modified` went back, `If-Modified-Since` got 304 for changed bytes. |
+| [shared-second-gives-false-304](bug-shared-second-gives-false-304.md) | fixed | Two versions in one second gave a false 304. |
+| [bucket-slash-erases-versions](bug-bucket-slash-erases-versions.md) | fixed | A key for `BUCKET/` had the rights of the bucket's owner. |
 | [attributes-checksum-suffix](bug-attributes-checksum-suffix.md) | fixed | GetObjectAttributes gave a composite checksum with `-PARTS` after it, so a client's comparison failed on a sound object. |
 | [write-outlasts-its-key](bug-write-outlasts-its-key.md) | fixed | A PUT, copy or batch that had begun before `regrow key revoke` could commit at any time after it. |
 | [late-failure-logged-as-success](bug-late-failure-logged-as-success.md) | fixed | A copy or completion whose early answer named the wrong version told its client 503, and the access log 200. |
@@ -482,9 +487,9 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [drain-asks-to-start-running-nodes](bug-drain-asks-to-start-running-nodes.md) | fixed | A site's move logged that stripes might be left only on its old nodes. |
 | [draining-site-in-maintenance-is-rebuilt](bug-draining-site-in-maintenance-is-rebuilt.md) | fixed | A draining site that was stopped for maintenance was rebuilt over the links. |
 | [packing-undoes-cache-fetch](bug-packing-undoes-cache-fetch.md) | open | Objects that are packed after `cache fetch` are read over the links again. |
-| [old-resume-leaves-repair-paused](bug-old-resume-leaves-repair-paused.md) | open | 0.2.0 cannot lift a pause for everywhere that 0.2.1 set. |
+| [old-resume-leaves-repair-paused](bug-old-resume-leaves-repair-paused.md) | fixed | 0.2.0 cannot lift a pause for everywhere that 0.2.1 set. |
 | [outgrown-tally-is-dropped](bug-outgrown-tally-is-dropped.md) | fixed | The bill lost a process's old counts if its new ones had outgrown them. |
-| [empty-gateway-lowers-the-bill](bug-empty-gateway-lowers-the-bill.md) | open | A gateway that was down, or is on an empty disk, gives too low a bill while its peers are down. |
+| [empty-gateway-lowers-the-bill](bug-empty-gateway-lowers-the-bill.md) | fixed | A gateway that was down, or is on an empty disk, gives too low a bill while its peers are down. |
 | [healer-buries-copies](bug-healer-buries-copies.md) | fixed | A healer could fail long copies, packing and recoding. |
 | [healer-fills-the-map](bug-healer-fills-the-map.md) | fixed | A healer's certificate could fill the map's etcd. |
 | [detours-after-a-restore](bug-detours-after-a-restore.md) | fixed | After a restore with a rack dead, writes left out a sound site. |
@@ -527,6 +532,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [read-only-site-stops-listings](bug-read-only-site-stops-listings.md) | fixed | Read-only disks in one of three sites stopped listings everywhere. |
 | [site-and-node-strand-reads](bug-site-and-node-strand-reads.md) | fixed | One more dead node kept a deposit from being made. |
 | [new-gateways-old-ledgers-stop-reads](bug-new-gateways-old-ledgers-stop-reads.md) | fixed | In mid-upgrade, the loss of one of three sites stopped every read. |
+| [audit-misses-a-segment-in-flight](bug-audit-misses-a-segment-in-flight.md) | fixed | The audit took a segment of the log that was still being written for missing. |
 | [search-for-a-forger-outlasts-the-read](bug-search-for-a-forger-outlasts-the-read.md) | fixed | At the tolerance, a read that looked forged waited for a silent site once for each helper. |
 | [map-goes-back-while-no-gateway-runs](bug-map-goes-back-while-no-gateway-runs.md) | fixed | A rollback of the map went unnoticed if no gateway had run meanwhile. |
 | [site-out-stops-commands](bug-site-out-stops-commands.md) | fixed | With one of three sites out, `check`, `backup` and the lists of keys and buckets failed. |
@@ -602,7 +608,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [conditional-upload-is-refused](bug-conditional-upload-is-refused.md) | fixed | minio-go's conditional upload and the JavaScript SDK's presigned PUT were refused. |
 | [long-copy-never-ends](bug-long-copy-never-ends.md) | fixed | A long copy never ended for a client that gets no early 200. |
 | [parts-starve-an-abort](bug-parts-starve-an-abort.md) | fixed | Parts that kept arriving starved an abort or a completion. |
-| [ledger-restart-fails-a-put](bug-ledger-restart-fails-a-put.md) | open | A ledger's restart can fail a PUT of a key that others are overwriting. |
+| [ledger-restart-fails-a-put](bug-ledger-restart-fails-a-put.md) | fixed | A ledger's restart could fail a PUT of a key that others were overwriting. |
 | [one-part-sent-by-many-starves](bug-one-part-sent-by-many-starves.md) | open | Clients that keep sending the same part can get 503 from a sound cluster. |
 | [old-gateways-parts-starve-an-abort](bug-old-gateways-parts-starve-an-abort.md) | open | During an upgrade, parts through an old gateway can starve an abort. |
 | [parts-starve-a-bucket-delete](bug-parts-starve-a-bucket-delete.md) | fixed | Parts and deletes of absent keys starved the delete of an empty bucket. |
@@ -682,6 +688,9 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [open-slots-crowd-a-node](bug-open-slots-crowd-a-node.md) | fixed | After a bulk delete, one node could take over twice its share of the writes. |
 | [refused-part-returns](bug-refused-part-returns.md) | fixed | A part that had been refused replaced the acknowledged one in a restore. |
 | [put-outlives-its-stripe](bug-put-outlives-its-stripe.md) | fixed | A long PUT was acknowledged after one of its stripes was lost. |
+| [completion-of-lost-parts](bug-completion-of-lost-parts.md) | fixed | An upload was completed although its parts were lost. |
+| [lost-record-erases-write-once](bug-lost-record-erases-write-once.md) | fixed | A write-once object that lost its record was erased unasked. |
+| [time-fills-the-ledgers](bug-time-fills-the-ledgers.md) | fixed | Deleted keys filled the ledgers' memory, and a large catalog's checkpoints stopped changes. |
 | [quantities-as-typed](bug-quantities-as-typed.md) | fixed | A decimal comma multiplied a size by ten, and other slips in flags and in the cluster file were misread without a word. |
 | [check-reads-page-cache](bug-check-reads-page-cache.md) | fixed | The scrub and `regrow check --read` passed rot on the disk while the page cache had the sound bytes. |
 | [console-states-the-unknown](bug-console-states-the-unknown.md) | fixed | The console showed zeros and an old verdict as facts, hid cut links, and billed repair at the mean price of all links. |
@@ -755,8 +764,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [late-site-slows-all-writes](bug-late-site-slows-all-writes.md) | open | A site that answers late slows writes in every site. |
 | [cut-link-holds-a-write](bug-cut-link-holds-a-write.md) | open | A cut link holds a write for 5 s. |
 | [own-etcds-hung-member-keeps-clients](bug-own-etcds-hung-member-keeps-clients.md) | open | A hung member of the user's own etcd keeps its clients. |
-| [healthy-outlasts-a-cut](bug-healthy-outlasts-a-cut.md) | open | The console says "Healthy" for seconds after a site is cut off. |
-| [stored-counts-failed-uploads](bug-stored-counts-failed-uploads.md) | open | "Stored" counts uploads that failed. |
+| [healthy-outlasts-a-cut](bug-healthy-outlasts-a-cut.md) | fixed | The console says "Healthy" for seconds after a site is cut off. |
+| [stored-counts-failed-uploads](bug-stored-counts-failed-uploads.md) | fixed | "Stored" counts uploads that failed. |
 | [console-misleads](bug-console-misleads.md) | fixed | The console drew a thin margin in green, advised starting processes that ran, and hid warnings on a phone. |
 | [room-counts-all-of-a-large-disk](bug-room-counts-all-of-a-large-disk.md) | fixed | The status gave a site with one large disk room that it lacked. |
 | [apply-omits-machine-warnings](bug-apply-omits-machine-warnings.md) | fixed | `apply` did not repeat `plan`'s warnings about machines. |
