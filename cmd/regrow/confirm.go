@@ -62,7 +62,7 @@ type keyConfirmCmd struct {
 }
 
 func (*keyConfirmCmd) Help() string {
-	return "A backup cannot say which keys were revoked after it. So once `regrow migrate FILE` has loaded one, no key works until it is confirmed.\n\n" +
+	return "A backup cannot say which keys were revoked after it. So once `regrow restore --backup` has loaded one, no key works until it is confirmed.\n\n" +
 		example("regrow key confirm RG7JQ2M4XKD5TB3AW6ZC")
 }
 

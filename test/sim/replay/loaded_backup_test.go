@@ -13,13 +13,18 @@ import (
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
+// loseAllOfTheLog leaves ledgers that run on empty disks, and nodes that have none of their files.
+func loseAllOfTheLog(t *testing.T, c *labtest.Cluster) {
+	c.Lab("destroy", ledgers(c)...)
+	fixture.FreeAsHealers(t, c, func(id stripe.ID, _ topology.SiteID, _ code.Position) bool { return id.Ledger() })
+	c.Lab("start", ledgers(c)...)
+}
+
 // fallBackOnABackup takes one, loses the ledgers and their log, and loads it.
 func fallBackOnABackup(t *testing.T, c *labtest.Cluster, meanwhile func()) {
 	backup := filepath.Join(t.TempDir(), "backup")
 	c.Run("backup", backup)
-	c.Lab("destroy", ledgers(c)...)
-	fixture.FreeAsHealers(t, c, func(id stripe.ID, _ topology.SiteID, _ code.Position) bool { return id.Ledger() })
-	c.Lab("start", ledgers(c)...)
+	loseAllOfTheLog(t, c)
 	meanwhile()
 	time.Sleep(20 * time.Second)
 	_, err := fixture.LoadBackup(t, c, backup)
