@@ -27,9 +27,17 @@ func usageOf(t *testing.T, c *labtest.Cluster) (usage catalog.Usage) {
 	return usage
 }
 
-// The backup has a checkpoint, and segments after it. Its small objects are packed later, and their first stripes erased.
 func TestABackupIsACopyOfTheLogAndFollowsItsObjectsIntoPacks(t *testing.T) {
-	labtest.Simulate(t, fixture.SmallSites+" --pack-after 20s --reclaim-after 5s", func(t *testing.T, c *labtest.Cluster) {
+	backUpPackAndLoad(t, "", true)
+}
+
+func TestABackupFromBeforeTheUpgradeListsEntriesAndStillLoads(t *testing.T) {
+	backUpPackAndLoad(t, " --unfinished-upgrade", false)
+}
+
+// The log has a checkpoint, and segments after it. The small objects are packed after the backup, and their first stripes erased.
+func backUpPackAndLoad(t *testing.T, flags string, archived bool) {
+	labtest.Simulate(t, fixture.SmallSites+" --pack-after 20s --reclaim-after 5s"+flags, func(t *testing.T, c *labtest.Cluster) {
 		ctx, client, file := t.Context(), c.Clients[0], filepath.Join(t.TempDir(), "backup")
 		objects := fixture.PutEach(t, c, "early", 4)
 		bloat(t, c)
@@ -54,8 +62,10 @@ func TestABackupIsACopyOfTheLogAndFollowsItsObjectsIntoPacks(t *testing.T) {
 		c.Must(err)
 		b, err := backup.Open(bytes.NewReader(content), int64(len(content)))
 		c.Must(err)
-		if b.Header.Archived == nil || bytes.Contains(content, []byte("a-secret-name")) || saved.Objects != int(usage.Objects) || saved.Uploads != 1 {
-			t.Fatalf("the backup is no encrypted copy of %d objects and an upload: %+v", usage.Objects, saved)
+		if (b.Header.Archived != nil) != archived || bytes.Contains(content, []byte("a-secret-name")) {
+			t.Fatal("the backup is of the wrong kind, or shows a key")
+		} else if saved.Objects != int(usage.Objects) || saved.Uploads != 1 {
+			t.Fatalf("a backup of %d objects and an upload has %+v", usage.Objects, saved)
 		}
 
 		c.Eventually("the objects are packed", func() error {
@@ -85,7 +95,7 @@ func TestABackupIsACopyOfTheLogAndFollowsItsObjectsIntoPacks(t *testing.T) {
 		if now, open := usageOf(t, c), fixture.CountOpenUploads(t, client); now != usage || open != 1 {
 			t.Errorf("the bucket holds %+v and %d uploads, and held %+v and one", now, open, usage)
 		}
-		if client.Delete(ctx, objects[1].Key) == nil {
+		if archived && client.Delete(ctx, objects[1].Key) == nil { // the earlier kind asks the nodes whether any has
 			t.Error("a bucket that may have become write-once allows a delete")
 		}
 	})
