@@ -48,7 +48,7 @@ func writeArchived(ctx context.Context, w io.Writer, h *Header, from *archive.Ar
 		return nil
 	})
 	if err != nil {
-		return fmt.Errorf("copying the catalog's log from the nodes: %w", err)
+		return fmt.Errorf("copying the catalog's log, for which the nodes and a gateway must be running: %w", err)
 	}
 	return out.finish(h)
 }

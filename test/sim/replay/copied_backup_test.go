@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -97,6 +98,22 @@ func backUpPackAndLoad(t *testing.T, flags string, archived bool) {
 		}
 		if archived && client.Delete(ctx, objects[1].Key) == nil { // the earlier kind asks the nodes whether any has
 			t.Error("a bucket that may have become write-once allows a delete")
+		}
+	})
+}
+
+func TestABackupThatCannotReadTheLogSaysWhyAndLeavesTheLastOne(t *testing.T) {
+	labtest.Simulate(t, fixture.TinySites, func(t *testing.T, c *labtest.Cluster) {
+		file := filepath.Join(t.TempDir(), "backup")
+		c.Run("backup", file)
+		good, err := os.ReadFile(file)
+		c.Must(err)
+		c.Lab("kill", labtest.Names(c.Processes("gateway", ""))...)
+		if _, err := c.Try("backup", file); !strings.Contains(fmt.Sprint(err), "a gateway must be running") {
+			t.Errorf("with no gateway it gives %v", err)
+		}
+		if now, err := os.ReadFile(file); err != nil || !bytes.Equal(now, good) {
+			t.Errorf("the last backup has changed (%v)", err)
 		}
 	})
 }

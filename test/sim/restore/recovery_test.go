@@ -12,9 +12,9 @@ import (
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
-// No gateway runs to tell the backup the time, and its machine's clock is ahead.
+// No gateway runs to tell the backup the time, and its machine's clock is ahead. Only the earlier kind of backup can be taken so.
 func TestABackupFromAClockThatIsAheadHidesNoLaterDelete(t *testing.T) {
-	labtest.Simulate(t, fixture.SmallAndSlowToFree+" --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, fixture.SmallAndSlowToFree+" --gateways-per-site 1 --unfinished-upgrade", func(t *testing.T, c *labtest.Cluster) {
 		ctx, client, backup := t.Context(), c.Clients[0], filepath.Join(t.TempDir(), "backup")
 		deleted, gateways := load.Object{Key: "deleted", Size: 3000}, labtest.Names(c.Processes("gateway", ""))
 		c.Must(client.Put(ctx, deleted))
