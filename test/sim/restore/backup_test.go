@@ -3,6 +3,7 @@ package restore_test
 import (
 	"bytes"
 	"compress/gzip"
+	"encoding/binary"
 	"errors"
 	"io"
 	"net/http"
@@ -185,14 +186,14 @@ func TestNewSettingsAreRestoredAndNoBackupHasASecretInTheClear(t *testing.T) {
 	})
 }
 
-// inflate gives all that a backup's sections hold.
+// inflate gives all that a backup holds: the archive's files as they are, and its header.
 func inflate(c *labtest.Cluster, file string) string {
 	data, err := os.ReadFile(file)
 	c.Must(err)
-	_, sections, _ := bytes.Cut(data[:len(data)-8], []byte("\n"))
-	zipped, err := gzip.NewReader(bytes.NewReader(sections))
+	header := binary.BigEndian.Uint64(data[len(data)-8:])
+	zipped, err := gzip.NewReader(bytes.NewReader(data[header : len(data)-8]))
 	c.Must(err)
 	text, err := io.ReadAll(zipped)
 	c.Must(err)
-	return string(text)
+	return string(data[:header]) + string(text)
 }

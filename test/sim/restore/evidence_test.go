@@ -694,7 +694,10 @@ func TestAHalfFreedStripeThatTheBackupHasReleasedStopsNoRestore(t *testing.T) {
 		c.Lab("kill", fixture.GatewaysAndHealers(c)...)
 		fixture.EraseMembers(c, "map")
 		fixture.RestoreMetadata(c, "--no-backup") // after which the map knows no disks
-		c.Run("backup", backup)
+		gateways := labtest.Names(c.Processes("gateway", ""))
+		c.Lab("start", gateways...) // through which a backup reads the log
+		c.Eventually("a backup", func() error { _, err := c.Try("backup", backup); return err })
+		c.Lab("kill", gateways...)
 
 		v := c.Map().Volumes[x.Volume]
 		c.Must(fixture.WithSimulatedMetadata(t, c, func(cluster recovery.Cluster) error {
