@@ -17,18 +17,25 @@ import (
 func TestStoredBytesNeverChange(t *testing.T) {
 	t.Parallel()
 	for profile, want := range map[string]string{
-		"rs":     "cdbddd17ff183c92",
-		"msr":    "3a2f5a6d89de7a50",
-		"mbr":    "c38175d5be790633",
-		"hybrid": "98952e6661c596ea",
-		"local":  "e2848379aadcd7d8",
-		"copies": "8a0a290417d03a34",
-		"wider":  "f9ca27bb72186834",
+		"rs":        "cdbddd17ff183c92",
+		"msr":       "3a2f5a6d89de7a50",
+		"mbr":       "c38175d5be790633",
+		"hybrid":    "98952e6661c596ea",
+		"local":     "e2848379aadcd7d8",
+		"copies":    "8a0a290417d03a34",
+		"wider":     "f9ca27bb72186834",
+		"two sites": "c112257872308082",
 	} {
 		digest := sha256.New()
 		for _, name := range profiles {
 			for _, shape := range possibleShapes(name) {
-				if wider := shape.Extra > 0 || siteValues[shape.PerSite] == nil; wider && profile == "wider" || !wider && name == profile {
+				group := name
+				if shape.Sites == 2 {
+					group = "two sites"
+				} else if shape.Extra > 0 || siteValues[shape.PerSite] == nil {
+					group = "wider"
+				}
+				if group == profile {
 					digest.Write(smallStripe(mustNew(t, shape)).fragments)
 				}
 			}
