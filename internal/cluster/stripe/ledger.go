@@ -17,6 +17,9 @@ const FirstLedgerByte = 0xf0
 // It has a reserved number, so nodes keep room for it, and it counts as no client's data.
 func (id ID) Ledger() bool { return id[0] >= FirstLedgerByte && id.Reserved() }
 
+// Segment says that such a stripe is a short segment of the log, and so may be its end.
+func (id ID) Segment() bool { return id[0] == FirstLedgerByte && id.Reserved() }
+
 // Tidies says that such a stripe is a merged segment or a part of a checkpoint, and so takes the place of other files.
 func (id ID) Tidies() bool {
 	return id[0] > FirstLedgerByte && id[0] <= FirstLedgerByte+3 && id.Reserved()

@@ -48,11 +48,9 @@ func (s *Store) LostSegments() map[volume.Slot]stripe.ID {
 	return lost
 }
 
-func isLogSegment(k key) bool { return k.stripe().Ledger() && !k.stripe().Tidies() }
-
 // noteLost needs the mutex.
 func (s *Store) noteLost(k key) {
-	if v := k.slot().Volume; isLogSegment(k) && k.stripe().Compare(s.lost[v].stripe()) > 0 {
+	if v := k.slot().Volume; k.stripe().Segment() && k.stripe().Compare(s.lost[v].stripe()) > 0 {
 		s.lost[v] = k
 	}
 }

@@ -76,6 +76,9 @@ func TestAKilledStoreFlagsItsLatestSegmentIfNothingIsLeftOfIt(t *testing.T) {
 		s := open(t, memDir, options(disk, 1<<30))
 		must(t, s.Write(1, logSegment(1), f))
 		must(t, s.Write(1, logSegment(2))) // which comes late
+		claim := logSegment(4)
+		claim.Stripe[0] += 4 // which has a higher id than any segment
+		must(t, s.Write(1, claim))
 		left := afterKill(disk)
 		p, path := whereIs(t, s, f)
 		spoil(left, path, p)

@@ -26,7 +26,7 @@ func (m syncedMark) name() string {
 }
 
 func (m syncedMark) yieldsTo(k key) bool {
-	return isLogSegment(k) && k.stripe().Compare(m.key.stripe()) >= 0
+	return k.stripe().Segment() && k.stripe().Compare(m.key.stripe()) >= 0
 }
 
 // checkSynced follows a replay. It flags the volumes of the marks whose segments are lost, and gives those that are now needless.

@@ -103,7 +103,7 @@ func (said answers) lostSegments(v *volume.Volume, witnesses code.Set) []stripe.
 	for site, answer := range said {
 		for _, f := range answer.Rotten {
 			for p := range f.By.Intersect(v.Positions(site)).All() {
-				if f.Volume == v.ID && f.Entry.ID.Ledger() {
+				if f.Volume == v.ID && f.Entry.ID.Segment() {
 					byHolder[p] = f.Entry.ID
 				}
 			}
