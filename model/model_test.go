@@ -28,6 +28,12 @@ func ledgers(name, bounds string, needs ...string) world {
 	return world{name, "ledger.pml", "-D" + strings.Join(strings.Fields(bounds), " -D"), needs}
 }
 
+func logs(name, bounds string, needs ...string) world {
+	w := ledgers(name, bounds, needs...)
+	w.file = "archive.pml"
+	return w
+}
+
 var worlds = []world{
 	repairs("one site repairs", 1, 3, 2, 0, []string{
 		"SEAL", "SWAP_GUARD", "TOMBSTONE", "SETTLE", "QUORUM", "DROP_GUARD", "DOUBT_NUMBERS", "GAP",
@@ -52,6 +58,12 @@ var worlds = []world{
 	ledgers("a ledger's disk is old", "LEDGERS=3 EPOCHS=2 LENGTH=3 CANDIDATES=3 RESTARTS=1 FORGETFUL=1 CHANGES=0",
 		"VOUCH_LATER", "PROMISE_LATER", "EVERY_MEMBER", "CATCH_UP", "OWN_ENTRY", "SESSIONS"),
 	ledgers("a standby ledger takes over", "LEDGERS=4 EPOCHS=2 LENGTH=3 CANDIDATES=11 RESTARTS=0 FORGETFUL=0 CHANGES=1", "JOINT", "STABLE_JOINT"),
+	logs("a partial segment returns", "FILES=3 ENTRIES=3 STARTS=3 OLD=0 DAMAGED=0 LOADS=0",
+		"EVERY_HOLDER", "ONE_VOLUME", "EVERY_VOLUME", "DURABLE_START", "STORING_AGAIN", "GENERATION_FIRST", "CLAIM", "YIELDING"),
+	logs("an old disk is a witness", "FILES=2 ENTRIES=3 STARTS=3 OLD=1 DAMAGED=0 LOADS=0", "TWO_WITNESSES"),
+	logs("two old disks are witnesses", "FILES=2 ENTRIES=2 STARTS=2 OLD=2 DAMAGED=0 LOADS=0", "ALL_WITNESSES"),
+	logs("the end of the log rots", "FILES=2 ENTRIES=2 STARTS=2 OLD=0 DAMAGED=3 LOADS=0", "DAMAGE_FLAG"),
+	logs("a second backup is loaded", "FILES=4 ENTRIES=2 STARTS=3 OLD=0 DAMAGED=0 LOADS=2", "MAP_TOKEN"),
 }
 
 // -large also shows that these worlds are safe. It is off because they take some minutes. Give it after a change to
