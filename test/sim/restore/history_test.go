@@ -378,9 +378,14 @@ func (p *plot) round() {
 	}
 }
 
-// Each seed is three rounds of racing clients, faults, a loss of metadata and a restore. It takes about two
-// minutes of one core. Set REGROW_TEST_SEEDS after any change to the ledgers' archive or the restore. journal/random-histories.md has its runs.
-func TestRandomHistories(t *testing.T) {
+// Each seed is three rounds of racing clients, faults, a loss of metadata and a restore, and then the stories of the log. It takes about
+// three minutes of one core. Set REGROW_TEST_SEEDS after any change to the ledgers' archive or the restore. journal/random-histories.md has its runs.
+func TestRandomHistories(t *testing.T) { randomHistories(t, 3) }
+
+// This has only the stories, and takes a third of the time.
+func TestRandomStoriesOfTheLog(t *testing.T) { randomHistories(t, 0) }
+
+func randomHistories(t *testing.T, rounds int) {
 	var first, last uint64
 	if _, err := fmt.Sscanf(os.Getenv("REGROW_TEST_SEEDS"), "%d-%d", &first, &last); err != nil {
 		t.Skip("set REGROW_TEST_SEEDS, as in 1-20")
@@ -398,9 +403,10 @@ func TestRandomHistories(t *testing.T) {
 				p := &plot{story: newStory(t, c), r: r, groups: []string{"map", "catalog1"}, copies: map[string][]int64{}, disks: map[string][]func() error{}}
 				c.Fill(1e6, load.Sizes{Large: 1e4})
 				p.copyAll()
-				for i := 0; i < 3 && !t.Failed(); i++ {
+				for i := 0; i < rounds && !t.Failed(); i++ {
 					p.round()
 				}
+				p.storiesOfTheLog()
 				if !t.Failed() {
 					time.Sleep(time.Minute)
 					p.readAll(r)
