@@ -129,6 +129,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [ledger-reads](ledger-reads.md) | A read asks a majority of the ledgers, in one round trip and with no sync. |
 | [erased-in-mid-repair](erased-in-mid-repair.md) | Repair forgets the stripes that are erased after it has listed them. |
 | [verdicts](verdicts.md) | No client hears of a decision until it is on the nodes, so that a restore gives back what clients were told. |
+| [backup-is-a-copy](backup-is-a-copy.md) | A backup is a copy of the last checkpoint and the later segments, and is loaded as empty ledgers load those. |
 | [backups-cover-verdicts](backups-cover-verdicts.md) | Backups are always on, no verdict is freed until they cover it, and a restore fetches one if it must. |
 | [out-of-trouble](out-of-trouble.md) | A restore works one group at a time and resumes, and a group can be re-formed from one member. |
 | [grace-period](grace-period.md) | Data that nothing refers to is quarantined before it is erased, and an unusual amount stops the erasing. |
@@ -609,7 +610,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [long-copy-never-ends](bug-long-copy-never-ends.md) | fixed | A long copy never ended for a client that gets no early 200. |
 | [parts-starve-an-abort](bug-parts-starve-an-abort.md) | fixed | Parts that kept arriving starved an abort or a completion. |
 | [ledger-restart-fails-a-put](bug-ledger-restart-fails-a-put.md) | fixed | A ledger's restart could fail a PUT of a key that others were overwriting. |
-| [one-part-sent-by-many-starves](bug-one-part-sent-by-many-starves.md) | open | Clients that keep sending the same part can get 503 from a sound cluster. |
+| [one-part-sent-by-many-starves](bug-one-part-sent-by-many-starves.md) | fixed | Clients that kept sending the same part could get 503 from a sound cluster. |
 | [old-gateways-parts-starve-an-abort](bug-old-gateways-parts-starve-an-abort.md) | open | During an upgrade, parts through an old gateway can starve an abort. |
 | [parts-starve-a-bucket-delete](bug-parts-starve-a-bucket-delete.md) | fixed | Parts and deletes of absent keys starved the delete of an empty bucket. |
 | [settings-starve-changes](bug-settings-starve-changes.md) | fixed | Settings that kept arriving starved a bucket's other changes. |
