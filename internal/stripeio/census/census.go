@@ -43,9 +43,10 @@ type Census struct {
 
 // disk is the one that a node answered from.
 type disk struct {
-	id    uint32
-	since time.Time // when it was first used
-	blank bool
+	id     uint32
+	since  time.Time // when it was first used
+	blank  bool
+	damage protocol.Damage
 }
 
 // Without gives the census in which a node is silent, for one that has stopped answering since.
@@ -54,6 +55,21 @@ func (c Census) Without(n *topology.Process) Census {
 		c.Silent, c.disks = append(slices.Clip(c.Silent), n), maps.Clone(c.disks)
 		delete(c.disks, n.ID)
 	}
+	return c
+}
+
+// WithoutForeign gives the census in which the disks of an earlier cluster are silent. They may hold a longer log than its own.
+func (c Census) WithoutForeign(said lineage.Testimonies) Census {
+	own := said.Cluster(c.asked)
+	foreign := func(n *topology.Process) bool { return said[n.ID].Foreign(own) }
+	for _, site := range c.asked {
+		for _, n := range site.Nodes {
+			if foreign(n) {
+				c = c.Without(n)
+			}
+		}
+	}
+	c.Holdings = slices.DeleteFunc(slices.Clone(c.Holdings), func(h Holding) bool { return foreign(h.Node) })
 	return c
 }
 
@@ -89,7 +105,7 @@ func Of(ctx context.Context, sites []*topology.Site, ask func(context.Context, *
 			return
 		}
 		c.stamps[state.Stamp], c.used = n, c.used || state.Used
-		c.disks[n.ID] = disk{state.Disk, time.UnixMilli(state.Since), len(state.Slots) == 0}
+		c.disks[n.ID] = disk{state.Disk, time.UnixMilli(state.Since), len(state.Slots) == 0, state.Damage}
 		if state.Roll != nil {
 			rolls = append(rolls, state.Roll)
 		}
