@@ -21,7 +21,8 @@ byte old, damaged;  /* holders */
 
 bit serving = 1;
 byte log, epoch = 1, durable, tried;
-byte spare, spare_epoch; /* the disks that the ledgers were last taken off */
+byte safe;                           /* the latest generation in which they have had a safe entry */
+byte spare, spare_epoch, spare_safe; /* the disks that they were last taken off */
 
 byte made, starts, loads, backup;
 byte shown; /* all that was acknowledged or read, and that no operator has given up */
@@ -67,15 +68,17 @@ hidden byte i, top, seen, pieces;
 #else
 #define later(g, s, h, t) by_generation(g, s, h, t)
 #endif
-#ifdef WITHOUT_YIELDING
-#define kept_wins (epoch > 0 && size(log) >= size(entries[top]))
-#else
+#if defined(WITHOUT_YIELDING)
+#define kept_wins (size(log) >= size(entries[top]))
+#elif defined(WITHOUT_SAFE_GENERATION)
 #define kept_wins by_generation(epoch, log, generation[top], entries[top])
+#else
+#define kept_wins (safe > generation[top] || within(entries[top], log))
 #endif
 
 inline acknowledge() {
 	assert(within(shown, log));
-	shown = log; durable = log
+	shown = log; durable = log; safe = epoch
 }
 
 inline put(on, from) {
@@ -116,11 +119,12 @@ inline open(up) {
 #ifdef WITHOUT_STORING_AGAIN
 	acknowledge();
 #endif
-	claimed = max(claimed, epoch); highest = max(highest, epoch); tried = durable; serving = 1
+	highest = max(highest, epoch); tried = durable; serving = 1
 }
 
+/* A generation is claimed before its first segment, so one that has none may never have been. */
 #define STORE(on) d_step { serving && files < FILES && log != durable -> \
-	put(on, START); tried = log; if :: stored(on) -> acknowledge() :: else fi }
+	claimed = max(claimed, epoch); put(on, START); tried = log; if :: stored(on) -> acknowledge() :: else fi }
 #define OPEN(up) d_step { !serving && conclusive(up) -> open(up) }
 #define OPEN_WITH(up) OPEN(up) :: OPEN(up | 8) :: OPEN(up | 32) :: OPEN(up | 24) :: OPEN(up | 48) :: OPEN(up | 56)
 #define GO_BACK(holder) d_step { size(old) < OLD && !(old & holder) -> old = old | holder; lose(holder) }
@@ -140,8 +144,9 @@ end:
 
 	/* The ledgers stop, and come back on their own disks, on empty ones, or on those that they had before. */
 	:: d_step { STOP -> starts++; serving = 0; durable = 0; tried = 0 }
-	:: d_step { STOP -> starts++; serving = 0; durable = 0; tried = 0; spare = log; spare_epoch = epoch; log = 0; epoch = 0 }
-	:: d_step { !serving && spare_epoch -> log = spare; epoch = spare_epoch; spare = 0; spare_epoch = 0 }
+	:: d_step { STOP -> starts++; serving = 0; durable = 0; tried = 0;
+		spare = log; spare_epoch = epoch; spare_safe = safe; log = 0; epoch = 0; safe = 0 }
+	:: d_step { !serving && spare_epoch -> log = spare; epoch = spare_epoch; safe = spare_safe; spare = 0; spare_epoch = 0; spare_safe = 0 }
 	:: OPEN_WITH(1) :: OPEN_WITH(2) :: OPEN_WITH(4) :: OPEN_WITH(3) :: OPEN_WITH(5) :: OPEN_WITH(6) :: OPEN_WITH(7)
 
 	:: GO_BACK(1) :: GO_BACK(2) :: GO_BACK(4)
