@@ -90,3 +90,17 @@ With the wait for the segment taken out, so that a change is acknowledged as soo
 
 **It missed the bugs that lost data.** The first draft erased stripes for a delete that was not in the archive, and acknowledged a segment that arrived after the other ledgers had gone on without it.
 Four seeds passed on that draft. Both were found by reading, and need a ledger that is cut off from only some processes, which these histories never do. Nor do they give a ledger [a wrong archive key](ledger-archive.md), which was the third. Each now has a test of its own.
+
+## The stories of the log
+
+Random trouble never met the losses that were later shown on real processes, since each takes five or six faults in one order. So each history now ends with three such stories, of which only the details are drawn:
+
+- A segment with many deletes reaches four nodes. Those go off, the ledgers lose their disks and go on, the four return, and the ledgers restart.
+- Empty ledgers meet a node on an old disk, while up to all the others are off.
+- One backup is loaded twice, and up to four nodes return with the longer history from between the loads.
+
+`TestRandomStoriesOfTheLog` runs them alone. Seeds 1 to 3 passed with generations and strict openings.
+Seeds 1 and 2 had passed before those too, when deposits were already gone. So they are not shown to catch the bugs that they are named after, and the tests in `test/sim/replay` and `test/sim/ledger` remain the proof of those fixes.
+
+[model/archive.pml](../model/README.md#the-log-on-the-nodes) has the same stories, and searches all their orders: 2.2 million states in five worlds. It breaks without each of 13 rules.
+Its first draft checked a log only when a later segment was acknowledged, and so missed the second backup, for which it had no file left. It now checks at each opening too.

@@ -70,7 +70,7 @@ func backUpPackAndLoad(t *testing.T, flags string, archived bool) {
 		}
 
 		c.Eventually("the objects are packed", func() error {
-			if left := c.Status().CopiedBytes; 4*left >= copied {
+			if left := c.Status().CopiedBytes; 2*left >= copied { // fewer than stripe.Crowd may be left to wait for more
 				time.Sleep(10 * time.Second)
 				return fmt.Errorf("%d of %d bytes are whole copies", left, copied)
 			}
