@@ -13,6 +13,8 @@
 Those kept the shared references, and 0.3.0 mends them. Pruning goes once through what is set aside. An object there that no reference names gets its own. If it holds the plain one, its key leads to the live object or upload, which gets that back in the same step.
 Until a group is done, a change to an object in `regrow-set-aside` mends that object first, since a delete would take away the only clue. The rows are of the kind that 0.2.1 writes, so this does not wait for `upgrade finish`, and protects against older healers too.
 
+- **On real processes:** 0.2.0 loaded such a backup, and the delete of the copy erased the live object. With this code started on the same steps' disks, it stayed readable. One run each.
+  The copy had to be set aside by 0.2.1, since 0.2.0's own search skips an upload that is open again.
 - **Not chosen:** To ask about the other object whenever a stripe is about to be buried would cost every delete a read, for ever. To go through all references would take weeks in a large catalog.
 - **What remains:** If the live object holds the reference, and is deleted before pruning has come by, its copy in `regrow-set-aside` is erased with it.
 - **Test:** `TestObjectsThatWereLoadedWithOneReferenceEachKeepTheirStripes` in internal/catalog.
