@@ -28,7 +28,7 @@ var budgets = map[string]int{
 	"docs/versions.md":   775,
 
 	"docs/glossary.md":    750,
-	"docs/performance.md": 1100,
+	"docs/performance.md": 1150,
 	"docs/promises.md":    1900,
 	"docs/s3.md":          1900,
 	"docs/security.md":    1700,

@@ -23,3 +23,14 @@ The price is up to 5 MB on each node. And helpers now read every record's head, 
 ## Measured
 
 `TestRepairSeeksForNoManifest` counts the accesses of reads under 100 kB while a rack heals with no clients. For 32 stripes it counted 53 before, and 4 to 6 now on three seeds, beside 63 or 64 for the runs themselves.
+
+The scale test, with 30 nodes a site, a rack lost and the load `tidewater`. Each row is one run, and no request failed.
+
+| | MB/s a disk: whole heal | its middle | in the middle: repair's reads move bytes | they seek | idle | read p99, quiet → healing |
+|---|---|---|---|---|---|---|
+| before, at an earlier commit | 13.0 | 14.6 | 45% | 14.2% | 6.3% | 73 → 84 ms |
+| before, f927a456 | 12.7 | 14.3 | 44% | 14.7% | 7.8% | 76 → 82 ms |
+| **after, 9aa5694f** | **16.5** | **17.8** | 54% | 8.0% | 2.2% | 73 → 83 ms |
+
+On real processes only the spike has been timed: 11.5, 11.1 and 11.1 MB/s a disk, against 7.2, 9.0 and 9.7, in turn on a quiet machine.
+Three runs each of these two commits, by `regrow bench heal --scenario rack --disk hdd --load tidewater --data 64GiB --quiet 3s`, gave no figure. They were given 125 s each, which is too little on 32 cores.

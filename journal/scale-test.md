@@ -36,8 +36,19 @@ The price is a second compilation of most packages. A new size that nobody adds 
 
 A heal of this model lasts under a minute, so its start and tail weigh far more than in a real one. The report therefore also gives its middle, in which repair moves the second and third quarters of its bytes.
 
+## Measured
+
+A rack lost under `tidewater`, one run each, before repair [stopped seeking for manifests](manifests-without-seeks.md). That entry has the later figures for 30 nodes. 300 has not been run since.
+
+| nodes a site | MB/s a disk: whole heal | its middle | clients' writes in the middle | read p99, quiet → middle | processor |
+|---|---|---|---|---|---|
+| 30 | 13.0 | 14.6 | 14% of a disk | 73 → 84 ms | 10 min |
+| 300 | 10.7 | 14.3 | 7% | 71 → 80 ms | 46 min |
+
+No request failed. The heal at 300 lasted only 23 s, with shorter slots, and its disks were idle for 10% even of its middle.
+
 ## What failed
 
 - 300 nodes with 36,000 images had not finished filling after 14 minutes, at 19 GB. 20,400 fit.
 - With files for their fragments, 1,200 nodes in one process ran out of descriptors.
-- In the spike the ledgers' checkpoints failed at 300 nodes, since their pieces had not shrunk and no longer fitted in a run. They shrink now.
+- In the spike the ledgers' checkpoints failed at 300 nodes, since their pieces had not shrunk and no longer fitted in a run. They shrink now, but the ledgers' logs of the later run were not read.
