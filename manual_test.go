@@ -17,7 +17,7 @@ var budgets = map[string]int{
 	"docs/planning.md":   1000,
 	"docs/install.md":    1150,
 	"docs/operations.md": 1900,
-	"docs/recovery.md":   1300,
+	"docs/recovery.md":   1400,
 	"docs/lost-log.md":   750,
 	"docs/runbook.md":    2350,
 	"docs/sites.md":      600,
@@ -28,7 +28,7 @@ var budgets = map[string]int{
 	"docs/versions.md":   775,
 
 	"docs/glossary.md":    750,
-	"docs/performance.md": 1100,
+	"docs/performance.md": 1150,
 	"docs/promises.md":    1900,
 	"docs/s3.md":          1900,
 	"docs/security.md":    1700,

@@ -17,6 +17,9 @@ const FirstLedgerByte = 0xf0
 // It has a reserved number, so nodes keep room for it, and it counts as no client's data.
 func (id ID) Ledger() bool { return id[0] >= FirstLedgerByte && id.Reserved() }
 
+// Segment says that such a stripe is a short segment of the log, and so may be its end.
+func (id ID) Segment() bool { return id[0] == FirstLedgerByte && id.Reserved() }
+
 // Tidies says that such a stripe is a merged segment or a part of a checkpoint, and so takes the place of other files.
 func (id ID) Tidies() bool {
 	return id[0] > FirstLedgerByte && id[0] <= FirstLedgerByte+3 && id.Reserved()
@@ -97,6 +100,8 @@ type Erasure struct {
 	Volumes []volume.ID // none if the cluster map was rebuilt without them
 	// ID tells this loss from any other, also of the same volumes.
 	ID uint64
+	// Segments were synced by their holders, and have been lost since. So the log went at least as far.
+	Segments []ID `cbor:",omitempty"`
 	// Holders are the doubtful ones of those volumes.
 	Holders *Doubtful `cbor:",omitempty"`
 }
