@@ -77,6 +77,7 @@ Taking turns was not enough. We logged every message, and then the caller of eve
 We then ran 60 tests, drawn at random from the shorter simulations, twice each: in memory, and in another folder on ext4 with another setting of the collector. The load average was 200 to 450. All passed, and 57 gave the same fingerprints.
 Two of the other 3 showed the probe for a new member's ports and a listing by `migrate`, and replay now.
 **`TestSearchesBesideClientsFindNothing` replays on either file system, but differs between the two.** The first difference is in the content of one message. We suspect the blocks that a node's files take, and have not traced it.
+Of the longer tests, 65 then passed, and 25 of those were run in both places. Four differed. We ran three of them in memory again, and each repeated its fingerprint there. So the kind of file system still reaches about one test in twenty.
 `test/run` keeps its files in memory where there is room.
 
 One thread hides races between goroutines that never wait, so `./test/run --soak` keeps the ordinary scheduler. A seed that failed there is tried again under the seeded one, where it gives the same placement but another order.
