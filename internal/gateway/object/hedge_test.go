@@ -59,7 +59,7 @@ func newLogSites(t *testing.T, answering int) *logSites {
 	}
 	add(s.health.For(placement.Copies).TopUp(volumes, next(), rng))
 	s.archive = New(Config{
-		Cluster: func() *topology.Cluster { return c }, Map: m, Sites: s, Log: slog.New(slog.DiscardHandler),
+		Cluster: func() *topology.Cluster { return c }, Map: m, Keys: writersKeys, Sites: s, Log: slog.New(slog.DiscardHandler),
 		OpenDetours: func(k placement.Kind, round []topology.SiteID) {
 			add(s.health.For(k).OpenDetours(round, volumes, next(), rng))
 		},
