@@ -73,7 +73,15 @@ func TestASitesRebuildOfStripesWithoutProofsKeepsPromise5AndSharesItsReads(t *te
 	labtest.Simulate(t, smallSites+" --disk hdd", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(24e6, load.Sizes{Large: 4e6})
 		c.Healed()
+		// A stripe is rewritten a fragment at a time. On slow disks, the cluster could meet it with two manifests, which no writer leaves.
+		setDisks := func(factor float64) {
+			for _, node := range c.Nodes("") {
+				c.Sim.Disk(node).SetFactor(factor)
+			}
+		}
+		setDisks(0)
 		dropProofs(t, c)
+		setDisks(1)
 		keepsPromise5(t, c, 0, func() { fixture.SwapDisks(t, c, c.Nodes("a")...) })
 		r := c.Healed().Repair.Totals
 		fixture.AtMost(t, "bytes on disks for each byte rebuilt", fixture.PerRebuilt(r, r.DiskBytes), 21)
