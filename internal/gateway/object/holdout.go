@@ -33,7 +33,7 @@ func (a *Archive) watchHoldout(ctx context.Context, b *blob, h *holdout) (_ cont
 	ctx, cancel := context.WithCancelCause(ctx)
 	v := h.v
 	timer := time.AfterFunc(askHoldoutAfter, func() {
-		for ; a.mayDetour(b.verdict()) && ctx.Err() == nil; pace.Sleep(ctx, askHoldoutEvery) {
+		for ; a.mayDetour(b.ledgersFile()) && ctx.Err() == nil; pace.Sleep(ctx, askHoldoutEvery) {
 			site, alone := h.last()
 			if !alone || !a.Sites.Unanswering(ctx, site, nodesAt(v, v.Positions(site))) {
 				continue

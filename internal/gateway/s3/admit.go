@@ -32,7 +32,7 @@ func (s *server) enter(r *request, op *operation) (err error) {
 	if r.hasQuery("partNumber") && op.changes() {
 		allowance = partAllowance
 	} else if op.changes() {
-		allowance = writeAllowance + s.RoundTrip() // for its verdict
+		allowance = writeAllowance + s.RoundTrip() // for its segment of the log
 	}
 	r.ticket, err = s.Gate.Enter(r.ctx, admission.Request{
 		Key: r.caller.ID, Allowance: allowance + roundTrips*s.RoundTrip(), Bytes: r.body.size, Sequel: op.selector == "uploadId",

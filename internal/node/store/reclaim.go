@@ -82,7 +82,7 @@ func (s *Store) tidy() (more bool, err error) {
 
 // resume takes writes again if the disk does.
 func (s *Store) resume(x *index) error {
-	if NoRoom(s.writable()) && s.space().free < resumeRoom { // until it resumes, it takes no verdict
+	if NoRoom(s.writable()) && s.space().free < resumeRoom { // until it resumes, it takes no file of the ledgers' log
 		s.spendReserve(resumeRoom)
 	}
 	err := s.folder.probe()

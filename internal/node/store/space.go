@@ -24,7 +24,7 @@ var (
 	packLimit       = limit{percent: placement.RepairPercent, margins: 1, forLog: true}
 	checkpointLimit = limit{percent: 99.5, margins: 1} // which no log can take from it, and which leaves compaction some
 	repairLimit     = limit{percent: placement.RepairPercent, margins: 1}
-	verdictLimit    = limit{percent: 99, reserve: true}  // so that deletes go on
+	logLimit        = limit{percent: 99, reserve: true}  // so that deletes go on
 	mergeLimit      = limit{percent: 100, reserve: true} // so that their room comes back
 	compactionLimit = limit{percent: 100}
 )
@@ -43,7 +43,7 @@ func limitFor(frags ...Fragment) limit {
 	case frags[0].Stripe.Tidies():
 		return checkpointLimit
 	}
-	return verdictLimit
+	return logLimit
 }
 
 const (
@@ -53,7 +53,7 @@ const (
 	fixedBytes            = 64 << 10
 
 	maxMargin    = 32 << 20
-	usualVerdict = 8 << 10 // or less, with its share of the index
+	usualSegment = 8 << 10 // or less, with its share of the index
 	usualWrite   = 1 << 20 // with this much room the store is not full, whatever it has refused
 	// Writers come several at a time, so after a refusal the store is full until it has room for this many such.
 	roomForWrites = 3
@@ -65,7 +65,7 @@ const (
 type Usage struct {
 	Used, Capacity int64
 	Full           bool   // Write would be refused, perhaps because the real disk is full
-	Spent          bool   // so would a verdict
+	Spent          bool   // so would a file of the ledgers' log
 	PackRoom       bool   // a pack's fragment would not
 	Shortage       string // why it is Full, if that is well before its capacity
 	Room           int64  // what Install could still take; nothing, while the last that it refused would not fit
@@ -82,7 +82,7 @@ func (s *Store) Usage() Usage {
 		u.WriteRoom = sp.room(clientLimit)
 		u.Full = u.WriteRoom <= min(roomForWrites*s.refused.Load(), usualWrite)
 		// Each try of a segment that does not fit here would leave copies on the other nodes, which nothing may delete yet.
-		u.Spent = u.Full && sp.with(s.reserve.Load()).room(verdictLimit) < usualVerdict+s.refusedLog.Load()
+		u.Spent = u.Full && sp.with(s.reserve.Load()).room(logLimit) < usualSegment+s.refusedLog.Load()
 		u.PackRoom = !u.Spent && sp.room(packLimit) >= placement.LastFragment(s.capacity)
 		if room := sp.room(repairLimit); room >= s.refusedRun.Load() {
 			u.Room = room
@@ -134,15 +134,15 @@ func (s *Store) promise(size int64, l limit) (release func(), err error) {
 	if err := cmp.Or(s.writable(), s.Unreadable()); err != nil {
 		return nil, err
 	}
-	if sp := s.space(); l.reserve && size+verdictSlack > sp.free && size <= sp.with(s.reserve.Load()).room(l) {
-		s.spendReserve(size + verdictSlack - sp.free)
+	if sp := s.space(); l.reserve && size+logSlack > sp.free && size <= sp.with(s.reserve.Load()).room(l) {
+		s.spendReserve(size + logSlack - sp.free)
 	}
 	sp := s.space()
 	if room := sp.room(l); size > room {
 		s.refused.Store(size)
 		if l == repairLimit {
 			s.refusedRun.Store(size)
-		} else if l == verdictLimit {
+		} else if l == logLimit {
 			s.refusedLog.Store(size)
 		}
 		if size > sp.free-l.margins*sp.margin {
@@ -157,7 +157,7 @@ func (s *Store) promise(size int64, l limit) (release func(), err error) {
 	}
 	if l == repairLimit {
 		s.refusedRun.Store(0)
-	} else if l == verdictLimit {
+	} else if l == logLimit {
 		s.refusedLog.Store(0)
 	}
 	add(size)

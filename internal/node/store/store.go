@@ -13,7 +13,7 @@
 //	scrubbed-<key>                   empty; the scrub's bookmark
 //	synced-<key>-<id>-<offset>       empty; the last segment of the ledgers' log that was synced, and where (synced.go)
 //	seals.a, seals.b                 two copies of the seal table (seals.go)
-//	reserve                          room that is given up for verdicts when the disk has no other (reserve.go)
+//	reserve                          room that is given up for the ledgers' log when the disk has no other (reserve.go)
 //	LOCK
 //
 // Facts that must outlive rot are kept in names, where a flipped bit or a truncation cannot reach.
@@ -100,7 +100,7 @@ type SlotUsage struct {
 	Slot                   volume.Slot
 	Fragments, Bytes       int64  // of Data
 	Digest                 uint64 // the sum of the stripes' hashes
-	Verdicts, VerdictBytes int64  // of those. Any that 0.1.0 stored are not counted
+	Verdicts, VerdictBytes int64  // of those, the ledgers' files and the records of changes that 0.1.1 stored
 }
 
 // A lock is a mutex that may be held across calls to the disk, and waited for in a select.
