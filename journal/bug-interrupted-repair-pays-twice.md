@@ -16,3 +16,9 @@ A gateway that dies takes with it what it has been sent. Bytes that are on a lin
 `TestGatewaysThatDieEverySecondNeedNoAllowance` shows that, and is marked as expected to fail. What can hold is an allowance for each death: a second of one link's budget in a site's rebuild, which the test above checks.
 
 A relay keeps sums in 0.4% of its memory, and a step is 0.1 s of a link's budget. By arithmetic, the steps under way no longer fit at budgets of some tens of MB/s. A helper's outage can then still cost two sums for each batch under way.
+
+## One schedule of helpers that die
+
+`TestHelpersThatDieInMidRepairWasteLittle` fails on seed 0 at commit fcb92f08, under the seeded scheduler, with the fingerprint 33b79b0cd3f0e8f2. The meter reads 1.41 after the allowance, and the bound is 1.30.
+Seeds 0 to 3 read 0.89 to 1.17 at ebf5d2b8, and 0.88 to 1.19 at 62ccc23c, and all eight passed. In the run that fails, the first site's leader stops jobs three times for more urgent ones, and twice for a new intent.
+We infer that their pieces crossed twice, but did not trace the bytes. The test is unchanged, so it can fail again when a change reshuffles the schedule.
