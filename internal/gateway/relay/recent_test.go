@@ -46,6 +46,7 @@ func TestWhatHasBeenPaidForOutlastsALongQueueOfAskersThatDie(t *testing.T) {
 		time.Sleep(arrived*time.Second + time.Second/2)
 		die()
 		time.Sleep(time.Minute)
+		synctest.Wait()
 		if sent[arrived] != 1 {
 			t.Error("the piece that was on the link was given up")
 		}
