@@ -32,5 +32,13 @@ The scale test, with 30 nodes a site, a rack lost and the load `tidewater`. Each
 | before, f927a456 | 12.7 | 14.3 | 44% | 14.7% | 7.8% | 76 → 82 ms |
 | **after, 9aa5694f** | **16.5** | **17.8** | 54% | 8.0% | 2.2% | 73 → 83 ms |
 
-On real processes only the spike has been timed: 11.5, 11.1 and 11.1 MB/s a disk, against 7.2, 9.0 and 9.7, in turn on a quiet machine.
-Three runs each of these two commits, by `regrow bench heal --scenario rack --disk hdd --load tidewater --data 64GiB --quiet 3s`, gave no figure. They were given 125 s each, which is too little on 32 cores.
+On real processes the spike had given 11.5, 11.1 and 11.1 MB/s a disk, against 7.2, 9.0 and 9.7.
+We timed 62ccc23c and ebf5d2b8 in turn on a quiet machine with 32 cores, by `regrow bench heal --scenario rack --disk hdd --load tidewater --data 64GiB --quiet 3s`, with the seeds 441 to 443. Many other changes lie between those commits. No read was wrong or failed.
+
+| | MB/s a disk | accesses for each MB | read p99, quiet → healing, ms | between sites |
+|---|---|---|---|---|
+| 62ccc23c | 8.7, 9.6, 10.2 | 5.8, 5.1, 5.1 | 102 → 195, 106 → 145, 99 → 136 | 0.007, 0.005, 0.006 |
+| ebf5d2b8 | 11.4, 10.1, 11.4 | 4.1, 4.6, 4.1 | 103 → 146, 103 → 166, 103 → 149 | 0.006, 0.006, 0.007 |
+
+The median rose by 18%, and each pair gained, but the ranges just overlap. That undoes the regression and no more: 0.2.0 had 9.5 to 11.5. The reads' p99 shows no gain. The goal of 14 MB/s is missed.
+A first try gave no figure, since its limit of 125 s a run was too short. A run takes about 155 s.
