@@ -772,3 +772,75 @@ Both tests failed on [seed 410901](seeds.md#seed-410901), where a share moved ho
 
 That case of `TestRacksThatReturnOneByOneCostTheLinksNothing` shows [an open bug](bug-deposits-cross-after-a-blackout.md). It is now the marked `TestRacksThatReturnInAllSitesCostTheLinksNothing`, with the same steps and demand.
 Its place in the gate is taken by a **weaker** test, which lets as much cross as was rebuilt of the log. A few fragments of objects could hide under that.
+
+## With the new log and the key ring
+
+A model that wrote none of it read 156 changed tests between 1e15d72f and ebf5d2b8, and ran none. These are its verdicts, but for tests that only gained cases or changed in form.
+Every simulation now runs under a seeded scheduler, so a given seed gives another run than before.
+
+- `TestStoredBytesNeverChange`: new shapes get a digest of their own; the earlier digests are unchanged.
+- `TestADepositCountsOnlyOnceItIsSpread` (replaced): deleted with deposits; one volume with all twelve copies is demanded instead. Sound.
+- `TestOneNodesWordNeitherBlocksARestoreNorDeletesAnything`: the unknown kind of file moves from 4 to 5; as strict.
+- `TestAFileOfALaterReleaseStopsARestore`: the unknown kind of file moves from 4 to 5; as strict.
+- `TestASecondBackupPassesTheFirstAlthoughTheClockWentBack` (replaced): was marked and compared positions; replaced by TestASecondBackupSupersedesTheFirstAndItsFilesAreFreed, which compares stores. Stricter for format 3; before `upgrade finish` the clock still dates the leap, and no marked test says so any more.
+- `TestALoadThatStallsAfterItsLastLookDoesNotPassOneThatHasFinished`: unmarked; both orders, and compares stores. Stricter for format 3; it no longer covers an unfinished upgrade, where the old leap stays.
+- `TestWhatWasAcknowledgedOutlivesAnyLossOfLedgers`: workload changed: some seeds run in generations, some switch, one never does. Same seeds, faults and assertions.
+- `TestRestartedLedgersTryToStoreTheLastSegmentAgainAndThenShowIt` (replaced): replaced by a stricter one: the unstored tail must stay hidden.
+- `TestChangesAreRefusedBeforeTheLogOutgrowsItsList`: workload changed, and disclosed after I asked: the 320,000 files are merged segments, since pieces no longer count against the room. Same limit and assertions. Nothing here bounds the list for pieces any more.
+- `TestACommitWhoseAnswerWasLostIsRecognisedAfterAnOverwriteWithoutHistory`: stricter: its bug mark is gone, same demands.
+- `TestAnOldObjectNeedsNoReferenceToGetItsKey` (replaced): was marked; the bug is not fixed, but declared a limit. The replacement demands the safe answer (set aside).
+- `TestAPartIsNotStarvedByOthersOfItsNumber`: was marked; workload changed (rivals began earlier; later rivals have a test of their own). Stricter about answers. At format 2 it accepts ten lost tries.
+- `TestANullVersionThatIsOvertakenIsReleasedAndNoOther`: its fault is **narrower**, and disclosed: answers are lost up to the commit's own, which still tests the recognition of a lost commit. Same assertions, so as strict about answers. A later write that is never answered is no longer covered.
+- `TestAResumeByTheLastReleaseLiftsAPauseForEverywhere` (replaced): was marked, and is deleted with no code change: it acted as 0.2.0, which does not run beside 0.3.0. No answer to clients is involved. Accepted.
+- `TestRollingRestartFailsNoCall`: stricter: an allowance is gone, or a bound is added.
+- `TestASegmentThatRotsKeepsItsNameAlthoughItsMarkFoundNoRoom` (replaced): was marked; the flag is now demanded with no mark, and passes. Stricter.
+- `FuzzSegment`: drops the check of a deleted field; records are checked as before.
+- `TestASegmentThatAReplayFindsRottenKeepsItsName` (replaced): replaced by a test of the volume's flag. It was weaker for ledgers on old disks; since 9999dfb0 the flag names the segment, and two tests hold that. As strict.
+- `TestAKilledStoreNamesItsLatestSegmentIfThatHasRotted` (replaced): replaced by a test of the volume's flag. It was weaker for ledgers on old disks; since 9999dfb0 the flag names the segment, and two tests hold that. As strict.
+- `TestATornSegmentIsNotCalledRotten` (replaced): back as TestATornSegmentIsDamageButIsNotNamed. That a torn write is damage is availability that the design gives up.
+- `TestASegmentThatRotsRightAfterAPowerCutKeepsItsName` (replaced): replaced by a test of the volume's flag: as strict for empty ledgers. **weaker** for ledgers on old disks: after a power cut, or with no mark, only the flag is demanded, not the name (the mark is unsynced, as in 0.2.1 and by the design's step 3).
+- `TestARepairedSegmentThatRotsKeepsItsName` (replaced): replaced by a test of the volume's flag: as strict for empty ledgers. **weaker** for ledgers on old disks: after a power cut, or with no mark, only the flag is demanded, not the name (the mark is unsynced, as in 0.2.1 and by the design's step 3).
+- `TestASegmentKeepsItsNameIfNothingIsLeftOfItsRecord` (replaced): 'head' is replaced as strictly by the flag. 'file' is **weaker**, and disclosed: after a kill, no longer after a power cut (the mark is unsynced again, as in 0.2.1 and as the design's step 3 asks).
+- `TestAnErasedSegmentIsNotCalledRotten` (replaced): replaced; no longer deletes the index, but adds a kill. It guards availability only. Accepted.
+- `TestADiskThatHasNoRoomForTheMarkTakesTheLog`: deleted or cut with the mark's sync; guarded no answer but through the mark.
+- `TestTheReserveMakesRoomForTheMark` (replaced): deleted or cut with the mark's sync; guarded no answer but through the mark.
+- `TestTwoHoldersOnOldDisksDoNotEndTheLog`: was a marked unit test; now a passing simulation that checks the answers. Stricter.
+- `TestOneSiteCannotMakeUpARottenSegment` (replaced): deleted with the census's names. TestWhoMayOpenTheLogOnAList keeps empty ledgers closed in these stories (it has whole copies only). One site's false report now costs a `regrow restore`.
+- `TestRottenSegmentsCountInSlotsThatARebuiltMapLacks` (replaced): deleted with the census's names. TestWhoMayOpenTheLogOnAList keeps empty ledgers closed in these stories (it has whole copies only). One site's false report now costs a `regrow restore`.
+- `TestOneSitesRottenSegmentCountsIfNoOtherHolderAnswers` (replaced): deleted with the census's names. TestWhoMayOpenTheLogOnAList keeps empty ledgers closed in these stories (it has whole copies only). One site's false report now costs a `regrow restore`.
+- `TestACodedSegmentIsHiddenOnlyIfSilentHoldersCouldMakeItReadable` (replaced): deleted with the census's names. TestWhoMayOpenTheLogOnAList keeps empty ledgers closed in these stories (it has whole copies only). One site's false report now costs a `regrow restore`.
+- `TestAnUpgradeFailsNoRequestAndRepairsNothing`: stricter: an allowance is gone, or a bound is added.
+- `TestTheConsoleStatesOnlyWhatItKnows`: expects another headline; the other demands stay, and two are added.
+- `TestCertificatesAreRenewedAndEveryProcessRestarted`: stricter: an allowance is gone, or a bound is added.
+- `TestADepositIsNotUndoneWhileAllItsHoldersAreOff` (replaced): renamed and unmarked, same body. Stricter.
+- `TestAChangeThatRestartedLedgersCannotDepositOutlastsTenNodes` (replaced): was marked; now demands 503 for a minute, so nothing is shown that could be undone. As strict.
+- `TestADepositIsNotUndoneWhileItsLastHoldersCannotGiveIt` (replaced): renamed and unmarked, same body. Stricter.
+- `TestEmptyLedgersOpenBesideATornCodedSegmentWithoutOneSitesNodes` (replaced): runs `regrow restore` first (availability given up by the design); same answers.
+- `TestADepositOutlastsAnyTenNodes` (replaced): runs `regrow restore` first (availability given up by the design); same answers.
+- `TestACodedDepositIsNotUndoneWhileAnotherSitesNodesAreOff` (replaced): accepts the right answer 404 beside 503; never the object. As strict.
+- `TestAChangeThatRestartedLedgersShowFromTwoSitesOutlastsTenNodes`: runs `regrow restore` first (availability given up by the design); same answers.
+- `TestAChangeThatWasUnderWayWhenOneOfThreeSitesStoppedIsShownAndStays`: one case demands 503 for 45 s, then starts the dead node earlier than before (availability given up); same answers.
+- `TestRacksThatReturnInAllSitesCostTheLinksNothing` (replaced): renamed and unmarked, same body. Stricter.
+- `TestABackupThatFollowsNoLogDropsErasedPartsAndPassesTheOldHistory`: demands a root epoch 2^32 higher where it demanded an index; as strict for the new design.
+- `TestOneWriterStoresTheWholeClustersLog`: stricter: limits moved down, to those from before the second sync.
+- `TestRotInASegmentThatWasPartlyStoredLetsEmptyLedgersOpen`: stricter: its bug mark is gone, same demands.
+- `TestARestoreMissesNoVolumeOfCopies`: with one witness a plain restore must refuse, and --accept-loss gives the object; also verifies all. As strict.
+- `TestAHalfFreedStripeThatTheBackupHasReleasedStopsNoRestore`: starts gateways for the backup, which needs one now; same assertions.
+- `TestRandomHistories`: same three rounds and seeds, with the stories of the log added. Stricter. It is skipped unless seeds are named, as before; its seed 1 now fails, unexplained (journal/random-histories.md).
+- `TestARestoreFromAnOldPKIFolderLosesNothing`: calls CatchUp as every command now does; same assertions.
+- `TestMaintenanceFromAnOldPKIFolderStillRefuses`: calls CatchUp as every command now does; same assertions.
+- `TestABackupFromAClockThatIsAheadHidesNoLaterDelete`: now runs with --unfinished-upgrade, so it covers only the earlier kind of backup. The new kind refuses without a gateway, which another test holds.
+- `TestDataFromBeforeANewRootKeyIsNeverReadWrong`: set-up changed: distrusts the ring's keys, to reach the same path without MACs; same assertions.
+- `TestAWorkerSendsNoOldJunkInARepairThatCrossesTheLinks`: stricter: its bug mark is gone, same demands.
+- `TestTheConsoleTakesHealthyBackSoonAfterACut`: was marked; reads the figure that the page now shows, same 3 s, and demands more.
+- `TestUploadsThatFailAreNotCountedAsStored`: was marked; now demands 'unknown', then the exact bytes, of the figure shown. As strict for what operators see.
+- `TestACommandOnKeysFindsTheCatalogFromAnOlderFolder`: calls CatchUp as every command now does; same assertions.
+- `TestErasingIsResumedByTheNewestTopology`: calls CatchUp as every command now does; same assertions.
+- `TestABillThatLacksAGatewaysCountsSaysSo`: stricter: its bug mark is gone, same demands.
+- `TestABillFromAGatewayThatWasDownSaysWhatItLacks`: stricter: its bug mark is gone, same demands.
+- `TestTheStatusCountsAllThatRepairSends`: still marked, same limit; timing changed (30 s idle before, 5 s after), and it reads the billed figure.
+- `TestSmallObjectsCostTheDisksLittle`: stricter: limits moved down, to those from before the second sync.
+- `TestAClientThatWritesAloneWaitsForNobody`: stricter: limits moved down, to those from before the second sync.
+- `TestASiteWhoseEmptyNodesStartOneByOneKeepsToItsPlan`: stricter: its bug mark is gone, same demands.
+- `TestAtThePeakWritesShareTheirSyncs`: stricter: limits moved down, to those from before the second sync.
+- Two new tests were changed after they had failed, with the same assertions, and neither cause was traced. The set-up of `TestASitesRebuildOfStripesWithoutProofs…` now runs on disks that take no time. `backUpPackAndLoad` waits for less to be packed.
