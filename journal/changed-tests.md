@@ -844,3 +844,11 @@ Every simulation now runs under a seeded scheduler, so a given seed gives anothe
 - `TestASiteWhoseEmptyNodesStartOneByOneKeepsToItsPlan`: stricter: its bug mark is gone, same demands.
 - `TestAtThePeakWritesShareTheirSyncs`: stricter: limits moved down, to those from before the second sync.
 - Two new tests were changed after they had failed, with the same assertions, and neither cause was traced. The set-up of `TestASitesRebuildOfStripesWithoutProofs…` now runs on disks that take no time. `backUpPackAndLoad` waits for less to be packed.
+
+The first whole run of the suite then failed three older tests. Their assertions and waits are unchanged.
+
+| test | why it failed | change |
+|---|---|---|
+| `TestCopiesThatASwapLeftBehindComeBackWithTheirHolders` | On all six seeds, no slot was swapped. A swap of a volume of copies that rests on one witness now waits until the ledgers have stored their log again. With 11 of 28 nodes dead, no site took writes. | Sites have nine nodes, not seven, so the swap that it is about takes place. |
+| `TestAShareLeavesASiteOnlyWithItsConsentOrTheOperators` | On seed 410901 the donor agreed. The status showed that a share had been copied meanwhile. We infer that the donor took it from a third site, and then had one to spare. | Repair is paused, which does not stop a donor's consent. It passes on six seeds, and still fails if donors always agree. |
+| `TestWhatAnArchivesUsersExpect` | It wants the log to have the error of a command that meets a dead map. `drain nowhere` now finds the topology without the map, and says that there is no such node. | It drains a node that exists, which fails for the map. |

@@ -139,13 +139,14 @@ func (x tools) aDeleteLeavesATrace() {
 
 func (x tools) commandsAreLogged() {
 	x.Lab("kill", labtest.Names(x.Processes("meta", ""))...)
-	x.Try("drain", "nowhere")
+	node := x.Nodes(x.Sites[0])[0]
+	x.Try("drain", node)
 	x.Lab("destroy", labtest.Names(x.Processes("gateway", x.Sites[0]))...)
 	lines, _ := x.logged("commands")
 	got := strings.Join(lines, "\n")
 	for text, n := range map[string]int{
 		"bucket public " + labtest.Bucket + " --dir " + x.Dir + " OK": 1, "bucket write-once": 2, "nothing was changed": 1,
-		"key create": 2, "bucket quota": 2, "drain nowhere": 1, "etcd group map": 1, " log ": 0, admin.Started: 0,
+		"key create": 2, "bucket quota": 2, "drain " + node: 1, "etcd group map": 1, " log ": 0, admin.Started: 0,
 	} {
 		if strings.Count(got, text) != n {
 			x.t.Errorf("want %q %d times in\n%s", text, n, got)

@@ -101,6 +101,7 @@ func allowed(t *testing.T, c *labtest.Cluster, file *topology.Cluster, site topo
 func TestAShareLeavesASiteOnlyWithItsConsentOrTheOperators(t *testing.T) {
 	labtest.Simulate(t, fixture.SmallSites+" --sites 5 --dead-after 1m", func(t *testing.T, c *labtest.Cluster) {
 		_, file := fixture.Stolen(c, "admin")
+		c.Run("repair", "pause") // or the donor may take a share from a third site, and then rightly agree to give one
 		v, donor := soleShare(t, c, file)
 		fixture.ReplaceLeader(c, c.Sites[donor]) // which then measures the other sites' shares at once, and not in a minute
 		taking, thief := beginTakeoverFrom(file, v, donor)
