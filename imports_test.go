@@ -64,6 +64,7 @@ var layers = []struct {
 	{scaffolding, "testbed/lab testbed/sim/etcd testbed/simulate"},
 	{scaffolding, "testbed/sim"},
 	{scaffolding, "test/labtest"},
+	{scaffolding, "testbed/bench/grey"},
 	{scaffolding, "testbed/bench testbed/bench/faults"},
 	{scaffolding, "test/fixture"},
 	{command, "cmd/regrow testbed/mutate"},
