@@ -17,7 +17,11 @@ func (g *Gateway) newRecoder(archive recode.Archive) *recode.Recoder {
 	return &recode.Recoder{
 		Catalog: g.S3.Catalog, Archive: archive, Memory: memory.Of(g.Cluster()).Recoding,
 		Narrow: g.narrow, Timing: func() topology.Timing { return g.Cluster().Timing }, Log: g.Log,
-		SitesIn: func() bool { return g.relay.Health().Sites() >= placement.FullWidth(g.Cluster()) },
+		SitesIn: func() bool {
+			health := g.relay.Health()
+			_, avoided := health.Avoided()
+			return health.Sites() >= placement.FullWidth(g.Cluster()) && !avoided
+		},
 		Work: func(ctx context.Context) bool {
 			c := g.Cluster()
 			sites := &survey{cluster: c, reports: g.askSites(ctx, c, protocol.StatusRequest{ExtraWait: g.extraWait()})}

@@ -2,6 +2,7 @@ package health
 
 import (
 	"cmp"
+	"slices"
 	"sync"
 	"time"
 )
@@ -56,10 +57,9 @@ type record struct {
 	lateAt, failedAt time.Time // its last call that ended so
 
 	worst            worst
-	took             time.Duration // its last answer to a probe
+	latency          Latency
 	answers, probing bool
 	askedAt, heardAt time.Time // when the last probe began, and when the last one ended
-	waitingSince     time.Time // when the first of the probes began that it has left waiting, or zero
 	goneSince        time.Time // or zero
 	goneAsOf         time.Time // when the last probe began that found it so
 }
@@ -138,7 +138,8 @@ func (t *Table) Ask(now time.Time, peer string) (due bool) {
 	t.update(peer, func(p *record) {
 		due = !p.probing && now.Sub(p.heardAt) >= probeGap
 		if due {
-			p.probing, p.askedAt, p.waitingSince = true, now, cmp.Or(p.waitingSince, now)
+			p.probing, p.askedAt = true, now
+			p.latency.Asked(now)
 		}
 	})
 	return due
@@ -150,12 +151,11 @@ func (t *Table) Probed(now time.Time, peer string, o Observation, timedOut bool)
 	t.update(peer, func(p *record) {
 		if o.Answered {
 			p.worst.note(now, o.Took)
-			p.took = o.Took
+			p.latency.Answered(now, o.Took)
+		} else if !timedOut {
+			p.latency.Refused()
 		}
 		p.answers, p.probing, p.heardAt = well, false, now
-		if o.Answered || !timedOut {
-			p.waitingSince = time.Time{}
-		}
 		switch {
 		case well:
 			p.goneSince = time.Time{}
@@ -170,15 +170,29 @@ func (t *Table) Probed(now time.Time, peer string, o Observation, timedOut bool)
 // Answers says that the last probe found a peer well.
 func (t *Table) Answers(peer string) bool { return t.get(peer).answers }
 
-// Lag is how long a peer took over its last probe, if that found it well.
-func (t *Table) Lag(peer string) (_ time.Duration, answers bool) {
-	p := t.get(peer)
-	return p.took, p.answers
-}
+// Latency is the estimate for a peer, from its probes.
+func (t *Table) Latency(peer string) *Latency { return new(t.get(peer).latency) }
 
 // Waiting is for how long a peer has left probes waiting.
 func (t *Table) Waiting(now time.Time, peer string) time.Duration {
-	return now.Sub(cmp.Or(t.get(peer).waitingSince, now))
+	return t.Latency(peer).Waiting(now)
+}
+
+// JudgeLatencies decides who is late, among the peers of some sites. Each is held against the median of the other sites,
+// so neither a site with many peers nor two that are late together can set the measure.
+func (t *Table) JudgeLatencies(now time.Time, sites [][]string) {
+	noise := make([]time.Duration, len(sites))
+	for i, peers := range sites {
+		for _, peer := range peers {
+			noise[i] = max(noise[i], t.Latency(peer).Noise(now))
+		}
+	}
+	for i := 0; len(sites) > 1 && i < len(sites); i++ {
+		usual := median(slices.Concat(noise[:i], noise[i+1:]))
+		for _, peer := range sites[i] {
+			t.update(peer, func(p *record) { p.latency.Judge(now, usual) })
+		}
+	}
 }
 
 // Gone says that a call should be given up, since its peer has been failing probes for extraWait. What was

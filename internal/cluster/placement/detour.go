@@ -25,10 +25,15 @@ func (h *Health) Without(site topology.SiteID) *Health {
 	return other
 }
 
-// OpenDetours makes volumes, numbered from next, for each of the sites that has no detour with room left.
+// OpenDetours makes volumes, numbered from next, for each of the sites that has no detour with room left. Round one that all
+// writes avoid, it makes as many as if that were out.
 func (h *Health) OpenDetours(sites []topology.SiteID, volumes map[volume.ID]*volume.Volume, next volume.ID, rng *rand.Rand) (opened []*volume.Volume) {
 	for _, site := range sites {
 		detour := h.Without(site)
+		if late, worth := h.Avoided(); detour != nil && worth && late == site {
+			opened = append(opened, detour.TopUp(volumes, next+volume.ID(len(opened)), rng)...)
+			continue
+		}
 		if detour == nil || detour.hasRoom(volumes) {
 			continue
 		}

@@ -33,6 +33,8 @@ type Health struct {
 	whole     bool              // its answers are about volumes of whole copies
 	in        []topology.SiteID // reachable, and with enough nodes that answer
 
+	latest topology.SiteID // see Latest
+
 	least, most int // sites that a write may go to
 }
 
@@ -60,6 +62,9 @@ func newHealth(c *topology.Cluster, views map[topology.SiteID]View, maintenance,
 			if t := troubleOf(n, maintenance, ifBroken); t != 0 {
 				h.trouble[id] |= t
 			}
+		}
+		if view.Delay > views[h.latest].Delay {
+			h.latest = site.ID
 		}
 		if view.AtLimit {
 			for _, n := range site.Nodes {
@@ -178,6 +183,9 @@ func (h *Health) Trouble(v *volume.Volume) (isDown, isSlow code.Set) {
 		if _, ok := h.reachable[site]; !ok {
 			isDown = isDown.Union(v.Positions(site))
 		}
+	}
+	if site, by := h.Latest(); by > 0 && v.Index(site) >= 0 {
+		isSlow = isSlow.Union(v.Positions(site))
 	}
 	return isDown, isSlow
 }

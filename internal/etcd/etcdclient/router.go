@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
+	estimate "github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/etcd/access"
 	"github.com/regrow-archive/regrow/internal/etcd/etcdport"
@@ -59,13 +60,14 @@ type endpoint struct {
 	drop    func() // ends its probes and its connection
 	health  health
 	problem error
-	alarm   error     // with which it would refuse a write
-	crowded bool      // past its soft limit
-	filling bool      // near it, or past
-	heard   time.Time // when it last answered a probe
-	garbled time.Time // when it last gave a bad checksum
-	writes  scope     // ends when the writes sent to it are given up
-	reads   scope     // the same, and when another member is chosen
+	alarm   error            // with which it would refuse a write
+	crowded bool             // past its soft limit
+	filling bool             // near it, or past
+	heard   time.Time        // when it last answered a probe
+	garbled time.Time        // when it last gave a bad checksum
+	latency estimate.Latency // of its probes
+	writes  scope            // ends when the writes sent to it are given up
+	reads   scope            // the same, and when another member is chosen
 
 	notArchiving bool  // a ledger's last segment has failed
 	held         scope // ends when the calls that it has applied should no longer expect an answer
@@ -155,6 +157,7 @@ func (r *router) probe(ctx context.Context, e *endpoint) {
 		h, problem := r.ask(ctx, e, tardy)
 		tardy = h != silent && time.Since(began) >= probeTimeout
 		if ctx.Err() == nil {
+			r.noteLatency(e, h, time.Since(began))
 			r.learn(e, h, problem)
 		}
 		pace.Sleep(ctx, etcdport.ProbeEvery-time.Since(began))
@@ -215,7 +218,7 @@ func (r *router) ask(ctx context.Context, e *endpoint, tardy bool) (health, erro
 func (r *router) wants(e *endpoint) (bool, context.Context) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	needed := r.current == nil || r.current.health != healthy
+	needed := r.current == nil || r.current.health != healthy || r.current.latency.Late(time.Now()) > 0
 	for _, other := range r.endpoints {
 		needed = needed && !(other.local && other.health == unknown)
 	}
@@ -223,6 +226,7 @@ func (r *router) wants(e *endpoint) (bool, context.Context) {
 		return true, nil
 	}
 	e.health = unknown
+	e.latency.Refused() // what it said is out of date by the time that it is wanted again
 	return false, r.news.get()
 }
 
@@ -247,7 +251,7 @@ func (r *router) learn(e *endpoint, h health, problem error) {
 	}
 	r.noteStall(now)
 	e.health, e.problem = h, problem
-	if next := choose(r.endpoints, r.current); next != r.current {
+	if next := chooseInTime(now, r.endpoints, r.current); next != r.current {
 		if next != nil && next.health == healthy && (!next.local || r.current != nil && !r.current.local) {
 			r.log.Info("using another etcd member", "group", r.group, "member", next.name)
 		}

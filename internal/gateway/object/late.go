@@ -1,42 +1,61 @@
 package object
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
-	"github.com/regrow-archive/regrow/internal/cluster/health"
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/clustermap"
 )
 
-// A change waits for its data, for the segment of the log that is under way, and for its own. Each passes a site's gateway and then
-// its nodes, so a write would meet a late site's delay six times. Segments therefore go round such a site. Data does not, since a
-// detour has too few disks for it, and it would cross the links again to be recoded.
+// roundLateSite says whether a stripe should do without a site that is late, and gives the volumes that do. While the first are
+// being opened it gives none, for no longer than the late site would take. A stripe that has met another obstacle is left to writable.
+func (r *route) roundLateSite(kind placement.Kind) (_ []*volume.Volume, late bool) {
+	health := r.Sites.Health()
+	site, by := health.Latest()
+	_, avoided := health.Avoided()
+	worth := by > 0 && r.segment || avoided && !r.file && !r.newPack
+	if !worth || len(r.refused) > 0 || !r.mayDetour(r.file) {
+		return nil, false
+	}
+	open, possible := r.without(kind, health, site)
+	if !possible {
+		return nil, false
+	}
+	if r.met.IsZero() {
+		r.met = time.Now()
+	}
+	if len(open) > 0 {
+		r.round = &site
+	}
+	return open, len(open) > 0 || time.Since(r.met) < min(by, detourWait)
+}
 
-// lateBy is how far a site may be behind all others. Six times that is still less than a change is given.
-const lateBy = 750 * time.Millisecond
+// without gives the volumes that leave out the late site, and has more opened if they are too few.
+func (a *Archive) without(kind placement.Kind, health *placement.Health, site topology.SiteID) (_ []*volume.Volume, possible bool) {
+	m := a.Map.Snapshot()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	c := &a.lastDetour.prompt[kind]
+	if c.snapshot != m || c.health != health {
+		*c = promptChoices{snapshot: m, health: health}
+		if others := health.For(kind).Without(site); others != nil && m.Refusal() == nil && health.Refusal() == nil {
+			_, avoided := health.Avoided()
+			c.volumes, _ = others.Writable(m.Volumes)
+			c.possible, c.tooFew = true, len(c.volumes) == 0 || c.volumes[0].Full || avoided && others.Shortfall(m.Volumes) > 0
+		}
+	}
+	if c.tooFew {
+		a.OpenDetours(kind, []topology.SiteID{site})
+	}
+	return c.volumes, c.possible
+}
 
-// lateSite gives the site whose quickest gateway is that far behind, and by how much. That is zero if there is none.
-func lateSite(c *topology.Cluster, peers *health.Table) (topology.SiteID, time.Duration) {
-	type siteLag struct {
-		site topology.SiteID
-		lag  time.Duration
-	}
-	var sites []siteLag
-	for _, site := range c.Sites {
-		var lags []time.Duration
-		for _, g := range site.Gateways {
-			if lag, answers := peers.Lag(g.Name); answers {
-				lags = append(lags, lag)
-			}
-		}
-		if len(lags) > 0 {
-			sites = append(sites, siteLag{site.ID, slices.Min(lags)})
-		}
-	}
-	slices.SortFunc(sites, func(x, y siteLag) int { return cmp.Compare(y.lag, x.lag) })
-	if len(sites) < 2 || sites[0].lag-sites[1].lag < lateBy {
-		return 0, 0
-	}
-	return sites[0].site, sites[0].lag - sites[1].lag
+// promptChoices is what without has worked out, and from what.
+type promptChoices struct {
+	snapshot         *clustermap.Snapshot
+	health           *placement.Health
+	volumes          []*volume.Volume
+	possible, tooFew bool
 }

@@ -61,6 +61,7 @@ type route struct {
 	diverted time.Time         // when it began to look for a detour
 	cleared  []topology.SiteID // had no part in a volume that refused it
 	round    *topology.SiteID  // which its last choices left out
+	met      time.Time         // when it first found a site late
 }
 
 // detour is the last one that a gateway has taken.
@@ -68,6 +69,8 @@ type detour struct {
 	at     time.Time
 	round  topology.SiteID // that has worked
 	silent time.Time       // when that site was last found so, if that was the reason
+
+	prompt [2]promptChoices // by kind, without the late site
 }
 
 func (a *Archive) route(usual func(placement.Kind) ([]*volume.Volume, error), file bool) *route {
@@ -87,9 +90,13 @@ func (r *route) writable(kind placement.Kind) ([]*volume.Volume, error) {
 	last := r.lastDetour
 	r.mu.Unlock()
 	follows := !r.newPack && len(r.refused) == 0 && time.Since(last.silent) < silenceMemory
-	late, lag := r.late()
-	unhindered, patience := err == nil && len(r.refused) == 0, detourWait
-	if unhindered && !follows && lag == 0 {
+	if open, late := r.roundLateSite(kind); late {
+		if len(open) == 0 {
+			return nil, errNoDetour
+		}
+		return open, nil
+	}
+	if err == nil && len(r.refused) == 0 && !follows {
 		return volumes, nil
 	}
 	m, health := r.Map.Snapshot(), r.Sites.Health().For(kind)
@@ -104,10 +111,10 @@ func (r *route) writable(kind placement.Kind) ([]*volume.Volume, error) {
 		suspects = []topology.SiteID{r.silence.site}
 	case r.obstructed(err != nil, lately):
 		suspects = r.suspects(health, last.round)
-	case unhindered && lag > 0 && health.Without(late) != nil:
-		suspects, patience = []topology.SiteID{late}, min(lag, detourWait)
 	default:
-		if err != nil && time.Since(r.since) > detourAfter/2 { // the healers may only be late, as when all have just been elected
+		// The healers may only be late, as when all have just been elected. Or they still reach a site that this gateway does not.
+		cutOff := slices.ContainsFunc(r.Cluster().ActiveSites(), func(s *topology.Site) bool { return !health.Reaches(s.ID) })
+		if err != nil && (cutOff || time.Since(r.since) > detourAfter/2) {
 			r.OpenDetours(kind, nil)
 		}
 		return volumes, err
@@ -130,17 +137,10 @@ func (r *route) writable(kind placement.Kind) ([]*volume.Volume, error) {
 		return volumes, err
 	}
 	r.OpenDetours(kind, suspects)
-	if time.Since(r.diverted) < patience {
+	if time.Since(r.diverted) < detourWait {
 		return nil, errNoDetour
 	}
 	return volumes, err
-}
-
-func (r *route) late() (topology.SiteID, time.Duration) {
-	if !r.segment {
-		return 0, 0
-	}
-	return lateSite(r.Cluster(), r.Sites.Peers())
 }
 
 // obstructed is told whether all the usual volumes are closed, and whether another stripe has lately needed a detour.

@@ -26,7 +26,7 @@ const (
 // is this one. Gateways that disagree about it only cache the stripe twice, or make more stripes.
 func (r *Relay) Owner(id []byte) *topology.Process {
 	g := highest(id, r.Cluster().Sites[r.Site].Gateways, func(name string) bool {
-		return name == r.Name || r.Answers(name) && r.table.State(time.Now(), name) == health.Up
+		return name == r.Name || r.Answers(name) && r.table.State(time.Now(), name) == health.Up && r.lateBy(name) == 0
 	})
 	if g == nil || g.Name == r.Name {
 		return nil

@@ -44,6 +44,7 @@ func (r *Relay) Run(ctx context.Context) {
 	started, settle := time.Now(), sync.OnceFunc(func() { close(r.settled) })
 	wg.Go(func() { pace.Every(ctx, time.Second, func() { r.checkReach(ctx) }) })
 	wg.Go(func() { r.keepUntold(ctx) })
+	wg.Go(func() { pace.Every(ctx, probeEvery, func() { r.timeNodes(ctx) }) })
 	wg.Go(func() { pace.Every(ctx, time.Second, func() { r.checkRoom(ctx) }) })
 	for ctx.Err() == nil {
 		r.waking.note(time.Now())
@@ -87,6 +88,7 @@ func (r *Relay) probe(ctx context.Context, p *peer) {
 		return
 	}
 	answered := r.Answers(p.Name)
+	defer r.judgeMeanwhile(ctx, answered)()
 	err := r.ask(ctx, p.Name, probeExtra, func(ctx context.Context) (stalled time.Duration, err error) {
 		view, err := protocol.Probe.Call(ctx, r.Client, wire.Control, p.Process, new(wire.Empty))
 		if err == nil {
@@ -164,6 +166,7 @@ func (r *Relay) refresh() map[topology.SiteID]placement.View {
 			}
 		}
 	}
+	r.addDelays(c, views)
 	if c != r.basis || !maps.EqualFunc(views, r.views, placement.View.Equal) {
 		r.views, r.basis = views, c
 		r.health.Store(placement.NewHealth(c, views))
@@ -235,7 +238,7 @@ func (r *Relay) pick(site topology.SiteID, choose choice, tried map[*peer]bool) 
 	}
 	switch {
 	case len(answering) > 0:
-		return choose(answering)
+		return choose(r.promptest(answering))
 	case len(untried) > 0 && len(tried) == 0:
 		return choose(untried)
 	}

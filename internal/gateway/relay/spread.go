@@ -102,6 +102,7 @@ func (r *Relay) serveSpread(ctx context.Context, q *protocol.SpreadRequest) (*pr
 // store hands each of this site's nodes its fragment. It waits for a node that is busy: the next volume would be
 // no quicker, and the stripe would cross the links again. It leaves one that is sick, beside others that are not.
 func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, shape code.Shape, fragments []byte) []protocol.Outcome {
+	r.usedNodes.Store(true)
 	began := time.Now()
 	var firstEnded atomic.Pointer[time.Time]
 	sick := func(node topology.NodeID) bool {

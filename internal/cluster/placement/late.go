@@ -1,0 +1,25 @@
+package placement
+
+import (
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+)
+
+// Reads and the segments of the log go round any late site, which costs little. An object that goes round one takes more room, and
+// crosses the links again to be recoded. So it does that only if the delay is about as long as a write to spinning disks.
+const worthRecoding = 400 * time.Millisecond
+
+// Latest gives the site that is latest, and by how much. That is zero if none is late. A stripe can do without only one.
+func (h *Health) Latest() (_ topology.SiteID, by time.Duration) {
+	return h.latest, h.reachable[h.latest].Delay
+}
+
+// Avoided gives the latest site, and says whether clients' objects should be written without it.
+func (h *Health) Avoided() (_ topology.SiteID, worth bool) {
+	site, by := h.Latest()
+	return site, by >= worthRecoding
+}
+
+// Delay is how much later than usual a site answers, or zero unless it is late.
+func (h *Health) Delay(site topology.SiteID) time.Duration { return h.reachable[site].Delay }
