@@ -59,10 +59,13 @@ func (h *Helper) marshal() ([]byte, error) {
 	return slices.Concat(appendNumbers(b, h.Rows()), slices.Concat(weights...)), nil
 }
 
+// maxHelperPosition lies beyond MaxFragments, so that a store can give spare parities positions of their own.
+const maxHelperPosition = 255
+
 // ParseHelper reads what Helper.MarshalBinary wrote. The result is shared, and must not be changed.
 func ParseHelper(b []byte) (*Helper, error) {
 	return parse("helper", parsedHelpers, b, func(r *reader) (*Helper, error) {
-		h := &Helper{Position: Position(r.number(MaxFragments - 1)), Parts: r.mask(maxParts).list()}
+		h := &Helper{Position: Position(r.number(maxHelperPosition)), Parts: r.mask(maxParts).list()}
 		rows := r.number(maxCombined)
 		r.require(len(h.Parts) > 0 && (rows == 0 || len(h.Parts) <= maxCombined))
 		var m gf.Matrix

@@ -112,12 +112,17 @@ func (h *leader) pollNode(ctx context.Context, w *polled) {
 		e.Used, e.Rebuilding = state.Used, state.Rebuilding
 		e.Seeks, e.Took = state.Seeks, e.Took+state.DiskLatency // a client waits for both
 		e.Rate, e.Clients = state.StreamRate, float64(w.disk.Clients)
-		e.Slots = make([]core.Usage, len(state.Slots))
-		for i, s := range state.Slots {
-			e.Slots[i] = core.Usage{Slot: s.Slot, Stripes: s.Stripes, Bytes: s.Bytes}
-		}
+		e.Slots, e.Spares = usages(state.Slots), usages(state.Spares)
 	}
 	h.step(e)
+}
+
+func usages(slots []protocol.SlotUsage) []core.Usage {
+	all := make([]core.Usage, len(slots))
+	for i, s := range slots {
+		all[i] = core.Usage{Slot: s.Slot, Stripes: s.Stripes, Bytes: s.Bytes}
+	}
+	return all
 }
 
 func (h *leader) pollGateway(ctx context.Context, w *polled) {

@@ -30,6 +30,7 @@ type Core struct {
 	unverified map[volume.ID][]mark
 	lastMark   uint64
 	sizes      map[volume.ID]size
+	spares     map[slotKey][]spareCopy
 	slotBytes  int64 // at which a volume has had its share
 
 	// What it is doing.
@@ -86,7 +87,7 @@ func New(site topology.SiteID, tuning Tuning) *Core {
 	return &Core{
 		site: site, tuning: tuning,
 		unverified: make(map[volume.ID][]mark), jobs: make(map[volume.ID]*job), calls: make(map[Call]*call),
-		salvages: make(map[volume.ID][]*salvage), sizes: make(map[volume.ID]size),
+		salvages: make(map[volume.ID][]*salvage), sizes: make(map[volume.ID]size), spares: make(map[slotKey][]spareCopy),
 	}
 }
 

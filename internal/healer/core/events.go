@@ -48,6 +48,7 @@ type NodePolled struct {
 	Seeks      bool    // its disk reads as slowly as a spinning one
 	Clients    float64 // the share of its disk's time that they take
 	Slots      []Usage
+	Spares     []Usage              // the slots of spare parities, which are not among those
 	Damage     map[volume.ID]uint64 // changes whenever the node finds another bad fragment; see Core.Mended
 	Rebuilding map[volume.ID]int    // the batches that it is the worker of
 }

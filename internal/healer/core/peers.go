@@ -26,6 +26,7 @@ type node struct {
 	seeks   bool
 	clients float64
 	slots   map[slotKey]Usage
+	spares  []Usage
 
 	verified health.Boot                 // the last boot whose slots were all compared with their peers'
 	marks    int                         // its unverified slots
@@ -115,6 +116,7 @@ func (e NodePolled) applyTo(c *Core) {
 	}
 	c.noteBatches(n, e.Rebuilding)
 	c.noteSlots(n, e.Slots)
+	c.noteSpares(n, e.Spares)
 	if e.Boot != n.boot {
 		c.noteArrival(n)
 	}

@@ -46,6 +46,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -316,10 +317,17 @@ func (s *Store) Unreadable() error {
 	return s.unreadable
 }
 
-// Slots returns the slots that hold anything, in order. It does not touch the disk.
-func (s *Store) Slots() []SlotUsage { return s.index.Load().tally.slotUsage() }
+// Slots returns the slots that hold any promised fragment, in order. It does not touch the disk.
+func (s *Store) Slots() []SlotUsage {
+	return slices.DeleteFunc(s.index.Load().tally.slotUsage(), func(u SlotUsage) bool { return u.Slot.IsSpare() })
+}
 
-// Slot is one of those, or has no fragments.
+// Spares is Slots for those of spare parities.
+func (s *Store) Spares() []SlotUsage {
+	return slices.DeleteFunc(s.index.Load().tally.slotUsage(), func(u SlotUsage) bool { return !u.Slot.IsSpare() })
+}
+
+// Slot is one of either, or has no fragments.
 func (s *Store) Slot(slot volume.Slot) SlotUsage {
 	t := &s.index.Load().tally
 	t.mu.Lock()

@@ -66,6 +66,7 @@ type NodeState struct {
 	Cause       string // why it is read-only, or full well before its capacity
 	Slots       []SlotUsage
 	Verdicts    []SlotUsage `cbor:",omitempty"` // the part of Slots that is verdicts, with no digests
+	Spares      []SlotUsage `cbor:",omitempty"` // the slots of spare parities, which are no part of Slots, Used or Room
 	Damage      Damage
 	DiskTime    DiskTime
 	Scrub       report.Scrub
