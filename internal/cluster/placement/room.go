@@ -12,6 +12,8 @@ import (
 // How far clients may fill a site and a node, and repair a node, in percent of their capacity. Nodes are never quite
 // even, and a site stops when too many are full, so they may go further than their site. The rest is for the daily deaths.
 const (
+	SparePercent  = 95 // up to which a node takes spare parities
+	EvictPercent  = 96 // beyond which it drops them
 	sitePercent   = 96
 	ClientPercent = 97
 	RepairPercent = 98

@@ -145,7 +145,7 @@ func (p *parser) file(v value) {
 	v = v.only("version", "name", "region", "domains", "profile", "fragments_per_site", "local_parities", "fragments_per_word",
 		"repair_share", "cache", "disk_cache", "disk_cache_dir", "scrub_rate",
 		"copies_up_to", "gateway_memory", "node_memory", "hour_worth", "timing", "steps", "links", "sites", "etcd", "workload", "backups",
-		"pack_up_to", "placement", "access_log", "ledgers")
+		"pack_up_to", "placement", "spares", "access_log", "ledgers")
 	if !v.need("version", "1").isFormat() {
 		return
 	}
@@ -223,6 +223,10 @@ func (p *parser) file(v value) {
 	}
 	if err := c.CheckPlacement(); err != nil && !v.doc.failed() {
 		v.get("placement").errorf("%v", err)
+	}
+	c.Spares = v.get("spares").integer(c.UsualSpares(), 0, MostSpares)
+	if err := c.CheckSpares(); err != nil && !v.doc.failed() {
+		v.get("spares").errorf("%v", err)
 	}
 }
 

@@ -42,6 +42,7 @@ var (
 		{"fragments_per_site", live, func(c *Cluster) any { return c.PerSite }},
 		{"local_parities", live, func(c *Cluster) any { return code.UsualParities + c.Extra }},
 		{"placement", live, func(c *Cluster) any { return c.Placement }},
+		{"spares", live, func(c *Cluster) any { return c.Spares }},
 		{"pack_up_to", live, func(c *Cluster) any { return size(c.PackUpTo) }},
 		{"copies_up_to", live, func(c *Cluster) any { return size(c.CopiesUpTo) }},
 		{"repair_share", live, func(c *Cluster) any { return c.RepairShare }},

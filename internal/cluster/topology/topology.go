@@ -62,6 +62,9 @@ type Cluster struct {
 	// fragments for 30% longer, and half of two racks sends a quarter more between sites. Set it if the time to heal a whole
 	// rack counts most. See journal/pairs.md.
 	Placement Placement
+	// Spares (`spares`) is how many spare parities each site adds to its share of a volume, in room that is otherwise empty. See
+	// docs/spares.md.
+	Spares int
 
 	Sites   []*Site
 	Groups  []*Group // etcd: the cluster map first, then the catalog's groups

@@ -9,7 +9,7 @@ import (
 // they take no seal, and a node may drop one at any time. Spare s of share i is the slot at position 128 + 2i + s, which no
 // code has, so it is in no code.Set.
 const (
-	MostSpares = 2 // of one share
+	MostSpares = topology.MostSpares // of one share
 	firstSpare = code.MaxFragments
 )
 

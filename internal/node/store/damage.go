@@ -50,7 +50,7 @@ func (s *Store) LostSegments() map[volume.Slot]stripe.ID {
 
 // noteLost needs the mutex.
 func (s *Store) noteLost(k key) {
-	if v := k.slot().Volume; k.stripe().Segment() && k.stripe().Compare(s.lost[v].stripe()) > 0 {
+	if v := k.slot().Volume; k.ofLog() && k.stripe().Compare(s.lost[v].stripe()) > 0 {
 		s.lost[v] = k
 	}
 }
@@ -100,9 +100,16 @@ func (s *Store) saveDamage(c *change) {
 	c.x.damage = now
 }
 
-// flag is MarkDamaged within a change.
-func (s *Store) flag(c *change, v volume.ID) {
-	s.MarkDamaged(v)
+// markLoss flags a slot's volume, unless the slot has only spare parities.
+func (s *Store) markLoss(slot volume.Slot) {
+	if !slot.IsSpare() {
+		s.MarkDamaged(slot.Volume)
+	}
+}
+
+// flag is markLoss within a change.
+func (s *Store) flag(c *change, slot volume.Slot) {
+	s.markLoss(slot)
 	s.saveDamage(c)
 }
 
@@ -111,7 +118,7 @@ func (s *Store) flagLoss(c *change, k key) {
 	s.mu.Lock()
 	s.noteLost(k)
 	s.mu.Unlock()
-	s.flag(c, k.slot().Volume)
+	s.flag(c, k.slot())
 }
 
 // adoptDamage joins the flags of an index that has just been opened with those that the store has.

@@ -52,6 +52,7 @@ const (
 	clients writer = iota
 	repair
 	compaction
+	sparer
 )
 
 // log is the segments, and the disk space that they take.
@@ -62,9 +63,20 @@ type log struct {
 
 	mu       sync.Mutex
 	segments map[segmentID]segment
-	total    int64
+	total    allocation
 	newest   segmentID
 	tails    []*tail // the longest unused first
+}
+
+// allocation is the disk space of some segments.
+type allocation struct{ promised, spares int64 }
+
+func (a *allocation) add(slot volume.Slot, bytes int64) {
+	if slot.IsSpare() {
+		a.spares += bytes
+	} else {
+		a.promised += bytes
+	}
 }
 
 func newLog(f folder, capacity int64) *log {
@@ -77,7 +89,7 @@ func (l *log) survey() (map[segmentID]int64, error) {
 	if err != nil {
 		return nil, err
 	}
-	lengths, segments, total := map[segmentID]int64{}, map[segmentID]segment{}, int64(0)
+	lengths, segments, total := map[segmentID]int64{}, map[segmentID]segment{}, allocation{}
 	var newest segmentID
 	for _, name := range names {
 		id, slot, ok := parseSegment(name)
@@ -98,7 +110,7 @@ func (l *log) survey() (map[segmentID]int64, error) {
 			}
 		}
 		lengths[id], segments[id] = info.Size(), segment{slot, allocatedSize(info)}
-		total += segments[id].allocated
+		total.add(slot, segments[id].allocated)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -106,10 +118,17 @@ func (l *log) survey() (map[segmentID]int64, error) {
 	return lengths, nil
 }
 
+// allocated is the disk space of the promised fragments.
 func (l *log) allocated() int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.total
+	return l.total.promised
+}
+
+func (l *log) allocatedToSpares() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.total.spares
 }
 
 func (l *log) list() map[segmentID]segment {
@@ -130,7 +149,7 @@ func (l *log) measure(id segmentID, slot volume.Slot, file vfs.File) {
 			size = min(size, roundUp(info.Size())-t.punched)
 		}
 	}
-	l.total += size - l.segments[id].allocated
+	l.total.add(slot, size-l.segments[id].allocated)
 	l.segments[id] = segment{slot, size}
 }
 
@@ -263,7 +282,7 @@ func (l *log) remove(segments map[segmentID]segment) error {
 			return err
 		}
 		l.mu.Lock()
-		l.total -= l.segments[id].allocated
+		l.total.add(s.slot, -l.segments[id].allocated)
 		delete(l.segments, id)
 		l.mu.Unlock()
 	}

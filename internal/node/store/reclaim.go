@@ -59,6 +59,11 @@ func (s *Store) keepUp() {
 func (s *Store) tidy() (more bool, err error) {
 	s.upkeep.Lock()
 	defer s.upkeep.Unlock()
+	if s.crowded(0) { // first, since a disk that is full takes writes again only once they have gone
+		s.turn.Lock()
+		_ = s.evict(s.index.Load(), 0) // an index that has failed does so again below
+		s.turn.Unlock()
+	}
 	var unwritable error
 	if s.writable() != nil {
 		unwritable = s.resume(s.index.Load())
@@ -273,7 +278,7 @@ func (s *Store) mostWasteful(x *index) (worst segmentID) {
 	defer s.turn.Unlock()
 	var most int64
 	for id, segment := range s.log.list() {
-		if slices.Contains(s.passedOver, id) {
+		if slices.Contains(s.passedOver, id) || segment.slot.IsSpare() {
 			continue
 		}
 		t := x.tally.segments[id]

@@ -83,6 +83,8 @@ func (s *Store) replace(x *index) error {
 		return nil
 	}
 	s.recovering.Store(true)
+	s.sparing.Lock()
+	defer s.sparing.Unlock()
 	s.installing.Lock()
 	defer s.installing.Unlock()
 	s.turn.Lock()
@@ -236,7 +238,7 @@ func (s *Store) replay(c *change, lengths map[segmentID]int64, dead map[position
 		r, p, err := scan.next()
 		for ; err == nil && c.err == nil; r, p, err = scan.next() {
 			if p.offset != end {
-				s.flag(c, slot.Volume)
+				s.flag(c, slot)
 			}
 			end = p.end()
 			if dead[p.position] {
@@ -249,7 +251,7 @@ func (s *Store) replay(c *change, lengths map[segmentID]int64, dead map[position
 			return err
 		}
 		if end != scan.size {
-			s.flag(c, slot.Volume)
+			s.flag(c, slot)
 		}
 		c.passed(id, scan.size)
 	}
@@ -268,7 +270,7 @@ func (s *Store) unlessClosed(_ int, call func() error) error {
 func (s *Store) reportChanged(old, x *index) {
 	for slot, was := range old.tally.slots {
 		if x.tally.slots[slot] != was {
-			s.MarkDamaged(slot.Volume)
+			s.markLoss(slot)
 		}
 	}
 }
@@ -276,10 +278,10 @@ func (s *Store) reportChanged(old, x *index) {
 // flagAll flags every volume that the store has heard of.
 func (s *Store) flagAll(c *change, old *index) {
 	for slot := range old.tally.slots {
-		s.MarkDamaged(slot.Volume)
+		s.markLoss(slot)
 	}
 	for _, segment := range s.log.list() {
-		s.MarkDamaged(segment.slot.Volume)
+		s.markLoss(segment.slot)
 	}
 	for _, seal := range s.seals.rows {
 		s.MarkDamaged(seal.volume)

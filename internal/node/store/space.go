@@ -70,6 +70,7 @@ type Usage struct {
 	Shortage       string // why it is Full, if that is well before its capacity
 	Room           int64  // what Install could still take; nothing, while the last that it refused would not fit
 	WriteRoom      int64  // what Write could still take
+	SpareRoom      int64  // what AddSpares could still take
 	Failed         error  // why the disk cannot be written, other than for lack of room, or why it withholds a file
 }
 
@@ -79,7 +80,7 @@ func (s *Store) Usage() Usage {
 	u := Usage{Used: sp.used, Capacity: s.capacity, Full: true, Spent: true}
 	switch err := s.writable(); {
 	case err == nil:
-		u.WriteRoom = sp.room(clientLimit)
+		u.WriteRoom, u.SpareRoom = sp.room(clientLimit), max(0, sp.spareRoom(placement.SparePercent))
 		u.Full = u.WriteRoom <= min(roomForWrites*s.refused.Load(), usualWrite)
 		// Each try of a segment that does not fit here would leave copies on the other nodes, which nothing may delete yet.
 		u.Spent = u.Full && sp.with(s.reserve.Load()).room(logLimit) < usualSegment+s.refusedLog.Load()
@@ -109,13 +110,18 @@ func (s *Store) shortage(sp space) string {
 	return ""
 }
 
-type space struct{ used, capacity, free, margin, ledgers int64 }
+// space counts what the spares take as free.
+type space struct{ used, capacity, free, margin, ledgers, spares int64 }
 
 func (s *Store) space() space {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	used := fixedBytes + s.log.allocated() + indexBytesPerFragment*s.index.Load().tally.fragments()
-	return space{used: used + s.promised, capacity: s.capacity, free: s.free - s.promised, margin: s.margin, ledgers: s.index.Load().tally.ledgerBytes()}
+	tally, spareFiles := &s.index.Load().tally, s.log.allocatedToSpares()
+	fragments, spares := tally.fragments()
+	return space{
+		used: fixedBytes + s.log.allocated() + indexBytesPerFragment*fragments + s.promised, spares: spareFiles + indexBytesPerFragment*spares,
+		capacity: s.capacity, free: s.free - s.promised + spareFiles, margin: s.margin, ledgers: tally.ledgerBytes(),
+	}
 }
 
 // measureFree asks the file system how much room it has.
@@ -132,6 +138,9 @@ func (s *Store) measureFree() {
 // promise counts size bytes as used until release, or says why they do not fit. It needs the turn.
 func (s *Store) promise(size int64, l limit) (release func(), err error) {
 	if err := cmp.Or(s.writable(), s.Unreadable()); err != nil {
+		return nil, err
+	}
+	if err := s.evict(s.index.Load(), size); err != nil {
 		return nil, err
 	}
 	if sp := s.space(); l.reserve && size+logSlack > sp.free && size <= sp.with(s.reserve.Load()).room(l) {
@@ -163,6 +172,9 @@ func (s *Store) promise(size int64, l limit) (release func(), err error) {
 	add(size)
 	return func() { add(-size) }, nil
 }
+
+// vacant is what the real disk has free as it is.
+func (sp space) vacant() int64 { return sp.free - sp.spares }
 
 // with adds to the real disk's room.
 func (sp space) with(bytes int64) space {

@@ -36,6 +36,7 @@
 //  7. A fragment is given up only if its own file is at fault, in the folder that was opened (home.go) and on a disk that is seen
 //     to work (folder.judge). If it cannot be read for another reason, it is kept, and the store reports the failure.
 //  8. The index forgets no loss, and passes nothing but sound records, without flagging the volume first (damage.go).
+//  9. Spare parities are exempt from 3 and 8, and never cause anything else to be refused (spares.go).
 package store
 
 import (
@@ -140,6 +141,7 @@ type Store struct {
 	compacting position    // how far a compaction has come; zero if there is none
 	passedOver []segmentID // could not be read, and wait until all others have had their turn
 
+	sparing    lock
 	installing lock
 
 	rounds rounds
@@ -168,6 +170,7 @@ type Store struct {
 	damageUnsaved          bool              // the index may have other flags
 	mending                *mending
 	bookmark               key
+	evictionOrder          []volume.Slot
 	free, margin, promised int64 // see space.go
 
 	wake      chan struct{}
@@ -190,7 +193,7 @@ func Open(dir string, o Options) (*Store, error) {
 		capacity: o.Capacity, patience: o.Patience, indexMemory: o.IndexMemory,
 		logger: cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
 		queue:  cmp.Or(o.Queue, queue.New(0)),
-		upkeep: make(lock, 1), installing: make(lock, 1), turn: make(lock, 1), reserving: make(lock, 1),
+		upkeep: make(lock, 1), sparing: make(lock, 1), installing: make(lock, 1), turn: make(lock, 1), reserving: make(lock, 1),
 		rounds: rounds{underWay: map[volume.Slot]company{}, open: map[volume.Slot]*round{}},
 		damage: make(Damage), lost: make(map[volume.ID]key),
 		wake: make(chan struct{}, 1), newTables: make(chan struct{}, 1),
@@ -244,7 +247,7 @@ func (s *Store) Close() error {
 	s.closeOnce.Do(func() {
 		s.end()
 		s.janitor.Wait()
-		for _, l := range []lock{s.upkeep, s.installing, s.turn} {
+		for _, l := range []lock{s.upkeep, s.sparing, s.installing, s.turn} {
 			l.Lock()
 			defer l.Unlock()
 		}
@@ -287,6 +290,9 @@ func (s *Store) SetBookmark(slot volume.Slot, id stripe.ID) error {
 // Probe looks at the free space and the reserve again. If read is set, or anything is amiss, it also reads from the disk itself.
 func (s *Store) Probe(read bool) {
 	s.measureFree()
+	if s.crowded(0) { // by another program
+		s.wakeJanitor()
+	}
 	s.noInodes.Store(errors.Is(s.writable(), ErrFull) && s.folder.lacksInodes())
 	s.keepReserve()
 	was, err := s.Unreadable(), s.home.there()
@@ -322,12 +328,7 @@ func (s *Store) Slots() []SlotUsage {
 	return slices.DeleteFunc(s.index.Load().tally.slotUsage(), func(u SlotUsage) bool { return u.Slot.IsSpare() })
 }
 
-// Spares is Slots for those of spare parities.
-func (s *Store) Spares() []SlotUsage {
-	return slices.DeleteFunc(s.index.Load().tally.slotUsage(), func(u SlotUsage) bool { return !u.Slot.IsSpare() })
-}
-
-// Slot is one of either, or has no fragments.
+// Slot is one of those or of Spares, or has no fragments.
 func (s *Store) Slot(slot volume.Slot) SlotUsage {
 	t := &s.index.Load().tally
 	t.mu.Lock()

@@ -25,8 +25,11 @@ func (m syncedMark) name() string {
 	return fmt.Sprintf(syncedFormat, m.key[:], uint64(m.at.segment), m.at.offset)
 }
 
+// ofLog says that the key is that of a promised fragment of a segment of the ledgers' log.
+func (k key) ofLog() bool { return k.stripe().Segment() && !k.slot().IsSpare() }
+
 func (m syncedMark) yieldsTo(k key) bool {
-	return k.stripe().Segment() && k.stripe().Compare(m.key.stripe()) >= 0
+	return k.ofLog() && k.stripe().Compare(m.key.stripe()) >= 0
 }
 
 // checkSynced follows a replay. It flags the volumes of the marks whose segments are lost, and gives those that are now needless.

@@ -25,6 +25,9 @@ func format(c *topology.Cluster) []byte {
 	fmt.Fprintf(w, "profile: %q\nfragments_per_site: %d\nlocal_parities: %d\ncopies_up_to: %s\n",
 		c.Profile, c.PerSite, code.UsualParities+c.Extra, units.Exact(c.CopiesUpTo))
 	fmt.Fprintf(w, "pack_up_to: %s\nplacement: %v\n", units.Exact(c.PackUpTo), c.Placement)
+	if c.Spares != c.UsualSpares() { // releases before 0.3.0 do not know the setting
+		fmt.Fprintf(w, "spares: %d\n", c.Spares)
+	}
 	fmt.Fprintf(w, "repair_share: %v\nscrub_rate: %s\ncache: %s\n", c.RepairShare, units.Exact(c.ScrubRate), units.Exact(c.CacheBytes))
 	if c.DiskCacheBytes != 0 {
 		fmt.Fprintf(w, "disk_cache: %s\n", units.Exact(c.DiskCacheBytes))

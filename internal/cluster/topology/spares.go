@@ -1,0 +1,43 @@
+package topology
+
+import (
+	"fmt"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/release"
+)
+
+// MostSpares is how many spare parities a site can add to its share of a volume.
+const MostSpares = 2
+
+const usualSpares = 0
+
+// UsualSpares is Spares without the setting.
+func (c *Cluster) UsualSpares() int { return min(usualSpares, c.possibleSpares()) }
+
+func (c *Cluster) possibleSpares() int {
+	cd, err := code.New(c.Shape(c.Width()))
+	if err != nil {
+		return 0
+	}
+	return cd.Spares()
+}
+
+// CheckSpares says why new writes cannot have the spare parities that the cluster file asks for, or is nil.
+func (c *Cluster) CheckSpares() error {
+	switch {
+	case c.Spares < 0 || c.Spares > MostSpares:
+		return fmt.Errorf("spares is %d; use 0, 1 or 2", c.Spares)
+	case c.Spares > c.possibleSpares():
+		return fmt.Errorf("profile %s has no spare parities; use profile local, or set spares to 0", c.Profile)
+	}
+	return nil
+}
+
+// SparesNow is Spares, once no process can be of a release that would take them for strays.
+func (c *Cluster) SparesNow() int {
+	if c.Edition.ClusterFormat() < release.ThirdFormat {
+		return 0
+	}
+	return c.Spares
+}
