@@ -50,7 +50,9 @@ func wantErr(t testing.TB, err, want error) {
 	}
 }
 
-func slotOf(v int) volume.Slot { return volume.Slot{Volume: volume.ID(v), Position: uint8(v * 7 % 128)} }
+func slotOf(v int) volume.Slot {
+	return volume.Slot{Volume: volume.ID(v), Position: uint8(v * 7 % 128)}
+}
 
 func stripeOf(n int) (id stripe.ID) {
 	binary.BigEndian.PutUint64(id[:], uint64(n)+1)
