@@ -41,6 +41,7 @@ func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*repor
 		}
 		s.JudgeUnheard()
 		addSitesOut(s, sites)
+		s.Add(sites.lateProblems()...)
 		s.Add(g.Ring.Problems()...)
 		g.addRecords(ctx, s)
 		naming, cancel := context.WithTimeout(ctx, reportLimit)
@@ -65,7 +66,7 @@ func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*repor
 	if err != nil {
 		s.WritesRefused = err.Error()
 	} else {
-		s.WriteSites = g.relay.Health().Sites()
+		s.WriteSites = g.relay.Health().ForObjects().Sites()
 	}
 	if errors.Is(err, stripe.ErrNoSpace) {
 		rest, action := "Reads and deletes go on.", "Add nodes with `regrow apply`, or delete objects. `regrow status` shows each site's room."

@@ -155,7 +155,8 @@ func (g *Gateway) survey(ctx context.Context, q protocol.StatusRequest) *survey 
 
 // extraWait is how much longer answers may take while this gateway's peers are late.
 func (g *Gateway) extraWait() time.Duration {
-	return min(g.relay.Peers().ProbeLimit(time.Now())-health.LeastProbeLimit, mostExtraWait)
+	_, oneSite := g.relay.Health().Latest()
+	return min(max(g.relay.Peers().ProbeLimit(time.Now())-health.LeastProbeLimit, oneSite), mostExtraWait)
 }
 
 // askSites gives each site's report.
@@ -218,7 +219,7 @@ func (g *Gateway) reach(ctx context.Context, limit time.Duration) (r protocol.Re
 	if err := g.relay.Health().Refusal(); err != nil {
 		r.Refusal = err.Error()
 	}
-	r.Billed = g.bill.Causes()
+	r.Billed, r.Late = g.bill.Causes(), g.latePeers()
 	return r
 }
 

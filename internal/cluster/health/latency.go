@@ -33,8 +33,7 @@ type Latency struct {
 	since    time.Time        // when this one began
 	worst    worst            // of its delays
 
-	lateBy time.Duration // when it was last found late
-	lateAt time.Time
+	late   worst // the delays for which it has been found late without a break, and when it last was
 	hold   time.Duration
 	ailing bool // at the last judgement
 }
@@ -84,22 +83,25 @@ func (l *Latency) Noise(now time.Time) time.Duration { return max(l.worst.asOf(n
 func (l *Latency) Judge(now time.Time, noise time.Duration) time.Duration {
 	delay, was := l.Delay(now), l.ailing
 	if l.ailing = delay > Noticeable+2*noise; l.ailing {
-		if now.Sub(l.lateAt) > l.hold+relapseWindow {
+		if l.Late(now) == 0 {
+			l.late.took = 0
+		}
+		if now.Sub(l.late.at) > l.hold+relapseWindow {
 			l.hold = firstHold
 		} else if !was {
 			l.hold = min(2*l.hold, longestHold)
 		}
-		l.lateBy, l.lateAt = delay, now
+		l.late.note(now, delay)
 	}
 	return l.Late(now)
 }
 
 // Late is what Judge last gave, for as long as that holds.
 func (l *Latency) Late(now time.Time) time.Duration {
-	if now.Sub(l.lateAt) > l.hold {
+	if now.Sub(l.late.at) > l.hold {
 		return 0
 	}
-	return l.lateBy
+	return l.late.took
 }
 
 // Expected is how long the peer's next answer should take.

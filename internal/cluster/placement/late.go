@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -23,3 +24,26 @@ func (h *Health) Avoided() (_ topology.SiteID, worth bool) {
 
 // Delay is how much later than usual a site answers, or zero unless it is late.
 func (h *Health) Delay(site topology.SiteID) time.Duration { return h.reachable[site].Delay }
+
+// ForObjects gives the health without a site that clients' objects go round.
+func (h *Health) ForObjects() *Health {
+	if site, worth := h.Avoided(); worth {
+		return cmp.Or(h.Without(site), h)
+	}
+	return h
+}
+
+// WriteDelay is that of the latest site that writes of objects wait for all the same.
+func (h *Health) WriteDelay() time.Duration {
+	site, by := h.Latest()
+	if by < worthRecoding || len(h.in) <= h.least {
+		return by
+	}
+	by = 0
+	for other, view := range h.reachable {
+		if other != site {
+			by = max(by, view.Delay)
+		}
+	}
+	return by
+}

@@ -36,3 +36,17 @@ func chooseInTime(now time.Time, endpoints []*endpoint, current *endpoint) *endp
 	}
 	return chooseInTime(now, quicker, current)
 }
+
+// Late gives the members that the client has left for being late, with their delays.
+func (c *Conn) Late() map[string]time.Duration {
+	r := c.router
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	late := make(map[string]time.Duration)
+	for _, e := range r.endpoints {
+		if by := e.latency.Late(time.Now()); by > 0 && e.local && e != r.current && e.health >= shunned {
+			late[e.name] = by
+		}
+	}
+	return late
+}

@@ -15,6 +15,8 @@ const (
 	writeAllowance = 600 * time.Millisecond
 	partAllowance  = 4 * time.Second // it is stored with its siblings
 	roundTrips     = 3               // between sites, on top
+	// To wait for a late site is not overload. A write does so for its data, for the segment of the log that is under way, and for its own.
+	latePasses = 3
 )
 
 // In overload a request is given up when it has taken so much more than its allowance.
@@ -33,6 +35,9 @@ func (s *server) enter(r *request, op *operation) (err error) {
 		allowance = partAllowance
 	} else if op.changes() {
 		allowance = writeAllowance + s.RoundTrip() // for its segment of the log
+	}
+	if op.changes() && s.Held != nil {
+		allowance += latePasses * s.Held()
 	}
 	r.ticket, err = s.Gate.Enter(r.ctx, admission.Request{
 		Key: r.caller.ID, Allowance: allowance + roundTrips*s.RoundTrip(), Bytes: r.body.size, Sequel: op.selector == "uploadId",

@@ -78,6 +78,7 @@ type Options struct {
 
 	Gate      *admission.Gate
 	RoundTrip func() time.Duration // to the farthest site
+	Held      func() time.Duration // if it is not nil, the delay of a late site that writes cannot go round
 
 	Cluster                func() *topology.Cluster // for its hosts
 	Region                 string

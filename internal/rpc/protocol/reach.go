@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"time"
+
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 
 	"github.com/regrow-archive/regrow/internal/cluster/bill"
@@ -11,6 +13,8 @@ type Reached struct {
 	Sites   []topology.SiteID `cbor:"1,keyasint,omitzero"`  // of which it reaches a gateway
 	Refusal string            `cbor:"2,keyasint,omitzero"`  // why it can place no write, if so
 	Billed  bill.Causes       `cbor:"20,keyasint,omitzero"` // by its whole site
+	// Late has the sites and the processes that it goes round for being late, by name, with their delays.
+	Late map[string]time.Duration `cbor:"21,keyasint,omitzero"`
 }
 
 // SiteStatusRequest asks for another site's report.

@@ -4,14 +4,12 @@ import (
 	"testing"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
 // Site d still has two neighbours, which is enough to write.
 func TestACutLinkHoldsNoWriteForLong(t *testing.T) {
-	bug.Known(t, "cut_link_holds_a_write")
 	const a, d topology.SiteID = 0, 3
 	for name, bothWays := range map[string]bool{"one way": false, "both ways": true} {
 		t.Run(name, func(t *testing.T) {

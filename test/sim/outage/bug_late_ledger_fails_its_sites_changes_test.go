@@ -6,13 +6,11 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
 func TestABucketIsDeletedInASiteWhoseLedgerIsLate(t *testing.T) {
-	bug.Known(t, "late_ledger_fails_its_sites_changes")
 	deleteBucketBeside(t, func(c *labtest.Cluster, ledger string) { c.Lab("slow", ledger, "--by", "400ms") })
 }
 

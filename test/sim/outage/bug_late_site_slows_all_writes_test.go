@@ -3,18 +3,15 @@ package outage_test
 import (
 	"testing"
 
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
 func TestWritesRegainTheirSpeedBesideALateSite(t *testing.T) {
-	bug.Known(t, "late_site_slows_all_writes")
 	writesRegainTheirSpeed(t, func(c *labtest.Cluster) { c.Lab("slow", "b", "--by", "1200ms") })
 }
 
 func TestWritesRegainTheirSpeedBesideASiteOfLateNodes(t *testing.T) {
-	bug.Known(t, "late_site_slows_all_writes")
 	writesRegainTheirSpeed(t, func(c *labtest.Cluster) { c.Lab("slow", append(c.Nodes("b"), "--by", "1200ms")...) })
 }
 
