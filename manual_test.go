@@ -21,6 +21,7 @@ var budgets = map[string]int{
 	"docs/lost-log.md":   750,
 	"docs/runbook.md":    2350,
 	"docs/sites.md":      600,
+	"docs/slow-parts.md": 750,
 	"docs/cache.md":      400,
 	"docs/bill.md":       400,
 	"docs/logs.md":       400,

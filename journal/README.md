@@ -53,6 +53,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [write-once-reads](write-once-reads.md) | A read in a write-once bucket trusts the site's own replica of the catalog. |
 | [gateway-memory](gateway-memory.md) | One setting is divided into fixed shares of a gateway's memory. Stripes grow to 64 MiB. |
 | [overload](overload.md) | A gateway refuses excess requests at once, and admits as many as can finish in their usual time. |
+| [slow-peers](slow-peers.md) | One estimate of each peer's delay, from probes that need no disk, sends reads, writes and the log round late sites, gateways and ledgers. |
 | [recoding](recoding.md) | What was written on three sites during an outage is copied to four, one write at a time. |
 
 ## Repair

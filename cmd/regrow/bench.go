@@ -22,6 +22,7 @@ type benchCmd struct {
 	Catalog  benchCatalogCmd  `cmd:"" help:"Load the catalog with many keys, and compare it with an empty one."`
 	Serve    benchServeCmd    `cmd:"" help:"Send verified load to a lab or to any S3 server."`
 	Overload benchOverloadCmd `cmd:"" help:"Send more than a cluster can serve, and measure what it serves and how soon it recovers."`
+	Slow     benchSlowCmd     `cmd:"" help:"Make parts of a lab slow, paused or cut off, and measure what clients feel."`
 	Verify   benchVerifyCmd   `cmd:"" help:"Read back every write that bench serve recorded."`
 	Faults   benchFaultsCmd   `cmd:"" help:"Break a lab under load, and check every promise against what clients saw."`
 	Project  benchProjectCmd  `cmd:"" help:"Project the time to heal at full size, by simulation."`

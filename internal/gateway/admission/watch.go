@@ -178,7 +178,7 @@ func JoinWrites(ctx context.Context) (stored func()) {
 	watched(ctx, func(g *Gate, w *Watch) {
 		if w.ticket.places() < mostPlaces && w.leave == nil {
 			joined := time.Now()
-			w.leave = w.join(w.ctx, true, lineOf(g.writes, w.kind(), w.limit()/2))
+			w.leave = w.join(w.ctx, g.writesHaveTheirShare(), lineOf(g.writes, w.kind(), w.limit()/2))
 			stored = func() {
 				if ctx.Err() == nil && time.Since(joined) > w.ticket.allowed() {
 					time.AfterFunc(w.ticket.allowed(), w.lateAgain)
@@ -187,6 +187,16 @@ func JoinWrites(ctx context.Context) (stored func()) {
 		}
 	})
 	return stored
+}
+
+// writesHaveTheirShare says that they are at least as many as the other requests under way. Until then their lines turn none away.
+// A write waits behind the reads at a dozen disks, so where reads are the cause, no fewer writes would make it quick.
+func (g *Gate) writesHaveTheirShare() bool {
+	writes := 0
+	for _, l := range g.writes {
+		writes += l.waiting
+	}
+	return 2*(writes+1) >= g.underWay
 }
 
 // AwaitDisks keeps a small write that has joined its line until the disks can soon store it. A flood cannot be told from a burst until

@@ -53,6 +53,9 @@ func (b *Bench) Fill(ctx context.Context) error {
 // Nothing is retried. A wrong answer is an error.
 func (b *Bench) Measure(ctx context.Context, row Row) (Score, error) {
 	clients, seed := b.spared(row), b.seedOf(row)
+	if len(clients) == 0 {
+		return Score{}, fmt.Errorf("%s leaves clients no gateway", row.Name)
+	}
 	overwriting, stopOverwriting := context.WithCancel(ctx)
 	defer stopOverwriting()
 	stale := make(chan error, 1)
@@ -87,7 +90,7 @@ func (b *Bench) spared(row Row) (clients load.Clients) {
 	rest := b.Clients
 	for _, site := range b.Cluster.Sites {
 		for _, g := range site.Gateways {
-			if !slices.ContainsFunc(row.faults, func(f fault) bool { return slices.Contains(f.hits, g) }) {
+			if !slices.ContainsFunc(row.faults, func(f fault) bool { return f.reaches(g) }) {
 				clients = append(clients, rest[0])
 			}
 			rest = rest[1:]

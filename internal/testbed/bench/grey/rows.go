@@ -55,6 +55,10 @@ type fault struct {
 	hits  []*topology.Process // the gateways that clients leave, as behind a perfect load balancer
 }
 
+func (f fault) reaches(gateway *topology.Process) bool {
+	return slices.ContainsFunc(f.hits, func(p *topology.Process) bool { return p.Name == gateway.Name })
+}
+
 // place is where a fault is made, and how much.
 type place struct {
 	cluster *topology.Cluster

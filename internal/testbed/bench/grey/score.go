@@ -95,6 +95,7 @@ const Columns = "FAULT\tBAD SECONDS\tQUIET P99\tP99\tP99 AFTER 3 S\tFAILED\tBETW
 // String is a line of a table. Each pair is for GETs and PUTs.
 func (s Score) String() string {
 	g, p := s.Gets, s.Puts
-	return fmt.Sprintf("%s\t%d/%d\t%.0f/%.0f ms\t%.0f/%.0f ms\t%.0f/%.0f ms\t%d/%d\t%.2f of quiet\t%s", s.Row, len(g.BadSeconds), len(p.BadSeconds),
-		g.QuietP99, p.QuietP99, g.P99, p.P99, g.SettledP99, p.SettledP99, g.Failed, p.Failed, s.Crossing/s.QuietCrossing, strings.Join(s.Misses(), ", "))
+	return fmt.Sprintf("%s\t%d/%d\t%.0f/%.0f ms\t%.0f/%.0f ms\t%.0f/%.0f ms\t%d of %d/%d of %d\t%.2f of quiet\t%s", s.Row, len(g.BadSeconds), len(p.BadSeconds),
+		g.QuietP99, p.QuietP99, g.P99, p.P99, g.SettledP99, p.SettledP99, g.Failed, g.Requests, p.Failed, p.Requests,
+		s.Crossing/s.QuietCrossing, strings.Join(s.Misses(), ", "))
 }

@@ -1,0 +1,1 @@
+# One estimate of each peer's delay

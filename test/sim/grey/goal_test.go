@@ -1,0 +1,70 @@
+package grey_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/grey"
+	"github.com/regrow-archive/regrow/test/fixture"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+const smallLab = lab + " --nodes-per-site 6 --racks-per-site 6 --fragments-per-site 3 --profile mbr"
+
+var brief = grey.Options{Rate: 60, Before: 4 * time.Second, During: 10 * time.Second, After: time.Second}
+
+// The first ledger stores the log, through the first gateway of site a.
+func TestClientsFeelOneSlowPartForThreeSecondsAtMost(t *testing.T) {
+	t.Parallel()
+	for _, row := range []string{"site-late=450ms", "nodes-late=1500ms", "gateway-late=600ms@a", "ledger-late=350ms", "site-flaps"} {
+		t.Run(row, func(t *testing.T) {
+			labtest.Simulate(t, smallLab, func(t *testing.T, c *labtest.Cluster) {
+				if misses := measure(t, c, brief, row).Misses(); misses != nil {
+					t.Errorf("the goal is missed in %v", misses)
+				}
+			})
+		})
+	}
+}
+
+func TestTheStatusCallsALateSiteLateAndNotLeaderless(t *testing.T) {
+	labtest.Simulate(t, fixture.TinySites, func(t *testing.T, c *labtest.Cluster) {
+		c.Stored = fixture.PutEach(t, c, "before/", 1)
+		c.Lab("slow", "c", "--by", "1200ms")
+		time.Sleep(3 * time.Second)
+		for range 3 {
+			s := c.Status()
+			if !has(s, "site-late", "c") || has(s, "no-healer", "c") || len(s.StripesByMissing) != 1 {
+				t.Fatalf("the status has %+v, and stripes that miss %v", s.Problems, s.StripesByMissing)
+			}
+		}
+		c.Lab("slow", "c", "--by", "0")
+		c.Await("no problem", func(s *report.Status) bool { return len(s.Problems) == 0 })
+	})
+}
+
+func TestTheStatusNamesALateLedger(t *testing.T) {
+	labtest.Simulate(t, fixture.TinySites, func(t *testing.T, c *labtest.Cluster) {
+		ledger := c.Processes("ledger", "c")[0].Name
+		c.Lab("slow", ledger, "--by", "400ms")
+		time.Sleep(3 * time.Second)
+		if s := c.Status(); !has(s, "server-late", ledger) {
+			t.Errorf("the status has %+v", s.Problems)
+		}
+	})
+}
+
+func TestADistantSiteIsNotLate(t *testing.T) {
+	labtest.Simulate(t, fixture.TinySites+" --rtt 280ms", func(t *testing.T, c *labtest.Cluster) {
+		c.Stored = fixture.PutEach(t, c, "far/", 2)
+		if s := c.Status(); len(s.Problems) > 0 || s.ThreeSiteBytes > 0 {
+			t.Errorf("the status has %+v, and %d bytes on three sites", s.Problems, s.ThreeSiteBytes)
+		}
+	})
+}
+
+func has(s *report.Status, kind, subject string) bool {
+	return slices.ContainsFunc(s.Problems, func(p report.Problem) bool { return string(p.Kind) == kind && p.Subject == subject })
+}
