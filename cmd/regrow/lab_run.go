@@ -54,6 +54,11 @@ func (c *labRunCmd) Run(ctx context.Context) error {
 	if c.Role == topology.Meta {
 		syncs.Obey()
 	}
+	if c.Role == topology.Gateway {
+		if p.Unencrypted, err = l.Thin(); err != nil {
+			return err
+		}
+	}
 	if c.Role == topology.Node {
 		if p.FS, err = l.Mount(p.Self, c.Dir); err != nil {
 			return err

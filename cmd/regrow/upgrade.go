@@ -33,6 +33,8 @@ func (c *upgradeFinishCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer cluster.Close()
+	// Writes need a key from the moment that the format rises. If gateways cannot take one, RaiseFormat says why.
+	_, _ = cluster.SyncKeyRing(ctx, nil)
 	was, err := cluster.RaiseFormat(ctx)
 	if err != nil {
 		return err

@@ -124,7 +124,7 @@ func New(c Config) *Gateway {
 	archiveFor := func(class pace.Class) *object.Archive {
 		return object.New(object.Config{
 			Cluster: c.Cluster, Map: c.Map, Sites: g.relay, Registry: g.S3.Catalog, Class: class, Dispute: g.disputes.Add, Log: c.Log,
-			Keys: c.Ring.Keys, Discard: g.discard, Disk: g.diskCache, Seed: c.Seed.For("archive", class),
+			Keys: c.Ring.Keys, FetchKeys: c.Ring.Fetch, Discard: g.discard, Disk: g.diskCache, Seed: c.Seed.For("archive", class),
 			Writes: &g.writes, OpenDetours: g.opener.wantDetours, OpenInTwoSites: g.opener.wantTwoSites,
 			Lacking: g.newLacking(),
 		})
@@ -181,7 +181,7 @@ func (g *Gateway) Live() error {
 // Ready is nil while it can also write any key.
 func (g *Gateway) Ready() error {
 	_, err := g.writable()
-	return errors.Join(g.Groups.Ready(), err)
+	return errors.Join(g.Groups.Ready(), g.Ring.Keys().Refusal(), err)
 }
 
 // failing says which requests mostly fail. A few that are far apart do not show that by themselves. But one failure is

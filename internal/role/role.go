@@ -54,6 +54,7 @@ type Config struct {
 	Inventory    func(node.Inventory) node.Inventory // for a node of a full-size lab
 	ProcessorUse func() float32                      // for a node; nil if they take no time
 	Seed         random.Seed                         // zero, unless it is simulated
+	Unencrypted  bool                                // for a gateway: see ringkeeper.Config
 	Log          *slog.Logger
 }
 
@@ -234,6 +235,7 @@ func (p *Process) gateway(ctx context.Context) error {
 	}
 	ring, err := ringkeeper.Open(ringkeeper.Config{
 		Cluster: p.Cluster, Self: p.Self, PKI: p.PKI, Dir: p.Dir, RootSecret: pki.MACSecret(face.RootAccess, face.RootSecret), Log: p.Log,
+		Unencrypted: p.Unencrypted,
 	})
 	if err != nil {
 		return err

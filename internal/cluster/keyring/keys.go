@@ -1,6 +1,7 @@
 package keyring
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
@@ -8,15 +9,15 @@ import (
 
 // Keys is a ring as reads and writes use it. It never changes.
 type Keys struct {
-	writing stripe.Key
+	writing Entry
 	all     map[stripe.KeyID]stripe.Key
 	trusted map[stripe.KeyID]stripe.Key
 	byBand  map[int]stripe.Key // the trusted ones
 }
 
-// Keys gives keys that write with this entry, which must be in the ring.
+// Keys gives keys that write with this entry, which must be in the ring. With the zero Entry they only read.
 func (r Ring) Keys(writing Entry) *Keys {
-	k := &Keys{writing.key(), map[stripe.KeyID]stripe.Key{}, map[stripe.KeyID]stripe.Key{}, map[int]stripe.Key{}}
+	k := &Keys{writing, map[stripe.KeyID]stripe.Key{}, map[stripe.KeyID]stripe.Key{}, map[int]stripe.Key{}}
 	for _, e := range r.Entries {
 		key := e.key()
 		k.all[e.ID] = key
@@ -38,17 +39,44 @@ func Only(rootSecret string) *Keys {
 }
 
 // Writing names the key for new data.
-func (k *Keys) Writing() stripe.KeyID { return k.writing.ID() }
+func (k *Keys) Writing() stripe.KeyID { return k.writing.ID }
 
-// ToSeal finds the key that a label names. A write that is under way may use one that has just been distrusted.
-func (k *Keys) ToSeal(id stripe.KeyID) (_ stripe.Key, found bool) {
-	key, found := k.all[id]
-	return key, found
+// Framing is that of new data. A key that follows from a first S3 key never encrypts, since too many have known that.
+func (k *Keys) Framing() stripe.Framing {
+	if k.writing.Drawn() {
+		return stripe.Encrypted
+	}
+	return stripe.Authenticated
 }
 
-// ToVerify finds the trusted key whose MACs an extent should have. That comes from the catalog, so no node has a say in it.
+// Refusal is nil if there is a key for new data.
+func (k *Keys) Refusal() error {
+	if k.writing.ID == 0 {
+		return errNoneReady
+	}
+	return nil
+}
+
+var errNoneReady = fmt.Errorf("%w: new data is encrypted, and gateways in %d sites do not yet have a trusted key for that. "+
+	"Start them, or run `regrow keyring sync`", stripe.ErrNoKey, LeastSites)
+
+// Has says whether Find would succeed.
+func (k *Keys) Has(id stripe.KeyID) bool {
+	_, found := k.all[id]
+	return found
+}
+
+// Find is a stripe.KeyFinder. A distrusted key still decrypts, and a write that is under way may still seal with it.
+func (k *Keys) Find(id stripe.KeyID) (stripe.Key, error) {
+	if key, found := k.all[id]; found {
+		return key, nil
+	}
+	return stripe.Key{}, stripe.NoKey(id)
+}
+
+// ToVerify finds the trusted key whose MACs or tags an extent should have. That comes from the catalog, so no node has a say in it.
 func (k *Keys) ToVerify(e stripe.Extent) (key stripe.Key, found bool) {
-	if e.Framing == stripe.Authenticated {
+	if e.Framing != stripe.Checksummed {
 		key, found = k.trusted[e.Key]
 	} else if e.HasMACTable() {
 		key, found = k.byBand[e.Stripe.Band()]

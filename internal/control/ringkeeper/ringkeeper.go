@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/keyring"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
@@ -30,6 +31,8 @@ import (
 const (
 	callLimit             = 5 * time.Second
 	leastPause, mostPause = time.Second, time.Minute
+	fetchPause            = 250 * time.Millisecond // between the rounds that Fetch asks for, however many wait
+	fetchPoll             = 10 * time.Millisecond
 )
 
 // Config is what a keeper needs from outside.
@@ -39,7 +42,10 @@ type Config struct {
 	PKI        pki.Folder // whose ring is read, if it has one
 	Dir        string     // the gateway's own
 	RootSecret string     // as pki.MACSecret spells it
-	Log        *slog.Logger
+	// Unencrypted lets a benchmark of 64 GiB fit in 5 GB, on disks that leave out zeros. Only such labs set it, and no cluster
+	// file can. See journal/encryption.md.
+	Unencrypted bool
+	Log         *slog.Logger
 }
 
 // Trade gives a ring to another gateway.
@@ -55,11 +61,13 @@ func OverWire(client *wire.Client) Trade {
 // Keeper is one gateway's.
 type Keeper struct {
 	Config
-	root    keyring.Entry
-	atStart []stripe.KeyID
-	changed chan struct{}
-	now     atomic.Pointer[state]
-	turn    chan struct{} // is held while the state is replaced, which may wait for the disk
+	root         keyring.Entry
+	atStart      []stripe.KeyID
+	changed      chan struct{}
+	wanted       chan struct{} // a round with every gateway, whatever it has said before
+	begun, ended atomic.Int64  // such rounds
+	now          atomic.Pointer[state]
+	turn         chan struct{} // is held while the state is replaced, which may wait for the disk
 
 	mu    sync.Mutex
 	peers map[string]peer
@@ -82,7 +90,7 @@ type peer struct {
 // Open reads the copies that this machine has. A wrong one in the pki folder is the operator's to mend. The gateway's own
 // is moved aside, since the others will give it the keys again.
 func Open(c Config) (*Keeper, error) {
-	k := &Keeper{Config: c, changed: make(chan struct{}, 1), turn: make(chan struct{}, 1), peers: map[string]peer{}}
+	k := &Keeper{Config: c, changed: make(chan struct{}, 1), wanted: make(chan struct{}, 1), turn: make(chan struct{}, 1), peers: map[string]peer{}}
 	name := c.Cluster().Name
 	stored, err := pki.ReadKeyRing(pki.KeyRingFile(c.PKI), name)
 	if err != nil {
@@ -110,16 +118,14 @@ func (k *Keeper) file() string { return filepath.Join(k.Dir, "keyring") }
 
 func (k *Keeper) publish(ring, stored keyring.Ring) {
 	s := &state{ring: ring, stored: stored, byRoot: ring.Keys(k.root)}
-	s.byNewest = s.byRoot
-	if newest, found := ring.Newest(); found {
-		s.byNewest = ring.Keys(newest)
-	}
+	newest, _ := ring.Newest()
+	s.byNewest = ring.Keys(newest)
 	k.now.Store(s)
 }
 
 // Keys are those to read and write with now.
 func (k *Keeper) Keys() *keyring.Keys {
-	if k.Cluster().Edition.ClusterFormat() < release.ThirdFormat {
+	if k.Unencrypted || k.Cluster().Edition.ClusterFormat() < release.ThirdFormat {
 		return k.now.Load().byRoot
 	}
 	return k.now.Load().byNewest
@@ -208,7 +214,7 @@ func (k *Keeper) peer(name string) peer {
 func (k *Keeper) Run(ctx context.Context, trade Trade) {
 	for pause := leastPause; ; {
 		var again <-chan time.Time
-		if !k.spread(ctx, trade) {
+		if !k.spread(ctx, trade, false) {
 			again = time.After(pause)
 		}
 		select {
@@ -216,14 +222,32 @@ func (k *Keeper) Run(ctx context.Context, trade Trade) {
 			return
 		case <-k.changed:
 			pause = leastPause
+		case <-k.wanted:
+			k.begun.Add(1)
+			k.spread(ctx, trade, true)
+			k.ended.Add(1)
+			_ = pace.Sleep(ctx, fetchPause)
 		case <-again:
 			pause = min(2*pause, mostPause)
 		}
 	}
 }
 
-// spread trades with the gateways that are not known to have this ring, and says whether all had it.
-func (k *Keeper) spread(ctx context.Context, trade Trade) (settled bool) {
+// Fetch trades with all the other gateways. It returns once the keys are enough, all have had their turn, or callLimit has passed.
+func (k *Keeper) Fetch(ctx context.Context, enough func(*keyring.Keys) bool) {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	earlier := k.begun.Load()
+	select {
+	case k.wanted <- struct{}{}:
+	default:
+	}
+	for !enough(k.Keys()) && k.ended.Load() <= earlier && pace.Sleep(ctx, fetchPoll) == nil {
+	}
+}
+
+// spread trades with all the gateways, or with those that are not known to have this ring, and says whether all had it.
+func (k *Keeper) spread(ctx context.Context, trade Trade, all bool) (settled bool) {
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
 	ring := k.now.Load().ring
@@ -232,7 +256,7 @@ func (k *Keeper) spread(ctx context.Context, trade Trade) (settled bool) {
 	settled = true
 	for _, g := range k.others() {
 		p := k.peer(g.Name)
-		if p.answer != nil && p.answer.Ring.Equal(ring) && len(ring.DrawnBeyond(p.answer.OnDisk)) == 0 {
+		if !all && p.answer != nil && p.answer.Ring.Equal(ring) && len(ring.DrawnBeyond(p.answer.OnDisk)) == 0 {
 			continue
 		}
 		settled = false
@@ -283,8 +307,8 @@ func (k *Keeper) Problems() (problems []report.Problem) {
 	}
 	if !s.ring.HasOwnKey() {
 		problems = append(problems, report.Problem{
-			Kind: "no-key-ring", Severity: report.Warning,
-			Text:   "The gateways have no key of the data's own, so the MACs of new data follow from the first S3 key.",
+			Kind: "no-key-ring", Severity: report.Error,
+			Text:   "The gateways have no key to encrypt new data with, so they refuse writes.",
 			Action: "Run `regrow keyring sync` where the pki folder is kept.",
 		})
 	}

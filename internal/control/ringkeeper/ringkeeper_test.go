@@ -131,7 +131,7 @@ func (g *gateways) verifies(name string, id stripe.KeyID) bool {
 
 func TestNoKeyIsUsedUntilThreeSitesHaveItOnDisk(t *testing.T) {
 	withGateways(t, release.ThirdFormat, func(g *gateways) {
-		g.want("abcd", keyring.Only(g.root).Writing(), "no-key-ring")
+		g.want("abcd", 0, "no-key-ring") // and not with the key that follows from the first S3 key
 		g.cutOff("d")
 		broken := filepath.Join(g.dir, "c")
 		g.must(errors.Join(os.RemoveAll(broken), os.WriteFile(broken, nil, 0o600)))
@@ -191,6 +191,24 @@ func TestAWrongRingInThePKIFolderIsNamed(t *testing.T) {
 		g.must(pki.WriteKeyRing(pki.KeyRingFile(c.PKI), keyring.OfRootKey("other", "secret", time.Now())))
 		if _, err := Open(c); err == nil || !strings.Contains(err.Error(), pki.KeyRingFile(c.PKI)+`: the key ring is of the cluster "other"`) {
 			t.Errorf("it starts with %v", err)
+		}
+	})
+}
+
+func TestAGatewayFetchesAKeyThatNobodyHasPassedOn(t *testing.T) {
+	withGateways(t, release.ThirdFormat, func(g *gateways) {
+		g.stops["a"]() // so it only answers
+		id, b := g.add(), g.running["b"]
+		has := func(id stripe.KeyID) func(*keyring.Keys) bool { return func(k *keyring.Keys) bool { return k.Has(id) } }
+		if b.Keys().Has(id) {
+			t.Fatal("the key was passed on")
+		}
+		began := time.Now()
+		if b.Fetch(t.Context(), has(id)); !b.Keys().Has(id) {
+			t.Error("the key was not fetched")
+		}
+		if b.Fetch(t.Context(), has(id+1)); time.Since(began) > time.Second {
+			t.Errorf("it took %v to find one key, and that nobody has another", time.Since(began))
 		}
 	})
 }

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	blockOverhead    = 176 // of its entry and its place in the index
+	blockOverhead    = 192 // of its entry and its place in the index
 	candidates       = 8   // of which the coldest is pushed out
 	countersPerBlock = 64
 )

@@ -3,7 +3,7 @@
 //
 // A write returns only when every fragment of every stripe is durable on its node. If one is not,
 // that stripe is written again to another volume under a new id. A read gives out no byte before
-// its block has matched the checksum that was coded with it, and its MAC, other sites or the catalog's MD5 have borne it out.
+// its block has matched the checksum that was coded with it, and its tag or MAC, other sites or the catalog's MD5 have borne it out.
 // Only a reader that has a hash of its own (stripe.Hashed) gets blocks without MACs on their checksum alone.
 package object
 
@@ -66,7 +66,7 @@ type Config struct {
 	Map      *clustermap.Map
 	Sites    Sites
 	Registry Registry
-	Keys     func() *keyring.Keys            // for the MACs
+	Keys     func() *keyring.Keys
 	Class    pace.Class                      // of all its reads and writes
 	Dispute  func(*volume.Volume, stripe.ID) // is told of a stripe that was right only without fragments that look good
 	Discard  func(*volume.Volume, stripe.ID) // if it is not nil, has the room of an attempt freed that a full node refused
@@ -75,6 +75,8 @@ type Config struct {
 	Seed     random.Seed
 	Log      *slog.Logger
 
+	// FetchKeys, if it is not nil, asks the other gateways for their keys, and waits a little until Keys gives enough.
+	FetchKeys func(_ context.Context, enough func(*keyring.Keys) bool)
 	// OpenDetours has volumes opened that each leave out one of some sites, or usual ones if it is given none. It does not wait.
 	// If it is nil, no detour is taken.
 	OpenDetours func(placement.Kind, []topology.SiteID)

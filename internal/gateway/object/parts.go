@@ -105,10 +105,10 @@ func (a *Archive) ServeAnnouncement(_ context.Context, q *protocol.Announcement)
 // An error promises that it has left nothing which a restore would take.
 func (a *Archive) ServePack(ctx context.Context, q *protocol.PackRequest) (*protocol.Packed, error) {
 	l := q.Label
-	if l.Length == 0 || l.Length > ShortRun || l.Framing != stripe.Authenticated || q.Len() != l.RunSize(int(l.Length)) {
+	if l.Length == 0 || l.Length > ShortRun || l.Framing == stripe.Checksummed || q.Len() != l.RunSize(int(l.Length)) {
 		return nil, errors.New("a part does not have its label's length")
-	} else if _, found := a.Keys().ToSeal(l.MACKey); !found { // the part's gateway then stores it
-		return nil, errNoKey(l.MACKey)
+	} else if _, err := a.finder(ctx)(l.RingKey); err != nil { // the part's gateway then stores it
+		return nil, err
 	}
 	extents, err := a.packer.join(&part{group: q.Group, label: q.Label, run: q.Bytes(), account: q.Account, copied: q.Release})
 	switch {

@@ -25,7 +25,9 @@ func (r *Run) Free() { buffer.Put(r.data) }
 
 // Load reads a body of this size, to be stored beside others.
 func (a *Archive) Load(label stripe.Label, body io.Reader, size int) (_ *Run, err error) {
-	label = a.stamp(label)
+	if label, err = a.stamp(label); err != nil {
+		return nil, err
+	}
 	label.Sharers = 1
 	r := &Run{data: buffer.Reserve(label.RunSize(size))}
 	if r.label, err = (&source{body: body}).whole(r.data, label, size); err != nil {
@@ -127,7 +129,10 @@ func (a *Archive) storeObjects(
 		labels[i].Sharers = uint16(len(runs))
 	}
 	data := runs[0].data
-	if len(runs) > 1 {
+	if len(runs) == 1 && b.pack { // place encrypts in place, and the caller may store a run again
+		data = append(buffer.Get(size)[:0], data...)
+		defer buffer.Put(data)
+	} else if len(runs) > 1 {
 		labels = append([]stripe.Label{stripe.DirectoryOf(labels)}, labels...)
 		data = buffer.Get(labels[0].Room() + size)[:labels[0].Room()]
 		for _, r := range runs {

@@ -14,7 +14,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/stripeio/gather"
 )
 
-// A node can forge a checksum, so blocks need more before they are given out. MACs of a trusted key of the ring are enough.
+// A node can forge a checksum, so blocks need more before they are given out. Tags or MACs of a trusted key of the ring are enough.
 // Other blocks must come out the same without each site that had a part in them.
 // Failing that, all that they belong to must have the catalog's MD5: see whole.go.
 
@@ -31,6 +31,9 @@ type method func(context.Context, *volume.Volume, blocks, gather.Distrust) (deco
 
 // readFramed gives blocks from the nodes, which no one site can have forged, unless the caller has a hash to find that out.
 func (a *Archive) readFramed(ctx context.Context, v *volume.Volume, b blocks) (data, memory []byte, err error) {
+	if _, err := a.toDecrypt(ctx, b.Extent); err != nil {
+		return nil, nil, err
+	}
 	var got decoded
 	switch made := a.wholes.macsOf(b.Extent); {
 	case made != nil:
@@ -42,7 +45,7 @@ func (a *Archive) readFramed(ctx context.Context, v *volume.Volume, b blocks) (d
 	default:
 		got, err = a.readBy(ctx, v, b, a.byMACs)
 		// The MACs may be of an earlier key with the same band. That must lose no data.
-		if errors.Is(err, errWrongMAC) || errors.Is(err, errNoMACs) {
+		if b.Framing != stripe.Encrypted && (errors.Is(err, errWrongMAC) || errors.Is(err, errNoMACs)) {
 			got, err = a.readBy(ctx, v, b, a.confirmed)
 		}
 	}
@@ -95,8 +98,13 @@ func (a *Archive) findFaulty(v *volume.Volume, id stripe.ID, attempt func(gather
 	return err
 }
 
-// checked gives blocks that match their checksums.
+// checked gives blocks that match their checksums, and that can be decrypted, even if their key is not trusted.
 func (a *Archive) checked(ctx context.Context, v *volume.Volume, b blocks, d gather.Distrust) (decoded, error) {
+	if key, err := a.toDecrypt(ctx, b.Extent); err != nil {
+		return decoded{}, err
+	} else if b.Framing == stripe.Encrypted {
+		return a.byVouching(func(b blocks, framed []byte) bool { return key.Vouches(b.Extent, b.first, framed, nil) })(ctx, v, b, d)
+	}
 	offset, length := b.framed()
 	got, err := a.decode(ctx, v, b.Extent, offset, length, d)
 	if err == nil {
@@ -142,7 +150,9 @@ func (a *Archive) confirmed(ctx context.Context, v *volume.Volume, b blocks, d g
 			return got, err
 		}
 		hash := w.NewVerifier()
-		b.Framing.Feed(hash, got.data)
+		if err := a.feed(ctx, hash, b, got.data); err != nil {
+			return got, err
+		}
 		return got, verdict(hash)
 	}
 	others := a.beginConfirming(ctx, v, b, d)
@@ -185,13 +195,9 @@ func (a *Archive) vouches(b blocks, framed, table []byte) bool {
 	return found && key.Vouches(b.Extent, b.first, framed, table)
 }
 
-func errNoKey(id stripe.KeyID) error {
-	return fmt.Errorf("this gateway's key ring lacks the key %v", id)
-}
-
-// carriesMACs says that each of an extent's blocks is followed by a MAC of a trusted key.
+// carriesMACs says that each of an extent's blocks is followed by a tag or a MAC of a trusted key.
 func (a *Archive) carriesMACs(e stripe.Extent) bool {
-	return e.Framing == stripe.Authenticated && a.authenticates(e)
+	return e.Framing != stripe.Checksummed && a.authenticates(e)
 }
 
 // leftToHash says whether an extent's blocks are given out on their checksums alone. They must then stay out of the cache.

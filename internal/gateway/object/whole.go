@@ -1,6 +1,7 @@
 package object
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -82,11 +83,12 @@ func (a *Archive) hash(ctx context.Context, w stripe.Whole, without []topology.N
 			return nil, err
 		}
 		d := gather.Distrust{Without: v.Where(func(id topology.NodeID) bool { return slices.Contains(without, id) })}
+		var unfed error
 		_, err = a.stretch(ctx, v, b, d, func(framed []byte) {
-			b.Framing.Feed(hash, framed)
+			unfed = a.feed(ctx, hash, b, framed)
 			made[b.Extent] = append(made[b.Extent], a.own.MACs(b.Extent, b.first, framed)...)
 		})
-		if err != nil {
+		if err = cmp.Or(err, unfed); err != nil {
 			return nil, err
 		}
 	}

@@ -71,6 +71,7 @@ var answers = []struct {
 	{catalog.ErrFull, http.StatusInsufficientStorage, "InsufficientStorage"},
 	{stripe.ErrNoSpace, http.StatusInsufficientStorage, "InsufficientStorage"},
 	{stripe.ErrNoPlacement, http.StatusServiceUnavailable, "ServiceUnavailable"},
+	{stripe.ErrNoKey, http.StatusServiceUnavailable, "ServiceUnavailable"},
 	{stripe.ErrUnreadable, http.StatusServiceUnavailable, "ServiceUnavailable"},
 	{context.DeadlineExceeded, http.StatusServiceUnavailable, "ServiceUnavailable"},
 }

@@ -46,25 +46,55 @@ func (c *Client) SyncKeyRing(ctx context.Context, change func(keyring.Ring) (key
 	return c.tradeRings(ctx) // which tells them of the keys that they have just made ready
 }
 
-// tradeRings merges the folder's ring with each gateway's.
-func (c *Client) tradeRings(ctx context.Context) (*SyncedRing, error) {
+// keyFinder has the keys of the pki folder, and of any gateways that answer. It changes nothing.
+func (c *Client) keyFinder(ctx context.Context) (stripe.KeyFinder, error) {
+	name := c.Cluster().Name
+	ring, err := pki.ReadKeyRing(pki.KeyRingFile(c.keys), name)
+	if err != nil {
+		return nil, err
+	}
+	own := ring.Keys(keyring.Entry{})
+	all := sync.OnceValue(func() *keyring.Keys {
+		_, answers, _ := c.offerRing(ctx, keyring.Ring{Cluster: name})
+		for _, answer := range answers {
+			if answer != nil {
+				ring, _ = ring.Merge(answer.Ring) // one that is refused gives no keys
+			}
+		}
+		return ring.Keys(keyring.Entry{})
+	})
+	return func(id stripe.KeyID) (stripe.Key, error) {
+		if own.Has(id) {
+			return own.Find(id)
+		}
+		return all().Find(id)
+	}, nil
+}
+
+// offerRing gives a ring to every gateway. Each has an answer or a failure.
+func (c *Client) offerRing(ctx context.Context, r keyring.Ring) (gateways []*topology.Process, answers []*protocol.MergedRing, failures []error) {
 	ctx, cancel := context.WithTimeout(ctx, tradeLimit)
 	defer cancel()
+	for _, site := range c.Cluster().LiveSites() {
+		gateways = append(gateways, site.Gateways...)
+	}
+	answers, failures = make([]*protocol.MergedRing, len(gateways)), make([]error, len(gateways))
+	var calls sync.WaitGroup
+	for i, g := range gateways {
+		calls.Go(func() { answers[i], failures[i] = protocol.MergeRing.Call(ctx, c.via(g.Site), wire.Control, g, &r) })
+	}
+	calls.Wait()
+	return gateways, answers, failures
+}
+
+// tradeRings merges the folder's ring with each gateway's.
+func (c *Client) tradeRings(ctx context.Context) (*SyncedRing, error) {
 	name := c.Cluster().Name
 	own, err := pki.ReadKeyRing(pki.KeyRingFile(c.keys), name)
 	if err != nil {
 		return nil, err
 	}
-	var gateways []*topology.Process
-	for _, site := range c.Cluster().LiveSites() {
-		gateways = append(gateways, site.Gateways...)
-	}
-	answers, failures := make([]*protocol.MergedRing, len(gateways)), make([]error, len(gateways))
-	var calls sync.WaitGroup
-	for i, g := range gateways {
-		calls.Go(func() { answers[i], failures[i] = protocol.MergeRing.Call(ctx, c.via(g.Site), wire.Control, g, &own) })
-	}
-	calls.Wait()
+	gateways, answers, failures := c.offerRing(ctx, own)
 	if !slices.Contains(failures, nil) {
 		return nil, fmt.Errorf("no gateway takes the key ring (%w); check that the cluster is running, at 0.3.0 or later", errors.Join(failures[:1]...))
 	}

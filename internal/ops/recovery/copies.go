@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -43,7 +44,7 @@ func (c Cluster) CopiesSince(ctx context.Context, since, newestObject time.Time,
 		return nil, err
 	}
 	var mu sync.Mutex
-	copies, r := &Copies{byName: make(map[catalog.Name][]*write)}, newReader(c)
+	copies, r := &Copies{byName: make(map[catalog.Name][]*write)}, newReader(ctx, c)
 	known := make(map[stripe.Ref]bool) // Follow is called for one entry at a time
 	copies.gone = func(x stripe.Extent) bool {
 		if _, asked := known[x.Ref()]; !asked {
@@ -57,6 +58,9 @@ func (c Cluster) CopiesSince(ctx context.Context, since, newestObject time.Time,
 			return nil
 		}
 		writes, err := r.read(ctx, blob)
+		if errors.Is(err, stripe.ErrNoKey) { // to go on would leave the copies without records
+			return err
+		}
 		mu.Lock()
 		defer mu.Unlock()
 		if err != nil {
@@ -111,7 +115,7 @@ func (r reader) firstLabel(ctx context.Context, from source) *stripe.Label {
 	if got.Errs[0] != nil {
 		return nil
 	}
-	label, _, _ := stripe.ParseRun(from.ID, start, 0)
+	label, _, _ := r.keys.ParseRun(from.ID, start, 0)
 	return label
 }
 

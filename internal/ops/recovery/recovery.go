@@ -16,6 +16,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/backup"
 	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/control/clock"
 	"github.com/regrow-archive/regrow/internal/etcd/access"
@@ -35,6 +36,8 @@ type Cluster struct {
 	Wall   clock.Wall // optional: stands for this machine's clock
 
 	RootSecret backup.RootSecret
+	// Keys gives those of the key ring, without which no encrypted label can be read. It is optional.
+	Keys func(context.Context) (stripe.KeyFinder, error)
 	// Archive has the ledgers' log and checkpoints.
 	Archive func() (*archive.Archive, error)
 	// Ledgers asks them how they are.

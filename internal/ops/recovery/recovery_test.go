@@ -132,7 +132,7 @@ func TestReadBlobJoinsRunsInAnyOrder(t *testing.T) {
 			data := make([]byte, 200)
 			copy(data[label.Room():], text[start:start+3])
 			stripe.SealRun(from.ID, data, 0, label)
-			return openStripe(from.ID, 1, 1, data)
+			return openStripe(nil, from.ID, 1, 1, data)
 		}))
 		var got []int
 		for _, w := range writes {

@@ -3,6 +3,7 @@ package recovery
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -46,13 +47,14 @@ type salvage struct {
 
 	mu     sync.Mutex
 	report *Report
+	noKey  error                         // of a read. It is no loss, so it cannot be accepted as one
 	packs  map[stripe.ID]func() []*write // see readListed
 }
 
 func (s *salvage) run(ctx context.Context) (err error) {
 	clock := s.clock(ctx)
 	s.packs = make(map[stripe.ID]func() []*write)
-	s.Catalog, s.abandoned, s.reader = s.Catalog.WithClock(clock), clock.Now().Add(-s.File.Timing.AbandonAfter), newReader(s.Cluster)
+	s.Catalog, s.abandoned, s.reader = s.Catalog.WithClock(clock), clock.Now().Add(-s.File.Timing.AbandonAfter), newReader(ctx, s.Cluster)
 	if !s.DryRun {
 		if s.hold, err = s.Catalog.Hold(ctx, s.group); err != nil {
 			return err
@@ -83,10 +85,11 @@ func (s *salvage) run(ctx context.Context) (err error) {
 		return err
 	}
 	byKey, err := s.read(ctx, blobs)
-	if err != nil {
+	if err = cmp.Or(err, s.noKey); err != nil {
 		return err
 	}
-	return inParallel(ctx, "filling the catalog", s.Progress, keysAtOnce, slices.Collect(maps.Values(byKey)), s.settle)
+	err = inParallel(ctx, "filling the catalog", s.Progress, keysAtOnce, slices.Collect(maps.Values(byKey)), s.settle)
+	return cmp.Or(err, s.noKey)
 }
 
 // doubt needs the lock.
@@ -99,7 +102,7 @@ func (s *salvage) doubt(text string) {
 func (s *salvage) inDoubt() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return len(s.report.Doubts) > 0 && !s.AcceptLoss
+	return len(s.report.Doubts) > 0 && !s.AcceptLoss || s.noKey != nil
 }
 
 func (s *salvage) count(n *int) {
@@ -167,6 +170,9 @@ func (s *salvage) readBlob(ctx context.Context, blob []source) []*write {
 func (s *salvage) noteRead(writes []*write, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if errors.Is(err, stripe.ErrNoKey) {
+		s.noKey = err
+	}
 	if err != nil {
 		s.report.Unreadable++
 	}

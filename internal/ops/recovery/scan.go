@@ -195,9 +195,9 @@ func (a *assembly) finish(read func(source) ([]run, error)) (*write, error) {
 }
 
 // openStripe verifies a stripe's data and splits it into runs, which share its memory.
-func openStripe(id stripe.ID, v volume.ID, partSize int, data []byte) (runs []run, err error) {
+func openStripe(keys stripe.KeyFinder, id stripe.ID, v volume.ID, partSize int, data []byte) (runs []run, err error) {
 	for offset := 0; ; {
-		label, first, err := stripe.ParseRun(id, data, offset)
+		label, first, err := keys.ParseRun(id, data, offset)
 		if label == nil {
 			return runs, err
 		}
@@ -206,7 +206,7 @@ func openStripe(id stripe.ID, v volume.ID, partSize int, data []byte) (runs []ru
 		if offset > len(data) {
 			return nil, errors.New("a run ends after its stripe")
 		}
-		if r.data, err = label.Framing.Open(id, first, data[first:offset]); err != nil {
+		if r.data, err = keys.Open(r.extent, data[first:offset]); err != nil {
 			return nil, err
 		}
 		runs = append(runs, r)
@@ -219,6 +219,7 @@ type reader struct {
 	memory   *semaphore.Weighted
 	ask      func(context.Context, topology.NodeID, *protocol.VouchRequest) (*map[stripe.ID]protocol.Fingerprint, error)
 	stalls   *stalls
+	keys     stripe.KeyFinder
 }
 
 // stalls keeps a node that has hung from holding up every stripe. The zero value has none.
@@ -232,7 +233,7 @@ func (s *stalls) has(n topology.NodeID) bool {
 }
 
 // newReader asks every site's nodes itself, since no gateway may be running.
-func newReader(c Cluster) reader {
+func newReader(ctx context.Context, c Cluster) reader {
 	file := func() *topology.Cluster { return c.File }
 	var sites []*gather.Site
 	for _, s := range c.File.Sites {
@@ -248,7 +249,22 @@ func newReader(c Cluster) reader {
 			pieces, _, err := sites[q.From].Sum(ctx, q)
 			return pieces, err
 		},
-	}, semaphore.NewWeighted(readMemory), ask, new(stalls)}
+	}, semaphore.NewWeighted(readMemory), ask, new(stalls), c.finder(ctx)}
+}
+
+// finder gets the keys when the first is needed.
+func (c Cluster) finder(ctx context.Context) stripe.KeyFinder {
+	if c.Keys == nil {
+		return nil
+	}
+	keys := sync.OnceValues(func() (stripe.KeyFinder, error) { return c.Keys(ctx) })
+	return func(id stripe.KeyID) (stripe.Key, error) {
+		find, err := keys()
+		if err != nil {
+			return stripe.Key{}, fmt.Errorf("%w: %w", stripe.ErrNoKey, err)
+		}
+		return find(id)
+	}
 }
 
 func (r reader) read(ctx context.Context, blob []source) ([]*write, error) {
@@ -270,6 +286,7 @@ func (r reader) readStripe(ctx context.Context, from source) (runs []run, err er
 	partSize := from.Length / uint32(c.Parts())
 	data := make([]byte, c.DataParts()*int(partSize))
 	batch := protocol.Batch{Cuts: []protocol.Cut{{Stripe: from.ID, PartSize: partSize, Length: partSize}}, Manifests: true}
+	var noKey error // counts only if the holders bear the stripe out, since one of them may have made up the key's id
 	decode := func(without code.Set) attempt {
 		ctx, cancel := context.WithTimeout(ctx, callLimit)
 		defer cancel()
@@ -281,13 +298,16 @@ func (r reader) readStripe(ctx context.Context, from source) (runs []run, err er
 		a := attempt{asked: got.Asked, err: got.Errs[0]}
 		if a.err == nil {
 			a.prints = fingerprints(c, got.Manifests[0], data)
-			runs, a.err = openStripe(from.ID, v.ID, int(partSize), data)
+			runs, a.err = openStripe(r.keys, from.ID, v.ID, int(partSize), data)
+			if noKey = nil; errors.Is(a.err, stripe.ErrNoKey) {
+				noKey, a.err = a.err, nil
+			}
 		}
 		batch.Check = batch.Check || a.err != nil
 		return a
 	}
 	err = confirm(v, from.has, decode, func(some code.Set) map[code.Position]protocol.Fingerprint { return r.vouch(ctx, from, some) })
-	if err = cmp.Or(err, ctx.Err()); err != nil {
+	if err = cmp.Or(err, ctx.Err(), noKey); err != nil {
 		return nil, fmt.Errorf("stripe %v of volume %d cannot be read: %w", from.ID, v.ID, err)
 	}
 	return runs, nil

@@ -75,6 +75,15 @@ func (info Info) medium() vfs.FS {
 	return vfs.Default
 }
 
+// Thin says whether the nodes' disks leave out zeros.
+func (l *Lab) Thin() (bool, error) {
+	info, err := l.readInfo()
+	if err != nil {
+		return false, err
+	}
+	return info.Thin, nil
+}
+
 // Mount returns the file system that a node is to store on, in the lab that has this board.
 func (l *Lab) Mount(node *topology.Process, dir string) (vfs.FS, error) {
 	info, err := l.readInfo()
