@@ -204,10 +204,10 @@ func TestAGatewayFetchesAKeyThatNobodyHasPassedOn(t *testing.T) {
 			t.Fatal("the key was passed on")
 		}
 		began := time.Now()
-		if b.Fetch(t.Context(), has(id)); !b.Keys().Has(id) {
+		if b.Fetch(g.t.Context(), has(id)); !b.Keys().Has(id) {
 			t.Error("the key was not fetched")
 		}
-		if b.Fetch(t.Context(), has(id+1)); time.Since(began) > time.Second {
+		if b.Fetch(g.t.Context(), has(id+1)); time.Since(began) > time.Second {
 			t.Errorf("it took %v to find one key, and that nobody has another", time.Since(began))
 		}
 	})
