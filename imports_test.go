@@ -40,7 +40,7 @@ var layers = []struct {
 	{pure, "cluster/placement"},
 	{pure, "cluster/outlook"},
 	{pure, "cluster/maintenance"},
-	{pure, "healer/schedule healer/progress ops/forecast ops/monitor"},
+	{pure, "healer/schedule healer/spares healer/progress ops/forecast ops/monitor"},
 	{pure, "healer/core ops/change"},
 
 	{edge, "base/detach base/diskerr etcd/access etcd/ledgerapi gateway/diskcache gateway/underway"},

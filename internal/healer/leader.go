@@ -55,6 +55,7 @@ type leader struct {
 	growth   progress.Growth
 
 	targets targets
+	spares  spareKeeper
 }
 
 func newLeader(ctx context.Context, c Config, term *clustermap.Term, client *wire.Client, orders *orders, now func() time.Time) *leader {
@@ -87,6 +88,8 @@ func (h *leader) lead(ctx context.Context) {
 	h.repeat(ctx, time.Second, "measure the other sites' volumes", h.measurer())
 	h.repeat(ctx, tickEvery, "keep the roll on the nodes", h.rollKeeper())
 	h.repeat(ctx, time.Minute, "reach the other sites", h.warm)
+	h.repeat(ctx, time.Second, "rank the spare parities", h.rankSpares)
+	h.repeat(ctx, time.Second, "keep the spare parities", h.keepSpares)
 	h.tasks.Go(func() { h.reclaim.Run(ctx) })
 	for ctx.Err() == nil {
 		_, changed := h.Map.Get()

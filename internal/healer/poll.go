@@ -83,7 +83,7 @@ func (h *leader) patience() time.Duration {
 func (h *leader) pollNode(ctx context.Context, w *polled) {
 	asked, strays := time.Now(), h.reclaim.Strays(w.ID)
 	h.lock()
-	q, boot := &protocol.NodePoll{Receipt: h.receiptFor(w), Mended: h.core.Mended(w.ID), Strays: strays}, w.meter.Boot
+	q, boot := &protocol.NodePoll{Receipt: h.receiptFor(w), Mended: h.core.Mended(w.ID), Strays: strays, Evict: h.spares.evict[w.ID]}, w.meter.Boot
 	h.mu.Unlock()
 
 	limited, cancel := pace.WithPatience(ctx, h.patience)

@@ -43,6 +43,9 @@ func (h *leader) report(ctx context.Context, q *protocol.StatusRequest) (*protoc
 	h.reportRepair(&r.Repair, q.Detail)
 	h.reportOperator(r)
 	h.reportStandstill(r)
+	if site := h.spareSite(); site != nil {
+		r.Site.Spares = site.Coverage()
+	}
 	data := h.clientsData()
 	for _, v := range h.snapshot.Volumes {
 		usage, all := data[v.ID], h.core.Fullest(v)

@@ -30,6 +30,7 @@ type Status struct {
 	WriteSites        int           `json:"write_sites"`              // that a new object goes to, or 0
 	WritesRefused     string        `json:"writes_refused,omitempty"` // why, if they are
 	Repair            Repair        `json:"repair"`
+	Spares            Spares        `json:"spares"`
 	Check             Check         `json:"check"`
 	Metadata          []Group       `json:"metadata"`
 	Sites             []Site        `json:"sites"`
@@ -200,6 +201,7 @@ type Site struct {
 	Unreferenced Unreferenced `json:"unreferenced"`
 	Audit        Audit        `json:"audit"`
 	Log          Log          `json:"log"`
+	Spares       SiteSpares   `json:"spares,omitzero"`
 }
 
 // Log is the stripes in which a site keeps the ledgers' log and checkpoints. They count as no client's data.

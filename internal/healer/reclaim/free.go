@@ -274,7 +274,11 @@ func (r *Reclaimer) free(ctx context.Context, v *volume.Volume, dead []stripe.ID
 		})
 	}
 	wg.Wait()
-	return freeing{byMost: 2*int(done.Load()) > v.Width(), refused: refused.Load()}
+	outcome := freeing{byMost: 2*int(done.Load()) > v.Width(), refused: refused.Load()}
+	if outcome.byMost && r.Freed != nil {
+		r.Freed(ctx, v, dead)
+	}
+	return outcome
 }
 
 func (r *Reclaimer) freeAt(ctx context.Context, at place, dead []stripe.ID, before permits, why evidence) error {

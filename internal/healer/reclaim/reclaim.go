@@ -104,6 +104,9 @@ type Config struct {
 
 	Reprieves *Reprieves // the same for every term
 
+	// Freed, if set, is told of dead stripes that most of a volume's holders have just freed.
+	Freed func(context.Context, *volume.Volume, []stripe.ID)
+
 	// Begin is called before metadata is read. Nothing is erased on its word unless confirm then succeeds.
 	Begin func() (confirm func(context.Context) error)
 }

@@ -55,6 +55,8 @@ var doors = []door{
 	opensFor(Have, gateway, healer),
 	opensFor(Rebuild, healer),
 	opensFor(Vet, healer),
+	opensFor(MakeSpares, healer),
+	opensFor(DropSpare, healer),
 	opensFor(Free, healer),
 	opensFor(Witness, gateway, healer, admin),
 	opensFor(SealAll, admin),

@@ -47,6 +47,8 @@ type NodePoll struct {
 	Receipt Receipt `cbor:",omitzero"`
 	Mended  Damage  // the node forgets these, unless it has found more
 	Strays  []Stray // slots to delete
+
+	Evict []volume.Slot `cbor:",omitempty"` // its spares, in the order in which to drop them when it needs room
 }
 
 // Stray is a slot in which the node had no part at the given epoch.
@@ -79,7 +81,8 @@ type NodeState struct {
 	Failed      bool          // its disk cannot be read at all, whatever Slots says
 	Recovering  bool          // the index is being rebuilt: the node serves nothing, and Slots may be incomplete
 
-	Permit Permit `cbor:",omitzero"`
+	Permit    Permit `cbor:",omitzero"`
+	SpareRoom int64  `cbor:",omitzero"`
 
 	// Rebuilding counts the batches that it is the worker of.
 	Rebuilding map[volume.ID]int `cbor:",omitempty"`

@@ -1,0 +1,30 @@
+package report
+
+// Spares are the spare parities of the sites that report.
+type Spares struct {
+	Bytes int64 `json:"bytes"` // which are no part of any other figure of the status
+	// ReadyShare is that of the stored bytes whose spares are all there, from 0 to 1. It leaves out whole copies, which need none.
+	ReadyShare float64 `json:"ready_share"`
+	Wanted     int     `json:"wanted"` // for each volume in each site
+}
+
+// SiteSpares are one site's. Ready and Of count its promised fragments of coded stripes.
+type SiteSpares struct {
+	Bytes int64 `json:"bytes"`
+	Ready int64 `json:"ready_bytes"`
+	Of    int64 `json:"of_bytes"`
+}
+
+// SetSpares sets Spares from the sites' own.
+func (s *Status) SetSpares(wanted int) {
+	s.Spares = Spares{Wanted: wanted}
+	var ready, of int64
+	for _, site := range s.Sites {
+		s.Spares.Bytes, ready, of = s.Spares.Bytes+site.Spares.Bytes, ready+site.Spares.Ready, of+site.Spares.Of
+	}
+	if of > 0 {
+		s.Spares.ReadyShare = float64(ready) / float64(of)
+	} else if wanted > 0 && !s.Uncounted {
+		s.Spares.ReadyShare = 1
+	}
+}
