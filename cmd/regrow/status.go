@@ -87,6 +87,9 @@ func (c *statusCmd) show(sample monitor.Sample) error {
 		printProgress(w, s.Repair)
 		fmt.Fprintf(w, "Stored: %s. %s\n", monitor.Stored(s), monitor.Tolerance(s))
 		fmt.Fprintf(w, "On the nodes, with garbage and unfinished uploads: %s. Room for more objects: %s.\n", monitor.Held(s), monitor.Room(s))
+		if spares := monitor.Spares(s); spares != "" {
+			fmt.Fprintln(w, spares)
+		}
 		if s.CopiedBytes > 0 {
 			fmt.Fprintf(w, "%s on the nodes is small objects, kept as whole copies. With them the data takes %.3f times its size.\n",
 				units.Bytes(s.CopiedBytes), float64(s.FragmentBytes)/float64(s.StoredBytes))

@@ -29,6 +29,7 @@ var formats = template.FuncMap{
 	"held":      monitor.Held,
 	"garbage":   monitor.Garbage,
 	"room":      monitor.Room,
+	"spares":    monitor.Spares,
 	"lacks":     monitor.Lacks,
 	"tolerance": monitor.Tolerance,
 	"margin":    monitor.Margin,

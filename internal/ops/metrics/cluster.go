@@ -92,6 +92,8 @@ func (out sink) data(s *report.Status) {
 	if !s.Uncounted {
 		out.gauge("stored_bytes", "Bytes on the nodes, before coding, with garbage and unfinished uploads.", float64(s.StoredBytes))
 		out.gauge("three_site_bytes", "Bytes stored on three sites, while one was out.", float64(s.ThreeSiteBytes))
+		out.gauge("spare_bytes", "Bytes of spare parities, which count as free room.", float64(s.Spares.Bytes))
+		out.gauge("spares_ready_ratio", "The share of the coded data whose spare parities are all there.", s.Spares.ReadyShare)
 	}
 	if damaged := monitor.Damaged(s); damaged > 0 || !s.Uncounted {
 		out.gauge("damaged_stripes", "Stripes that lack a fragment.", float64(damaged))

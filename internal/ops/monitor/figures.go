@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
@@ -51,6 +52,18 @@ func Room(s *report.Status) string {
 		return unknown
 	}
 	return units.Bytes(s.Room.Bytes)
+}
+
+// Spares writes a sentence on the spare parities, or nothing if there are none and none is wanted.
+func Spares(s *report.Status) string {
+	switch {
+	case s.Spares.Wanted > 0: // rounded down, so that 100% means all
+		return fmt.Sprintf("Spare parities: ready for %.0f%% of the coded data. They take %s, which counts as free.",
+			math.Floor(100*s.Spares.ReadyShare), units.Bytes(s.Spares.Bytes))
+	case s.Spares.Bytes > 0:
+		return fmt.Sprintf("Spare parities: off. The last %s of them are being dropped.", units.Bytes(s.Spares.Bytes))
+	}
+	return ""
 }
 
 // Held writes all that the nodes hold, before coding.

@@ -58,6 +58,10 @@ var (
 	Census   = endpoint[wire.Empty, Holdings]("census", gateway, healer, farHealer, admin)
 
 	ProbeNode = endpoint[wire.Empty, time.Duration]("probe-node", gateway) // answers with NodeState.Stalled
+
+	// These are from release.ThirdFormat on. The slots of spare parities are listed, read and freed like any other.
+	MakeSpares = endpoint[SparesRequest, SparesMade]("make-spares", healer)
+	DropSpare  = endpoint[volume.Slot, wire.Empty]("drop-spare", healer)
 )
 
 // What a gateway answers.

@@ -4,13 +4,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
-	"github.com/regrow-archive/regrow/internal/rpc/wire"
-)
-
-// What a node answers about spare parities, from release.ThirdFormat on. Their slots are listed, read and freed like any other.
-var (
-	MakeSpares = endpoint[SparesRequest, SparesMade]("make-spares", healer)
-	DropSpare  = endpoint[volume.Slot, wire.Empty]("drop-spare", healer)
 )
 
 // SparesRequest has a node compute some stripes' spare parities from its site's fragments, and get each to its holder.
