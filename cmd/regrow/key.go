@@ -124,8 +124,16 @@ func (c *keyCreateCmd) Run(ctx context.Context) error {
 		return err
 	}
 	key := catalog.NewAccessKey(c.Note, grants) // once, or a second try could leave a key that nobody knows of
-	return c.withCatalog(ctx, func(cat *catalog.Catalog) error {
-		if err := cat.CreateAccessKey(ctx, key); err != nil {
+	cluster, err := admin.Connect(ctx, c.keys())
+	if err != nil {
+		return err
+	}
+	stored, err := cluster.Sealed(ctx, key)
+	if err != nil {
+		return err
+	}
+	return cluster.WithCatalog(ctx, func(cat *catalog.Catalog) error {
+		if err := cat.CreateAccessKey(ctx, stored); err != nil {
 			return err
 		}
 		info := describeKey(key)

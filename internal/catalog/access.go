@@ -23,8 +23,11 @@ type accessRecord struct {
 	Created int64             `cbor:"3,keyasint,omitempty"`
 	Grants  map[string]Access `cbor:"4,keyasint,omitempty"`
 
-	Unconfirmed bool `cbor:"5,keyasint,omitempty"`
+	Unconfirmed bool   `cbor:"5,keyasint,omitempty"`
+	Sealed      []byte `cbor:"6,keyasint,omitempty"` // in the place of Secret
 }
+
+func (r accessRecord) revoked() bool { return r.Secret == "" && r.Sealed == nil }
 
 // cached is a record as it was read a moment ago.
 type cached[T any] struct {
@@ -35,7 +38,7 @@ type cached[T any] struct {
 func (c cached[T]) fresh(now time.Time) bool { return now.Sub(c.read).Abs() < cacheFor }
 
 func encodeAccessKey(k *AccessKey) string {
-	return encode(accessRecord{k.Secret, k.Note, k.Created.UnixMilli(), k.Grants, k.Unconfirmed})
+	return encode(accessRecord{k.Secret, k.Note, k.Created.UnixMilli(), k.Grants, k.Unconfirmed, k.Sealed})
 }
 
 // decodeAccessKey returns nil for a key that is absent or revoked.
@@ -44,10 +47,10 @@ func decodeAccessKey(kv *keyValue) (*AccessKey, error) {
 		return nil, nil
 	}
 	r, err := decode[accessRecord](kv.Value)
-	if err != nil || r.Secret == "" {
+	if err != nil || r.revoked() {
 		return nil, err
 	}
-	return &AccessKey{string(kv.Key[len(accessSpace):]), r.Secret, r.Note, fromMillis(r.Created), r.Grants, r.Unconfirmed}, nil
+	return &AccessKey{string(kv.Key[len(accessSpace):]), r.Secret, r.Note, fromMillis(r.Created), r.Grants, r.Unconfirmed, r.Sealed}, nil
 }
 
 // NewAccessKey draws a random id and secret.

@@ -68,7 +68,7 @@ func Outdated(rows func(prefix string) iter.Seq[*mvccpb.KeyValue], gone func([]s
 
 func heldKey(row *keyValue) (string, error) {
 	k, err := decode[accessRecord](row.Value)
-	k.Unconfirmed = k.Secret != ""
+	k.Unconfirmed = !k.revoked()
 	return encode(k), err
 }
 

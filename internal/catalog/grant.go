@@ -34,6 +34,8 @@ type AccessKey struct {
 	Grants  map[string]Access // by BUCKET or BUCKET/PREFIX
 	// Unconfirmed is set by a restore, which cannot know whether the key was revoked. Such a key opens nothing.
 	Unconfirmed bool
+	// Sealed takes the place of Secret: see OpenSecret.
+	Sealed []byte `cbor:",omitempty"`
 }
 
 // Access says what the key may do with an object. The longest grant that covers it decides. Every grant allows

@@ -71,11 +71,12 @@ func (g *Gateway) prune(ctx context.Context, _ []byte) (jobs.Progress, error) {
 		return jobs.Progress{}, nil
 	}
 	_, unlisted := g.S3.Catalog.Buckets(ctx) // which finishes the changes of settings that were broken off
+	unsealed := g.sealSecrets(ctx)
 	err := g.S3.Catalog.WithReclaimAfter(g.Cluster().Timing.ReclaimAfter).Prune(ctx)
 	if errors.Is(err, catalog.ErrMoreToPrune) {
 		return jobs.Progress{}, nil
 	}
-	return jobs.Progress{Finished: true}, cmp.Or(err, unlisted)
+	return jobs.Progress{Finished: true}, cmp.Or(err, unlisted, unsealed)
 }
 
 // mirrorSettings does what an operator's command has left undone, because the catalog was down or the command was broken off.

@@ -49,6 +49,9 @@ func (k *Keys) Framing() stripe.Framing {
 	return stripe.Authenticated
 }
 
+// Sealing is the key that encrypts, if any does.
+func (k *Keys) Sealing() (_ stripe.Key, found bool) { return k.all[k.writing.ID], k.writing.Drawn() }
+
 // Refusal is nil if there is a key for new data.
 func (k *Keys) Refusal() error {
 	if k.writing.ID == 0 {

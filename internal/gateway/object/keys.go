@@ -19,8 +19,8 @@ func (a *Archive) keysThat(ctx context.Context, enough func(*keyring.Keys) bool)
 	return a.Keys()
 }
 
-// finder finds any key of the cluster, trusted or not.
-func (a *Archive) finder(ctx context.Context) stripe.KeyFinder {
+// Finder finds any key of the cluster, trusted or not.
+func (a *Archive) Finder(ctx context.Context) stripe.KeyFinder {
 	return func(id stripe.KeyID) (stripe.Key, error) {
 		return a.keysThat(ctx, func(k *keyring.Keys) bool { return k.Has(id) }).Find(id)
 	}
@@ -31,7 +31,7 @@ func (a *Archive) toDecrypt(ctx context.Context, e stripe.Extent) (stripe.Key, e
 	if e.Framing != stripe.Encrypted {
 		return stripe.Key{}, nil
 	}
-	return a.finder(ctx)(e.Key)
+	return a.Finder(ctx)(e.Key)
 }
 
 // feed gives the object's bytes in some checked blocks to a hash.

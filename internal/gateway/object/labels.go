@@ -79,5 +79,5 @@ func (a *Archive) labelAt(ctx context.Context, v *volume.Volume, e stripe.Extent
 	if err != nil {
 		return nil, 0, err
 	}
-	return a.finder(ctx).ParseLabel(e.Stripe, got.data, offset)
+	return a.Finder(ctx).ParseLabel(e.Stripe, got.data, offset)
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/versity/versitygw/s3err"
 
 	"github.com/regrow-archive/regrow/internal/catalog"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 
 const maxClockSkew = 15 * time.Minute
@@ -59,7 +60,12 @@ func (s secrets) GetUserAccount(id string) (auth.Account, error) {
 	} else if err != nil {
 		return auth.Account{}, err
 	}
-	return auth.Account{Access: key.ID, Secret: key.Secret}, nil
+	var find stripe.KeyFinder
+	if s.options.Keys != nil {
+		find = s.options.Keys(s.ctx)
+	}
+	secret, err := key.OpenSecret(find)
+	return auth.Account{Access: key.ID, Secret: secret}, err
 }
 
 var rootKey = &catalog.AccessKey{Grants: map[string]catalog.Access{catalog.AnyBucket: catalog.ReadWrite}}

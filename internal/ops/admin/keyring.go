@@ -1,16 +1,19 @@
 package admin
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/keyring"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
@@ -46,45 +49,82 @@ func (c *Client) SyncKeyRing(ctx context.Context, change func(keyring.Ring) (key
 	return c.tradeRings(ctx) // which tells them of the keys that they have just made ready
 }
 
-// keyFinder has the keys of the pki folder, and of any gateways that answer. It changes nothing.
-func (c *Client) keyFinder(ctx context.Context) (stripe.KeyFinder, error) {
-	name := c.Cluster().Name
-	ring, err := pki.ReadKeyRing(pki.KeyRingFile(c.keys), name)
-	if err != nil {
-		return nil, err
+// Sealed gives an S3 key as it is to be stored. Until an upgrade is finished, gateways may not know how to open a sealed one.
+func (c *Client) Sealed(ctx context.Context, k *catalog.AccessKey) (*catalog.AccessKey, error) {
+	if c.Cluster().Edition.ClusterFormat() < release.ThirdFormat {
+		return k, nil
 	}
-	own := ring.Keys(keyring.Entry{})
-	all := sync.OnceValue(func() *keyring.Keys {
-		_, answers, _ := c.offerRing(ctx, keyring.Ring{Cluster: name})
-		for _, answer := range answers {
-			if answer != nil {
-				ring, _ = ring.Merge(answer.Ring) // one that is refused gives no keys
-			}
-		}
-		return ring.Keys(keyring.Entry{})
+	ring, err := c.ringThat(ctx, func(r keyring.Ring) bool {
+		_, ready := r.Newest()
+		return ready
 	})
-	return func(id stripe.KeyID) (stripe.Key, error) {
-		if own.Has(id) {
-			return own.Find(id)
-		}
-		return all().Find(id)
-	}, nil
+	newest, _ := ring.Newest()
+	keys := ring.Keys(newest)
+	key, _ := keys.Sealing()
+	return k.SealedWith(key), cmp.Or(err, keys.Refusal())
 }
 
-// offerRing gives a ring to every gateway. Each has an answer or a failure.
-func (c *Client) offerRing(ctx context.Context, r keyring.Ring) (gateways []*topology.Process, answers []*protocol.MergedRing, failures []error) {
-	ctx, cancel := context.WithTimeout(ctx, tradeLimit)
-	defer cancel()
-	for _, site := range c.Cluster().LiveSites() {
-		gateways = append(gateways, site.Gateways...)
+// keyFinder has the keys of the pki folder. If those are not all, it asks the gateways, once for each key.
+func (c *Client) keyFinder(ctx context.Context) stripe.KeyFinder {
+	var found sync.Map
+	return func(id stripe.KeyID) (stripe.Key, error) {
+		find, _ := found.LoadOrStore(id, sync.OnceValues(func() (stripe.Key, error) {
+			ring, err := c.ringThat(ctx, func(r keyring.Ring) bool { return slices.Contains(r.IDs(), id) })
+			if err != nil {
+				return stripe.Key{}, fmt.Errorf("%w: %w", stripe.ErrNoKey, err)
+			}
+			return ring.Keys(keyring.Entry{}).Find(id)
+		}))
+		return find.(func() (stripe.Key, error))()
 	}
-	answers, failures = make([]*protocol.MergedRing, len(gateways)), make([]error, len(gateways))
-	var calls sync.WaitGroup
-	for i, g := range gateways {
-		calls.Go(func() { answers[i], failures[i] = protocol.MergeRing.Call(ctx, c.via(g.Site), wire.Control, g, &r) })
+}
+
+// ringThat gives the pki folder's ring, with those of as many gateways as it takes to be enough, or of all that answer.
+// It changes none of them.
+func (c *Client) ringThat(ctx context.Context, enough func(keyring.Ring) bool) (keyring.Ring, error) {
+	ring, err := pki.ReadKeyRing(pki.KeyRingFile(c.keys), c.Cluster().Name)
+	if err != nil || enough(ring) {
+		return ring, err
 	}
-	calls.Wait()
-	return gateways, answers, failures
+	for t := range c.offerRing(ctx, keyring.Ring{Cluster: ring.Cluster}) {
+		if t.err != nil {
+			continue
+		} else if ring, _ = ring.Merge(t.answer.Ring); enough(ring) { // one that is refused gives no keys
+			break
+		}
+	}
+	return ring, nil
+}
+
+// traded is a gateway's answer to a ring.
+type traded struct {
+	gateway *topology.Process
+	answer  *protocol.MergedRing
+	err     error
+}
+
+// offerRing gives a ring to every gateway, and yields their answers as they come.
+func (c *Client) offerRing(ctx context.Context, r keyring.Ring) iter.Seq[traded] {
+	return func(yield func(traded) bool) {
+		ctx, cancel := context.WithTimeout(ctx, tradeLimit)
+		defer cancel()
+		var gateways []*topology.Process
+		for _, site := range c.Cluster().LiveSites() {
+			gateways = append(gateways, site.Gateways...)
+		}
+		answers := make(chan traded, len(gateways))
+		for _, g := range gateways {
+			go func() {
+				answer, err := protocol.MergeRing.Call(ctx, c.via(g.Site), wire.Control, g, &r)
+				answers <- traded{g, answer, err}
+			}()
+		}
+		for range gateways {
+			if !yield(<-answers) {
+				return
+			}
+		}
+	}
 }
 
 // tradeRings merges the folder's ring with each gateway's.
@@ -94,19 +134,19 @@ func (c *Client) tradeRings(ctx context.Context) (*SyncedRing, error) {
 	if err != nil {
 		return nil, err
 	}
-	gateways, answers, failures := c.offerRing(ctx, own)
-	if !slices.Contains(failures, nil) {
-		return nil, fmt.Errorf("no gateway takes the key ring (%w); check that the cluster is running, at 0.3.0 or later", errors.Join(failures[:1]...))
+	trades := slices.SortedFunc(c.offerRing(ctx, own), func(a, b traded) int { return cmp.Compare(a.gateway.Name, b.gateway.Name) })
+	if !slices.ContainsFunc(trades, func(t traded) bool { return t.err == nil }) {
+		return nil, fmt.Errorf("no gateway takes the key ring (%w); check that the cluster is running, at 0.3.0 or later", trades[0].err)
 	}
 	s := &SyncedRing{OnDisk: map[string][]stripe.KeyID{}}
 	s.Ring, err = pki.AmendKeyRing(c.keys, name, func(r keyring.Ring) (_ keyring.Ring, err error) {
-		for i, g := range gateways {
-			if failures[i] != nil {
+		for _, t := range trades {
+			if g := t.gateway; t.err != nil {
 				s.Silent = append(s.Silent, g.Name)
-			} else if r, err = r.Merge(answers[i].Ring); err != nil {
+			} else if r, err = r.Merge(t.answer.Ring); err != nil {
 				return r, fmt.Errorf("the key ring of %s: %w", g.Name, err)
 			} else {
-				s.OnDisk[g.Name] = answers[i].OnDisk
+				s.OnDisk[g.Name] = t.answer.OnDisk
 			}
 		}
 		return r.Readied(func(id stripe.KeyID) int { return len(s.SitesWith(c.Cluster(), id)) }), nil

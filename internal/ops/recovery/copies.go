@@ -44,7 +44,7 @@ func (c Cluster) CopiesSince(ctx context.Context, since, newestObject time.Time,
 		return nil, err
 	}
 	var mu sync.Mutex
-	copies, r := &Copies{byName: make(map[catalog.Name][]*write)}, newReader(ctx, c)
+	copies, r := &Copies{byName: make(map[catalog.Name][]*write)}, newReader(c)
 	known := make(map[stripe.Ref]bool) // Follow is called for one entry at a time
 	copies.gone = func(x stripe.Extent) bool {
 		if _, asked := known[x.Ref()]; !asked {

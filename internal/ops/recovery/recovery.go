@@ -36,8 +36,8 @@ type Cluster struct {
 	Wall   clock.Wall // optional: stands for this machine's clock
 
 	RootSecret backup.RootSecret
-	// Keys gives those of the key ring, without which no encrypted label can be read. It is optional.
-	Keys func(context.Context) (stripe.KeyFinder, error)
+	// Keys finds those of the key ring, without which no encrypted label can be read.
+	Keys stripe.KeyFinder
 	// Archive has the ledgers' log and checkpoints.
 	Archive func() (*archive.Archive, error)
 	// Ledgers asks them how they are.

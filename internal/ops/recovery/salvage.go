@@ -54,7 +54,7 @@ type salvage struct {
 func (s *salvage) run(ctx context.Context) (err error) {
 	clock := s.clock(ctx)
 	s.packs = make(map[stripe.ID]func() []*write)
-	s.Catalog, s.abandoned, s.reader = s.Catalog.WithClock(clock), clock.Now().Add(-s.File.Timing.AbandonAfter), newReader(ctx, s.Cluster)
+	s.Catalog, s.abandoned, s.reader = s.Catalog.WithClock(clock), clock.Now().Add(-s.File.Timing.AbandonAfter), newReader(s.Cluster)
 	if !s.DryRun {
 		if s.hold, err = s.Catalog.Hold(ctx, s.group); err != nil {
 			return err

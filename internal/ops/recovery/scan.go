@@ -233,7 +233,7 @@ func (s *stalls) has(n topology.NodeID) bool {
 }
 
 // newReader asks every site's nodes itself, since no gateway may be running.
-func newReader(ctx context.Context, c Cluster) reader {
+func newReader(c Cluster) reader {
 	file := func() *topology.Cluster { return c.File }
 	var sites []*gather.Site
 	for _, s := range c.File.Sites {
@@ -249,22 +249,7 @@ func newReader(ctx context.Context, c Cluster) reader {
 			pieces, _, err := sites[q.From].Sum(ctx, q)
 			return pieces, err
 		},
-	}, semaphore.NewWeighted(readMemory), ask, new(stalls), c.finder(ctx)}
-}
-
-// finder gets the keys when the first is needed.
-func (c Cluster) finder(ctx context.Context) stripe.KeyFinder {
-	if c.Keys == nil {
-		return nil
-	}
-	keys := sync.OnceValues(func() (stripe.KeyFinder, error) { return c.Keys(ctx) })
-	return func(id stripe.KeyID) (stripe.Key, error) {
-		find, err := keys()
-		if err != nil {
-			return stripe.Key{}, fmt.Errorf("%w: %w", stripe.ErrNoKey, err)
-		}
-		return find(id)
-	}
+	}, semaphore.NewWeighted(readMemory), ask, new(stalls), c.Keys}
 }
 
 func (r reader) read(ctx context.Context, blob []source) ([]*write, error) {

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"net/http"
 	"net/url"
 	"testing"
@@ -134,8 +133,10 @@ func forgeOwnFragment(t *testing.T, c *labtest.Cluster, o load.Object) (hostile 
 	c.Must(err)
 	e := record.Extents[0]
 	v := c.Map().Volumes[e.Volume]
-	plain, err := io.ReadAll(o.Reader(forgedAt, 16))
-	c.Must(err)
+	// The nodes have ciphertext. So a mark is coded in the place of those bytes, and shows which fragments hold them as they are.
+	mark := []byte("the forged bytes")
+	marked := make([]byte, v.Code().Fragments()*v.Code().Parts()*int(e.PartSize))
+	v.Code().Encode(marked, append(make([]byte, e.Offset+forgedAt), mark...))
 	neutral := binary.LittleEndian.AppendUint32([]byte{1}, crc32.MakeTable(crc32.Castagnoli)[1])
 
 	_, file := fixture.Stolen(c, "admin")
@@ -161,7 +162,7 @@ func forgeOwnFragment(t *testing.T, c *labtest.Cluster, o load.Object) (hostile 
 		pieces, err := protocol.Help.Call(ctx, as("admin", node.Site), wire.Bulk, node, whole)
 		c.Must(err)
 		fragment := pieces.Bytes()
-		at := bytes.Index(fragment, plain)
+		at := bytes.Index(marked[int(p)*len(fragment):][:len(fragment)], mark)
 		if at < 0 {
 			continue
 		}
@@ -186,7 +187,7 @@ func forgeOwnFragment(t *testing.T, c *labtest.Cluster, o load.Object) (hostile 
 		}
 	}
 	if hostile == "" {
-		t.Fatalf("no fragment has the plain bytes of %s", o.Key)
+		t.Fatalf("no fragment has the bytes of %s as they are", o.Key)
 	}
 	return hostile, others
 }
