@@ -135,8 +135,10 @@ func forgeOwnFragment(t *testing.T, c *labtest.Cluster, o load.Object) (hostile 
 	v := c.Map().Volumes[e.Volume]
 	// The nodes have ciphertext. So a mark is coded in the place of those bytes, and shows which fragments hold them as they are.
 	mark := []byte("the forged bytes")
+	data := make([]byte, v.Code().DataParts()*int(e.PartSize))
+	copy(data[e.Offset+forgedAt:], mark)
 	marked := make([]byte, v.Code().Fragments()*v.Code().Parts()*int(e.PartSize))
-	v.Code().Encode(marked, append(make([]byte, e.Offset+forgedAt), mark...))
+	v.Code().Encode(marked, data)
 	neutral := binary.LittleEndian.AppendUint32([]byte{1}, crc32.MakeTable(crc32.Castagnoli)[1])
 
 	_, file := fixture.Stolen(c, "admin")
