@@ -20,14 +20,7 @@ func (c *Code) Decodable(lost Set) bool {
 }
 
 // gone leaves out the losses of each site whose parities can repair them.
-func (c *Code) gone(lost Set) Set {
-	for site, count := range c.countBySite(lost) {
-		if c.design.parities && count > 0 && count <= c.design.spare {
-			lost = lost.Minus(c.SiteSet(site))
-		}
-	}
-	return lost
-}
+func (c *Code) gone(lost Set) Set { return c.BeyondSpares(lost, 0) }
 
 // layersDecode reports whether the layered code has full rank by itself.
 func (c *Code) layersDecode(gone Set) bool {

@@ -19,22 +19,26 @@ type Situation struct {
 	Prices   Prices
 	Have     []*Source // already received, from any earlier plans for the same stripe
 	Pick     uint      // any number; it chooses which of a site's whole copies a read asks first
+	// Spares are those of Site that a repair may read. It does so only for losses that the site's own parities cannot make up for.
+	Spares SpareSet
 }
 
 // Plan is a way to compute some parts of a stripe. It is shared, and must not be changed.
 type Plan struct {
 	Sources []*Source // still to fetch
-	Finish  *Program  // from the rows of each of Situation.Have and then of each of Sources, to what is wanted
-	Cost    Cost      // of Sources
+	Spares  SpareSet  // to read whole, in the receiver's site
+	Finish  *Program  // from the rows of each of Situation.Have, then of each of Sources, then of each of Spares, to what is wanted
+	Cost    Cost      // of Sources and Spares
 	// Joint marks the last resort, which may take in all of a stripe's data parts however few are wanted.
 	Joint bool
 
-	ends []ends // of a read's sources, those in hand first
+	ends      []ends // of a read's sources, those in hand first
+	spareRows int
 }
 
 // Intake is what the receiver takes in, in fragments. site is its own.
 func (p *Plan) Intake(site int) float64 {
-	all, near := 0, 0
+	all, near := p.spareRows, p.spareRows
 	for _, s := range p.Sources {
 		for _, h := range s.Helpers {
 			all += h.Rows()
@@ -70,6 +74,7 @@ type planKey struct {
 	unusable     Set
 	prices       Prices
 	have         string
+	spares       SpareSet
 }
 
 // Reads have a cache of their own, or their endless variety would push out the repairs.
@@ -100,7 +105,18 @@ func planFootprint(r result[*Plan]) int {
 // parts, in position order. A wanted fragment that is usable is simply copied.
 // The profile "rs" is the yardstick, and fetches whole fragments.
 func (c *Code) PlanRepair(want Set, s Situation) (*Plan, error) {
-	return c.planRepair(want, s, style{direct: true, noSums: c.design.noSums})
+	style := style{direct: true, noSums: c.design.noSums}
+	s.Spares = c.sparesFor(s) // so that all who need none share one plan
+	plan, err := c.planRepair(want, s, style)
+	if s.Spares == 0 || len(s.Have) == 0 || err == nil && plan.Cost.CrossSite == 0 {
+		return plan, err
+	}
+	// Halves in hand may regenerate a fragment, which a decoder with spares cannot do.
+	s.Spares = 0
+	if plain, none := c.planRepair(want, s, style); none == nil && (err != nil || plain.Cost.CrossSite < plan.Cost.CrossSite) {
+		return plain, nil
+	}
+	return plan, err
 }
 
 func (c *Code) planRepair(want Set, s Situation, style style) (*Plan, error) {
@@ -123,6 +139,7 @@ func (c *Code) PlanRead(first, count int, s Situation) (*Plan, error) {
 	if first < 0 || count < 0 || count > c.DataParts()-first {
 		return nil, fmt.Errorf("code: %v has %d data parts, and not %d from %d", c.shape, c.DataParts(), count, first)
 	}
+	s.Spares = 0
 	shift := 0 // from the first copy to the one that is asked
 	if c.shape.Whole() {
 		shift = max(s.Site, 0)*c.width + int(s.Pick%uint(c.width))
@@ -158,6 +175,7 @@ func (c *Code) cachedPlan(plans *cache[planKey, result[*Plan]], key planKey, s S
 		have.Write(source.wire)
 	}
 	key.code, key.site, key.unusable, key.prices, key.have = c, s.Site, s.Unusable, s.Prices, have.String()
+	key.spares = s.Spares
 	r := plans.get(key, func() result[*Plan] { return resultOf(plan()) })
 	return r.value, r.err
 }
@@ -172,7 +190,11 @@ func (c *Code) plan(want []address, s Situation, style style) (*Plan, error) {
 		return nil, fmt.Errorf("code: a bug made a wrong plan for %v in site %d without %v", c.shape, s.Site, s.Unusable)
 	}
 	fragments := func(rows int) float64 { return float64(rows) / float64(c.Parts()) }
-	var cross, same, disk int
+	plan.spareRows = plan.Spares.Len() * c.Parts()
+	cross, same, disk := 0, plan.spareRows, plan.spareRows
+	if plan.Spares != 0 {
+		plan.Cost.Weighted = fragments(plan.spareRows) * s.Prices.of(s.Site, s.Site)
+	}
 	for _, source := range plan.Sources {
 		if source.Site != s.Site {
 			cross += source.Rows()
@@ -208,12 +230,12 @@ func (c *Code) passesProbe(plan *Plan, want []address, s Situation) bool {
 		}
 	}
 	stripe := c.probe()
-	outputs := c.follow(slices.Concat(s.Have, plan.Sources), plan.Finish, stripe, probeSize)
+	outputs := c.follow(slices.Concat(s.Have, plan.Sources), plan.Finish, stripe, probeSize, c.spareProbes(s.Site, plan.Spares)...)
 	return slices.EqualFunc(outputs, want, func(row []byte, a address) bool { return bytes.Equal(row, stripe[a]) })
 }
 
-// follow runs a plan on parts of one size that are in memory, by address.
-func (c *Code) follow(sources []*Source, finish *Program, stripe [][]byte, size int) [][]byte {
+// follow runs a plan on parts of one size that are in memory, by address. The rows of its spares come last.
+func (c *Code) follow(sources []*Source, finish *Program, stripe [][]byte, size int, spares ...[]byte) [][]byte {
 	run := func(p *Program, in [][]byte) [][]byte {
 		if p == nil {
 			return in
@@ -235,5 +257,5 @@ func (c *Code) follow(sources []*Source, finish *Program, stripe [][]byte, size 
 		}
 		received = append(received, run(source.Sum, sent)...)
 	}
-	return run(finish, received)
+	return run(finish, append(received, spares...))
 }

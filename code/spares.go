@@ -3,6 +3,7 @@ package code
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/regrow-archive/regrow/code/internal/gf"
@@ -22,6 +23,67 @@ func (c *Code) Spares() int {
 		return 0
 	}
 	return spareParities
+}
+
+// SpareSet is some of one site's spare parities, by their numbers from 0. The zero value is empty.
+type SpareSet uint8
+
+// Has reports whether a spare is in s.
+func (s SpareSet) Has(spare int) bool { return mask(s).has(spare) }
+
+// With returns s and one more.
+func (s SpareSet) With(spare int) SpareSet { return s | 1<<spare }
+
+// Len returns the number of spares in s.
+func (s SpareSet) Len() int { return mask(s).len() }
+
+// All yields the spares of s in ascending order.
+func (s SpareSet) All() iter.Seq[int] { return mask(s).all() }
+
+// first returns no more than n of s.
+func (s SpareSet) first(n int) (some SpareSet) {
+	for spare := range s.All() {
+		if some.Len() < n {
+			some = some.With(spare)
+		}
+	}
+	return some
+}
+
+// sparesFor leaves a situation one spare for each loss in its site beyond the parities.
+func (c *Code) sparesFor(s Situation) SpareSet {
+	if s.Spares == 0 || s.Site < 0 || s.Site >= c.shape.Sites {
+		return 0
+	}
+	return (s.Spares & SpareSet(below(c.Spares()))).first(c.countBySite(s.Unusable)[s.Site] - c.design.spare)
+}
+
+// BeyondSpares leaves out the losses of each site that could make up for them by itself, if it had so many spares.
+// So what is not Decodable even then is beyond the help of spares.
+func (c *Code) BeyondSpares(lost Set, spares int) Set {
+	for site, count := range c.countBySite(lost) {
+		if c.design.parities && count > 0 && count <= c.design.spare+min(spares, spareParities) {
+			lost = lost.Minus(c.SiteSet(site))
+		}
+	}
+	return lost
+}
+
+// extend has a decoder work on the longer word. It solves for the spares that it is not given, as for erased nodes.
+func (c *clay) extend(given SpareSet) {
+	c.spares = spareParities
+	c.erased |= (below(spareParities) &^ mask(given)) << c.width
+}
+
+// spareProbes gives the parts of some of a site's spares of the stripe that plans are tried on.
+func (c *Code) spareProbes(site int, spares SpareSet) [][]byte {
+	if spares == 0 {
+		return nil
+	}
+	program, _ := c.SiteProgram(below(c.Share()).list(), (mask(spares) << c.width).list()) // it cannot fail for these
+	parts := split(make([]byte, program.Outputs()*probeSize), probeSize)
+	program.Run(parts, c.probe()[c.address(c.position(site, 0), 0):][:program.Inputs()])
+	return parts
 }
 
 // multiplier is one over the product of a node's distances to the spares, leaving out that to itself.

@@ -107,7 +107,7 @@ func (s *stripe) fetch(source *Source, moved *traffic) [][]byte {
 }
 
 // execute returns a plan's outputs end to end, and the traffic of its sources.
-func (s *stripe) execute(plan *Plan, have []*Source) ([]byte, traffic) {
+func (s *stripe) execute(plan *Plan, have []*Source, spares ...[]byte) ([]byte, traffic) {
 	var rows [][]byte
 	var moved traffic
 	s.calls = nil
@@ -116,6 +116,10 @@ func (s *stripe) execute(plan *Plan, have []*Source) ([]byte, traffic) {
 	}
 	for _, source := range plan.Sources {
 		rows = append(rows, s.fetch(source, &moved)...)
+	}
+	for _, spare := range spares {
+		rows = append(rows, split(spare, s.partSize)...)
+		moved.disks, moved.helpers = moved.disks+len(spare), moved.helpers+len(spare)
 	}
 	return slices.Concat(s.run(plan.Finish, rows)...), moved
 }
@@ -133,7 +137,14 @@ func (s *stripe) check(t *testing.T, plan *Plan, at Situation, want []byte) Cost
 			}
 		}
 	}
-	got, moved := s.execute(plan, at.Have)
+	var spares [][]byte
+	for spare := range plan.Spares.All() {
+		if !at.Spares.Has(spare) {
+			t.Fatalf("spare %d is read, and only %b are on offer", spare, at.Spares)
+		}
+		spares = append(spares, s.withSpares(at.Site)[s.width+spare])
+	}
+	got, moved := s.execute(plan, at.Have, spares...)
 	if !bytes.Equal(got, want) {
 		t.Fatalf("wrong bytes in site %d without %v", at.Site, at.Unusable)
 	}

@@ -349,6 +349,8 @@ type RebuildRequest struct {
 	LinkRate int64 `cbor:",omitzero"`
 	// Stray is a node in another site, from which the one wanted position is to be copied. The usable holders are only witnesses.
 	Stray topology.NodeID `cbor:",omitzero"`
+	// SpareNodes hold the site's spare parities of the volume, which there are from release.ThirdFormat on.
+	SpareNodes volume.SpareNodes `cbor:",omitzero"`
 }
 
 // Rebuilt lists the stripes that could not be rebuilt. All others are durable on their holders.
@@ -358,6 +360,9 @@ type Rebuilt struct {
 	Postponed []stripe.ID // a helper is away, and doing without it would send more between sites
 	Lacking   bool        `cbor:",omitzero"` // some helper was found to have no good fragment of each of those
 	Reason    string
+
+	SilentSpares code.SpareSet `cbor:",omitzero"` // their nodes failed or stalled
+	JunkSpares   code.SpareSet `cbor:",omitzero"` // some stripe came out right only without them
 }
 
 // Vetted is what a move's target has found among the fragments that it already had.

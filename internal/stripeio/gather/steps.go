@@ -69,6 +69,7 @@ func InSteps(t Task, step int, run func(Task) Result) Result {
 		all.take(t, slices, run)
 		t.Batch.Age = time.Since(began)
 		t.Slow = t.Slow.Union(all.Troubled) // so that the next step does not wait for them again, if it has another way
+		t.SpareNodes = t.SpareNodes.Without(all.SilentSpares)
 	}
 	return all
 }
@@ -94,8 +95,10 @@ func (all *Result) take(t Task, slices []slice, run func(Task) Result) {
 	got := run(some)
 	all.Asked, all.Troubled = all.Asked.Union(got.Asked), all.Troubled.Union(got.Troubled)
 	all.NearBytes += got.NearBytes
+	all.SilentSpares |= got.SilentSpares
 	for at, s := range open {
 		all.Errs[s.of], all.Lacks[s.of] = got.Errs[at], all.Lacks[s.of].Union(got.Lacks[at])
+		all.Spares[s.of] |= got.Spares[at]
 		if all.Manifests[s.of] == nil {
 			all.Manifests[s.of], all.Givers[s.of] = got.Manifests[at], got.Givers[at]
 			if giver, alone := got.lone[at]; alone {
