@@ -148,7 +148,7 @@ func (h *leader) rebuild(ctx context.Context, q core.Rebuild) core.Rebuilt {
 		Attested: attested,
 		Volume:   q.Volume, Wanted: holders(q.Wanted), Capabilities: capabilities, Stripes: q.Stripes, Unusable: q.Unusable, Gateways: q.Gateways,
 		Absent: q.Absent, Slow: q.Spare, Avoid: q.Avoid, Margin: q.Margin, Urgent: q.Urgent, Via: q.Via, LinkRate: h.linkRate(q),
-		Stray: q.Stray,
+		Stray: q.Stray, SpareNodes: q.SpareNodes,
 	})
 	if err == nil {
 		err = h.checkDelivery(ctx, q, slices.Concat(a.Failed, a.Postponed))
@@ -159,7 +159,15 @@ func (h *leader) rebuild(ctx context.Context, q core.Rebuild) core.Rebuilt {
 	for _, to := range q.Wanted {
 		h.targets.trust(target{q.Volume.ID, to}, idsBut(q.Stripes, slices.Concat(a.Failed, a.Postponed)))
 	}
-	return core.Rebuilt{Call: q.Call, Failed: a.Failed, Lacks: a.Lacks, Postponed: a.Postponed, Lacking: a.Lacking, Why: report.Plain(a.Reason)}
+	for spare, node := range q.SpareNodes {
+		if node != 0 && a.JunkSpares.Has(spare) {
+			h.Log.Error("some stripes are right only without a spare", "volume", q.Volume.ID, "node", h.Cluster().NodeName(node))
+		}
+	}
+	return core.Rebuilt{
+		Call: q.Call, Failed: a.Failed, Lacks: a.Lacks, Postponed: a.Postponed, Lacking: a.Lacking, Why: report.Plain(a.Reason),
+		SilentSpares: a.SilentSpares,
+	}
 }
 
 // linkRate is the budget of the link from a batch's relay, or else the least of those from its volume's sites. Zero is for no steps.

@@ -119,6 +119,8 @@ type Rebuild struct {
 	Margin   int      // disks serve the least first
 	Urgent   bool     // a helper that fails may be replaced even by bytes from other sites
 
+	SpareNodes volume.SpareNodes // whose spare parities the worker may use
+
 	Via     *code.Via // the relay to ask first, if any
 	InSteps bool      // see takesSteps
 

@@ -148,6 +148,8 @@ type Rebuilt struct {
 	Postponed []stripe.ID // a helper did not answer, and doing without it would send more between sites
 	Lacking   bool        // for each of those some helper said that it has no good fragment, so it may be an absent one that is needed
 	Why       string
+
+	SilentSpares code.SpareSet // their nodes failed or stalled
 }
 
 // Done answers Seal, Swap and Record. Without an error, the core must first have been given a map with the change.

@@ -17,6 +17,7 @@ type failure struct {
 	stripe.Entry
 	after         stripe.ID // as in run
 	wanted, lacks code.Set
+	sparesTried   code.SpareSet
 	why           string
 	spared        bool // so it may be neither dead nor committed
 }
@@ -29,6 +30,7 @@ func (p *pass) noteFailures(b *batch, answer Rebuilt) {
 	for _, s := range b.stripes {
 		if i, failed := index[s.ID]; failed {
 			f := failure{Entry: s, after: b.after, wanted: b.wanted, lacks: b.far.Lacking, why: answer.Why}
+			f.sparesTried = b.spareNodes.Set() &^ answer.SilentSpares
 			if i < len(answer.Lacks) {
 				f.lacks = f.lacks.Union(answer.Lacks[i])
 			}
@@ -81,7 +83,7 @@ func (c *Core) hopeless(j *job, f failure) bool {
 		dead = t.Unusable.Minus(t.Absent)
 	}
 	gone := dead.Union(removed).Union(f.lacks).Union(p.staying(f.wanted))
-	return p.volume.Excuses(volume.Stripe{ID: f.ID, Length: f.Length}, f.wanted, gone)
+	return p.volume.Excuses(volume.Stripe{ID: f.ID, Length: f.Length}, f.wanted, gone) && !c.awaitsSpare(j, f, gone)
 }
 
 // excuse lets the job go on without the stripes that too few fragments remain of. One whose helpers are

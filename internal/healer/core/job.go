@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -54,6 +55,8 @@ type job struct {
 	givenUp      []topology.NodeID // until its swap, after which they are tried again
 	failedBefore bool              // some were, before its last swap
 	unfit        []*node           // as its workers, since its batches came to nothing there
+
+	silentSpares map[topology.NodeID]health.Boot // the runs of the nodes whose spares have failed a batch
 
 	unreached code.Set // by the last listing that had too few witnesses
 	lacking   code.Set // the positions for which a live stripe has failed since its last swap

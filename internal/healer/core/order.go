@@ -1,5 +1,7 @@
 package core
 
+import "cmp"
+
 // A burden is how many jobs a disk has a part in now, less those that are still to come.
 type burden float64
 
@@ -10,8 +12,9 @@ const lostDataWeight burden = 20
 // candidate is a job with the disks that it would use.
 type candidate struct {
 	*job
-	disks []*burden
-	size  burden // beside the mean job's
+	disks  []*burden
+	size   burden // beside the mean job's
+	spares int
 }
 
 func (k candidate) add(b burden) {
@@ -33,6 +36,9 @@ func (k candidate) burden() burden {
 // A disk is as busy as the number of jobs that it has a part in. One that has few runs dry, and one that falls behind works alone
 // at the end. So the next job is the one whose disks have the least under way and the most to come. Lost data goes before
 // lost parity, since each read of it takes many disks and nobody reads parity. See journal/order-of-jobs.md.
+//
+// But those with the fewest spare parities come first, since the margin leaves those out. They stop no job that is under way,
+// as nodes drop spares while a heal needs their room.
 func (c *Core) chooseNext() {
 	queue := c.candidates()
 	left := c.tuning.ListsAtOnce // no more can begin before the next Tick
@@ -62,7 +68,7 @@ func chooseAmong(equals []candidate, most int) (chosen int) {
 		}
 		best, least := i, equals[i].burden()
 		for at := i + 1; at < len(equals); at++ {
-			if b := equals[at].burden(); b < least && mayBegin(equals[at]) {
+			if b := equals[at].burden(); cmp.Or(equals[at].spares-equals[best].spares, cmp.Compare(b, least)) < 0 && mayBegin(equals[at]) {
 				best, least = at, b
 			}
 		}
@@ -88,6 +94,7 @@ func (c *Core) candidates() []candidate {
 	for i, j := range c.queue {
 		k := candidate{job: j, size: burden(j.order.SlotBytes()) * burden(len(c.queue)) / burden(max(bytes, 1))}
 		if v := c.world.Volumes[j.id]; v != nil && j.order.Bytes > 0 {
+			k.spares = j.order.Spares().Len()
 			destined := v.Destined(c.site)
 			for p := range v.Positions(c.site).All() {
 				if n := c.byID[destined[p]]; n != nil && n.State().Present() {

@@ -105,7 +105,7 @@ func (c *Core) situation(elsewhere troubles) *schedule.Site {
 			c.describeSlots(sv)
 			sv.Claims = c.claimsOn(v)
 		}
-		sv.Due = c.gapDue(v, j)
+		sv.Due, sv.Spares = c.gapDue(v, j), c.spareNodes(v, (*node).present).Set()
 		if j != nil {
 			sv.Due, sv.Failing = sv.Due || j.state.underWay(), j.failedAttempts > 0
 			sv.Unreached, sv.GivenUp = j.unreached, j.givenUp

@@ -101,7 +101,7 @@ func (c *Core) review(j, linkContender *job) {
 		c.stop(j, BlocksLinks, "")
 	case intent == nil || intent.Epoch != p.epoch || !v.Upholds(p.listed, p.findings) || j.waits == forSeal:
 		c.stop(j, VolumeChanged, "")
-	case slices.ContainsFunc(j.calls, func(k *call) bool { return k.batch != nil && k.batch.lacksHelper(order) }):
+	case slices.ContainsFunc(j.calls, func(k *call) bool { return k.batch != nil && (k.batch.lacksHelper(order) || c.lacksSpare(k.batch)) }):
 		c.stop(j, HelperAbsent, "")
 	case c.outgrown(p):
 		c.stop(j, MoreToFill, "")

@@ -21,6 +21,19 @@ func enough(v *volume.Volume, witnesses code.Set) bool {
 	return v.Code().Decodable(v.Everywhere().Minus(witnesses))
 }
 
+// enoughWithSpares says that a repair may go on with fewer, since only spares can bring the volume back. With this site's, the
+// witnesses must give all of its share, and with those that other sites may have they must decode. One of them must be verified:
+// a spare takes no seal and may lack any stripe, so it vouches for nothing. model/spares.pml has the rule.
+func (c *Core) enoughWithSpares(v *volume.Volume, witnesses code.Set, boots map[code.Position]health.Boot) bool {
+	scheme, spares := v.Code(), c.spareNodes(v, (*node).present).Set().Len()
+	return spares > 0 && witnesses.Intersect(v.Positions(c.site)).Len()+spares >= scheme.Share() &&
+		scheme.Decodable(scheme.BeyondSpares(v.Everywhere().Minus(witnesses), volume.MostSpares)) && c.oneVerified(v, witnesses, boots)
+}
+
+func (c *Core) oneVerified(v *volume.Volume, witnesses code.Set, boots map[code.Position]health.Boot) bool {
+	return slices.ContainsFunc(slices.Collect(witnesses.All()), func(p code.Position) bool { return c.verified(v, p, boots[p]) })
+}
+
 // suffice says that a swap may rest on these witnesses' lists alone.
 func (c *Core) suffice(v *volume.Volume, witnesses code.Set, boots map[code.Position]health.Boot) bool {
 	return enough(v, witnesses) && c.doubt(v, witnesses, boots) == ""
@@ -86,10 +99,8 @@ func (c *Core) lastWitnesses(v *volume.Volume, some, heard code.Set) bool {
 // Any number of witnesses may be on empty disks, and a holder that counts as dead may only be away. So it takes a
 // witness that is verified, or several on the disks that they were verified on, or too few others to decode.
 func (c *Core) doubt(v *volume.Volume, witnesses code.Set, boots map[code.Position]health.Boot) string {
-	for p := range witnesses.All() {
-		if c.verified(v, p, boots[p]) {
-			return ""
-		}
+	if c.oneVerified(v, witnesses, boots) {
+		return ""
 	}
 	// Any one of them may be an old copy.
 	if same, unknown := c.onOwnDisks(v, witnesses, boots); 2*same.Union(unknown).Len() > len(v.Nodes) || c.lastWitnesses(v, same, witnesses) {
@@ -104,7 +115,7 @@ func (c *Core) doubt(v *volume.Volume, witnesses code.Set, boots map[code.Positi
 			unheard, names = unheard.With(p), append(names, n.Name)
 		}
 	}
-	if !v.Code().Decodable(v.Everywhere().Minus(unheard)) {
+	if !v.Code().Decodable(v.Code().BeyondSpares(v.Everywhere().Minus(unheard), c.world.Cluster.Spares)) {
 		return ""
 	}
 	// A site that takes a share over has no witness of its own, and only a thorough listing gives the others' boots.

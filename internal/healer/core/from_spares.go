@@ -1,0 +1,69 @@
+package core
+
+import (
+	"slices"
+
+	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/healer/schedule"
+)
+
+// A batch is told where the volume's spare parities are, and its worker uses them for losses that would otherwise need the links.
+// They are a cache, so a job waits for one only as the last way to save a stripe.
+
+func (n *node) present() bool { return n.State().Present() }
+
+// spareNodes gives the nodes with the fullest copies of a volume's spares, among those that pass a test.
+func (c *Core) spareNodes(v *volume.Volume, test func(*node) bool) (nodes volume.SpareNodes) {
+	if len(c.spares) == 0 || v.Index(c.site) < 0 {
+		return nodes
+	}
+	for spare := range nodes {
+		var most int64
+		for _, s := range c.spares[keyOf(v.SpareSlot(c.site, spare))] {
+			if c.byID[s.node.ID] == s.node && test(s.node) && (s.Bytes > most || s.Bytes == most && s.node.ID < nodes[spare]) {
+				nodes[spare], most = s.node.ID, s.Bytes
+			}
+		}
+	}
+	return nodes
+}
+
+// offerSpares leaves out the nodes that have failed the job since they last started, unless there is no plan without them.
+// A node may answer its polls and nothing else, and each batch would then wait for it.
+func (c *Core) offerSpares(j *job, b *batch, planner schedule.Planner) {
+	all := c.spareNodes(b.volume, (*node).present)
+	b.spareNodes = c.spareNodes(b.volume, func(n *node) bool { return n.present() && j.silentSpares[n.ID] != n.boot })
+	if b.spareNodes != all && planner.With(b.spareNodes.Set()).Plan(b.wanted, b.unusable) == nil {
+		b.spareNodes = all
+	}
+	for spare := range b.spareNodes.Set().All() {
+		b.spareBoots[spare] = c.byID[b.spareNodes[spare]].boot
+	}
+}
+
+func (j *job) noteSilentSpares(b *batch, silent code.SpareSet) {
+	for spare := range (silent & b.spareNodes.Set()).All() {
+		if j.silentSpares == nil {
+			j.silentSpares = make(map[topology.NodeID]health.Boot)
+		}
+		j.silentSpares[b.spareNodes[spare]] = b.spareBoots[spare]
+	}
+}
+
+// lacksSpare says that a node whose spare a batch reads has gone since it was planned.
+func (c *Core) lacksSpare(b *batch) bool {
+	return slices.ContainsFunc(slices.Collect(b.sparesRead.All()), func(spare int) bool { return !c.present(b.spareNodes[spare]) })
+}
+
+// awaitsSpare says that a stripe of which too little is left may yet be saved by a spare that has not answered for it.
+// A node that is absent is waited for until it is dead, and one that only seems well for a few attempts.
+func (c *Core) awaitsSpare(j *job, f failure, gone code.Set) bool {
+	v := j.pass.volume
+	hoped := c.spareNodes(v, func(n *node) bool {
+		return n.State() == health.Absent || n.present() && j.failedAttempts < c.tuning.Postponements
+	}).Set()
+	return hoped&^f.sparesTried != 0 && c.plans.For(c.world.Cluster, c.site, v).With(hoped|f.sparesTried).Plan(f.wanted, gone) != nil
+}
