@@ -17,15 +17,9 @@ func (n *node) present() bool { return n.State().Present() }
 
 // spareNodes gives the nodes with the fullest copies of a volume's spares, among those that pass a test.
 func (c *Core) spareNodes(v *volume.Volume, test func(*node) bool) (nodes volume.SpareNodes) {
-	if len(c.spares) == 0 || v.Index(c.site) < 0 {
-		return nodes
-	}
 	for spare := range nodes {
-		var most int64
-		for _, s := range c.spares[keyOf(v.SpareSlot(c.site, spare))] {
-			if c.byID[s.node.ID] == s.node && test(s.node) && (s.Bytes > most || s.Bytes == most && s.node.ID < nodes[spare]) {
-				nodes[spare], most = s.node.ID, s.Bytes
-			}
+		if best := c.fullestSpare(v, spare, test); best.node != nil {
+			nodes[spare] = best.node.ID
 		}
 	}
 	return nodes

@@ -41,19 +41,24 @@ type SpareHolder struct {
 // Spares gives the fullest copy of each of a volume's spares that has one, in order. A spare may lack any stripe, may have
 // dead ones, may be junk, and may be dropped at any moment.
 func (c *Core) Spares(v *volume.Volume) (holders []SpareHolder) {
-	if len(c.spares) == 0 || v.Index(c.site) < 0 {
-		return nil
-	}
 	for spare := range volume.MostSpares {
-		var best SpareHolder
-		for _, s := range c.spares[keyOf(v.SpareSlot(c.site, spare))] {
-			if c.present(s.node.ID) && (s.Bytes > best.Bytes || s.Bytes == best.Bytes && s.node.ID < best.Node) {
-				best = SpareHolder{spare, s.node.ID, s.Usage}
-			}
-		}
-		if best.Bytes > 0 {
-			holders = append(holders, best)
+		if best := c.fullestSpare(v, spare, (*node).present); best.node != nil {
+			holders = append(holders, SpareHolder{spare, best.node.ID, best.Usage})
 		}
 	}
 	return holders
+}
+
+// fullestSpare is among the copies whose nodes pass a test. It has no node if there is none.
+func (c *Core) fullestSpare(v *volume.Volume, spare int, test func(*node) bool) (best spareCopy) {
+	if len(c.spares) == 0 || v.Index(c.site) < 0 {
+		return best
+	}
+	for _, s := range c.spares[keyOf(v.SpareSlot(c.site, spare))] {
+		fuller := s.Bytes > best.Bytes || s.Bytes == best.Bytes && best.node != nil && s.node.ID < best.node.ID
+		if fuller && c.byID[s.node.ID] == s.node && test(s.node) {
+			best = s
+		}
+	}
+	return best
 }

@@ -17,7 +17,7 @@ func (b *batch) relayOrGather(done func()) {
 		direct()
 		return
 	}
-	relays := b.planner.Relays(b.wanted, b.Unusable.Union(b.Avoid))
+	relays := b.planner.With(b.SpareNodes.Set()).Relays(b.wanted, b.Unusable.Union(b.Avoid))
 	relay := relays[slices.IndexFunc(relays, func(r schedule.Relay) bool { return r.Via == *b.Via })]
 	site, bytes := w.sites[b.Volume.Sites[relay.Site]], float64(relay.Carried.Len())*float64(bytesOf(b.Stripes))
 	b.note(b.plan(b.Unusable), all)

@@ -72,6 +72,9 @@ var lastRounds = []round{
 	{"a pause gives way to empty disks in two sites", (*run).emptiedInTwoSites},
 	{"a node that keeps freezing is replaced", func(r *run) { r.outlast(freezeLoop) }},
 	{"a site heals after its power has blinked", (*run).blinks},
+	{"spares keep a burst off the links", (*run).burstWithSpares},
+	{"a storm with spares that come and go", (*run).stormWithSpares},
+	{"a site, a rack and a node are erased", (*run).badWeek},
 }
 
 type run struct {

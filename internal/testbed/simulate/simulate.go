@@ -13,6 +13,7 @@
 //	faults.go   what goes wrong, and rounds.go in which order and with what demands
 //	operator.go the rounds in which an operator holds repair back
 //	lasting.go  the faults that last until all is rebuilt that can be
+//	spares.go   the spare parities, and the rounds that need them
 //	check.go    what must be true at all times, and in the end
 //	project.go  the projection, and load.go what clients take of the disks in it
 //
