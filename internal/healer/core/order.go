@@ -12,9 +12,8 @@ const lostDataWeight burden = 20
 // candidate is a job with the disks that it would use.
 type candidate struct {
 	*job
-	disks  []*burden
-	size   burden // beside the mean job's
-	spares int
+	disks []*burden
+	size  burden // beside the mean job's
 }
 
 func (k candidate) add(b burden) {
@@ -68,7 +67,7 @@ func chooseAmong(equals []candidate, most int) (chosen int) {
 		}
 		best, least := i, equals[i].burden()
 		for at := i + 1; at < len(equals); at++ {
-			if b := equals[at].burden(); cmp.Or(equals[at].spares-equals[best].spares, cmp.Compare(b, least)) < 0 && mayBegin(equals[at]) {
+			if b := equals[at].burden(); cmp.Or(equals[at].order.Spares-equals[best].order.Spares, cmp.Compare(b, least)) < 0 && mayBegin(equals[at]) {
 				best, least = at, b
 			}
 		}
@@ -94,7 +93,6 @@ func (c *Core) candidates() []candidate {
 	for i, j := range c.queue {
 		k := candidate{job: j, size: burden(j.order.SlotBytes()) * burden(len(c.queue)) / burden(max(bytes, 1))}
 		if v := c.world.Volumes[j.id]; v != nil && j.order.Bytes > 0 {
-			k.spares = j.order.Spares().Len()
 			destined := v.Destined(c.site)
 			for p := range v.Positions(c.site).All() {
 				if n := c.byID[destined[p]]; n != nil && n.State().Present() {

@@ -13,6 +13,7 @@ import (
 // ordered describes a job that needs one disk.
 type ordered struct {
 	disk, margin, lostData int
+	spares                 int
 	underWay               bool
 }
 
@@ -24,6 +25,10 @@ func TestWhichJobBeginsNext(t *testing.T) {
 		"the disk with least under way": {[]ordered{{disk: 0, underWay: true}, {disk: 0}, {disk: 1}}, []volume.ID{0, 2, 1}},
 		"the disk with most to come":    {[]ordered{{disk: 0}, {disk: 1}, {disk: 1}, {disk: 1}, {disk: 1}}, []volume.ID{1, 2, 0, 3, 4}},
 		"data before parity":            {[]ordered{{disk: 0, underWay: true}, {disk: 1}, {disk: 0, lostData: 1}}, []volume.ID{0, 2, 1}},
+		"fewest spares before those": {
+			[]ordered{{disk: 0, underWay: true, spares: 2}, {disk: 1, lostData: 1, spares: 2}, {disk: 0, spares: 1}, {disk: 0}}, []volume.ID{0, 3, 2, 1},
+		},
+		"the margin before spares": {[]ordered{{disk: 0, spares: 2}, {disk: 1, margin: 1}}, []volume.ID{0, 1}},
 		"the margin before all that": {
 			[]ordered{{disk: 0, underWay: true}, {disk: 0}, {disk: 1, margin: 1, lostData: 2}}, []volume.ID{0, 1, 2},
 		},
@@ -39,7 +44,7 @@ func TestWhichJobBeginsNext(t *testing.T) {
 			v := &volume.Volume{ID: volume.ID(i), Sites: []topology.SiteID{0, 1, 2}, Shape: (&topology.Cluster{Profile: "rs", PerSite: 4}).Shape(3)}
 			v.Nodes = make([]topology.NodeID, 12)
 			v.Nodes[0] = c.nodes[o.disk].ID
-			j := &job{id: v.ID, order: schedule.Job{Bytes: 1 << 20, Margin: o.margin, LostData: o.lostData}}
+			j := &job{id: v.ID, order: schedule.Job{Bytes: 1 << 20, Margin: o.margin, LostData: o.lostData, Spares: o.spares}}
 			if o.underWay {
 				j.state = Rebuilding
 			}

@@ -144,6 +144,12 @@ func (r *run) stormWithSpares() {
 	r.pass(deadAfter)
 }
 
+var erasure = fault{"erasure beyond the tolerance", func(_ *world, n *node) func() {
+	n.kill()
+	n.contents = n.blank()
+	return n.start
+}}
+
 // badWeek goes beyond what is promised. The erased nodes start again at once, or only when the damaged site has repaired itself.
 // No stripe may be recorded as lost, even for a while.
 func (r *run) badWeek() {
@@ -166,15 +172,10 @@ func (r *run) badWeek() {
 			r.fail("stripes of volume %d are recorded as lost, although they have spares: %+v", v.ID, v.Gaps)
 		}
 	}
-	erase := fault{"erased beyond the tolerance", func(_ *world, n *node) func() {
-		n.kill()
-		n.contents = n.blank()
-		return n.start
-	}}
 	for _, nodes := range [][]*node{burnt.nodes, victims} {
 		atOnce := r.chance(0.5)
 		for _, n := range nodes {
-			if end := r.strike(erase, n); atOnce {
+			if end := r.strike(erasure, n); atOnce {
 				r.after(deadAfter/3+r.between(0, time.Second), end)
 			}
 		}

@@ -2,28 +2,26 @@ package simulate
 
 import (
 	"fmt"
-	"os"
 	"testing"
 )
 
-func TestTheRoundsWithSpares(t *testing.T) {
-	for i := range uint64(40) {
-		for _, seed := range []uint64{7 * i, 7*i + 2, 7*i + 4} {
-			t.Run(fmt.Sprint(seed), func(t *testing.T) {
-				t.Parallel()
-				r, err := newRun(seed, 0, nil)
-				if err != nil {
-					t.Fatal(err)
+// These seeds have the profile local: on four sites, in its default shape, and on three sites. Chance decides who starts again at once.
+func TestSparesKeepABurstOffTheLinksAndOutlastABadWeek(t *testing.T) {
+	for _, seed := range []uint64{0, 2, 4, 7, 9, 11, 14, 16, 18} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			r, err := newRun(seed, 0, nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, next := range []round{{"a burst", (*run).burstWithSpares}, {"a bad week", (*run).badWeek}} {
+				if r.play(next); r.err != nil {
+					t.Fatalf("in %s: %v", next.name, r.err)
 				}
-				if os.Getenv("LOG") != "" {
-					r.log = os.Stdout
-				}
-				for _, next := range []round{lastRounds[len(lastRounds)-3],lastRounds[len(lastRounds)-1]} {
-					if r.play(next); r.err != nil {
-						t.Fatalf("in the round %q: %v", next.name, r.err)
-					}
-				}
-			})
-		}
+			}
+			if r.faults[erasure.name] == 0 {
+				t.Error("nothing was erased")
+			}
+		})
 	}
 }
