@@ -58,6 +58,8 @@ func (h *leader) execute(command core.Command) {
 			h.retrieve(ctx, q, done.Failed)
 			return done
 		})
+	case core.DropJunk:
+		h.tasks.Go(func() { _ = h.distrustSpare(h.ctx, q.Node, q.Slot) }) // the keeper drops it if this fails
 	case core.Cancel:
 		h.calls[q.Call]()
 	case core.Log:
@@ -159,14 +161,9 @@ func (h *leader) rebuild(ctx context.Context, q core.Rebuild) core.Rebuilt {
 	for _, to := range q.Wanted {
 		h.targets.trust(target{q.Volume.ID, to}, idsBut(q.Stripes, slices.Concat(a.Failed, a.Postponed)))
 	}
-	for spare, node := range q.SpareNodes {
-		if node != 0 && a.JunkSpares.Has(spare) {
-			h.Log.Error("some stripes are right only without a spare", "volume", q.Volume.ID, "node", h.Cluster().NodeName(node))
-		}
-	}
 	return core.Rebuilt{
 		Call: q.Call, Failed: a.Failed, Lacks: a.Lacks, Postponed: a.Postponed, Lacking: a.Lacking, Why: report.Plain(a.Reason),
-		SilentSpares: a.SilentSpares,
+		SilentSpares: a.SilentSpares, JunkSpares: a.JunkSpares,
 	}
 }
 

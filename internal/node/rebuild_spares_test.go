@@ -143,7 +143,7 @@ func (v *sparedVolume) rebuild(t *testing.T, unusable code.Set, step int) (*rebu
 		pieces, _, err := n.near.Sum(ctx, q)
 		v.mu.Lock()
 		defer v.mu.Unlock()
-		if err == nil && q.Batch.Cuts[0].Length > 1 {
+		if err == nil {
 			v.crossed += pieces.Len()
 		}
 		return pieces, err

@@ -145,6 +145,12 @@ type Record struct {
 	Standings map[topology.NodeID]health.Standing
 }
 
+// DropJunk has a spare dropped and made anew, since it has given wrong bytes. Nothing answers it.
+type DropJunk struct {
+	Node topology.NodeID
+	Slot volume.Slot
+}
+
 // Cancel says that a call's answer is no longer wanted.
 type Cancel struct{ Call Call }
 
@@ -166,5 +172,6 @@ func (Settle) isCommand()      {}
 func (Rebuild) isCommand()     {}
 func (Swap) isCommand()        {}
 func (Record) isCommand()      {}
+func (DropJunk) isCommand()    {}
 func (Cancel) isCommand()      {}
 func (Log) isCommand()         {}

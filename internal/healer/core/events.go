@@ -150,6 +150,7 @@ type Rebuilt struct {
 	Why       string
 
 	SilentSpares code.SpareSet // their nodes failed or stalled
+	JunkSpares   code.SpareSet // some stripe came out right only without them
 }
 
 // Done answers Seal, Swap and Record. Without an error, the core must first have been given a map with the change.

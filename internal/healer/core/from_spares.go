@@ -38,12 +38,26 @@ func (c *Core) offerSpares(j *job, b *batch, planner schedule.Planner) {
 	}
 }
 
-func (j *job) noteSilentSpares(b *batch, silent code.SpareSet) {
-	for spare := range (silent & b.spareNodes.Set()).All() {
+// noteSpares takes in what a batch's worker says of them.
+func (j *job) noteSpares(b *batch, e Rebuilt) {
+	for spare := range (e.JunkSpares & b.spareNodes.Set()).All() {
+		j.junkSpares[spare] = b.spareNodes[spare]
+	}
+	for spare := range (e.SilentSpares & b.spareNodes.Set()).All() {
 		if j.silentSpares == nil {
 			j.silentSpares = make(map[topology.NodeID]health.Boot)
 		}
 		j.silentSpares[b.spareNodes[spare]] = b.spareBoots[spare]
+	}
+}
+
+// dropJunk comes after the swap, and not at all with a gap. A spare with some junk may still be all that can save other stripes.
+func (c *Core) dropJunk(j *job) {
+	v := c.world.Volumes[j.id]
+	for spare := range j.junkSpares.Set().All() {
+		if v != nil && len(v.Gaps) == 0 {
+			c.send(DropJunk{j.junkSpares[spare], j.pass.volume.SpareSlot(c.site, spare)})
+		}
 	}
 }
 

@@ -57,6 +57,7 @@ type job struct {
 	unfit        []*node           // as its workers, since its batches came to nothing there
 
 	silentSpares map[topology.NodeID]health.Boot // the runs of the nodes whose spares have failed a batch
+	junkSpares   volume.SpareNodes
 
 	unreached code.Set // by the last listing that had too few witnesses
 	lacking   code.Set // the positions for which a live stripe has failed since its last swap
@@ -232,6 +233,7 @@ func (c *Core) swapped(j *job, err error) {
 		done := c.history.done
 		c.history.done = append(done[max(0, len(done)-c.tuning.RememberedJobs+1):], p.entry)
 	}
+	c.dropJunk(j)
 	// It stays until the next Tick, which may find the volume in need of more.
 	*j = job{id: j.id, order: j.order, admission: j.admission, finished: c.now, unheard: p.unheard, failedBefore: len(j.givenUp) > 0}
 	j.order.Bytes = 0

@@ -57,6 +57,7 @@ type modelNode struct {
 	broken, seeks bool
 	deaf          bool // it answers polls, and nothing else
 	isolated      bool // it reaches no helper
+	junk          bool // in its spares
 	full          bool // its disk has no room at all
 	slots         map[volume.Slot]map[byte]bool
 	damage        map[volume.ID]uint64
@@ -138,7 +139,7 @@ func (m *model) step(e core.Event) {
 			fmt.Fprintf(&m.out, "%5.1fs  %s\n", m.now.Seconds(), line)
 		}
 		switch q := command.(type) {
-		case core.Log:
+		case core.Log, core.DropJunk:
 		case core.Cancel:
 			if i := slices.IndexFunc(m.pending, func(p core.Command) bool { return callOf(p) == q.Call }); i >= 0 {
 				m.cancelled, m.pending = append(m.cancelled, m.pending[i]), slices.Delete(m.pending, i, i+1)
@@ -187,7 +188,12 @@ func (m *model) poll() {
 			e.Room = 0
 		}
 		for slot, stripes := range n.slots {
-			e.Slots = append(e.Slots, core.Usage{Slot: slot, Stripes: int64(len(stripes)), Bytes: int64(len(stripes)) * stripeBytes})
+			u := core.Usage{Slot: slot, Stripes: int64(len(stripes)), Bytes: int64(len(stripes)) * stripeBytes}
+			if slot.IsSpare() {
+				e.Spares = append(e.Spares, u)
+			} else {
+				e.Slots = append(e.Slots, u)
+			}
 		}
 		m.step(e)
 	}
@@ -359,11 +365,31 @@ func (m *model) listSurplus(q core.ListSurplus) core.SurplusListed {
 	return e
 }
 
+// readSpares says whether a batch that is offered spares can do with those that are good for a stripe.
+func (m *model) readSpares(q core.Rebuild, s byte, e *core.Rebuilt) bool {
+	var good code.SpareSet
+	for spare := range q.SpareNodes.Set().All() {
+		switch n := m.nodes[q.SpareNodes[spare]]; {
+		case n.deaf:
+			e.SilentSpares = e.SilentSpares.With(spare)
+		case n.junk:
+			e.JunkSpares = e.JunkSpares.With(spare)
+		case n.slots[q.Volume.SpareSlot(0, spare)][s]:
+			good = good.With(spare)
+		}
+	}
+	_, err := q.Volume.Code().PlanRepair(code.SetOf(q.Wanted[0].Position), code.Situation{Unusable: q.Unusable, Spares: good})
+	return err == nil || m.Cluster.Spares == 0
+}
+
 func (m *model) rebuild(q core.Rebuild) core.Rebuilt {
 	e, first := core.Rebuilt{Call: q.Call}, q.Wanted[0].Position
 	for _, s := range q.Stripes {
 		copied := !q.Unusable.Has(first) && m.nodes[q.Volume.Nodes[first]].slots[q.Volume.Slot(first)][s.ID[0]]
+		decodable := m.readSpares(q, s.ID[0], &e)
 		switch {
+		case !decodable:
+			e.Failed, e.Why = append(e.Failed, s.ID), "too few fragments"
 		case m.postponing && !q.Urgent, copied && m.nodes[q.Volume.Nodes[first]].deaf:
 			e.Postponed = append(e.Postponed, s.ID)
 		case m.nodes[q.Worker].isolated && !q.Urgent:

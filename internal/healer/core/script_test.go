@@ -20,6 +20,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer/core"
+	"github.com/regrow-archive/regrow/internal/release"
 )
 
 // TestScripts runs the stories in testdata. `go test -rewrite` records their output anew; read the difference.
@@ -245,6 +246,15 @@ func (m *model) do(t *testing.T, verb string, args []string) {
 		m.elect()
 	case "forge": // NODE POSITION, of volume 1
 		m.install(topology.NodeIDOf(args[0]), m.Volumes[1].Slot(code.Position(number(1))), 1)
+	case "spares": // of volume 1, on these nodes
+		m.Cluster.Spares, m.Cluster.Edition.Format = volume.MostSpares, release.ThirdFormat
+		for spare, name := range args {
+			for s := range m.stripes {
+				m.install(topology.NodeIDOf(name), m.Volumes[1].SpareSlot(0, spare), s+1)
+			}
+		}
+	case "junk":
+		each(func(n *modelNode) { n.junk = true })
 	case "elect":
 		m.elect()
 	case "delay", "release": // a kind of command
@@ -344,7 +354,12 @@ func (m *model) describe(command core.Command) (line string) {
 		}
 		add(q.Unusable.Has(q.Wanted[0].Position), " without %s", strings.Join(m.names(q.Volume, q.Unusable), " "))
 		add(!q.Spare.Empty(), ", sparing %s", strings.Join(m.names(q.Volume, q.Spare), " "))
+		for spare := range q.SpareNodes.Set().All() {
+			add(true, ", spare on %s", m.name(q.SpareNodes[spare]))
+		}
 		add(q.Urgent, ", urgent")
+	case core.DropJunk:
+		add(true, "drop the spare on %s", m.name(q.Node))
 	case core.Swap:
 		add(true, "swap v%d", q.Volume)
 	case core.Record: // but not each growth of an absence
