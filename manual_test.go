@@ -35,7 +35,7 @@ var budgets = map[string]int{
 
 	"docs/architecture.md": 1200,
 	"docs/codes.md":        1200,
-	"docs/metadata.md":     1500,
+	"docs/metadata.md":     1600,
 	"docs/reclaim.md":      1200,
 	"docs/repair.md":       1200,
 

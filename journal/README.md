@@ -129,6 +129,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [log-volumes-and-hedges](log-volumes-and-hedges.md) | A segment goes whole to one volume: of two sites while a third is out, and to another if it is late. |
 | [ledger-archive](ledger-archive.md) | Ledgers answer a change once their log is on the nodes, so a restore only replays it. |
 | [generations](generations.md) | The log on the nodes has one kind of durable, and its histories are ordered by claimed epochs, not by length. |
+| [log-tokens](log-tokens.md) | A segment of the log counts at once if its holders return tokens that a barrier has followed. That saves each change a round trip. |
 | [ledger-reads](ledger-reads.md) | A read asks a majority of the ledgers, in one round trip and with no sync. |
 | [erased-in-mid-repair](erased-in-mid-repair.md) | Repair forgets the stripes that are erased after it has listed them. |
 | [verdicts](verdicts.md) | No client hears of a decision until it is on the nodes, so that a restore gives back what clients were told. |

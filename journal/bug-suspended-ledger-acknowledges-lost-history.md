@@ -6,7 +6,8 @@
 - **Found by:** reading.
 - **Cause:** `confirmHistory` took a majority's word from the last second by its own clock, and those who go on wait 2 s by theirs.
 - **Fix:** a segment or a deposit counts only once a majority have vouched for the log after it was stored. Any of them that loses its disk later finds it. They vouch in answer to a poll (`Machine.Reaffirm`), or for a new entry, whichever comes first. The poll needs no etcd, and the entry also serves a standby.
-- **Tests:** `TestALedgerWhoseClockStoodStillAcknowledgesNoLostHistory`, `TestASegmentIsConfirmedWithoutEtcd` and `TestLedgersThatWentBackReaffirmNothingThatTheyLack`.
+- **Since replaced:** [tokens](log-tokens.md) have taken the place of the poll, and of its cost.
+- **Tests:** `TestALedgerWhoseClockStoodStillAcknowledgesNoLostHistory` and `TestASegmentIsConfirmedWithoutEtcd`.
 - **Cost:** each change takes one more round trip between sites. Deleting 1,000 keys took 4.6, and takes 5.6. Each segment costs an empty entry. Under steady load a segment repeats the entries of the one before, which is still being confirmed, so short segments hold up to twice the bytes.
 - **A changed test:** `TestSmallObjectsCostTheDisksLittle` takes the least time of a commit off a PUT's 99th percentile. That time now has two round trips, and the limit for the rest is the same. `TestALoneWriteWaitsForOneSegment` is unchanged, but its etcd has no delay, so it does not show the cost.
 

@@ -54,6 +54,5 @@ The first two rows were decided by reasoning, and the others' alternatives were 
 
 ## What is left
 
-- **The confirmation poll stays.** Tokens in the nodes' memory could replace it, and a spike without the poll saved 30 ms a PUT. They would have to cover claims, the check of the epoch, and the deletion of failed attempts.
 - **A bequest** has no opening of its own. If a hidden, higher generation turns up before the others have stored a segment, the hashes differ and the catalog stays closed.
 - **Tags can collide** across two roots, about once in 16 million pairs of generations. The hashes then differ too.

@@ -65,6 +65,9 @@ var worlds = []world{
 	logs("two old disks are witnesses", "FILES=2 ENTRIES=2 STARTS=2 OLD=2 DAMAGED=0 LOADS=0", "ALL_WITNESSES"),
 	logs("the end of the log rots", "FILES=2 ENTRIES=2 STARTS=2 OLD=0 DAMAGED=3 LOADS=0", "DAMAGE_FLAG"),
 	logs("a second backup is loaded", "FILES=4 ENTRIES=2 STARTS=3 OLD=0 DAMAGED=0 LOADS=2", "MAP_TOKEN"),
+	{"a replaced ledger goes on storing", "tokens.pml", "-DSEGMENTS=3", []string{
+		"BARRIER", "DRAWING", "DRAWING_FIRST", "LISTING_FIRST", "EVERY_TOKEN", "THE_VOLUME", "MEMORY",
+	}},
 }
 
 // -large also shows that these worlds are safe. It is off because they take some minutes. Give it after a change to

@@ -24,8 +24,8 @@ type lateLists struct {
 	held, waiting atomic.Bool
 }
 
-func (s *lateLists) List(ctx context.Context) (stripe.Files, error) {
-	files, err := s.Storage.List(ctx)
+func (s *lateLists) List(ctx context.Context, reason stripe.ListFor) (stripe.Files, error) {
+	files, err := s.Storage.List(ctx, reason)
 	for s.held.Load() && pace.Sleep(ctx, time.Second) == nil {
 		s.waiting.Store(true)
 	}

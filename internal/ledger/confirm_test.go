@@ -4,6 +4,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 
 // All ledgers here have one clock. So the others do at once what they would do after trustAfter, which is how it looks to a
@@ -47,4 +49,30 @@ func TestASegmentIsConfirmedWithoutEtcd(t *testing.T) {
 			t.Errorf("the write takes %v, and gives %v", time.Since(began), err)
 		}
 	})
+}
+
+func TestOnlyNewTokensCostABarrier(t *testing.T) {
+	simulateVault(t, func(t *testing.T, v *vault) {
+		lone := v.machines[0]
+		entriesOfAWrite := func() uint64 {
+			before := lone.ledger().log.End().Index
+			v.mustWrite(lone, "v")
+			return lone.ledger().log.End().Index - before
+		}
+		entriesOfAWrite()
+		known := entriesOfAWrite()
+		must(t, lone.config.Archive.Recount(t.Context()))
+		listed := entriesOfAWrite()
+		v.survey()
+		if surveyed, again := entriesOfAWrite(), entriesOfAWrite(); known != 1 || listed != 1 || surveyed != 2 || again != 1 {
+			t.Errorf("a write takes %d entries, %d after tidying's list, %d after a survey, and then %d", known, listed, surveyed, again)
+		}
+	})
+}
+
+func TestAMissingTokenIsNeverConfirmed(t *testing.T) {
+	given, c := confirmation{tokens: stripe.Tokens{Volume: 1, Sum: stripe.SumOfTokens([]stripe.LogToken{7, 0, 9})}}, newConfirmations()
+	if c.add(given); c.has(given) {
+		t.Error("a barrier has confirmed a holder that gives no token")
+	}
 }

@@ -24,7 +24,7 @@
 // Stable entries would not outlive the ledgers' disks, so they also go to an archive. Package archive has that protocol.
 //
 //   - A change is shown only once it is safe there, and acknowledged only once it is so in three sites.
-//   - A file counts only if a majority vouch for its writer's log after it was stored, and are still in its epoch.
+//   - A file counts only if a majority vouch for its writer's log, in its epoch, after its holders first gave their present tokens.
 //   - A start takes what the archive has, and stores the end of that again before anything rests on it.
 //   - A store that opens is never erased because the archive differs from it. It is set aside.
 //

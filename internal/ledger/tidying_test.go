@@ -19,9 +19,9 @@ const pieceByte = stripe.FirstLedgerByte + 3
 
 type noPieces struct{ *ledgertest.Storage }
 
-func (s noPieces) Put(ctx context.Context, name stripe.Blob, content []byte, need stripe.Need) (bool, error) {
+func (s noPieces) Put(ctx context.Context, name stripe.Blob, content []byte, need stripe.Need) (stripe.Stored, error) {
 	if name[0] == pieceByte {
-		return false, ledgertest.ErrStopped
+		return stripe.Stored{}, ledgertest.ErrStopped
 	}
 	return s.Storage.Put(ctx, name, content, need)
 }

@@ -15,6 +15,9 @@ func (n *node) files(_ context.Context, after *protocol.FilesAfter) (*protocol.F
 	if n.store.Recovering() {
 		return nil, store.ErrRecovering
 	}
+	if after.For == stripe.ForSurvey {
+		n.logToken.draw()
+	}
 	page, err := pageOfFiles(n.inventory(), *after, protocol.MostFiles)
 	if err != nil {
 		return nil, err

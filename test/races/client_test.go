@@ -54,25 +54,19 @@ type sending struct {
 	stripe stripe.ID
 }
 
-var send = wire.Endpoint[sending, []protocol.Outcome]{Name: "send"}
+var send = wire.Endpoint[sending, protocol.Spreading]{Name: "send"}
 
 func (g *gateway) Spread(
 	ctx context.Context, v *volume.Volume, site topology.SiteID, manifest, fragments []byte,
 	class pace.Class, extraWait time.Duration,
-) ([]protocol.Outcome, error) {
+) (*protocol.Spreading, error) {
 	m, err := stripe.ParseManifest(manifest)
 	if err != nil {
 		return nil, err
 	}
-	outcomes, err := apply(ctx, g.c, send.Name, g.self, &sending{site, m.ID},
-		func(ctx context.Context) (*[]protocol.Outcome, error) {
-			outcomes, err := g.Relay.Spread(ctx, v, site, manifest, fragments, class, extraWait)
-			return &outcomes, err
-		})
-	if err != nil {
-		return nil, err
-	}
-	return *outcomes, nil
+	return apply(ctx, g.c, send.Name, g.self, &sending{site, m.ID}, func(ctx context.Context) (*protocol.Spreading, error) {
+		return g.Relay.Spread(ctx, v, site, manifest, fragments, class, extraWait)
+	})
 }
 
 func (c *cluster) startGateway(p *topology.Process) *gateway {

@@ -63,7 +63,7 @@ type pausedWrite struct {
 // pauseWrite returns once the other sites have their fragments.
 func (c *cluster) pauseWrite(key string, sites ...topology.SiteID) pausedWrite {
 	var sent atomic.Int32
-	defer intercept(c, send, every, func(_ *sending, deliver func() (*[]protocol.Outcome, error)) (*[]protocol.Outcome, error) {
+	defer intercept(c, send, every, func(_ *sending, deliver func() (*protocol.Spreading, error)) (*protocol.Spreading, error) {
 		defer sent.Add(1)
 		return deliver()
 	})()

@@ -81,7 +81,7 @@ func (*logSites) Unanswering(context.Context, topology.SiteID, []topology.NodeID
 
 func (s *logSites) Spread(
 	ctx context.Context, v *volume.Volume, site topology.SiteID, manifest, _ []byte, _ pace.Class, _ time.Duration,
-) ([]protocol.Outcome, error) {
+) (*protocol.Spreading, error) {
 	m, err := stripe.ParseManifest(manifest)
 	if err != nil {
 		return nil, err
@@ -99,7 +99,7 @@ func (s *logSites) Spread(
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.synced[ref]++
-	return slices.Repeat([]protocol.Outcome{protocol.Durable}, v.Width()), nil
+	return &protocol.Spreading{Outcomes: slices.Repeat([]protocol.Outcome{protocol.Durable}, v.Width())}, nil
 }
 
 func (s *logSites) slow(isSlow func(attempt int, v *volume.Volume, site topology.SiteID) bool) {

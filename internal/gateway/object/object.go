@@ -42,7 +42,7 @@ type Sites interface {
 	Peers() *health.Table
 	Gatherer() *gather.Gatherer
 	Spread(ctx context.Context, v *volume.Volume, site topology.SiteID, manifest, fragments []byte,
-		class pace.Class, extraWait time.Duration) ([]protocol.Outcome, error)
+		class pace.Class, extraWait time.Duration) (*protocol.Spreading, error)
 	Unanswering(context.Context, topology.SiteID, []topology.NodeID) bool
 	Owner(of []byte) *topology.Process
 	AnnouncePart(context.Context, *topology.Process, *protocol.Announcement) error

@@ -98,13 +98,13 @@ type answering struct {
 
 func (s answering) Peers() *health.Table { return s.peers }
 
-func (s answering) Spread(_ context.Context, _ *volume.Volume, site topology.SiteID, _, _ []byte, _ pace.Class, _ time.Duration) ([]protocol.Outcome, error) {
+func (s answering) Spread(_ context.Context, _ *volume.Volume, site topology.SiteID, _, _ []byte, _ pace.Class, _ time.Duration) (*protocol.Spreading, error) {
 	if site != 1 {
-		return slices.Repeat([]protocol.Outcome{protocol.Durable}, 3), nil
+		return &protocol.Spreading{Outcomes: slices.Repeat([]protocol.Outcome{protocol.Durable}, 3)}, nil
 	} else if s.err != nil {
 		return nil, s.err
 	}
-	return []protocol.Outcome{protocol.Durable, protocol.Durable, s.last}, nil
+	return &protocol.Spreading{Outcomes: []protocol.Outcome{protocol.Durable, protocol.Durable, s.last}}, nil
 }
 
 func TestAStripeIsWrittenOnlyIfEveryNodeHasItsFragment(t *testing.T) {
@@ -140,7 +140,7 @@ type refusing struct {
 func (s *refusing) Health() *placement.Health { return s.health }
 func (*refusing) Gatherer() *gather.Gatherer  { return nil }
 
-func (s *refusing) Spread(ctx context.Context, v *volume.Volume, site topology.SiteID, _, _ []byte, _ pace.Class, _ time.Duration) ([]protocol.Outcome, error) {
+func (s *refusing) Spread(ctx context.Context, v *volume.Volume, site topology.SiteID, _, _ []byte, _ pace.Class, _ time.Duration) (*protocol.Spreading, error) {
 	nodes := s.answering
 	if site == 1 {
 		s.mu.Lock()

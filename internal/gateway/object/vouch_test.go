@@ -127,12 +127,12 @@ func (s *heldSites) Gatherer() *gather.Gatherer { return s.gatherer }
 
 func (s *heldSites) Owner([]byte) *topology.Process { return nil }
 
-func (s *heldSites) Spread(_ context.Context, v *volume.Volume, site topology.SiteID, _, fragments []byte, _ pace.Class, _ time.Duration) ([]protocol.Outcome, error) {
+func (s *heldSites) Spread(_ context.Context, v *volume.Volume, site topology.SiteID, _, fragments []byte, _ pace.Class, _ time.Duration) (*protocol.Spreading, error) {
 	c := v.Code()
 	for i, f := range buffer.Rows(bytes.Clone(fragments), c.Width()) {
 		s.fragments[int(site)*c.Width()+i] = f
 	}
-	return slices.Repeat([]protocol.Outcome{protocol.Durable}, c.Width()), nil
+	return &protocol.Spreading{Outcomes: slices.Repeat([]protocol.Outcome{protocol.Durable}, c.Width())}, nil
 }
 
 func (h *held) gateway(site topology.SiteID, secret string) *Archive {

@@ -13,6 +13,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
@@ -22,14 +23,18 @@ import (
 func (r *Relay) Spread(
 	ctx context.Context, v *volume.Volume, site topology.SiteID, manifest, fragments []byte,
 	class pace.Class, extraWait time.Duration,
-) ([]protocol.Outcome, error) {
+) (*protocol.Spreading, error) {
 	index, width := v.Index(site), v.Width()
 	q := &protocol.SpreadRequest{
 		Volume: v.ID, Epoch: v.Epoch, Index: index, Nodes: v.Nodes[index*width : (index+1)*width],
 		Manifest: manifest, ExtraWait: extraWait, Class: class,
 	}
 	if site == r.Site {
-		return r.store(ctx, q, v.Shape, fragments), nil
+		m, err := stripe.ParseManifest(manifest)
+		if err != nil {
+			return nil, err
+		}
+		return r.store(ctx, q, m, fragments), nil
 	}
 	q.Chunks = [][]byte{fragments[:len(fragments)/width*v.Code().Share()]}
 	l, lane := r.links[site], wire.Bulk
@@ -63,7 +68,7 @@ func (r *Relay) Spread(
 	if len(answer.Outcomes) != width {
 		return nil, errors.New("a gateway did not answer for every node")
 	}
-	return answer.Outcomes, nil
+	return answer, nil
 }
 
 // countedAs gives the counter for a stripe that no client waits for. The ledgers' merged log and checkpoints keep to repair's
@@ -96,12 +101,12 @@ func (r *Relay) serveSpread(ctx context.Context, q *protocol.SpreadRequest) (*pr
 		q.Release()
 		c.Complete(q.Index, fragments)
 	}
-	return &protocol.Spreading{Outcomes: r.store(ctx, q, m.Shape, fragments)}, nil
+	return r.store(ctx, q, m, fragments), nil
 }
 
 // store hands each of this site's nodes its fragment. It waits for a node that is busy: the next volume would be
 // no quicker, and the stripe would cross the links again. It leaves one that is sick, beside others that are not.
-func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, shape code.Shape, fragments []byte) []protocol.Outcome {
+func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, m *stripe.Manifest, fragments []byte) *protocol.Spreading {
 	began := time.Now()
 	var firstEnded atomic.Pointer[time.Time]
 	sick := func(node topology.NodeID) bool {
@@ -109,19 +114,19 @@ func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, shape code
 		behind := first != nil && time.Since(*first) >= r.table.ProbeLimit(time.Now())
 		return gone && behind || r.view().Nodes[node].Absent || q.Class == pace.Foreground && r.lost(began)
 	}
-	outcomes := make([]protocol.Outcome, len(q.Nodes))
+	outcomes, tokens := make([]protocol.Outcome, len(q.Nodes)), make([]stripe.LogToken, len(q.Nodes))
 	var wg sync.WaitGroup
 	for i, fragment := range buffer.Rows(fragments, len(q.Nodes)) {
 		wg.Go(func() {
 			slot := volume.Slot{Volume: q.Volume, Position: uint8(q.Index*len(q.Nodes) + i)}
-			write := &protocol.WriteRequest{Slot: slot, Epoch: q.Epoch, Manifest: q.Manifest, Class: q.Class, Small: shape.Whole()}
+			write := &protocol.WriteRequest{Slot: slot, Epoch: q.Epoch, Manifest: q.Manifest, Class: q.Class, Small: m.Shape.Whole()}
 			write.Chunks = [][]byte{fragment}
 			call, cancel := guard(ctx, func() bool { return sick(q.Nodes[i]) })
 			defer cancel()
-			outcome, err := protocol.Write.CallNode(call, r.Client, wire.Bulk, q.Nodes[i], write)
+			written, err := r.write(call, q.Nodes[i], m.ID, write)
 			firstEnded.CompareAndSwap(nil, new(time.Now()))
 			if err == nil {
-				outcomes[i] = *outcome
+				outcomes[i], tokens[i] = written.Outcome, written.Token
 				r.noteWritten(q.Nodes[i])
 			} else if call.Err() != nil && ctx.Err() == nil {
 				outcomes[i] = protocol.Stalled
@@ -132,5 +137,17 @@ func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, shape code
 		})
 	}
 	wg.Wait()
-	return outcomes
+	return &protocol.Spreading{Outcomes: outcomes, Tokens: stripe.SumOfTokens(tokens)}
+}
+
+// write gives a token only for a file of the ledgers.
+func (r *Relay) write(ctx context.Context, node topology.NodeID, id stripe.ID, q *protocol.WriteRequest) (*protocol.LogWritten, error) {
+	if id.Ledger() && r.Cluster().Edition.ClusterFormat() >= release.ThirdFormat {
+		return protocol.WriteLog.CallNode(ctx, r.Client, wire.Bulk, node, q)
+	}
+	outcome, err := protocol.Write.CallNode(ctx, r.Client, wire.Bulk, node, q)
+	if err != nil {
+		return nil, err
+	}
+	return &protocol.LogWritten{Outcome: *outcome}, nil
 }

@@ -32,7 +32,8 @@
 //     that epoch. Whichever of them restarts finds the claim. So a later opening has a higher generation.
 //  3. Its segments go on from the Durable entry, and so store the end that the survey found again.
 //  4. An entry is safe once it is in a segment that reaches its own generation's first entry, and a majority have confirmed
-//     that in the same way. Only safe entries are shown, acknowledged, merged or put in a checkpoint.
+//     that in the same way, after that segment or after an earlier one with the same tokens. Only safe entries are shown,
+//     acknowledged, merged or put in a checkpoint.
 //  5. A survey takes the highest generation that has such a segment or a checkpoint, to its longest end. Each earlier entry comes
 //     from a merged segment, or else from the highest generation that has its index, and is checked by its hash.
 //
@@ -84,14 +85,14 @@ var ErrUnreadable = errors.New("it is damaged, or was encrypted with another arc
 
 // Storage holds files that never change. It must be safe for concurrent use.
 type Storage interface {
-	// Put returns once every holder of one volume has synced the file, which makes it durable. It says whether that volume has
-	// only two sites. If it fails, the file may be listed all the same.
-	Put(ctx context.Context, name stripe.Blob, content []byte, need stripe.Need) (twoSites bool, _ error)
+	// Put returns once every holder of one volume has synced the file, which makes it durable. If it fails, the file may be listed
+	// all the same. If it gives the same tokens as an earlier one did, every survey that began after that one lists the file.
+	Put(ctx context.Context, name stripe.Blob, content []byte, need stripe.Need) (stripe.Stored, error)
 	// Failed gives the attempts that came before a Put which has succeeded, each once. It may miss some.
 	Failed() []stripe.Ref
 	Get(context.Context, stripe.File) ([]byte, error)
 	// List gives at least every file whose Put has returned, and that was not deleted. If it cannot be sure, it fails.
-	List(context.Context) (stripe.Files, error)
+	List(context.Context, stripe.ListFor) (stripe.Files, error)
 	// Delete succeeds for a file that is absent. What it misses is listed again.
 	Delete(context.Context, []stripe.Ref) error
 }
@@ -194,9 +195,9 @@ type listing struct {
 	erased                                *stripe.Erasure
 }
 
-func (a *Archive) list(ctx context.Context) (l listing, _ error) {
+func (a *Archive) list(ctx context.Context, reason stripe.ListFor) (l listing, _ error) {
 	added := a.tally.added.Load()
-	found, err := a.storage.List(ctx)
+	found, err := a.storage.List(ctx, reason)
 	if err != nil {
 		return l, fmt.Errorf("list the archive: %w", err)
 	}
@@ -264,13 +265,13 @@ func (a *Archive) put(ctx context.Context, n name, value any) error {
 	return err
 }
 
-func (a *Archive) store(ctx context.Context, n name, value any, orTwoSites bool) (twoSites bool, err error) {
+func (a *Archive) store(ctx context.Context, n name, value any, orTwoSites bool) (stored stripe.Stored, err error) {
 	a.tally.add(n)
 	need := stripe.Need{Urgent: n.kind() == segmentKind || n.kind() == claimKind, OrTwoSites: orTwoSites}
-	if twoSites, err = a.storage.Put(ctx, stripe.Blob(n), a.seal(n, value), need); err != nil {
-		return false, fmt.Errorf("store %v: %w", n, err)
+	if stored, err = a.storage.Put(ctx, stripe.Blob(n), a.seal(n, value), need); err != nil {
+		return stored, fmt.Errorf("store %v: %w", n, err)
 	}
-	return twoSites, nil
+	return stored, nil
 }
 
 func (a *Archive) get(ctx context.Context, f file, into any) error {

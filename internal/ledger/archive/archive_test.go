@@ -386,7 +386,7 @@ func TestALargeFileIsCutIntoPieces(t *testing.T) {
 	w, content := newWorld(t, 8), append(make([]byte, pieceBytes), "end"...)
 	pieces, err := w.putPieces(t.Context(), bytes.NewReader(content), 1, nil)
 	must(t, err)
-	files, err := w.list(t.Context())
+	files, err := w.list(t.Context(), stripe.ForTidying)
 	must(t, errors.Join(err, loader{Archive: w.Archive, fs: w.fs, pieces: byName(files.pieces)}.fetch(t.Context(), 0, storeFile{"large", pieces})))
 	if got, _ := w.fs.(*vfs.MemFS).UnsafeGetFileDataBuffer("large"); len(pieces) != 2 || !bytes.Equal(got, content) {
 		t.Errorf("%d pieces give %d bytes", len(pieces), len(got))
@@ -447,7 +447,7 @@ func TestACheckpointThatRottedOnItsWayIsPassedOver(t *testing.T) {
 	w.commit(kv.Command{Txn: ledgertest.Txn(ledgertest.Put("k", string(noise)))})
 	w.segment(1, 1)
 	must(t, w.checkpoint())
-	files, err := w.list(t.Context())
+	files, err := w.list(t.Context(), stripe.ForTidying)
 	table := slices.MaxFunc(files.pieces, func(a, b file) int { return int(a.Bytes) - int(b.Bytes) })
 	var content []byte
 	must(t, errors.Join(err, w.get(t.Context(), table, &content)))

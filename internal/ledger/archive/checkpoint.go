@@ -116,7 +116,7 @@ func (a *Archive) putCheckpoint(
 
 // giveRoomBack deletes the pieces of a checkpoint that does not fit, since the log needs their room more.
 func (a *Archive) giveRoomBack(ctx context.Context) error {
-	files, err := a.list(ctx)
+	files, err := a.list(ctx, stripe.ForTidying)
 	if err != nil {
 		return err
 	}

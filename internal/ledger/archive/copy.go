@@ -51,8 +51,8 @@ type recorder struct {
 	listed []stripe.File
 }
 
-func (r *recorder) List(ctx context.Context) (stripe.Files, error) {
-	files, err := r.Storage.List(ctx)
+func (r *recorder) List(ctx context.Context, reason stripe.ListFor) (stripe.Files, error) {
+	files, err := r.Storage.List(ctx, reason)
 	r.listed = files.All
 	return files, err
 }
@@ -75,7 +75,9 @@ type copied struct {
 	get    func(stripe.Ref) ([]byte, error)
 }
 
-func (c copied) List(context.Context) (stripe.Files, error) { return stripe.Files{All: c.listed}, nil }
+func (c copied) List(context.Context, stripe.ListFor) (stripe.Files, error) {
+	return stripe.Files{All: c.listed}, nil
+}
 
 // Get calls any failure ErrUnreadable, so that nobody waits to try again.
 func (c copied) Get(_ context.Context, f stripe.File) ([]byte, error) {
@@ -86,8 +88,8 @@ func (c copied) Get(_ context.Context, f stripe.File) ([]byte, error) {
 	return content, nil
 }
 
-func (copied) Put(context.Context, stripe.Blob, []byte, stripe.Need) (bool, error) {
-	return false, errOnlyRead
+func (copied) Put(context.Context, stripe.Blob, []byte, stripe.Need) (stripe.Stored, error) {
+	return stripe.Stored{}, errOnlyRead
 }
 func (copied) Delete(context.Context, []stripe.Ref) error { return errOnlyRead }
 func (copied) Failed() []stripe.Ref                       { return nil }

@@ -16,9 +16,9 @@ type cramped struct {
 	room atomic.Int64
 }
 
-func (s *cramped) Put(ctx context.Context, name stripe.Blob, content []byte, need stripe.Need) (bool, error) {
+func (s *cramped) Put(ctx context.Context, name stripe.Blob, content []byte, need stripe.Need) (stripe.Stored, error) {
 	if s.room.Add(-1) < 0 {
-		return false, stripe.ErrNoSpace
+		return stripe.Stored{}, stripe.ErrNoSpace
 	}
 	return s.Storage.Put(ctx, name, content, need)
 }
@@ -45,9 +45,9 @@ type withLongEntry struct {
 	index uint64
 }
 
-func (s withLongEntry) Put(ctx context.Context, blob stripe.Blob, content []byte, need stripe.Need) (bool, error) {
+func (s withLongEntry) Put(ctx context.Context, blob stripe.Blob, content []byte, need stripe.Need) (stripe.Stored, error) {
 	if n := name(blob); n.kind() == mergedKind && n.index() < s.index && s.index <= n.last() {
-		return false, stripe.ErrMergeTooLong
+		return stripe.Stored{}, stripe.ErrMergeTooLong
 	}
 	return s.Storage.Put(ctx, blob, content, need)
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 )
 
@@ -134,7 +135,7 @@ func (f file) unplaced() bool { return f.tagged && f.of.isZero() }
 
 // listFor is list for a ledger. It reads a file of each generation that this process has not met.
 func (a *Archive) listFor(ctx context.Context, own Generation, reached uint64) (parts, error) {
-	files, err := a.list(ctx)
+	files, err := a.list(ctx, stripe.ForTidying)
 	a.generations.learn(own)
 	for t, its := range files.byTag() {
 		if _, known := a.generations.of(t); !known {
@@ -198,7 +199,7 @@ func (a *Archive) claimAlone(ctx context.Context, e consensus.Epoch) error {
 	if err := a.putClaim(ctx, own); err != nil {
 		return err
 	}
-	files, err := a.list(ctx)
+	files, err := a.list(ctx, stripe.ForSurvey)
 	if err == nil && slices.ContainsFunc(files.claims, func(f file) bool { return f.name != own && f.index() >= own.index() }) {
 		return ErrOvertaken
 	}

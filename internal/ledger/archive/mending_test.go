@@ -161,7 +161,7 @@ func TestCheckpointsThatKeepFailingPileNoPiecesUp(t *testing.T) {
 	}
 	must(t, errors.Join(w.checkpoint(), w.restore()))
 	var c checkpoint
-	files, err := w.list(t.Context())
+	files, err := w.list(t.Context(), stripe.ForTidying)
 	must(t, errors.Join(err, w.get(t.Context(), files.checkpoints[0], &c)))
 	if len(files.pieces) > len(c.pieces()) || w.Sent>>20 > 4 {
 		t.Errorf("%d pieces are left for a checkpoint of %d, and %d MiB were sent", len(files.pieces), len(c.pieces()), w.Sent>>20)
@@ -229,7 +229,7 @@ func TestACheckpointIsDueIfTheLastTwoShareAPiece(t *testing.T) {
 	w := newWorld(t, 29)
 	w.checkpointsOfOneTable(1)
 	var c checkpoint
-	files, err := w.list(t.Context())
+	files, err := w.list(t.Context(), stripe.ForTidying)
 	must(t, errors.Join(err, w.get(t.Context(), files.checkpoints[0], &c)))
 	w.grow(1)
 	c.At = w.store.Applied().Position

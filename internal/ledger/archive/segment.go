@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 )
 
@@ -67,10 +68,10 @@ type storedEntry struct {
 //
 // It may settle for a volume of two sites while no third can take the segment. That is as durable, so readers may see the
 // entries and later segments may go on from them. But none of them may be acknowledged because of it.
-func (a *Archive) Append(ctx context.Context, s Segment, orTwoSites bool) (twoSites bool, _ error) {
+func (a *Archive) Append(ctx context.Context, s Segment, orTwoSites bool) (stripe.Stored, error) {
 	n, stored, err := a.prepareSegment(segmentKind, s)
 	if err != nil {
-		return false, err
+		return stripe.Stored{}, err
 	}
 	return a.store(ctx, n, stored, orTwoSites)
 }

@@ -80,7 +80,7 @@ func (a *Archive) Remains(ctx context.Context) (*Survey, error) {
 
 // surveyList goes by one list.
 func (a *Archive) surveyList(ctx context.Context, r *reader) (*Survey, error) {
-	files, err := a.list(ctx)
+	files, err := a.list(ctx, stripe.ForSurvey)
 	if err != nil {
 		return nil, err
 	}

@@ -53,7 +53,7 @@ func (a *Archive) Room() int64 {
 // Recount lists the files if Room needs that. It is for a ledger that does not tidy.
 func (a *Archive) Recount(ctx context.Context) (err error) {
 	if a.tally.unlisted() >= recountAfter || a.Room() <= 0 {
-		_, err = a.list(ctx)
+		_, err = a.list(ctx, stripe.ForTidying)
 	}
 	return err
 }

@@ -14,8 +14,8 @@ type withMore struct {
 	more []stripe.File
 }
 
-func (s withMore) List(ctx context.Context) (stripe.Files, error) {
-	files, err := s.Storage.List(ctx)
+func (s withMore) List(ctx context.Context, reason stripe.ListFor) (stripe.Files, error) {
+	files, err := s.Storage.List(ctx, reason)
 	files.All = append(files.All, s.more...)
 	return files, err
 }
@@ -29,7 +29,7 @@ func TestOnlySegmentsUseUpTheLogsRoom(t *testing.T) {
 		id := stripe.Blob(w.newName(k, mark{}, 1)).Stripe(0)
 		more := slices.Repeat([]stripe.File{{Ref: stripe.Ref{ID: id}, Sure: true, Whole: true}}, mostFiles)
 		w.Archive.storage = withMore{w.Storage, more}
-		_, err := w.list(t.Context())
+		_, err := w.list(t.Context(), stripe.ForTidying)
 		must(t, err)
 		if room := w.Room(); room > 0 != wantRoom {
 			t.Errorf("beside %d files of the kind %q there is room for %d", len(more), kindNames[k], room)

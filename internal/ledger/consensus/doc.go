@@ -64,12 +64,10 @@
 //  10. Polls. A ledger has every entry that was stable before its poll, once a majority of stable voters have answered that, and the
 //     ends of their logs are stable in its own. One of them had vouched for each such entry. A recovering ledger's answer does not count.
 //     This rule changes no log, and is not in the model. The package's random histories check it.
-//  11. Reaffirming. A majority that lose their disks and call Machine.Trust forget what was stable. A ledger knows that they
-//     had not gone on without its stable entries when a poll began, once the answers alone make those stable by rule 4.
 //
 // # Generations
 //
-//  12. Openings. A ledger that recovers while no majority of the others serves cannot know which epochs were used before. So it
+//  11. Openings. A ledger that recovers while no majority of the others serves cannot know which epochs were used before. So it
 //     ends the round that it has promised, or a higher one that Machine.Heed has named, and vouches again only in a later epoch.
 //     That holds from FirstGeneration on. It adds only promises, which the other rules allow at any time.
 package consensus

@@ -42,7 +42,6 @@ type Output struct {
 	Fetch     *Fetch     // to send in place of any earlier one, and to answer with Fetched or FetchFailed
 	Rewatch   bool       // end the watch, and open another
 
-	Reaffirmed bool // see Machine.Reaffirm
 }
 
 // Machine is one ledger's part in the protocol. After any number of calls, Output says what to do.
@@ -64,7 +63,6 @@ type Machine struct {
 
 	polls, polled uint64 // the last that was begun, and answered
 	own           answers
-	doubt         *doubt // nil unless Reaffirm is under way
 
 	out Output
 	err error
@@ -107,7 +105,6 @@ func (m *Machine) Output() (Output, error) {
 	m.follow()
 	m.recoverFromAll()
 	m.matchAnswers()
-	m.settleDoubt()
 	m.advanceStable()
 	m.countAnswers()
 	m.fetch()

@@ -39,7 +39,6 @@ type peer struct {
 	heard        int       // when
 	firstEnd     *Position // where its log ended in the first report that counted
 	vouched      claims
-	vouchedAnew  claims // since the last Reaffirm
 	stable       claims
 	asks         uint64 // the poll that came with theirs
 	answered     uint64 // the poll of ours that came with state
@@ -116,9 +115,6 @@ func (m *Machine) Receive(r Report) {
 	m.promise(r.State.Promised)
 	if r.State.vouches() {
 		p.vouched.add(r.State.End)
-		if m.doubt != nil && r.Answers >= m.doubt.poll {
-			p.vouchedAnew.add(r.State.End)
-		}
 	}
 	p.stable.add(r.State.Stable)
 	p.answers.add(r.Answers, r.State)

@@ -66,22 +66,3 @@ func TestAPollTakesOneRoundTripAndNoEntry(t *testing.T) {
 		}
 	}
 }
-
-// Their logs end before the lone ledger's, and so do not differ from it yet. But they could go on without it.
-func TestLedgersThatWentBackReaffirmNothingThatTheyLack(t *testing.T) {
-	w := serving(t, 5, 0)
-	lone, old := w.ledgers[0], w.ledgers[0].state()
-	w.serves(lone, 100)
-	w.run(5)
-	lone.Reaffirm()
-	answer := func(poll uint64, s State) bool {
-		for _, p := range lone.peers {
-			lone.Receive(Report{From: p.id, To: lone.id, Nonce: p.theirs, Echo: p.ours, State: s, Answers: poll})
-		}
-		out, _ := lone.Output()
-		return out.Reaffirmed
-	}
-	if early, back, now := answer(lone.polls-1, lone.state()), answer(lone.polls, old), answer(lone.polls, lone.state()); early || back || !now {
-		t.Errorf("it is reaffirmed by reports from before the poll: %v, by shorter logs: %v, and by whole ones: %v", early, back, now)
-	}
-}

@@ -7,7 +7,7 @@ import "slices"
 // can be lost. With four voters that takes two old disks, since any two majorities share two ledgers.
 func (m *Machine) Trust() { m.reopen() }
 
-// Heed takes the highest epoch that ledgers may have claimed before this start, or FirstGeneration. See rule 12.
+// Heed takes the highest epoch that ledgers may have claimed before this start, or FirstGeneration. See rule 11.
 func (m *Machine) Heed(claimed Epoch) { m.claimed = m.claimed.Reaching(claimed) }
 
 // reopen ends a recovery that no stable entry has ended. Unless a majority of the others serve, that ends the epoch too.

@@ -32,21 +32,21 @@ func (m *Machine) match(c *claims) uint64 {
 }
 
 func (m *Machine) advanceStable() {
-	stable := m.mostVouchFor(func(p *peer) *claims { return &p.vouched })
+	stable := m.mostVouchFor()
 	for _, p := range m.peers {
 		stable = max(stable, m.match(&p.stable))
 	}
 	m.stabilize(stable)
 }
 
-// mostVouchFor gives the last entry that some of the peers' claims make stable, or zero.
-func (m *Machine) mostVouchFor(those func(*peer) *claims) (stable uint64) {
+// mostVouchFor gives the last entry that the voters' vouches make stable, or zero.
+func (m *Machine) mostVouchFor() (stable uint64) {
 	vouched := make(map[ID]uint64)
 	if m.state().vouches() {
 		vouched[m.config.Self] = m.end().Index
 	}
 	for _, p := range m.peers {
-		vouched[p.id] = m.match(those(p))
+		vouched[p.id] = m.match(&p.vouched)
 	}
 	// A recovering ledger takes back its vouches only from the members that it knows, so nobody else may count them.
 	if members := m.members(); slices.Contains(members.Voters, m.config.Self) {

@@ -23,6 +23,7 @@ type Storage struct {
 	other   *Storage
 	erased  *stripe.Erasure
 	siteOut bool
+	surveys stripe.LogToken
 	Sent    int // bytes
 }
 
@@ -99,18 +100,19 @@ func (s *Storage) call(ctx context.Context, put bool, do func() error) error {
 }
 
 // Put is part of archive.Storage.
-func (s *Storage) Put(ctx context.Context, name stripe.Blob, content []byte, need stripe.Need) (twoSites bool, err error) {
+func (s *Storage) Put(ctx context.Context, name stripe.Blob, content []byte, need stripe.Need) (stored stripe.Stored, err error) {
 	err = s.call(ctx, true, func() error {
 		if s.other != nil {
 			_, err := s.other.Put(ctx, name, content, need)
 			return errors.Join(err, ErrStopped)
-		} else if twoSites = s.siteOut; twoSites && !need.OrTwoSites {
+		} else if stored.TwoSites = s.siteOut; s.siteOut && !need.OrTwoSites {
 			return ErrStopped
 		}
-		s.add(map[stripe.Blob]Stored{name: {Content: content, TwoSites: twoSites}})
+		s.add(map[stripe.Blob]Stored{name: {Content: content, TwoSites: s.siteOut}})
+		stored.Tokens.Sum = 1 + s.surveys
 		return nil
 	})
-	return twoSites, err
+	return stored, err
 }
 
 // SetSiteOut has it take only the files for which two sites will do.
@@ -135,8 +137,11 @@ func (s *Storage) Get(ctx context.Context, f stripe.File) (content []byte, err e
 }
 
 // List is part of archive.Storage.
-func (s *Storage) List(ctx context.Context) (found stripe.Files, err error) {
+func (s *Storage) List(ctx context.Context, reason stripe.ListFor) (found stripe.Files, err error) {
 	err = s.call(ctx, false, func() error {
+		if reason == stripe.ForSurvey {
+			s.surveys++
+		}
 		for name, f := range s.files {
 			ref := stripe.Ref{ID: name.Stripe(stripe.FirstReserved)}
 			found.All = append(found.All, stripe.File{Ref: ref, Bytes: uint32(len(f.Content)), Sure: !f.Torn, Whole: !f.Torn})

@@ -102,6 +102,7 @@ var doors = []door{
 	opensFor(DeleteFiles, ledger),
 	opensFor(SiteFiles, gateway),
 	opensFor(NodeFiles, gateway),
+	opensFor(WriteLog, gateway),
 	opensFor(FreeFiles, gateway),
 	opensFor(Consent, admin),
 }

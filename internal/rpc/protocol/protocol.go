@@ -179,7 +179,8 @@ type SpreadRequest struct {
 
 // Spreading has an outcome for each node.
 type Spreading struct {
-	Outcomes []Outcome `cbor:"1,keyasint,omitzero"`
+	Outcomes []Outcome       `cbor:"1,keyasint,omitzero"`
+	Tokens   stripe.LogToken `cbor:"2,keyasint,omitzero"` // their sum, for a file of the ledgers
 }
 
 // BlocksRequest asks a gateway of the same site for blocks First to Last of an extent, through its cache.

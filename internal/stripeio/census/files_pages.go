@@ -31,7 +31,7 @@ var noCut stripe.ID
 // For narrows the questions to a site's nodes to one page.
 func (ask AskFiles) For(q protocol.FilesPage, site *topology.Site) AskFiles {
 	return func(ctx context.Context, n *topology.Process, after protocol.FilesAfter) (*protocol.FilesOfNode, error) {
-		after.Range = q.Range
+		after.Range, after.For = q.Range, q.For
 		if q.MayCut {
 			after.CutAt = min(pageOfNode, pageOfSite/len(site.Nodes))
 		}
@@ -59,7 +59,7 @@ func Page(
 		if len(cuts) >= lineage.Quorum && q.Range.Has(cuts[lineage.Quorum-1]) {
 			q.Range.Through = cuts[lineage.Quorum-1]
 		}
-		said = ask(protocol.FilesPage{Range: q.Range})
+		said = ask(protocol.FilesPage{Range: q.Range, For: q.For})
 	}
 	return said, q.Range.Through
 }

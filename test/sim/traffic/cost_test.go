@@ -34,8 +34,8 @@ func TestSmallObjectsCostTheDisksLittle(t *testing.T) {
 		spent := fixture.DiskCost(c, func() { record = runFor(t, c.Clients, 32*time.Second, puts) })
 		c.Stored = append(c.Stored, record.Acknowledged()...)
 		fixture.AtMost(t, "syncs for a small PUT", spent.Syncs/float64(len(record)), 1)
-		// No verdict is quicker than a sync and two round trips between sites, to store and to confirm it. So the rest of a PUT takes at most this.
-		const leastVerdict = 2*30*time.Millisecond + 3*disk.AccessTime
+		// No verdict is quicker than a sync and a round trip between sites. So the rest of a PUT takes at most this.
+		const leastVerdict = 30*time.Millisecond + 3*disk.AccessTime
 		fixture.AtMost(t, "their p99 less the least that a verdict takes, in ms", record.Summary().P99-float64(leastVerdict.Milliseconds()), 400)
 		fixture.AtMost(t, "the busiest disk's share", spent.Busiest, 0.1)
 
