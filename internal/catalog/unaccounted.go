@@ -2,15 +2,32 @@ package catalog
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 
-// Unaccounted gives those of some stripes that objects still share, and that have a run which is neither an object's nor vacant.
+// Ownerless is Fates, but also calls a stripe Unreferenced that only some of its objects keep alive. It leaves out the Torn.
+func (c *Catalog) Ownerless(ctx context.Context, ids []stripe.ID, renewedAfter time.Time) (map[stripe.ID]Fate, error) {
+	// In the other order, both would miss a stripe whose last live object leaves it between the two.
+	shared, err := c.unaccounted(ctx, ids)
+	if err != nil {
+		return nil, err
+	}
+	fates, err := c.Fates(ctx, ids, renewedAfter)
+	maps.DeleteFunc(fates, func(_ stripe.ID, f Fate) bool { return f == Torn })
+	for _, id := range shared {
+		fates[id] = Unreferenced
+	}
+	return fates, err
+}
+
+// unaccounted gives those of some stripes that objects still share, and that have a run which is neither an object's nor vacant.
 // Its record is lost, or its write is under way, or its gateway died before the commit.
-func (c *Catalog) Unaccounted(ctx context.Context, ids []stripe.ID) (short []stripe.ID, _ error) {
+func (c *Catalog) unaccounted(ctx context.Context, ids []stripe.ID) (short []stripe.ID, _ error) {
 	var mu sync.Mutex
 	_, err := c.eachBatch(ctx, ids, packsPerCall, func(ctx context.Context, g *group, b batch) error {
 		histories, revision, err := g.wholeHistories(ctx, 0, b.blobs)
@@ -36,7 +53,7 @@ func (c *Catalog) Unaccounted(ctx context.Context, ids []stripe.ID) (short []str
 	return short, err
 }
 
-// shortOfOwners gives a live run of each stripe that is Unaccounted, by all the claims on its blob. If vacancies were lost at
+// shortOfOwners gives a live run of each stripe that is unaccounted, by all the claims on its blob. If vacancies were lost at
 // some date, only a reference without an owner counts against a stripe from before that.
 func (g *group) shortOfOwners(ctx context.Context, since int64, claims []*claim, lossDate *keyValue) (short []stripe.Extent, _ error) {
 	var shared []stripe.Extent

@@ -104,17 +104,9 @@ func (s *salvage) listUnowned(ctx context.Context, v *volume.Volume, answering c
 				ids = append(ids, found.ID)
 			}
 		}
-		fates, err := s.Catalog.Fates(ctx, ids, s.abandoned)
+		fates, err := s.Catalog.Ownerless(ctx, ids, s.abandoned)
 		if err != nil {
 			return err
-		}
-		maps.DeleteFunc(fates, func(_ stripe.ID, f catalog.Fate) bool { return f == catalog.Torn })
-		shared, err := s.Catalog.Unaccounted(ctx, ids)
-		if err != nil {
-			return err
-		}
-		for _, id := range shared {
-			fates[id] = catalog.Unreferenced
 		}
 		for len(fates) > 0 && after.Compare(page.Through) < 0 {
 			all := s.listPage(ctx, v, answering, after, &s.group)
