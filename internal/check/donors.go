@@ -18,7 +18,7 @@ import (
 const donorsAtOnce = 16
 
 // askDonors completes the sightings of objects that seem lost. A share moves to another site without the stripes that cannot
-// be rebuilt, so the site that it left may have their last fragments.
+// be rebuilt, so the site that it left may have their last fragments. Or spare parities may make up for them.
 func (c *Checker) askDonors(ctx context.Context, found []Finding) {
 	found = slices.DeleteFunc(slices.Clone(found), func(f Finding) bool { return f.Seen.proven(f.Stored, f.Seen.silent) != Unreadable })
 	type sighted struct {
@@ -38,6 +38,7 @@ func (c *Checker) askDonors(ctx context.Context, found []Finding) {
 			for i, positions := range c.onDonors(ctx, s.volume, some) {
 				s.in.onDonors[some[i]] = positions
 			}
+			c.askSpares(ctx, s.in, s.volume, some)
 		}
 	}
 }

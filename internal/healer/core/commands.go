@@ -119,6 +119,8 @@ type Rebuild struct {
 	Margin   int      // disks serve the least first
 	Urgent   bool     // a helper that fails may be replaced even by bytes from other sites
 
+	SpareNodes volume.SpareNodes // whose spare parities the worker may use
+
 	Via     *code.Via // the relay to ask first, if any
 	InSteps bool      // see takesSteps
 
@@ -143,6 +145,12 @@ type Record struct {
 	Standings map[topology.NodeID]health.Standing
 }
 
+// DropJunk has a spare dropped and made anew, since it has given wrong bytes. Nothing answers it.
+type DropJunk struct {
+	Node topology.NodeID
+	Slot volume.Slot
+}
+
 // Cancel says that a call's answer is no longer wanted.
 type Cancel struct{ Call Call }
 
@@ -164,5 +172,6 @@ func (Settle) isCommand()      {}
 func (Rebuild) isCommand()     {}
 func (Swap) isCommand()        {}
 func (Record) isCommand()      {}
+func (DropJunk) isCommand()    {}
 func (Cancel) isCommand()      {}
 func (Log) isCommand()         {}
