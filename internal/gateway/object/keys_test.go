@@ -19,8 +19,8 @@ import (
 // sealedSites has all the nodes of a site refuse a stripe.
 type sealedSites struct{ Sites }
 
-func (sealedSites) Spread(_ context.Context, v *volume.Volume, _ topology.SiteID, _, _ []byte, _ pace.Class, _ time.Duration) ([]protocol.Outcome, error) {
-	return []protocol.Outcome{protocol.Sealed}, nil
+func (sealedSites) Spread(_ context.Context, v *volume.Volume, _ topology.SiteID, _, _ []byte, _ pace.Class, _ time.Duration) (*protocol.Spreading, error) {
+	return &protocol.Spreading{Outcomes: []protocol.Outcome{protocol.Sealed}}, nil
 }
 
 func (h *held) gatewayWith(site topology.SiteID, r keyring.Ring) *Archive {
