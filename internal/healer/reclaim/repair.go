@@ -61,7 +61,7 @@ func (r *Reclaimer) Sift(ctx context.Context, v *volume.Volume, lacking []listin
 	}
 	seen := r.Site.Inspect(ctx, v, buried)
 	for _, id := range buried {
-		if p, asked := seen[id]; asked && p.intact(v) {
+		if p, asked := seen[id]; asked && p.intact(v, r.Cluster().SparesNow()) {
 			uncommitted = append(uncommitted, id)
 		} else {
 			doomed = append(doomed, id)
@@ -129,10 +129,10 @@ func (r *Reclaimer) giveUp(
 // Presence is what the holders in all sites say of a stripe.
 type Presence struct{ Lacking, Silent code.Set }
 
-// intact says that most holders have a stripe, and enough to read it.
-func (p Presence) intact(v *volume.Volume) bool {
+// intact says that most holders have a stripe, and enough to read it once sites with so many spares have repaired themselves.
+func (p Presence) intact(v *volume.Volume, spares int) bool {
 	missing := p.Lacking.Union(p.Silent)
-	return 2*missing.Len() < len(v.Nodes) && v.Code().Decodable(missing)
+	return 2*missing.Len() < len(v.Nodes) && v.Code().Decodable(v.Code().BeyondSpares(missing, spares))
 }
 
 // hearsay says that most holders lack a stripe, and no two have it. No gateway will commit that: it waits for every holder.
