@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	nodesOfBatch = 12       // about so many disks work for one, each for half of its time
+	nodesOfBatch = 12       // about so many disks work for one, each for a part of its time
 	usualRun     = 32 << 20 // that one of them reads for it
-	// While clients use the disks, a lane rests so that spares take about a tenth of their time, and otherwise up to a half.
+	// While clients use the disks, a lane rests so that spares take about 6% of their time, and otherwise five times that.
 	idleClients, besideClients = 0.005, 5
 )
 
