@@ -33,6 +33,9 @@ type Site struct {
 
 // Inspect makes one call to each node that has a part in the question.
 func (s Site) Inspect(ctx context.Context, q *protocol.InspectRequest) (*protocol.Inspection, error) {
+	if len(q.SparesOn) > 0 {
+		return s.inspectSpares(ctx, q)
+	}
 	questions, stripes := make(map[topology.NodeID]*protocol.HaveRequest), 0
 	for _, v := range q.Volumes {
 		stripes += max(1, len(v.Stripes))
