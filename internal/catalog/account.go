@@ -61,7 +61,7 @@ func (c *Catalog) Account(ctx context.Context, at Accounting) (next Accounting, 
 	if err != nil {
 		return at, nil, false, err
 	}
-	if err := g.writeMarks(ctx, ops); err != nil {
+	if err := g.writeAtOnce(ctx, ops); err != nil {
 		return at, nil, false, err
 	}
 	short, err = g.shortOfOwners(ctx, at.Began, claims, seen.first(2))
@@ -122,15 +122,6 @@ func (g *group) renewMarks(ctx context.Context, at Accounting, marks []string) (
 	return ops, err
 }
 
-func (g *group) writeMarks(ctx context.Context, ops []clientv3.Op) error {
-	for some := range slices.Chunk(ops, mostNested) {
-		if _, err := g.write(ctx, txn{then: some}); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // sweepMarks removes the needless ones of a page, and gives the place after it. That is nil at the end.
 func (g *group) sweepMarks(ctx context.Context, at Accounting) (last []byte, _ error) {
 	seen, err := g.readSince(ctx, at.Began, span{from: max(goneSpace, after(string(at.After))), to: beyond(goneSpace), limit: refsPerPage})
@@ -147,9 +138,9 @@ func (g *group) sweepMarks(ctx context.Context, at Accounting) (last []byte, _ e
 		}
 	}
 	var all errgroup.Group
-	all.SetLimit(settlingAtOnce)
+	all.SetLimit(writesAtOnce)
 	for some := range slices.Chunk(ops, mostNested-1) {
-		all.Go(func() error { return g.writeMarks(ctx, append(some, raiseDate(exactSinceKey, string(at.Old)))) })
+		all.Go(func() error { return g.writeAtOnce(ctx, append(some, raiseDate(exactSinceKey, string(at.Old)))) })
 	}
 	return last, all.Wait()
 }

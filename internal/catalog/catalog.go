@@ -21,6 +21,7 @@
 //	f blob               the floor: no change with a blob at or below it is accepted, but for the slow writes that it lists
 //	x stripe offset      a vacancy: this run of a stripe that objects share has been given up
 //	q bucket blob        the queue of stripes that packing has yet to look at
+//	t bucket blob        the queue of packs that have left that one, and have lost objects since
 //	l blob               the log of released stripes, by time
 //	b bucket             this group's copy of the bucket's record
 //	B bucket             the bucket's record (group 0)

@@ -23,6 +23,7 @@ const (
 	floorSpace   = "f"
 	logSpace     = "l"
 	queueSpace   = "q"
+	thinnedSpace = "t"
 	vacancySpace = "x"
 	copySpace    = "b"
 	bucketSpace  = "B"

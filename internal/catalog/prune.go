@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -18,9 +19,9 @@ const (
 	keepLog     = 24 * time.Hour
 	keepUploads = 7 * 24 * time.Hour // since their last part
 
-	prunePage  = 2000
-	mostSpared = prunePage / 4 // slow writes that the floor passes. It waits for any more
-	prunePages = 100           // in one call
+	prunePage  = 8000 // whose floor and marks take a write each, one after the other
+	mostSpared = 500  // slow writes that the floor passes. It waits for any more
+	prunePages = 100  // in one call
 )
 
 // ErrMoreToPrune is no failure. It says that Prune has done as much as one call may, and should be called again.
@@ -213,24 +214,25 @@ func (g *group) raiseFloor(ctx context.Context, now time.Time) (more bool, err e
 	return page.more, nil
 }
 
-// forget deletes those references of some blobs that keep nothing alive. The floor had passed the blobs by the revision since.
-// It is not done if another process has changed some of them meanwhile.
+// forget deletes those references of some blobs that keep nothing alive, and clears away what else their dead stripes have left.
+// The floor had passed the blobs by the revision since. It is not done if another process has changed some of them meanwhile.
 func (g *group) forget(ctx context.Context, since int64, blobs []stripe.Blob, now time.Time) (done bool, err error) {
 	var contested atomic.Bool
 	var all errgroup.Group
-	all.SetLimit(settlingAtOnce)
+	all.SetLimit(writesAtOnce)
+	reading := newReaders()
 	for some := range slices.Chunk(blobs, blobsPerCall) {
 		all.Go(func() error {
-			spent, err := g.spent(ctx, since, some, now)
-			for claims := range slices.Chunk(spent, maxOps-maxGuards) {
-				var t txn
-				for _, c := range claims { // a restore may have written it again, for an owner that it brought back
-					t.when, t.then = append(t.when, unwrittenSince(one(c.key), min(c.written, since))), append(t.then, clientv3.OpDelete(c.key))
-				}
-				r, err := g.write(ctx, t)
-				if err != nil {
-					return err
-				} else if !r.Succeeded {
+			end := reading.begin()
+			histories, _, err := g.wholeHistories(ctx, since, some)
+			orphans, clearing := leftovers(histories)
+			end()
+			if err == nil { // only the log leads to an upload's part keys, and its entry may never have been made
+				err = g.writeAll(ctx, logUploads(orphans, now))
+			}
+			for i := 0; err == nil && i < len(clearing); i++ {
+				var r *clientv3.TxnResponse
+				if r, err = g.write(ctx, clearing[i].txn(since)); err == nil && !r.Succeeded {
 					contested.Store(true)
 				}
 			}
@@ -241,30 +243,43 @@ func (g *group) forget(ctx context.Context, since int64, blobs []stripe.Blob, no
 	return err == nil && !contested.Load(), err
 }
 
-// spent gives those of the blobs' references that keep nothing alive, and clears away what else their dead stripes have left.
-func (g *group) spent(ctx context.Context, since int64, blobs []stripe.Blob, now time.Time) (spent []claim, _ error) {
-	histories, _, err := g.wholeHistories(ctx, since, blobs)
-	if err != nil {
-		return nil, err
+// clearance is as many spent rows as one transaction deletes.
+type clearance struct {
+	references map[string]int64 // with the revisions that wrote them
+	vacancies  []clientv3.Op
+}
+
+func (c clearance) txn(since int64) (t txn) {
+	for _, key := range slices.Sorted(maps.Keys(c.references)) { // a restore may have written it again, for an owner that it brought back
+		t.when, t.then = append(t.when, unwrittenSince(one(key), min(c.references[key], since))), append(t.then, clientv3.OpDelete(key))
 	}
-	var orphans []string
-	var vacancies []clientv3.Op
+	t.then = append(t.then, c.vacancies...)
+	return t
+}
+
+// leftovers gives the uploads whose part keys have outlived them, the references that keep nothing alive, and the vacancies of dead stripes.
+func leftovers(histories []*history) (orphans []string, clearing []clearance) {
+	withRoom := func() *clearance {
+		if n := len(clearing); n == 0 || len(clearing[n-1].references)+len(clearing[n-1].vacancies) == maxOps-maxGuards {
+			clearing = append(clearing, clearance{references: make(map[string]int64)})
+		}
+		return &clearing[len(clearing)-1]
+	}
 	for _, h := range histories {
-		vacancies = append(vacancies, h.forgetVacancies()...)
+		for _, op := range h.forgetVacancies() {
+			c := withRoom()
+			c.vacancies = append(c.vacancies, op)
+		}
 		for _, c := range h.claims {
 			if c.orphan && validUploadID(c.owner.Upload) && !slices.Contains(orphans, c.owner.Upload) {
 				orphans = append(orphans, c.owner.Upload)
 			}
 			if len(c.live) == 0 && !c.garbled {
-				spent = append(spent, c)
+				withRoom().references[c.key] = c.written
 			}
 		}
 	}
-	// Only the log leads to an upload's part keys, and its entry may never have been made.
-	if err := g.writeAll(ctx, append(logUploads(orphans, now), vacancies...)); err != nil {
-		return nil, err
-	}
-	return spent, nil
+	return orphans, clearing
 }
 
 // marksPage is the blobs of a page of marks, in order.

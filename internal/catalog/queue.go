@@ -9,10 +9,12 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/release"
 )
 
-// The queue lists the stripes that packing should look at, by bucket and age. A stripe joins it whenever
-// a small object moves in or out, so packing never has to search the catalog.
+// The queue lists the stripes that packing should look at, by bucket and age. A stripe joins it whenever a small object moves
+// in, and stays until it is empty or a large pack. One that loses an object after that joins a second queue, of thinned
+// packs. So packing never has to search the catalog, and new objects do not wait behind millions of packs that need nothing.
 
 // packsPerCall bounds an answer, since a pack has up to stripe.MaxSharers references or vacancies.
 const packsPerCall = 16
@@ -36,12 +38,31 @@ func (e Entry) QueueRows(at time.Time) (rows []*keyValue) {
 	return rows
 }
 
-// requeue is for an object that moves out. It keeps the date of an entry that is there, or a pack that keeps losing objects would never be due.
+// requeue keeps the date of an entry that is there, or a pack that keeps losing objects would never be due.
 func (c *Catalog) requeue(bucket string, e stripe.Extent) clientv3.Op {
 	return touch(queueKey(bucket, e.Stripe.Blob()), c.enqueue(bucket, e))
 }
 
-// requeues says whether an operation is the requeue of an extent's stripe.
+// thinnedRecord has what it takes to judge a pack by its vacancies alone.
+type thinnedRecord struct {
+	Joined int64         `cbor:"1,keyasint"` // Unix milliseconds
+	Run    stripe.Extent `cbor:"2,keyasint"`
+}
+
+func thinnedKey(bucket string, b stripe.Blob) string {
+	return thinnedSpace + name(bucket, string(b[:]))
+}
+
+// noteThinned is for an object that moves out of a stripe that it shares.
+func (c *Catalog) noteThinned(bucket string, e stripe.Extent) clientv3.Op {
+	if c.clusterFormat() < release.ThirdFormat {
+		return c.requeue(bucket, e)
+	}
+	key := thinnedKey(bucket, e.Stripe.Blob())
+	return touch(queueKey(bucket, e.Stripe.Blob()), touch(key, clientv3.OpPut(key, encode(thinnedRecord{c.now().UnixMilli(), e}))))
+}
+
+// requeues says whether an operation is the requeue or the noteThinned of an extent's stripe.
 func requeues(op clientv3.Op, bucket string, e stripe.Extent) bool {
 	when, _, _ := op.Txn()
 	return len(when) > 0 && string(when[0].KeyBytes()) == queueKey(bucket, e.Stripe.Blob())
@@ -89,19 +110,26 @@ func (c *Catalog) queueEarlier(ctx context.Context, claims []*claim) error {
 
 // Queued is a stripe of small objects, or such a trace.
 type Queued struct {
-	Bucket string
-	Blob   stripe.Blob
+	Bucket  string
+	Blob    stripe.Blob
+	Thinned *stripe.Extent // a run that it has lost, if it is in the queue of thinned packs
 
 	// Occupants fills in these.
 	Objects []*Object // that are in it now
 	Vacant  int64     // bytes that have been given up
 	Traced  *Entry    // the multipart object whose trace it is
 
-	revision int64
+	revision int64 // of its row
+	looked   int64 // the revision at which Occupants read its references
 }
 
-// Place is where the queue has it.
-func (q *Queued) Place() []byte { return []byte(queueKey(q.Bucket, q.Blob)) }
+// Place is where its queue has it.
+func (q *Queued) Place() []byte {
+	if q.Thinned != nil {
+		return []byte(thinnedKey(q.Bucket, q.Blob))
+	}
+	return []byte(queueKey(q.Bucket, q.Blob))
+}
 
 // QueuePlace is before those of a bucket's stripes that were written at a time or later.
 func QueuePlace(bucket string, t time.Time) []byte {
@@ -111,21 +139,27 @@ func QueuePlace(bucket string, t time.Time) []byte {
 // Queue gives some of the stripes from a place on that have waited since a time, and the place after them.
 // That is nil at the start and at the end. It crosses no link.
 func (c *Catalog) Queue(ctx context.Context, group stripe.Group, place []byte, since time.Time, n int) (page []*Queued, next []byte, _ error) {
-	seen, err := c.groups[group].read(ctx, local, span{from: max(queueSpace, string(place)), to: beyond(queueSpace), limit: n})
+	return c.groups[group].queue(ctx, queueSpace, place, since, n)
+}
+
+// Thinned is Queue for the packs that have lost objects.
+func (c *Catalog) Thinned(ctx context.Context, group stripe.Group, place []byte, since time.Time, n int) (page []*Queued, next []byte, _ error) {
+	return c.groups[group].queue(ctx, thinnedSpace, place, since, n)
+}
+
+func (g *group) queue(ctx context.Context, space string, place []byte, since time.Time, n int) (page []*Queued, next []byte, _ error) {
+	seen, err := g.read(ctx, local, span{from: max(space, string(place)), to: beyond(space), limit: n})
 	if err != nil {
 		return nil, nil, err
 	}
 	for _, kv := range seen.all(0) {
 		next = []byte(after(string(kv.Key)))
-		n := nameOf(kv.Key)
-		if len(n.Key) != blobLen {
+		q, joined := decodeQueued(kv)
+		if q == nil {
 			continue
-		}
-		q := &Queued{Bucket: n.Bucket, Blob: stripe.Blob([]byte(n.Key)), revision: kv.ModRevision}
-		if q.Blob.Time().After(since) { // as are the rest of its bucket
-			return page, []byte(beyond(queueSpace + name(q.Bucket, ""))), nil
-		}
-		if joined, _ := decode[int64](kv.Value); joined <= since.UnixMilli() {
+		} else if q.Blob.Time().After(since) { // as are the rest of its bucket
+			return page, []byte(beyond(space + name(q.Bucket, ""))), nil
+		} else if joined <= since.UnixMilli() {
 			page = append(page, q)
 		}
 	}
@@ -133,6 +167,52 @@ func (c *Catalog) Queue(ctx context.Context, group stripe.Group, place []byte, s
 		next = nil
 	}
 	return page, next, nil
+}
+
+// decodeQueued gives nil for a malformed key. A row whose value cannot be read is due.
+func decodeQueued(kv *keyValue) (_ *Queued, joined int64) {
+	n := nameOf(kv.Key)
+	if len(n.Key) != blobLen {
+		return nil, 0
+	}
+	q := &Queued{Bucket: n.Bucket, Blob: stripe.Blob([]byte(n.Key)), revision: kv.ModRevision}
+	if string(kv.Key[:1]) == thinnedSpace {
+		r, _ := decode[thinnedRecord](kv.Value)
+		q.Thinned, joined = &r.Run, r.Joined
+	} else {
+		joined, _ = decode[int64](kv.Value)
+	}
+	return q, joined
+}
+
+// Vacancy is a run that has been given up.
+type Vacancy struct {
+	Since  time.Time
+	Length int64
+}
+
+// Vacancies gives those of each of some Thinned packs. They are adjacent rows, where Occupants must look up each object.
+func (c *Catalog) Vacancies(ctx context.Context, group stripe.Group, packs []*Queued) (all [][]Vacancy, _ error) {
+	for some := range slices.Chunk(packs, packsPerCall) {
+		var spans []span
+		var since int64
+		for _, q := range some {
+			spans, since = append(spans, vacanciesIn(q.Thinned.Stripe)), max(since, q.revision)
+		}
+		seen, err := c.groups[group].readSince(ctx, since, spans...)
+		if err != nil {
+			return nil, err
+		}
+		for i := range some {
+			vacancies := make([]Vacancy, len(seen.all(i)))
+			for j, kv := range seen.all(i) {
+				v, _ := decode[vacancy](kv.Value)
+				vacancies[j] = Vacancy{fromMillis(v.Since), int64(v.Length)}
+			}
+			all = append(all, vacancies)
+		}
+	}
+	return all, nil
 }
 
 // Occupants finds out what is in some of a group's stripes. It crosses no link, so it may be a little behind.
@@ -160,6 +240,7 @@ func (c *Catalog) Occupants(ctx context.Context, group stripe.Group, stripes []*
 			return err
 		}
 		for i, q := range some {
+			q.looked = seen.revision
 			q.countVacant(seen.all(2*i + 1))
 		}
 	}
@@ -214,18 +295,20 @@ func (q *Queued) countVacant(vacancies []*keyValue) {
 	}
 }
 
-// Dequeue takes stripes out of the queue, but for those that have changed since it gave them.
+// Dequeue takes stripes out of their queues, but for those that have changed since they were given.
 func (c *Catalog) Dequeue(ctx context.Context, group stripe.Group, stripes []*Queued) error {
-	for some := range slices.Chunk(stripes, mostNested) {
-		var t txn
-		for _, q := range some {
-			key := string(q.Place())
-			t.then = append(t.then,
-				clientv3.OpTxn([]clientv3.Cmp{unwrittenSince(one(key), q.revision)}, []clientv3.Op{clientv3.OpDelete(key)}, nil))
-		}
-		if _, err := c.groups[group].write(ctx, t); err != nil {
-			return err
-		}
+	return c.groups[group].dequeue(ctx, stripes, func(q *Queued) clientv3.Cmp { return unwrittenSince(one(string(q.Place())), q.revision) })
+}
+
+// DequeueEmptied is for stripes whose Objects have all been moved out. It keeps those that another has moved into since.
+func (c *Catalog) DequeueEmptied(ctx context.Context, group stripe.Group, stripes []*Queued) error {
+	return c.groups[group].dequeue(ctx, stripes, func(q *Queued) clientv3.Cmp { return unwrittenSince(under(blobKey(refSpace, q.Blob)), q.looked) })
+}
+
+func (g *group) dequeue(ctx context.Context, stripes []*Queued, provided func(*Queued) clientv3.Cmp) error {
+	ops := make([]clientv3.Op, len(stripes))
+	for i, q := range stripes {
+		ops[i] = clientv3.OpTxn([]clientv3.Cmp{provided(q)}, []clientv3.Op{clientv3.OpDelete(string(q.Place()))}, nil)
 	}
-	return nil
+	return g.writeAtOnce(ctx, ops)
 }

@@ -21,7 +21,9 @@ func TestAPackThatKeepsLosingObjectsComesDue(t *testing.T) {
 	due := func() []*Queued {
 		page, _, err := w.Queue(ctx, 0, nil, w.now().Add(-wait), 10)
 		w.must(err)
-		return page
+		thinned, _, err := w.Thinned(ctx, 0, nil, w.now().Add(-wait), 10)
+		w.must(err)
+		return append(page, thinned...)
 	}
 	move(2 * wait)
 	w.must(w.Dequeue(ctx, 0, due()))

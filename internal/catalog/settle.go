@@ -18,11 +18,10 @@ import (
 )
 
 const (
-	blobsPerCall   = maxOps / 3 // each takes two spans to read, and a nested transaction to bury
-	ownersPerCall  = maxOps / 3
-	firstClaims    = 8 // of a blob, which are all of an image in parts
-	settlingAtOnce = 8
-	settleRounds   = 16 // each one lost is another healer's or a writer's progress
+	blobsPerCall  = maxOps / 3 // each takes two spans to read, and a nested transaction to bury
+	ownersPerCall = maxOps / 3
+	firstClaims   = 8  // of a blob, which are all of an image in parts
+	settleRounds  = 16 // each one lost is another healer's or a writer's progress
 )
 
 // Settle says which of these stripes are dead, and may be freed or skipped for ever. They come back
@@ -42,9 +41,10 @@ func (c *Catalog) settleSince(
 	ctx context.Context, since []int64, ids []stripe.ID, spareRenewedAfter time.Time,
 ) (dead, spared []stripe.ID, _ error) {
 	var mu sync.Mutex
+	reading := newReaders()
 	var settle func(context.Context, *group, batch) error
 	settle = func(ctx context.Context, g *group, b batch) error {
-		found, err := g.settle(ctx, since[g.id], b.blobs, b.asked, spareRenewedAfter)
+		found, err := g.settle(ctx, since[g.id], b, spareRenewedAfter, reading)
 		var refused []stripe.ID
 		half := 0
 		switch {
@@ -66,7 +66,7 @@ func (c *Catalog) settleSince(
 		dead, spared = append(dead, found...), append(spared, refused...)
 		return err
 	}
-	ownerless, err := c.eachBatch(ctx, ids, blobsPerCall, settle)
+	ownerless, err := c.eachBatchAtOnce(ctx, ids, blobsPerCall, writesAtOnce, settle)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -147,6 +147,12 @@ func (b batch) stripes() (ids []stripe.ID) {
 func (c *Catalog) eachBatch(
 	ctx context.Context, ids []stripe.ID, size int, f func(context.Context, *group, batch) error,
 ) (ownerless []stripe.ID, _ error) {
+	return c.eachBatchAtOnce(ctx, ids, size, readsAtOnce, f)
+}
+
+func (c *Catalog) eachBatchAtOnce(
+	ctx context.Context, ids []stripe.ID, size, atOnce int, f func(context.Context, *group, batch) error,
+) (ownerless []stripe.ID, _ error) {
 	asked := make(map[stripe.Blob][]uint16)
 	byGroup := make([][]stripe.Blob, len(c.groups))
 	for _, id := range slices.DeleteFunc(slices.Clone(ids), stripe.ID.Reserved) {
@@ -161,7 +167,7 @@ func (c *Catalog) eachBatch(
 		asked[b] = append(asked[b], id.Seq())
 	}
 	all, ctx := errgroup.WithContext(ctx)
-	all.SetLimit(settlingAtOnce)
+	all.SetLimit(atOnce)
 	if len(ownerless) > 0 {
 		all.Go(func() error { // the stamp confirms that there are no more groups than this process knows
 			_, err := c.home().read(ctx, linearizable, one(stampKey))
@@ -233,15 +239,18 @@ func (h *history) bury(doomed []uint16, revision int64) clientv3.Op {
 }
 
 func (g *group) settle(
-	ctx context.Context, since int64, blobs []stripe.Blob, asked map[stripe.Blob][]uint16, spareRenewedAfter time.Time,
+	ctx context.Context, since int64, b batch, spareRenewedAfter time.Time, reading readers,
 ) (dead []stripe.ID, err error) {
+	blobs, asked := b.blobs, b.asked
 	report := func(b stripe.Blob, seqs []uint16) {
 		for _, seq := range seqs {
 			dead = append(dead, b.Stripe(seq))
 		}
 	}
 	for round := 0; round < settleRounds && len(blobs) > 0; round++ {
+		end := reading.begin()
 		histories, revision, err := g.histories(ctx, since, batch{blobs, asked})
+		end()
 		if err != nil {
 			return nil, err
 		}

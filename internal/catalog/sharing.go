@@ -7,6 +7,7 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
@@ -50,7 +51,7 @@ func (c *Catalog) giveUp(g *group, bucket string, extents []stripe.Extent) (ops 
 	var r logRecord
 	for _, e := range extents {
 		if e.Sharers > 1 {
-			ops, r.Vacated = append(ops, c.vacate(e, false), c.requeue(bucket, e)), append(r.Vacated, e)
+			ops, r.Vacated = append(ops, c.vacate(e, false), c.noteThinned(bucket, e)), append(r.Vacated, e)
 		} else {
 			r.Refs = append(r.Refs, e.Ref())
 		}
@@ -84,15 +85,13 @@ func (c *Catalog) Vacate(ctx context.Context, runs []stripe.Extent, wait time.Du
 	if err := c.checkOwner(b); err != nil {
 		return err
 	}
-	for some := range slices.Chunk(runs, mostNested) {
-		var t txn
-		for _, e := range some { // a commit whose outcome is unknown may have applied
-			committed := clientv3.Compare(clientv3.Value(refKey(e)), "!=", cancelled)
-			t.then = append(t.then, clientv3.OpTxn([]clientv3.Cmp{committed}, nil, []clientv3.Op{c.vacate(e, wait > 0)}))
-		}
-		if _, err := c.groups[b.Group()].write(ctx, t); err != nil {
-			return err
-		}
+	var vacancies []clientv3.Op
+	for _, e := range runs { // a commit whose outcome is unknown may have applied
+		committed := clientv3.Compare(clientv3.Value(refKey(e)), "!=", cancelled)
+		vacancies = append(vacancies, clientv3.OpTxn([]clientv3.Cmp{committed}, nil, []clientv3.Op{c.vacate(e, wait > 0)}))
+	}
+	if err := c.groups[b.Group()].writeAtOnce(ctx, vacancies); err != nil {
+		return err
 	}
 	var ops []clientv3.Op
 	sameStripe := func(a, b stripe.Extent) bool { return a.Stripe == b.Stripe }
@@ -107,26 +106,52 @@ func (c *Catalog) Vacate(ctx context.Context, runs []stripe.Extent, wait time.Du
 func (g *group) vacant(ctx context.Context, since int64, runs []stripe.Extent, before time.Time) (refs []stripe.Ref, _ error) {
 	slices.SortFunc(runs, func(a, b stripe.Extent) int { return a.Stripe.Compare(b.Stripe) })
 	runs = slices.CompactFunc(runs, func(a, b stripe.Extent) bool { return a.Stripe == b.Stripe })
-	for some := range slices.Chunk(runs, packsPerCall) {
-		spans := make([]span, len(some))
-		for i, e := range some {
-			spans[i] = vacanciesIn(e.Stripe)
-		}
-		seen, err := g.readSince(ctx, since, spans...)
-		if err != nil {
-			return nil, err
-		}
-		recent := func(kv *keyValue) bool { // its own entry in the log is still to come
-			v, _ := decode[vacancy](kv.Value)
-			return v.Since > before.UnixMilli()
-		}
-		for i, e := range some {
-			if all := seen.all(i); len(all) >= int(e.Sharers) && !slices.ContainsFunc(all, recent) {
-				refs = append(refs, e.Ref())
-			}
-		}
+	// Nearly every scattered delete leaves its pack in use, and the ledger's count shows that without sending the rows.
+	runs, err := g.keepByVacancies(ctx, since, runs, 1, func(e stripe.Extent, _ []*keyValue, count int64) bool {
+		return count >= int64(e.Sharers)
+	})
+	if err != nil {
+		return nil, err
 	}
-	return refs, nil
+	recent := func(kv *keyValue) bool { // its own entry in the log is still to come
+		v, _ := decode[vacancy](kv.Value)
+		return v.Since > before.UnixMilli()
+	}
+	runs, err = g.keepByVacancies(ctx, since, runs, 0, func(e stripe.Extent, all []*keyValue, _ int64) bool {
+		return len(all) >= int(e.Sharers) && !slices.ContainsFunc(all, recent)
+	})
+	return stripe.RefsOf(runs), err
+}
+
+// keepByVacancies gives the runs that keep accepts. That is shown up to limit vacancies of each run's stripe, or all for zero.
+func (g *group) keepByVacancies(
+	ctx context.Context, since int64, runs []stripe.Extent, limit int, keep func(_ stripe.Extent, vacancies []*keyValue, count int64) bool,
+) ([]stripe.Extent, error) {
+	chunks := slices.Collect(slices.Chunk(runs, packsPerCall))
+	kept := make([][]stripe.Extent, len(chunks))
+	var all errgroup.Group
+	all.SetLimit(readsAtOnce)
+	for n, some := range chunks {
+		all.Go(func() error {
+			spans := make([]span, len(some))
+			for i, e := range some {
+				spans[i] = vacanciesIn(e.Stripe)
+				spans[i].limit = limit
+			}
+			seen, err := g.readSince(ctx, since, spans...)
+			if err != nil {
+				return err
+			}
+			for i, e := range some {
+				if keep(e, seen.all(i), seen.count(i)) {
+					kept[n] = append(kept[n], e)
+				}
+			}
+			return nil
+		})
+	}
+	err := all.Wait()
+	return slices.Concat(kept...), err
 }
 
 // forgetVacancies deletes those of the blob's dead stripes. Objects share only one of a blob's first attempts.

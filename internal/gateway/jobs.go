@@ -43,7 +43,7 @@ func (g *Gateway) newJobs(background *object.Archive) *jobs.Runner {
 			{Name: "certificates", Shards: perSite(g.certificates.Step), Rate: fixed(certwatch.Rate)},
 			{Name: check.JobName, Cause: bill.Checks, Shards: perSite(g.patrol.Step), Rate: fixed(check.Rate), Ready: founded},
 			g.packJob(background),
-			{Name: "prune", Shards: perSite(g.prune), Rate: fixed(pruneRate), Ready: g.settled},
+			{Name: "prune", Shards: once(g.prune), Rate: fixed(pruneRate), Ready: g.settled},
 			{Name: "recode", Cause: bill.Recoding, Shards: g.recodeShards, Rate: g.recoder.Rate, Ready: calm},
 			{Name: "references", Cause: bill.Checks, Shards: once(g.accountant().Step), Rate: g.accountant().Rate, Ready: upgraded},
 			{Name: "settings", Shards: once(g.mirrorSettings), Rate: fixed(jobs.Every(mirrorEvery)), Ready: founded},

@@ -12,7 +12,7 @@ import (
 func (g *Gateway) packJob(archive recode.Packs) jobs.Job {
 	p := &recode.Packer{
 		Catalog: g.S3.Catalog, Archive: archive, Timing: g.recoder.Timing, Now: g.clock.Now, Log: g.Log,
-		Stranded: g.stranded, Recoder: g.recoder,
+		Size: g.stripeSize, Stranded: g.stranded, Recoder: g.recoder,
 		HasRoom: func() bool { return g.relay.Health().Refusal() == nil },
 		Copies: func(id volume.ID) bool {
 			v := g.Map.Snapshot().Volumes[id]
@@ -30,12 +30,14 @@ func (g *Gateway) packJob(archive recode.Packs) jobs.Job {
 	return jobs.Job{Name: "pack", Cause: bill.Packing, Shards: shards, Rate: p.Rate, Ready: ready}
 }
 
-func (g *Gateway) stranded(extents []stripe.Extent) map[stripe.ID]bool {
-	size := func(e stripe.Extent) int64 {
-		if v := g.Map.Snapshot().Volumes[e.Volume]; v != nil {
-			return int64(e.PartSize) * int64(v.Code().DataParts())
-		}
-		return 0
+// stripeSize gives the data bytes of an extent's stripe, or zero if its volume is not known.
+func (g *Gateway) stripeSize(e stripe.Extent) int64 {
+	if v := g.Map.Snapshot().Volumes[e.Volume]; v != nil {
+		return int64(e.PartSize) * int64(v.Code().DataParts())
 	}
-	return recode.Stranded(extents, size, g.Cluster().CopiesUpTo)
+	return 0
+}
+
+func (g *Gateway) stranded(extents []stripe.Extent) map[stripe.ID]bool {
+	return recode.Stranded(extents, g.stripeSize, g.Cluster().CopiesUpTo)
 }

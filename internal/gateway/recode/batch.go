@@ -16,8 +16,10 @@ const (
 	leastGrowth = 4
 	// A stripe is packed again once a quarter of its bytes have been given up.
 	liveToVacant = 3
-	// turn is the span of a busy bucket's writes that one gateway packs.
-	turn = time.Minute
+	// A thin pack that keeps losing objects may be about to lose all, as when they expire. It waits for so many times pack_after.
+	longestThinning = 24
+	// mostOverhead is more than the label and padding of nearly any run.
+	mostOverhead = 2 << 10
 )
 
 // source is a stripe whose objects may go into a pack.
@@ -26,14 +28,51 @@ type source struct {
 	copies bool // whole ones
 }
 
-func (s source) bytes() (n int64) {
-	for _, o := range s.Objects {
+func (s source) bytes() int64 { return sizeOf(s.Objects) }
+
+func sizeOf(objects []*catalog.Object) (n int64) {
+	for _, o := range objects {
 		n += o.Size
 	}
 	return n
 }
 
-func (s source) thin() bool { return !s.copies && s.bytes() < liveToVacant*s.Vacant }
+// thin is true of any source from the queue of thinned packs, since only the ripe ones are read.
+func (s source) thin() bool {
+	return !s.copies && (s.Thinned != nil || s.bytes() < liveToVacant*s.Vacant)
+}
+
+// verdict is what becomes of a pack in the queue of thinned ones.
+type verdict int
+
+const (
+	sound    verdict = iota // it needs nothing until it loses another object
+	thinning                // it is thin, but waits to see whether the rest goes too
+	ripe                    // it is packed again
+)
+
+// judgeThinned goes by the vacancies in a stripe of some size, which so many objects have shared.
+func judgeThinned(vacancies []catalog.Vacancy, size int64, sharers int, now time.Time, packAfter time.Duration) verdict {
+	thin := func(vacancies []catalog.Vacancy) bool {
+		var bytes int64
+		for _, v := range vacancies {
+			bytes += v.Length
+		}
+		runs := int64(len(vacancies))
+		room := max(bytes, min(runs*size/int64(sharers), bytes+runs*mostOverhead)) // with their labels
+		return size-room < liveToVacant*room
+	}
+	within := func(d time.Duration) func(catalog.Vacancy) bool {
+		return func(v catalog.Vacancy) bool { return now.Sub(v.Since) < d }
+	}
+	switch {
+	case len(vacancies) >= sharers || !thin(vacancies):
+		return sound
+	case slices.ContainsFunc(vacancies, within(packAfter)) && !thin(slices.DeleteFunc(slices.Clone(vacancies), within(longestThinning*packAfter))):
+		return thinning
+	}
+	return ripe
+}
 
 // settled says that packing has nothing to gain from the stripe until it changes.
 func (s source) settled(packSize int64) bool {
@@ -69,12 +108,6 @@ func (b *batch) add(s source) {
 		b.bytes, b.objects = b.bytes+o.Size, b.objects+1
 	}
 	b.sources = append(b.sources, source{&kept, s.copies})
-}
-
-// busyTurn gives the turn in which all of a full batch was written, if there is one.
-func (b *batch) busyTurn() (start time.Time, ok bool) {
-	start = b.sources[0].Blob.Time().Truncate(turn)
-	return start, b.full && b.last().Blob.Time().Before(start.Add(turn))
 }
 
 func (b *batch) last() source { return b.sources[len(b.sources)-1] }

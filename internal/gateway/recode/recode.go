@@ -69,7 +69,9 @@ type Recoder struct {
 }
 
 // MovePacksWith has the objects of a pack moved together. Call it before either is used.
-func (r *Recoder) MovePacksWith(p *Packer) { r.packer, p.turn = p, make(chan struct{}, 1) }
+func (r *Recoder) MovePacksWith(p *Packer) {
+	r.packer, p.memory, p.moves = p, semaphore.NewWeighted(int64(r.Memory)), semaphore.NewWeighted(movesAtOnce)
+}
 
 // Rate has no rest within a pass, since the disks' queues and the links pace the copies. What is left on three sites after
 // one may be garbage that is not freed yet, or unfinished uploads, so the next waits for that.

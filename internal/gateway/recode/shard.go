@@ -3,6 +3,7 @@ package recode
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -21,6 +22,11 @@ func (s Shard) String() string { return fmt.Sprintf("%d/%d-of-%d", s.Group, s.Sl
 // has hashes with a seed of its own, so that the slices are independent of the groups.
 func (s Shard) has(key string) bool {
 	return xxh3.HashStringSeed(key, 2)%uint64(s.Of) == uint64(s.Slice)
+}
+
+// hasTurn gives a bucket's turns to the slices in rotation.
+func (s Shard) hasTurn(bucket string, start time.Time) bool {
+	return (xxh3.HashStringSeed(bucket, 2)+uint64(start.Unix()/int64(turn.Seconds())))%uint64(s.Of) == uint64(s.Slice)
 }
 
 // split cuts the catalog into at least one shard for each worker. A shard's worker reads its whole group, so groups are

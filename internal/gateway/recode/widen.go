@@ -41,5 +41,6 @@ func (p *Packer) repack(ctx context.Context, group stripe.Group, q *catalog.Queu
 	}
 	b := &batch{size: int64(p.Archive.PackSize())}
 	b.add(source{Queued: q})
-	return p.pack(ctx, p.Archive.WidenPack, group, q.Bucket, b.last().Objects)
+	moved, err := p.pack(ctx, p.Archive.WidenPack, group, q.Bucket, b.last().Objects)
+	return sizeOf(moved), err
 }

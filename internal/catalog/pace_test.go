@@ -1,0 +1,151 @@
+package catalog
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+)
+
+// A write waits for other sites and for the archive, however idle the ledgers are. So a job's rate is set by how many of its
+// writes wait for one another.
+const (
+	writeTakes = 170 * time.Millisecond
+	leastRate  = 4000 // blobs a second
+)
+
+// rounds lets a job's writes go together, once it has sent all that it will without an answer.
+type rounds struct {
+	mu      sync.Mutex
+	waiting int
+	reading int
+	next    chan struct{}
+	quiet   *time.Timer
+	n       int
+}
+
+func (r *rounds) release() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.waiting > 0 && r.reading == 0 {
+		close(r.next)
+		r.next, r.waiting, r.n = make(chan struct{}), 0, r.n+1
+	}
+}
+
+// deliver waits for silence only when a round is not full. So a busy machine would have to stall for a second to split one.
+func (r *rounds) deliver(c *call) (*pb.TxnResponse, error) {
+	note := func(reading, waiting int) (next chan struct{}) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.reading, r.waiting = r.reading+reading, r.waiting+waiting
+		if r.quiet.Reset(time.Second); r.waiting == writesAtOnce {
+			r.quiet.Reset(0)
+		}
+		return r.next
+	}
+	if c.writes() {
+		<-note(0, 1)
+	}
+	note(1, 0)
+	defer note(-1, 0)
+	return c.send()
+}
+
+// wantRate gives a job a catalog whose writes are counted in rounds.
+func (w *world) wantRate(blobs int, job func(*Catalog)) {
+	w.t.Helper()
+	r := &rounds{next: make(chan struct{})}
+	r.quiet = time.AfterFunc(time.Second, r.release)
+	defer r.quiet.Stop()
+	job(w.gateway(r.deliver))
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	rate := float64(blobs) / (time.Duration(r.n) * writeTakes).Seconds()
+	if w.t.Logf("%d rounds, or %.0f a second", r.n, rate); rate < leastRate {
+		w.t.Errorf("%d blobs took %d rounds of writes, which is %.0f a second", blobs, r.n, rate)
+	}
+}
+
+// stockRows writes some rows for each of n new stripes.
+func (w *world) stockRows(n int, rows func(int, stripe.Extent) []clientv3.Op) (ids []stripe.ID) {
+	var ops []clientv3.Op
+	for i := range n {
+		e := w.written(key, 1)[0]
+		ids, ops = append(ids, e.Stripe), append(ops, rows(i, e)...)
+	}
+	w.must(w.home().writeAll(ctx, ops))
+	return ids
+}
+
+func ownerlessReference(i int, e stripe.Extent) []clientv3.Op {
+	return []clientv3.Op{clientv3.OpPut(refKey(e), encode(reference{Bucket: bucket, Key: fmt.Sprint(i)}))}
+}
+
+func TestPruningKeepsUpWithDeletesAlthoughEachWriteWaits(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	ids := w.stockRows(prunePage, func(i int, e stripe.Extent) []clientv3.Op {
+		return append(ownerlessReference(i, e), clientv3.OpPut(blobKey(markSpace, e.Stripe.Blob()), encode([]uint16{0})))
+	})
+	w.wantRate(len(ids), func(c *Catalog) {
+		c.now = w.later(2 * keepMarks).now
+		w.must(c.Prune(ctx))
+	})
+	if left := w.count(refSpace, markSpace); left > 0 {
+		t.Errorf("it left %d rows", left)
+	}
+}
+
+func TestBurialsKeepUpWithDeletesAlthoughEachWriteWaits(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	ids := w.stockRows(leastRate, ownerlessReference)
+	w.wantRate(len(ids), func(c *Catalog) {
+		if dead, _, err := c.SettleToErase(ctx, ids, time.Time{}); err != nil || len(dead) != len(ids) {
+			t.Errorf("%d stripes are dead: %v", len(dead), err)
+		}
+	})
+}
+
+func TestDequeuingKeepsUpWithWritesAlthoughEachWriteWaits(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	w.stockRows(leastRate, func(_ int, e stripe.Extent) []clientv3.Op { return []clientv3.Op{w.enqueue(bucket, e)} })
+	page, _, err := w.Queue(ctx, 0, nil, time.Now().Add(time.Hour), leastRate)
+	w.must(err)
+	w.wantRate(len(page), func(c *Catalog) { w.must(c.Dequeue(ctx, 0, page)) })
+	if left := w.count(queueSpace); left > 0 {
+		t.Errorf("it left %d rows", left)
+	}
+}
+
+func TestAHealerIsNotSentTheVacanciesOfAPackThatIsInUse(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	runs := make([]stripe.Extent, stripe.MaxSharers)
+	for i, pack := 0, w.written(key, 1)[0]; i < len(runs); i++ {
+		runs[i], runs[i].Offset, runs[i].Sharers = pack, uint32(100*i), stripe.MaxSharers
+	}
+	w.must(w.Vacate(ctx, runs[1:], 0))
+	rows := 0
+	healer := w.gateway(func(c *call) (*pb.TxnResponse, error) {
+		r, err := c.send()
+		for _, op := range r.GetResponses() {
+			rows += len(op.GetResponseRange().GetKvs())
+		}
+		return r, err
+	})
+	if refs, _, err := healer.Released(ctx, nil, time.Now().Add(time.Hour), 10); err != nil || len(refs) > 0 || rows > 2 {
+		t.Errorf("%d stripes are released, after %d rows: %v", len(refs), rows, err)
+	}
+	w.must(w.Vacate(ctx, runs[:1], 0))
+	if got := w.released(); len(got) != 1 {
+		t.Errorf("%d stripes are released once every run is vacant", len(got))
+	}
+}
