@@ -6,7 +6,7 @@
 //	segment     a few stable entries, the position before them, and the store's digest after them
 //	merged      a long segment, which takes the place of many
 //	checkpoint  the list of a store's files after some entry, and of the pieces of each
-//	piece       up to 16 MiB of such a file
+//	piece       up to 16 MiB of such a file, or of a list that is longer than that
 //	claim       only a name, which reserves a generation
 //
 // A name has 16 bytes, so that it can be a stripe's:
@@ -103,6 +103,8 @@ type Archive struct {
 	macKey  []byte
 	keyID   uint32
 
+	longestList int // bytes of a checkpoint's Files that go in its own file
+
 	tally         tally
 	audit         audit
 	leftover      leftover
@@ -121,7 +123,7 @@ func New(storage Storage, secret []byte) (*Archive, error) {
 	}
 	// Its nonces are long enough to be hashes for any number of segments. GCM's would last two months.
 	aead, err := chacha20poly1305.NewX(keys[:keyBytes])
-	a := &Archive{storage: storage, cipher: aead, macKey: keys[keyBytes:]}
+	a := &Archive{storage: storage, cipher: aead, macKey: keys[keyBytes:], longestList: pieceBytes}
 	a.keyID = binary.BigEndian.Uint32(a.mac("key", nil))
 	return a, err
 }

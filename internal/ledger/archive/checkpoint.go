@@ -1,8 +1,10 @@
 package archive
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 
@@ -21,6 +23,8 @@ type checkpoint struct {
 	// Despite is the ID of the Erasure, if any, that was known when it was begun. What that took is in here, or was given up.
 	Despite uint64          `cbor:"3,keyasint,omitempty"`
 	Root    consensus.Epoch `cbor:"4,keyasint,omitempty"`
+	// List has the Files in pieces, if they are too many for one file. It is then stored without them: see getCheckpoint.
+	List []piece `cbor:"5,keyasint,omitempty"`
 }
 
 type storeFile struct {
@@ -38,7 +42,33 @@ func (c checkpoint) pieces() (all []piece) {
 	for _, f := range c.Files {
 		all = append(all, f.Pieces...)
 	}
-	return all
+	return append(all, c.List...)
+}
+
+// getCheckpoint reads one with all its Files. listed are the archive's pieces.
+func (a *Archive) getCheckpoint(ctx context.Context, f file, listed map[name][]file) (c checkpoint, _ error) {
+	if err := a.get(ctx, f, &c); err != nil || len(c.List) == 0 {
+		return c, err
+	}
+	var list []byte
+	for _, p := range c.List {
+		content, err := loader{Archive: a, pieces: listed}.getPiece(ctx, p.Name)
+		if err != nil {
+			return c, fmt.Errorf("the list of %v: %w", f, err)
+		}
+		list = append(list, content...)
+	}
+	err := format.Decode(list, &c.Files)
+	return c, err
+}
+
+// shorten stores a long list in pieces. Not in generation zero, where a ledger of 0.2 would find no Files, and prune all their pieces.
+func (a *Archive) shorten(ctx context.Context, c *checkpoint, stored map[consensus.Hash]piece) (err error) {
+	if list := format.Encode(c.Files); len(list) > a.longestList && !GenerationOf(c.At.Epoch, c.Root).isZero() {
+		c.List, err = a.putPieces(ctx, bytes.NewReader(list), c.At.Index, stored)
+		c.Files = nil
+	}
+	return err
 }
 
 // Checkpoint stores a copy of a store. It reads all of the store, but sends only the pieces that the checkpoint which it replaces lacks.
@@ -103,6 +133,9 @@ func (a *Archive) putCheckpoint(
 		c.Files[i].Pieces, err = a.putPieces(ctx, in, at.Index, stored)
 		return err
 	})
+	if err == nil {
+		err = a.shorten(ctx, &c, stored)
+	}
 	if errors.Is(err, stripe.ErrNoSpace) {
 		return errors.Join(err, a.giveRoomBack(ctx))
 	} else if err == nil {
@@ -128,10 +161,11 @@ func (a *Archive) giveRoomBack(ctx context.Context) error {
 func (a *Archive) reusable(ctx context.Context, files listing, index uint64) map[consensus.Hash]piece {
 	kept, good, pieces := files.keptCheckpoints(), files.goodPieces(), make(map[consensus.Hash]piece)
 	staying := those(kept, func(f file) bool { return f.index() != index })
+	listed := byName(files.pieces)
 	var replaced []piece
 	for _, f := range kept {
-		var c checkpoint
-		if a.get(ctx, f, &c) != nil {
+		c, err := a.getCheckpoint(ctx, f, listed)
+		if err != nil {
 			return pieces // one that cannot be read is all the more reason for another
 		} else if len(staying) == 0 || f != staying[len(staying)-1] {
 			replaced = c.pieces()

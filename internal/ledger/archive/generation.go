@@ -214,8 +214,10 @@ func (a *Archive) deleteVoid(ctx context.Context, files parts, own Generation, r
 	}
 	pieces, needless := byName(files.pieces), those(files.claims, func(f file) bool { return f.index() < uint64(own.Epoch>>16) })
 	for _, f := range void {
-		var c checkpoint
-		if f.kind() == checkpointKind && f.Sure && a.get(ctx, f, &c) == nil {
+		if f.kind() != checkpointKind || !f.Sure {
+			continue
+		}
+		if c, err := a.getCheckpoint(ctx, f, pieces); err == nil {
 			for _, p := range c.pieces() {
 				needless = append(needless, pieces[p.Name]...)
 			}

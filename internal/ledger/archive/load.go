@@ -42,8 +42,7 @@ func (s *Survey) Load(ctx context.Context, fs vfs.FS, dir string, log *slog.Logg
 		} else if !f.Sure {
 			unsure++
 		}
-		var c checkpoint
-		err := l.get(ctx, f, &c)
+		c, err := l.getCheckpoint(ctx, f, l.pieces)
 		if err == nil {
 			err = l.load(ctx, c)
 		}
@@ -61,10 +60,11 @@ func (s *Survey) Load(ctx context.Context, fs vfs.FS, dir string, log *slog.Logg
 }
 
 // Rehearse reads all that Load and Replay would, and keeps none of it. It is for a ledger that has no room for them yet.
-func (s *Survey) Rehearse(ctx context.Context) error {
+func (s *Survey) Rehearse(ctx context.Context) (err error) {
+	l := loader{Archive: s.archive, pieces: byName(s.files.pieces)}
 	var c checkpoint
 	if usable := those(those(s.files.checkpoints, isSure), s.mayLeadOn); len(usable) > 0 {
-		if err := s.archive.get(ctx, usable[len(usable)-1], &c); err != nil {
+		if c, err = l.getCheckpoint(ctx, usable[len(usable)-1], l.pieces); err != nil {
 			return err
 		}
 	}
@@ -72,7 +72,6 @@ func (s *Survey) Rehearse(ctx context.Context) error {
 	if err := s.Replay(ctx, c.At, func([]consensus.Entry) error { return nil }); err != nil {
 		return err
 	}
-	l := loader{Archive: s.archive, pieces: byName(s.files.pieces)}
 	return each(ctx, c.pieces(), func(ctx context.Context, _ int, p piece) error {
 		_, err := l.getPiece(ctx, p.Name)
 		return err

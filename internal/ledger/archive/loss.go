@@ -46,8 +46,8 @@ func (s *Survey) Loss(ctx context.Context) error {
 	var reached uint64
 	pieces := byName(s.files.pieces)
 	for _, f := range slices.Backward(those(s.files.checkpoints, s.mayLeadOn)) {
-		var c checkpoint
-		if s.archive.get(ctx, f, &c) == nil && !slices.ContainsFunc(c.pieces(), func(p piece) bool { return pieces[p.Name] == nil }) {
+		c, err := s.archive.getCheckpoint(ctx, f, pieces)
+		if err == nil && !slices.ContainsFunc(c.pieces(), func(p piece) bool { return pieces[p.Name] == nil }) {
 			reached = f.index()
 			break
 		}

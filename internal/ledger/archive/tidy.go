@@ -203,8 +203,7 @@ func (a *Archive) prune(ctx context.Context, files listing, safe uint64) (sound 
 	used, listed := make(map[name]bool), byName(those(files.pieces, isSure))
 	sound = true
 	for i, f := range slices.Backward(kept) {
-		var c checkpoint
-		err := a.get(ctx, f, &c)
+		c, err := a.getCheckpoint(ctx, f, listed)
 		sound = sound && !slices.ContainsFunc(c.pieces(), func(p piece) bool { return used[p.Name] })
 		for _, p := range c.pieces() {
 			if used[p.Name] = true; listed[p.Name] == nil {
