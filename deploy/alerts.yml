@@ -23,7 +23,7 @@ groups:
           runbook: docs/runbook.md#regrowproblem
 
       - alert: RegrowWarning
-        expr: max by (cluster, kind) (regrow_problems{severity="warning",kind!="maintenance"}) > 0
+        expr: max by (cluster, kind) (regrow_problems{severity="warning",kind!~"maintenance|backlog"}) > 0
         for: 10m
         labels: {severity: ticket}
         annotations:
@@ -175,6 +175,14 @@ groups:
         annotations:
           summary: "Ledger {{ $labels.process }} has used {{ $value | humanizePercentage }} of its room."
           runbook: docs/runbook.md#regrowledgerfilling
+
+      - alert: RegrowBacklogLate
+        expr: max by (cluster, backlog) (regrow_backlog_late) == 1
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The backlog {{ $labels.backlog }} has fallen behind, and is not shrinking."
+          runbook: docs/runbook.md#regrowbackloglate
 
       - alert: RegrowCertificateExpiring
         expr: min by (cluster) (regrow_certificate_expiry_timestamp_seconds) - time() < 30 * 86400

@@ -257,3 +257,18 @@ tests:
         eval_time: 90m
         exp_samples:
           - {labels: 'ALERTS{alertname="RegrowManyNodesDown", alertstate="firing", cluster="t", severity="ticket", site="b"}', value: 1}
+
+  - interval: 1m # a backlog has one alert, which says which it is
+    input_series:
+      - {series: 'regrow_problems{cluster="t", kind="backlog", severity="warning"}', values: 1x90}
+      - {series: 'regrow_backlog_late{cluster="t", backlog="pack"}', values: 1x90}
+      - {series: 'regrow_backlog_late{cluster="t", backlog="prune"}', values: 0x90}
+    alert_rule_test:
+      - {alertname: RegrowWarning, eval_time: 90m}
+      - alertname: RegrowBacklogLate
+        eval_time: 90m
+        exp_alerts:
+          - exp_labels: {severity: ticket, cluster: t, backlog: pack}
+            exp_annotations:
+              summary: The backlog pack has fallen behind, and is not shrinking.
+              runbook: docs/runbook.md#regrowbackloglate

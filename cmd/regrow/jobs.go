@@ -79,6 +79,17 @@ func printJobs(w io.Writer, s *report.Status) {
 	}
 }
 
+func printBacklogs(w io.Writer, backlogs []report.Backlog) {
+	if !slices.ContainsFunc(backlogs, func(b report.Backlog) bool { return b.Waiting > 0 }) {
+		return
+	}
+	fmt.Fprintln(w, "\nBacklogs")
+	row(w, "work", "waiting", "oldest", "trend")
+	for _, b := range backlogs {
+		row(w, b.Name, units.Count(b.Waiting), units.Seconds(b.OldestSeconds), string(b.Trend))
+	}
+}
+
 // jobState gives the worst that can be said of any shard.
 func jobState(j report.BackgroundJob) string {
 	failing := slices.IndexFunc(j.Shards, func(s report.Shard) bool { return s.Failure != "" })

@@ -96,6 +96,7 @@ func (c *statusCmd) show(sample monitor.Sample) error {
 		printDiskTime(w, s.Sites)
 		printMetadata(w, s.Metadata)
 		printJobs(w, s)
+		printBacklogs(w, s.Backlogs)
 		printRunning(w, s)
 		printRacks(w, s.Sites)
 		printMargins(w, s)

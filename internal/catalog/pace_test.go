@@ -134,14 +134,7 @@ func TestAHealerIsNotSentTheVacanciesOfAPackThatIsInUse(t *testing.T) {
 	}
 	w.must(w.Vacate(ctx, runs[1:], 0))
 	rows := 0
-	healer := w.gateway(func(c *call) (*pb.TxnResponse, error) {
-		r, err := c.send()
-		for _, op := range r.GetResponses() {
-			rows += len(op.GetResponseRange().GetKvs())
-		}
-		return r, err
-	})
-	if refs, _, err := healer.Released(ctx, nil, time.Now().Add(time.Hour), 10); err != nil || len(refs) > 0 || rows > 2 {
+	if refs, _, err := w.countingRows(&rows).Released(ctx, nil, time.Now().Add(time.Hour), 10); err != nil || len(refs) > 0 || rows > 2 {
 		t.Errorf("%d stripes are released, after %d rows: %v", len(refs), rows, err)
 	}
 	w.must(w.Vacate(ctx, runs[:1], 0))

@@ -14,6 +14,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/gateway/certwatch"
 	"github.com/regrow-archive/regrow/internal/gateway/object"
 	"github.com/regrow-archive/regrow/internal/jobs"
+	"github.com/regrow-archive/regrow/internal/jobs/backlog"
 )
 
 const (
@@ -40,6 +41,7 @@ func (g *Gateway) newJobs(background *object.Archive) *jobs.Runner {
 	return &jobs.Runner{
 		Self: g.Self.Name, Answers: g.relay.Answers, Records: g.Map.Records(), Now: g.clock.Now, Log: g.Log,
 		Jobs: []jobs.Job{
+			{Name: "backlogs", Shards: once(g.backlogs().Step), Rate: g.backlogs().Rate, Ready: g.settled},
 			{Name: "certificates", Shards: perSite(g.certificates.Step), Rate: fixed(certwatch.Rate)},
 			{Name: check.JobName, Cause: bill.Checks, Shards: perSite(g.patrol.Step), Rate: fixed(check.Rate), Ready: founded},
 			g.packJob(background),
@@ -49,6 +51,10 @@ func (g *Gateway) newJobs(background *object.Archive) *jobs.Runner {
 			{Name: "settings", Shards: once(g.mirrorSettings), Rate: fixed(jobs.Every(mirrorEvery)), Ready: founded},
 		},
 	}
+}
+
+func (g *Gateway) backlogs() backlog.Counter {
+	return backlog.Counter{Cluster: g.Cluster, Catalog: g.S3.Catalog, Map: g.Groups[0].Client, Now: g.clock.Now}
 }
 
 // settled says that the map is there, with the operators' pauses and budgets.

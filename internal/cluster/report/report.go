@@ -42,7 +42,8 @@ type Status struct {
 	Contents *Contents `json:"contents,omitempty"` // nil while the catalog cannot say
 	Room     *Room     `json:"room,omitempty"`     // nil unless every site reports
 
-	Jobs []BackgroundJob `json:"jobs,omitempty"`
+	Jobs     []BackgroundJob `json:"jobs,omitempty"`
+	Backlogs []Backlog       `json:"backlogs"`
 }
 
 // Window is a node, a rack or a site that is in maintenance.

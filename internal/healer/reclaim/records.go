@@ -26,8 +26,8 @@ const (
 
 // progress is what a leader hands on, besides the quarantine.
 type progress struct {
-	Served time.Duration // for how long the site has had a leader. The other times are on this scale
-	Log    catalog.Cursor
+	Served time.Duration  // for how long the site has had a leader. The other times are on this scale
+	Log    catalog.Cursor // which package backlog reads too
 
 	Passes    uint64
 	PassBegan time.Duration

@@ -44,6 +44,9 @@ func (c *cluster) Collect(metrics chan<- prometheus.Metric) {
 	for _, group := range sample.Status.Metadata {
 		out.group(group)
 	}
+	for _, b := range sample.Status.Backlogs {
+		out.backlog(b)
+	}
 	out.repair(sample.Status)
 	for _, site := range sample.Status.Sites {
 		out.site(site)
@@ -129,6 +132,14 @@ func (out sink) group(g report.Group) {
 		gauge("used_bytes", "The size of the largest member's database.", float64(g.Used))
 	}
 	gauge("quota_bytes", "The size at which the group refuses writes, or 0 if that is unknown.", float64(g.Quota))
+}
+
+func (out sink) backlog(b report.Backlog) {
+	gauge := func(name, help string, value float64) { out.gauge("backlog_"+name, help, value, "backlog", b.Name) }
+	gauge("waiting", "Pieces of background work that are due.", float64(b.Waiting))
+	gauge("oldest_seconds", "For how long some of that work has been due.", b.OldestSeconds)
+	gauge("shrinking", "1 if the backlog has become shorter in the last hour.", truth(b.Trend == report.Shrinking))
+	gauge("late", "1 if the backlog is far older than it should get, and not shrinking.", truth(b.Late))
 }
 
 func (out sink) repair(s *report.Status) {

@@ -31,6 +31,7 @@ func exportAsConsole(p *Process) {
 	status := &report.Status{
 		Contents: new(report.Contents), Room: new(report.Room),
 		StripesByMargin: map[int]int64{10: 1},
+		Backlogs:        []report.Backlog{{Name: "pack"}},
 		Metadata:        []report.Group{{Name: "map", Quorum: true, Used: 1}},
 		Sites:           []report.Site{{Name: "a", Reachable: true, Running: []report.Running{{Runs: report.Runs{Version: "1", Commit: "c"}}}}},
 		Links:           []report.Link{{From: "a", To: "b", State: report.LinkUp, Rate: 2, RepairBudget: 1}},

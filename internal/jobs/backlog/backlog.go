@@ -1,0 +1,132 @@
+// Package backlog tells operators how much work waits at each stage of an object's life, and whether that is shrinking.
+//
+// A background job counts the rows in the catalog, and keeps the last hour's counts in one record of the map's group. So a status
+// reads only that record, and any gateway knows the trend. While no count changes, nothing crosses a link.
+package backlog
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/catalog"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/clustermap"
+	"github.com/regrow-archive/regrow/internal/jobs"
+)
+
+const recordKey = "jobs/backlogs"
+
+// stage is one kind of waiting work.
+type stage struct {
+	name, rows, action string
+	job                string // whose passes clear it, if one does
+	// count gives the time since which the first row has been due, if the rows show that.
+	count func(Counter, context.Context) (_ int64, since time.Time, _ error)
+}
+
+const packingAction = "See whether `regrow status` shows the job pack as paused or failing. Packing also gives way to repair. If neither is the cause, add gateways."
+
+var stages = []stage{
+	{"pack", "stripes of small objects to pack", packingAction, "pack", Counter.unpacked},
+	{"repack", "packs that have lost objects", packingAction, "pack", Counter.thinned},
+	{"free", "deletes and moves whose space a site has yet to free", "See whether each site has a leading healer, and most of its nodes. That healer's log says what stops it.", "", Counter.unfreed},
+	{"prune", "old records in the catalog", "See whether `regrow status` shows the job prune as paused or failing, and whether a restore is running.", "prune", Counter.unpruned},
+}
+
+// Counter is the job, and its part of the status.
+type Counter struct {
+	Cluster func() *topology.Cluster
+	Catalog *catalog.Catalog
+	Map     clientv3.KV
+	Now     func() time.Time // the cluster's
+}
+
+// Rate counts several times between two of packing's passes, but leaves the ledger alone for most of the time.
+func (c Counter) Rate() jobs.Rate {
+	every := min(max(c.Cluster().Timing.PackAfter/4, 5*time.Second), time.Minute)
+	return jobs.Rate{Least: every, RestRatio: 20, BetweenPasses: every, Most: 10 * time.Minute}
+}
+
+// Step counts every backlog once.
+func (c Counter) Step(ctx context.Context, _ []byte) (jobs.Progress, error) {
+	began := time.Now()
+	counts, since := make([]int64, len(stages)), make([]time.Time, len(stages))
+	for i, s := range stages {
+		var err error
+		if counts[i], since[i], err = s.count(c, ctx); err != nil {
+			return jobs.Progress{}, err
+		}
+	}
+	busy, now := time.Since(began), c.Now()
+	err := clustermap.UpdateRecord(ctx, clustermap.SharedRecords(c.Map), recordKey, func(all []history) (next []history) {
+		for i, s := range stages {
+			next = append(next, historyOf(all, s.name).with(counts[i], since[i], now))
+		}
+		return next
+	})
+	return jobs.Progress{Busy: busy}, err
+}
+
+func (c Counter) packingDue() time.Time { return c.Now().Add(-c.Cluster().Timing.PackAfter) }
+
+func (c Counter) unpacked(ctx context.Context) (n int64, _ time.Time, err error) {
+	if c.Cluster().PackUpTo > 0 {
+		n, err = c.Catalog.Unpacked(ctx, c.packingDue())
+	}
+	return n, time.Time{}, err
+}
+
+func (c Counter) thinned(ctx context.Context) (n int64, _ time.Time, err error) {
+	if c.Cluster().PackUpTo > 0 {
+		n, err = c.Catalog.Unjudged(ctx, c.packingDue())
+	}
+	return n, time.Time{}, err
+}
+
+func (c Counter) unpruned(ctx context.Context) (int64, time.Time, error) {
+	n, err := c.Catalog.WithReclaimAfter(c.Cluster().Timing.ReclaimAfter).Unpruned(ctx)
+	return n, time.Time{}, err
+}
+
+// unfreed is that of the site which is furthest behind, by the place in the log that its leading healer last saved.
+func (c Counter) unfreed(ctx context.Context) (most int64, since time.Time, _ error) {
+	wait := c.Cluster().Timing.ReclaimAfter
+	for _, site := range c.Cluster().LiveSites() {
+		var progress struct{ Log catalog.Cursor }
+		if err := clustermap.SiteRecords(c.Map, site.ID).Read(ctx, "progress", &progress); err != nil {
+			return 0, since, err
+		}
+		n, first, err := c.Catalog.Unread(ctx, progress.Log, c.Now().Add(-wait))
+		if err != nil {
+			return 0, since, err
+		} else if n > most {
+			most, since = n, first.Add(wait)
+		}
+	}
+	return most, since, nil
+}
+
+// Report adds the backlogs to a status that has the jobs.
+func (c Counter) Report(ctx context.Context, s *report.Status) error {
+	var all []history
+	if err := clustermap.SharedRecords(c.Map).Read(ctx, recordKey, &all); err != nil {
+		return err
+	}
+	for _, stage := range stages {
+		s.AddBacklog(historyOf(all, stage.name).judge(cleared(s.ShardsOf(stage.job)), c.Now(), c.Cluster().Timing.PackAfter), stage.rows, stage.action)
+	}
+	return nil
+}
+
+// cleared is when the slowest of a job's shards last came to the end of its work.
+func cleared(shards []report.Shard) time.Time {
+	if len(shards) == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(slices.MinFunc(shards, func(a, b report.Shard) int { return cmp.Compare(a.Finished, b.Finished) }).Finished)
+}
