@@ -56,6 +56,7 @@ type Sighting struct {
 	dead, removed func(topology.NodeID) bool // the first includes the second
 
 	onDonors  map[stripe.ID]code.Set // see askDonors
+	bySpares  map[stripe.ID]code.Set // see askSpares
 	outvoted  map[stripe.ID]code.Set // have a fragment, but not the one that most holders describe; also in Lacking
 	undecided map[stripe.ID]bool     // the holders differ on the manifest, and none has a majority
 }
@@ -64,6 +65,7 @@ func newSighting(m *clustermap.Snapshot, c *topology.Cluster) *Sighting {
 	return &Sighting{
 		Volumes: m.Volumes, Inspection: protocol.Inspection{Silent: map[volume.ID]code.Set{}, Lacking: map[stripe.ID]code.Set{}},
 		onDonors: map[stripe.ID]code.Set{},
+		bySpares: map[stripe.ID]code.Set{},
 		dead:     func(n topology.NodeID) bool { return m.Nodes[n].Dead || c.Node(n) == nil },
 		removed:  func(n topology.NodeID) bool { return c.Node(n) == nil },
 	}
@@ -105,7 +107,7 @@ func (s *Sighting) proven(o catalog.Stored, away func(*volume.Volume) code.Set) 
 				lost = lost.Minus(code.SetOf(former.Position))
 			}
 		}
-		return lost.Minus(s.onDonors[id])
+		return lost.Minus(s.onDonors[id]).Minus(s.bySpares[id])
 	}
 	grade := s.grade(o, away)
 	if grade == Unreadable && s.gradeBy(o, gone) != Unreadable {
