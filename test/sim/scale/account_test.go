@@ -41,19 +41,26 @@ type stack [24]uintptr
 
 // account prices every call to a disk, and books those to the survivors' disks by their cause.
 type account struct {
-	survivors map[string]bool
+	survivors map[string]int // each one's place in disks
 
 	mu     sync.Mutex
 	stacks map[stack]string
 	spent  map[string]disk.Counters
+	disks  []work
 }
 
 func newAccount(survivors []string) *account {
-	a := &account{survivors: map[string]bool{}, stacks: map[stack]string{}, spent: map[string]disk.Counters{}}
-	for _, name := range survivors {
-		a.survivors[name] = true
+	a := &account{survivors: map[string]int{}, stacks: map[stack]string{}, spent: map[string]disk.Counters{}}
+	for i, name := range survivors {
+		a.survivors[name], a.disks = i, append(a.disks, work{node: name})
 	}
 	return a
+}
+
+func (a *account) halveSpeed(node string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.disks[a.survivors[node]].halfSpeed = true
 }
 
 // coded says whether a file holds fragments of coded stripes. Only those fill the page cache, which is written out under no name.
@@ -71,7 +78,8 @@ func (a *account) audit(node string, call disk.Call) disk.Counters {
 	} else { // whole copies are mostly heads, and the index is as large as ever, so these move at the true rate
 		cost.Moving, kind = cost.Moving/shrink, " small"
 	}
-	if !a.survivors[node] {
+	i, survives := a.survivors[node]
+	if !survives {
 		return cost
 	}
 	var s stack
@@ -85,7 +93,7 @@ func (a *account) audit(node string, call disk.Call) disk.Counters {
 	if cause == "clients'" || cause == "repair's" {
 		cause += kind + map[bool]string{false: " reads", true: " writes"}[call.Write]
 	}
-	a.spent[cause] = a.spent[cause].Plus(cost)
+	a.spent[cause] = a.spent[cause].Plus(a.disks[i].add(cause, cost))
 	return cost
 }
 
@@ -108,12 +116,13 @@ func causeOf(callers []uintptr) string {
 type reading struct {
 	at    time.Time
 	spent map[string]disk.Counters
+	disks []work
 }
 
 func (a *account) read() reading {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return reading{time.Now(), maps.Clone(a.spent)}
+	return reading{time.Now(), maps.Clone(a.spent), slices.Clone(a.disks)}
 }
 
 // moved is the bytes that repair has read and written, which measure its progress more evenly than those installed.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/disktime"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 )
@@ -50,15 +51,26 @@ func (h heal) report(t *testing.T) {
 	t.Logf("the whole heal: %s; %s\n%s", rate(1, h.healed.Sub(h.declared)), h.reads(h.declared, h.healed), h.account.table(h.start(), h.end()))
 	t.Logf("its middle: %s; %s\n%s",
 		rate(float64(to.moved()-from.moved())/float64(all), to.at.Sub(from.at)), h.reads(from.at, to.at), h.account.table(from, to))
+	t.Log(h.limits())
+	t.Log(h.phases())
+	t.Log(h.shares())
+	t.Log(h.stragglers())
 	each := func(bytes int64) float64 { return float64(bytes) / float64(r.RebuiltBytes) }
 	t.Logf("for each byte rebuilt: %.2f on disks; between sites, %.3f for repair and %.3f for %d offloaded reads",
 		each(r.DiskBytes), each(r.CrossSiteBytes-r.OffloadedBytes), each(r.OffloadedBytes), r.OffloadedReads)
 }
 
 func (h heal) reads(from, to time.Time) string {
-	s := h.requests.Between(from, to).Only(load.Read).Summary()
-	if s.Requests == 0 {
-		return "no reads"
+	requests := h.requests.Between(from, to)
+	if len(requests) == 0 {
+		return "no requests"
 	}
-	return fmt.Sprintf("%d reads, p50 %.0f ms, p99 %.0f ms", s.Requests, s.P50, s.P99)
+	writes := func(images bool) load.Record {
+		return requests.Only(load.Write).Where(func(s load.Sample) bool { return s.Bytes == disktime.ImageBytes == images })
+	}
+	times := func(name string, r load.Record) string {
+		s := r.Summary()
+		return fmt.Sprintf("%d %s, p50 %.0f ms, p99 %.0f ms", s.Requests, name, s.P50, s.P99)
+	}
+	return times("reads", requests.Only(load.Read)) + "; " + times("small PUTs", writes(false)) + "; " + times("images", writes(true))
 }
