@@ -124,13 +124,14 @@ func New(c Config) *Gateway {
 	archiveFor := func(class pace.Class) *object.Archive {
 		return object.New(object.Config{
 			Cluster: c.Cluster, Map: c.Map, Sites: g.relay, Registry: g.S3.Catalog, Class: class, Dispute: g.disputes.Add, Log: c.Log,
-			Keys: c.Ring.Keys, Discard: g.discard, Disk: g.diskCache, Seed: c.Seed.For("archive", class),
+			Keys: c.Ring.Keys, FetchKeys: c.Ring.Fetch, Discard: g.discard, Disk: g.diskCache, Seed: c.Seed.For("archive", class),
 			Writes: &g.writes, OpenDetours: g.opener.wantDetours, OpenInTwoSites: g.opener.wantTwoSites,
 			Lacking: g.newLacking(),
 		})
 	}
 	g.archive = archiveFor(pace.Foreground)
 	g.S3.LogRoom, g.S3.Lost = g.archive.AwaitRoom, g.archive.Lost
+	g.S3.Keys = g.archive.Finder
 	g.S3.OldLedgers = func() bool { return c.Cluster().Edition.ClusterFormat() < release.SecondFormat }
 	background := archiveFor(pace.Recode)
 	g.serveFiles(background)
@@ -181,7 +182,7 @@ func (g *Gateway) Live() error {
 // Ready is nil while it can also write any key.
 func (g *Gateway) Ready() error {
 	_, err := g.writable()
-	return errors.Join(g.Groups.Ready(), err)
+	return errors.Join(g.Groups.Ready(), g.Ring.Keys().Refusal(), err)
 }
 
 // failing says which requests mostly fail. A few that are far apart do not show that by themselves. But one failure is

@@ -30,6 +30,7 @@ type Status struct {
 	WriteSites        int           `json:"write_sites"`              // that a new object goes to, or 0
 	WritesRefused     string        `json:"writes_refused,omitempty"` // why, if they are
 	Repair            Repair        `json:"repair"`
+	Spares            Spares        `json:"spares"`
 	Check             Check         `json:"check"`
 	Metadata          []Group       `json:"metadata"`
 	Sites             []Site        `json:"sites"`
@@ -42,7 +43,8 @@ type Status struct {
 	Contents *Contents `json:"contents,omitempty"` // nil while the catalog cannot say
 	Room     *Room     `json:"room,omitempty"`     // nil unless every site reports
 
-	Jobs []BackgroundJob `json:"jobs,omitempty"`
+	Jobs     []BackgroundJob `json:"jobs,omitempty"`
+	Backlogs []Backlog       `json:"backlogs"`
 }
 
 // Window is a node, a rack or a site that is in maintenance.
@@ -200,6 +202,7 @@ type Site struct {
 	Unreferenced Unreferenced `json:"unreferenced"`
 	Audit        Audit        `json:"audit"`
 	Log          Log          `json:"log"`
+	Spares       SiteSpares   `json:"spares,omitzero"`
 }
 
 // Log is the stripes in which a site keeps the ledgers' log and checkpoints. They count as no client's data.

@@ -60,7 +60,7 @@ const writersSecret, heldBytes = "the writer's", 20*stripe.BlockSize + 5
 func hold(t *testing.T, shape code.Shape, macs bool) *held {
 	h, label := newHeld(t, shape), stripe.Label{}
 	if macs {
-		label.Framing, label.MACKey = stripe.Authenticated, keyring.Only(writersSecret).Writing()
+		label.Framing, label.RingKey = stripe.Authenticated, keyring.Only(writersSecret).Writing()
 	}
 	run := make([]byte, label.RunSize(heldBytes))
 	label, _ = (&source{body: bytes.NewReader(h.object)}).whole(run, label, heldBytes)
@@ -127,12 +127,12 @@ func (s *heldSites) Gatherer() *gather.Gatherer { return s.gatherer }
 
 func (s *heldSites) Owner([]byte) *topology.Process { return nil }
 
-func (s *heldSites) Spread(_ context.Context, v *volume.Volume, site topology.SiteID, _, fragments []byte, _ pace.Class, _ time.Duration) ([]protocol.Outcome, error) {
+func (s *heldSites) Spread(_ context.Context, v *volume.Volume, site topology.SiteID, _, fragments []byte, _ pace.Class, _ time.Duration) (*protocol.Spreading, error) {
 	c := v.Code()
 	for i, f := range buffer.Rows(bytes.Clone(fragments), c.Width()) {
 		s.fragments[int(site)*c.Width()+i] = f
 	}
-	return slices.Repeat([]protocol.Outcome{protocol.Durable}, c.Width()), nil
+	return &protocol.Spreading{Outcomes: slices.Repeat([]protocol.Outcome{protocol.Durable}, c.Width())}, nil
 }
 
 func (h *held) gateway(site topology.SiteID, secret string) *Archive {

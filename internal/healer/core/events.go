@@ -48,6 +48,7 @@ type NodePolled struct {
 	Seeks      bool    // its disk reads as slowly as a spinning one
 	Clients    float64 // the share of its disk's time that they take
 	Slots      []Usage
+	Spares     []Usage              // the slots of spare parities, which are not among those
 	Damage     map[volume.ID]uint64 // changes whenever the node finds another bad fragment; see Core.Mended
 	Rebuilding map[volume.ID]int    // the batches that it is the worker of
 }
@@ -147,6 +148,9 @@ type Rebuilt struct {
 	Postponed []stripe.ID // a helper did not answer, and doing without it would send more between sites
 	Lacking   bool        // for each of those some helper said that it has no good fragment, so it may be an absent one that is needed
 	Why       string
+
+	SilentSpares code.SpareSet // their nodes failed or stalled
+	JunkSpares   code.SpareSet // some stripe came out right only without them
 }
 
 // Done answers Seal, Swap and Record. Without an error, the core must first have been given a map with the change.

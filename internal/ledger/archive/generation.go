@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 )
 
@@ -134,7 +135,7 @@ func (f file) unplaced() bool { return f.tagged && f.of.isZero() }
 
 // listFor is list for a ledger. It reads a file of each generation that this process has not met.
 func (a *Archive) listFor(ctx context.Context, own Generation, reached uint64) (parts, error) {
-	files, err := a.list(ctx)
+	files, err := a.list(ctx, stripe.ForTidying)
 	a.generations.learn(own)
 	for t, its := range files.byTag() {
 		if _, known := a.generations.of(t); !known {
@@ -198,7 +199,7 @@ func (a *Archive) claimAlone(ctx context.Context, e consensus.Epoch) error {
 	if err := a.putClaim(ctx, own); err != nil {
 		return err
 	}
-	files, err := a.list(ctx)
+	files, err := a.list(ctx, stripe.ForSurvey)
 	if err == nil && slices.ContainsFunc(files.claims, func(f file) bool { return f.name != own && f.index() >= own.index() }) {
 		return ErrOvertaken
 	}
@@ -214,8 +215,10 @@ func (a *Archive) deleteVoid(ctx context.Context, files parts, own Generation, r
 	}
 	pieces, needless := byName(files.pieces), those(files.claims, func(f file) bool { return f.index() < uint64(own.Epoch>>16) })
 	for _, f := range void {
-		var c checkpoint
-		if f.kind() == checkpointKind && f.Sure && a.get(ctx, f, &c) == nil {
+		if f.kind() != checkpointKind || !f.Sure {
+			continue
+		}
+		if c, err := a.getCheckpoint(ctx, f, pieces); err == nil {
 			for _, p := range c.pieces() {
 				needless = append(needless, pieces[p.Name]...)
 			}

@@ -44,6 +44,9 @@ func (c *cluster) Collect(metrics chan<- prometheus.Metric) {
 	for _, group := range sample.Status.Metadata {
 		out.group(group)
 	}
+	for _, b := range sample.Status.Backlogs {
+		out.backlog(b)
+	}
 	out.repair(sample.Status)
 	for _, site := range sample.Status.Sites {
 		out.site(site)
@@ -92,6 +95,8 @@ func (out sink) data(s *report.Status) {
 	if !s.Uncounted {
 		out.gauge("stored_bytes", "Bytes on the nodes, before coding, with garbage and unfinished uploads.", float64(s.StoredBytes))
 		out.gauge("three_site_bytes", "Bytes stored on three sites, while one was out.", float64(s.ThreeSiteBytes))
+		out.gauge("spare_bytes", "Bytes of spare parities, which count as free room.", float64(s.Spares.Bytes))
+		out.gauge("spares_ready_ratio", "The share of the coded data whose spare parities are all there.", s.Spares.ReadyShare)
 	}
 	if damaged := monitor.Damaged(s); damaged > 0 || !s.Uncounted {
 		out.gauge("damaged_stripes", "Stripes that lack a fragment.", float64(damaged))
@@ -129,6 +134,14 @@ func (out sink) group(g report.Group) {
 		gauge("used_bytes", "The size of the largest member's database.", float64(g.Used))
 	}
 	gauge("quota_bytes", "The size at which the group refuses writes, or 0 if that is unknown.", float64(g.Quota))
+}
+
+func (out sink) backlog(b report.Backlog) {
+	gauge := func(name, help string, value float64) { out.gauge("backlog_"+name, help, value, "backlog", b.Name) }
+	gauge("waiting", "Pieces of background work that are due.", float64(b.Waiting))
+	gauge("oldest_seconds", "For how long some of that work has been due.", b.OldestSeconds)
+	gauge("shrinking", "1 if the backlog has become shorter in the last hour.", truth(b.Trend == report.Shrinking))
+	gauge("late", "1 if the backlog is far older than it should get, and not shrinking.", truth(b.Late))
 }
 
 func (out sink) repair(s *report.Status) {

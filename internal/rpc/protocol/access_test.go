@@ -55,6 +55,8 @@ var doors = []door{
 	opensFor(Have, gateway, healer),
 	opensFor(Rebuild, healer),
 	opensFor(Vet, healer),
+	opensFor(MakeSpares, healer),
+	opensFor(DropSpare, healer),
 	opensFor(Free, healer),
 	opensFor(Witness, gateway, healer, admin),
 	opensFor(SealAll, admin),
@@ -102,6 +104,7 @@ var doors = []door{
 	opensFor(DeleteFiles, ledger),
 	opensFor(SiteFiles, gateway),
 	opensFor(NodeFiles, gateway),
+	opensFor(WriteLog, gateway),
 	opensFor(FreeFiles, gateway),
 	opensFor(Consent, admin),
 }

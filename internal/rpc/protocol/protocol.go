@@ -58,6 +58,10 @@ var (
 	Census   = endpoint[wire.Empty, Holdings]("census", gateway, healer, farHealer, admin)
 
 	ProbeNode = endpoint[wire.Empty, time.Duration]("probe-node", gateway) // answers with NodeState.Stalled
+
+	// These are from release.ThirdFormat on. The slots of spare parities are listed, read and freed like any other.
+	MakeSpares = endpoint[SparesRequest, SparesMade]("make-spares", healer)
+	DropSpare  = endpoint[volume.Slot, wire.Empty]("drop-spare", healer)
 )
 
 // What a gateway answers.
@@ -179,7 +183,8 @@ type SpreadRequest struct {
 
 // Spreading has an outcome for each node.
 type Spreading struct {
-	Outcomes []Outcome `cbor:"1,keyasint,omitzero"`
+	Outcomes []Outcome       `cbor:"1,keyasint,omitzero"`
+	Tokens   stripe.LogToken `cbor:"2,keyasint,omitzero"` // their sum, for a file of the ledgers
 }
 
 // BlocksRequest asks a gateway of the same site for blocks First to Last of an extent, through its cache.
@@ -349,6 +354,8 @@ type RebuildRequest struct {
 	LinkRate int64 `cbor:",omitzero"`
 	// Stray is a node in another site, from which the one wanted position is to be copied. The usable holders are only witnesses.
 	Stray topology.NodeID `cbor:",omitzero"`
+	// SpareNodes hold the site's spare parities of the volume, which there are from release.ThirdFormat on.
+	SpareNodes volume.SpareNodes `cbor:",omitzero"`
 }
 
 // Rebuilt lists the stripes that could not be rebuilt. All others are durable on their holders.
@@ -358,6 +365,9 @@ type Rebuilt struct {
 	Postponed []stripe.ID // a helper is away, and doing without it would send more between sites
 	Lacking   bool        `cbor:",omitzero"` // some helper was found to have no good fragment of each of those
 	Reason    string
+
+	SilentSpares code.SpareSet `cbor:",omitzero"` // their nodes failed or stalled
+	JunkSpares   code.SpareSet `cbor:",omitzero"` // some stripe came out right only without them
 }
 
 // Vetted is what a move's target has found among the fragments that it already had.
