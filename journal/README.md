@@ -201,6 +201,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [measuring-repair](measuring-repair.md) | Repair's traffic is what the link meter shows, less what the clients sent. |
 | [modelled-disk](modelled-disk.md) | The model of a spinning disk sits under the store, so that it can judge a layout. |
 | [projection](projection.md) | Full-size heals are projected by running the real core on a model, which is checked against labs. |
+| [where-the-time-goes](where-the-time-goes.md) | The table of a rack's heal at full size. In virtual time the disks are busy; on 253 starved machines they waited for the slowest. |
 | [scale-test](scale-test.md) | The real roles heal a full site in virtual time, with bytes shrunk by a compiler overlay. |
 | [manifests-without-seeks](manifests-without-seeks.md) | Helpers remember the fingerprints that repair has read, so that comparing them takes no access. |
 | [real-machines](real-machines.md) | Runs on separate virtual machines: power cuts, scaling, capped disks and overload. |

@@ -37,3 +37,10 @@ All three take the cheapest rack, and a move is worth making if it lowers the su
 | 300 nodes, and a year's 274 deaths, each followed by an empty disk (`-nodes 300 -deaths 274`): every volume ends in pairs | 169 for each death, most of them to fill that disk | 161 to 214 |
 
 The low counts are those of the half rack and of new disks: rebalancing leaves a node alone once it has 70% of the others'. In a cluster in virtual time, both changes and a rack's repair between them sent no byte between sites.
+
+## Pairs go with spares
+
+Spare parities remove both reasons against pairs: a volume that has lost a pair still has twelve fragments in its site, and half of two racks needs no link. So the default is now `placement: auto`, which means pairs where spares are on and the racks allow it, and spread elsewhere.
+It waits for `regrow upgrade finish`, as the spares do. Before that, a healer of an older release would move the slots back. A cluster file that says `spread` keeps it.
+
+In the scale test at 300 nodes, pairs rebuild 22.9 MB/s a disk in the middle of a heal ([one run](where-the-time-goes.md)). A spike had given 18.8 for spread.

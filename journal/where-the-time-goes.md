@@ -1,6 +1,79 @@
 # Where the time of a rack's heal goes
 
+The job: four sites of 300 nodes, one rack dies, and clients send Tidewater's peak. Stripes lie in [pairs](pairs.md), with no spares. The build is 94dd63a5, and each column is one run.
+
+- **Virtual time** is the [scale test](scale-test.md): `-nodes 300 -scenario rack -load tidewater -lab '--placement pairs'`. It has no processors and no network, and it thins the small PUTs to a sixth.
+- **Separate machines** ran 1,200 real node processes, to answer the [question below](#the-question-for-separate-machines). Their disks were modelled too.
+
+Neither holds a rack's 600 TB. Each lost node held about 2 GB, so a heal lasts seconds, and its start and tail weigh far more than in a real one. The **middle** moves the second and third quarters of repair's bytes.
+
+| | virtual time | separate machines |
+|---|---|---|
+| lost | 38 nodes, 65 GB | 40 nodes, 84 GB |
+| **the heal took** | **17.0 s** | **89% was rebuilt at 45.5 s**, when our recording ended |
+| **the limit** | **8.5 s** | **10.9 s** |
+| over the limit: whole, middle | 2.0, 1.3 | at least 4.2, 3.8 |
+| MB/s rebuilt for each disk: whole, middle; the limit is 29.7 | 14.6, **22.9** | 6.3, 7.8 |
+| hours for 600 TB at the middle's rate; the limit is 21.6 | 28.0 | 82 |
+| **seconds until half, 90% and all of the disks had** | | |
+| begun to read, after sealing and listing | 0.3, 0.3, 0.7 | 1.5, 2.0, 3.5 |
+| read all their runs | 10.7, 13.0, 16.2 | 42.5 for half; the rest were not seen |
+| written all their fragments | 13.5, 15.4, 16.9 | 40.5 for half |
+| finished | 13.7, 15.6, 16.9 | 44 or later for half |
+| **requests: median and p99 in ms, quiet → healing** | | of those that were served |
+| reads | 40, 71 → 40, 84; **79** in the middle | 219, 1,424 → 202, 1,883 |
+| small PUTs | 531, 1,019 → 703, 1,272 | 2,843, 5,675 → 3,469, 8,780 |
+| images | 1,370, 2,342 → 1,767, 4,301 | 17,700, 51,900 → 20,400, 42,600 |
+| refused with `SlowDown`: reads, small PUTs, images | none | **5, 92, 10% → 22, 97, 45%** |
+| wrong answers | none | none of 936,181 |
+| **a surviving disk's time until 90% had finished, %** | in brackets, the middle | over all 45 s |
+| repair's bytes | 47.5 (68.5) | 21.6 |
+| repair's seeks and syncs | 7.6 (10.4) | 5.0 |
+| clients | 15.9 (15.6) | 36.6 |
+| seals, new files, the index, the scrub | 6.6 (1.2) | 4.4 |
+| idle: before its first run | 0.6 | 1.0 |
+| idle: between runs, since others held the workers' memory | 12.5 (4.3) | 21 |
+| idle: in a run, for its own processor or for answers to be sent | not modelled | 8.1 |
+| idle: finished, while others worked | 9.6 | 2.4 |
+| **meanwhile, for each disk** | | |
+| computing: the node's process | not modelled | 0.38 of a core; 30% of that in page faults for new buffers, 19% copying, 15% system calls, 9% TLS, 2% coding and hashing |
+| sending | not modelled | 47 MB/s each way, and about 0.5 of a core in the kernel and the tunnel |
+| **why the last were last** | More work, late: the last disk read 1.17 times the mean, and was 86% busy. The next three were targets, which waited for it and its like. | A slower machine: see below. |
+
+**The limit** is counted so. Ten fragments are read and two written for each stripe, which is 6 bytes for each one rebuilt, at 200 MB/s on every survivor. Clients' own reads and bytes take 11% of a disk.
+That gives 29.7 MB/s a disk. It allows repair no seek, and the clients' writes no sync.
+
+**So in virtual time the disks are busy,** and in the middle of a heal we are within 1.3 of the limit. What is left there is 10% for repair's seeks, 5% for the clients' syncs, and 4% idle.
+**On the machines the disks mostly waited,** for the slowest among them.
+
 ## The question for separate machines
 
-The [scale test](scale-test.md) has no processors and no network, and one machine cannot run 1,200 busy nodes. So: do real processors and networks carry
-the scale test's rate, with 1,200 node processes on modelled disks and the clients' p99 held? And what breaks first when the disks are faster or the load is higher?
+The scale test has no processors and no network, and one machine cannot run 1,200 busy nodes. So: do real processors and networks carry the scale test's rate, with 1,200 node processes on
+modelled disks and the clients' p99 held? And what breaks first when the disks are faster or the load is higher?
+
+**These machines did not, and they could not say whether sound ones would.** There were 253 virtual machines with 1,648 cores, for 15 minutes and about 415 core-hours.
+
+| runs | machines | cores each |
+|---|---|---|
+| two survivors of the damaged site | 130 | 6 |
+| eight nodes of the rack that dies | 5 | 4 |
+| twenty nodes of another site | 45 | 6 |
+| a gateway, and its clients | 64 | 8 |
+| a ledger; or a site's etcd members and healers | 9 | 6 or 8 |
+
+Sites were 30 ms apart, and 1.3 TB was stored. A scratch build booked each disk call to its cause, as the scale test does, and each machine logged `/proc/stat`.
+
+What was not real:
+
+- **The cores.** The hosts withheld 27% of the time that the median survivor's machine wanted to run, over half for a fifth of them, and 77% for the worst. That was so with no clients too. A trial on 16 machines had shown one such, and we took it for bad luck.
+- The network was tunnelled on those same cores. Images were mostly zeros, and were left out of the files. Clients spoke plain HTTP to a gateway on their own machine.
+- Slots were 96 MiB, so that there were enough volumes. Images do not [take turns](shared-syncs.md) on slots so short, which by arithmetic costs each disk 8% in syncs.
+
+What broke first:
+
+1. **A stripe is as slow as its slowest machine.** A write needs 48 nodes and a repair all ten of a site's survivors, so with a fifth of the machines starved, nearly every one met such a machine. The peak load was too much before any loss. At 35% of it, under 1% of the requests were refused, but images still took 8 s.
+2. **With no clients, a second rack healed at only 4.5 MB/s a disk** in the 38 s that we watched, and the disks were 70% idle. On the most starved machine a disk stood still for 71% of the time while repair had its turn. The status said "the busiest disks, while others have time to spare", but named at most four nodes as slow, since their disks were well.
+3. **Writes shared hardly any syncs.** Clients' writes took 18% of a disk in seeks, against 3% in the scale test. The short slots explain 8 of those points. We suspect that the rest comes from `Rotation.Together`, which counts round each gateway's own list of writable volumes: lists that differ by one volume agree on nothing. We did not confirm it.
+
+The healer took 0.9 of a core, a ledger 1.5, and a node at most 2.0 GB. No healthy node was taken for dead.
+We did not try faster disks or a higher load, since the usual ones were already too much. A third rack, under 35% of the load, died before we knew that the second had not healed, so that run says nothing about a rack.

@@ -159,7 +159,7 @@ func (p *parser) file(v value) {
 	c.PerSite = v.get("fragments_per_site").integer(10, 1, 64)
 	c.Extra = v.get("local_parities").integer(code.UsualParities, 0, 64) - code.UsualParities
 	c.SetFragmentsPerWord(v.get("fragments_per_word").integer(c.PerSite, 1, 64))
-	if err := c.Placement.UnmarshalText([]byte(v.get("placement").text(Spread.String()))); err != nil {
+	if err := c.Placement.UnmarshalText([]byte(v.get("placement").text(Auto.String()))); err != nil {
 		v.get("placement").errorf("%v", err)
 	}
 	packed := v.get("pack_up_to")

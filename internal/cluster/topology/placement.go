@@ -13,24 +13,37 @@ type Placement string
 
 // The placements.
 const (
-	Spread Placement = ""      // on as many racks as there are; the zero value, since it is the default
-	Pairs  Placement = "pairs" // two in each rack that has any
+	Auto   Placement = ""       // one of the others: see With
+	Spread Placement = "spread" // on as many racks as there are
+	Pairs  Placement = "pairs"  // two in each rack that has any
 )
 
-func (p Placement) String() string { return cmp.Or(string(p), "spread") }
+// With says what Auto means for volumes with so many spares. Pairs heal a rack a sixth sooner. But without spares, stripes then lack two
+// fragments for 30% longer, and half of two racks sends a quarter more between sites. See journal/pairs.md.
+func (p Placement) With(spares int) Placement {
+	switch {
+	case p != Auto:
+		return p
+	case spares > 0:
+		return Pairs
+	}
+	return Spread
+}
+
+func (p Placement) String() string { return cmp.Or(string(p), "auto") }
 
 // MarshalText is String.
 func (p Placement) MarshalText() ([]byte, error) { return []byte(p.String()), nil }
 
 // UnmarshalText reads what String gives.
 func (p *Placement) UnmarshalText(text []byte) error {
-	for _, known := range []Placement{Spread, Pairs} {
+	for _, known := range []Placement{Auto, Spread, Pairs} {
 		if string(text) == known.String() {
 			*p = known
 			return nil
 		}
 	}
-	return fmt.Errorf("there is no placement %q; use spread or pairs", text)
+	return fmt.Errorf("there is no placement %q; use spread or pairs, or auto", text)
 }
 
 // CanPair says why a site with so many racks should not keep a shape in pairs, or is nil.

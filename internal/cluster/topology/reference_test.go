@@ -41,7 +41,7 @@ var describedSettings = []struct {
 			"The others take 3, 4, 5, 8, 10, 15 or 16, and `rs` also 20."},
 		{key: "local_parities", meaning: "The parities that `local` adds in each site, from 2 to 4. A site repairs that many losses without the links."},
 		{key: "fragments_per_word", usual: "all", meaning: "How many of each site's fragments are coded together across sites: all, [5 or 2](codes.md#shorter-words-across-sites)."},
-		{key: "placement", meaning: "`spread` puts a stripe in as many racks as it can, and `pairs` puts two fragments in each rack."},
+		{key: "placement", meaning: "`spread` puts a stripe in as many racks as it can, and `pairs` puts two fragments in each rack. `auto` uses pairs wherever there are spare parities and enough racks."},
 		{key: "spares", meaning: "The spare parities that each site adds in room that is otherwise empty: 0, 1 or 2. Only `local` has them."},
 		{key: "copies_up_to", meaning: "Objects up to this size are whole copies until they are [packed](reclaim.md#packing). " +
 			"It is 1MiB at most, and 0 codes every object. Without packing, the default is 128KiB."},

@@ -58,9 +58,7 @@ type Cluster struct {
 	// for each byte rebuilt, against 0.515 (one run each). It is off because that takes 8% more storage, which Tidewater would earn
 	// back only at 18 bursts a year. Raise it if `regrow plan` recommends that for your losses. See journal/wider-shapes.md.
 	Extra int // local parities beyond two
-	// Placement (`placement: pairs`) heals a rack in a sixth less time (projected). It is off because the last stripe then lacks two
-	// fragments for 30% longer, and half of two racks sends a quarter more between sites. Set it if the time to heal a whole
-	// rack counts most. See journal/pairs.md.
+	// Placement (`placement`) is how stripes lie on racks. A site that cannot keep them in pairs spreads them. See journal/pairs.md.
 	Placement Placement
 	// Spares (`spares`) is how many spare parities each site adds to its share of a volume, in room that is otherwise empty. See
 	// docs/spares.md.

@@ -10,6 +10,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	. "github.com/regrow-archive/regrow/internal/healer/schedule"
+	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/testbed/simulate"
 )
 
@@ -100,6 +101,23 @@ func (a *archive) expectEven(t *testing.T, when string, least, most float64) {
 	if float64(slices.Min(slots)) < least*mean || float64(slices.Max(slots)) > most*mean {
 		t.Errorf("want %v to %v times the mean", least, most)
 	}
+}
+
+func TestPairsComeWithSparesOnceTheUpgradeIsFinished(t *testing.T) {
+	t.Parallel()
+	a := filled(topology.Auto, 60, 0.2)
+	a.Cluster.Spares, a.Cluster.Edition.Format = 2, release.SecondFormat
+	if moved := a.rest(); moved > 0 {
+		t.Errorf("%d slots moved while older healers would move them back", moved)
+	}
+	a.Cluster.Edition.Format = release.ThirdFormat
+	a.rest()
+	a.Cluster.Placement = topology.Pairs
+	a.expectPlaced(t, "after the upgrade")
+
+	a.Cluster.Placement, a.Cluster.Spares = topology.Auto, 0
+	a.rest()
+	a.expectPlaced(t, "without spares")
 }
 
 func TestStoredVolumesFollowThePlacementBothWays(t *testing.T) {

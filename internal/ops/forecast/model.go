@@ -63,7 +63,7 @@ func newModel(c *topology.Cluster) *model {
 	m := &model{
 		name: c.Name, perSite: c.PerSite, extra: c.Extra, width: c.Width(), repairShare: c.RepairShare, load: c.Workload, copiesUpTo: int64(c.CopiesUpTo),
 		packUpTo: c.PackUpTo, packAfter: c.Timing.PackAfter,
-		placement: c.Placement,
+		placement: c.Placement.With(c.Spares),
 	}
 	sites := plannedSites(c)
 	m.links = make([][]topology.Link, len(sites))

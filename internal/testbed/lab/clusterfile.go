@@ -24,7 +24,10 @@ func format(c *topology.Cluster) []byte {
 	}
 	fmt.Fprintf(w, "profile: %q\nfragments_per_site: %d\nlocal_parities: %d\ncopies_up_to: %s\n",
 		c.Profile, c.PerSite, code.UsualParities+c.Extra, units.Exact(c.CopiesUpTo))
-	fmt.Fprintf(w, "pack_up_to: %s\nplacement: %v\n", units.Exact(c.PackUpTo), c.Placement)
+	fmt.Fprintf(w, "pack_up_to: %s\n", units.Exact(c.PackUpTo))
+	if c.Placement != topology.Auto { // releases before 0.3.0 do not know that value
+		fmt.Fprintf(w, "placement: %v\n", c.Placement)
+	}
 	if c.Spares != c.UsualSpares() { // releases before 0.3.0 do not know the setting
 		fmt.Fprintf(w, "spares: %d\n", c.Spares)
 	}

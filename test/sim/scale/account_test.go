@@ -33,6 +33,7 @@ var causes = []struct{ cause, function string }{
 	{"new files", "(*tail).create"},
 	{"seals", "(*seal"},
 	{"seals", ").Seal"},
+	{"spares' writes", "(*Store).AddSpares"},
 	{"repair's", "(*Turn).Slice"},
 	{"repair's", "(*Store).Install"},
 }

@@ -12,7 +12,7 @@ import (
 )
 
 func TestStoredVolumesMoveIntoPairsAndBackInsideTheirSites(t *testing.T) {
-	labtest.Simulate(t, "--sites 3 --gateways-per-site 1 --dead-after 2s", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, "--sites 3 --gateways-per-site 1 --dead-after 2s --placement spread", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(16e6, load.Sizes{Large: 1e6})
 		site, rackOf := c.Sim.Topology().Sites[0], make(map[topology.NodeID]string)
 		for _, n := range site.Nodes {
