@@ -15,7 +15,7 @@ import (
 )
 
 type benchSlowCmd struct {
-	Rows     []string      `arg:"" optional:"" name:"row" help:"Faults to make together, such as site-late=700ms+disk-slow=10 (default: a table of 23 rows)."`
+	Rows     []string      `arg:"" optional:"" name:"row" help:"Faults to make together, such as site-late=700ms+disk-slow=10 (default: a table of all kinds)."`
 	Rate     float64       `default:"200" help:"Requests a second."`
 	Duration time.Duration `default:"15s" help:"How long each row's faults last."`
 	seedFlag
@@ -31,6 +31,7 @@ and every write is read back. Clients leave the gateways that a fault hits, and 
 A fault is KIND[=AMOUNT][@SITE]. These take a delay: site-late, nodes-late, node-late, gateway-late, ledger-late and etcd-late.
 These take a factor: disk-slow, disks-slow and load. The rest are disk-hung, node-paused, gateway-paused, ledger-paused,
 etcd-paused, link-cut, link-cut-one-way, link-flaps, site-flaps, site-cut and site-killed.
+With clients-stay, the gateways that are hit keep their load, which is checked but not timed.
 
 ` + example("regrow bench slow", "regrow bench slow site-late=150ms@a ledger-late=2s+link-flaps --json")
 }

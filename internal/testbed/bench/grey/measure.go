@@ -52,7 +52,8 @@ func (b *Bench) Fill(ctx context.Context) error {
 // Measure sends open-loop load before, during and after a row's faults, and then reads back every write that was acknowledged.
 // Nothing is retried. A wrong answer is an error.
 func (b *Bench) Measure(ctx context.Context, row Row) (Score, error) {
-	clients, seed := b.spared(row), b.seedOf(row)
+	seed := b.seedOf(row)
+	clients, hit := b.split(row)
 	if len(clients) == 0 {
 		return Score{}, fmt.Errorf("%s leaves clients no gateway", row.Name)
 	}
@@ -63,6 +64,11 @@ func (b *Bench) Measure(ctx context.Context, row Row) (Score, error) {
 
 	began, atFirst := time.Now(), b.Crossed()
 	usual := clients.Start(ctx, b.mixes(seed, 1)...)
+	var share float64
+	if row.stay {
+		share = float64(len(hit)) / float64(len(clients))
+	}
+	stayers := hit.Start(ctx, b.mixes(seed+2, share)...)
 	_ = pace.Sleep(ctx, b.Before) // ail sees ctx end
 	from, atFault := time.Now(), b.Crossed()
 	more := clients.Start(ctx, b.mixes(seed+1, row.load-1)...)
@@ -71,10 +77,12 @@ func (b *Bench) Measure(ctx context.Context, row Row) (Score, error) {
 	to, atMend := from.Add(b.During), b.Crossed()
 	_ = pace.Sleep(ctx, b.After)
 	stopOverwriting()
+	stayers.Cease()
 	requests := slices.Concat(usual.Stop(), more.Stop())
 
 	s := score(row.Name, requests, from, to)
 	s.QuietCrossing, s.Crossing = float64(atFault-atFirst)/from.Sub(began).Seconds(), float64(atMend-atFault)/b.During.Seconds()
+	requests = append(requests, stayers.Stop()...)
 	wrong := requests.Where(func(s load.Sample) bool { return errors.Is(s.Err, load.ErrWrong) })
 	return s, cmp.Or(ctx.Err(), err, wrong.Err(), <-stale, readBack(ctx, clients, requests.Acknowledged()))
 }
@@ -85,18 +93,20 @@ func (b *Bench) seedOf(row Row) uint64 {
 	return b.Seed<<32 + uint64(h.Sum32())
 }
 
-// spared are the clients of the gateways that a row does not hit.
-func (b *Bench) spared(row Row) (clients load.Clients) {
+// split divides the clients by whether a row hits their gateways.
+func (b *Bench) split(row Row) (spared, hit load.Clients) {
 	rest := b.Clients
 	for _, site := range b.Cluster.Sites {
 		for _, g := range site.Gateways {
-			if !slices.ContainsFunc(row.faults, func(f fault) bool { return f.reaches(g) }) {
-				clients = append(clients, rest[0])
+			if slices.ContainsFunc(row.faults, func(f fault) bool { return f.reaches(g) }) {
+				hit = append(hit, rest[0])
+			} else {
+				spared = append(spared, rest[0])
 			}
 			rest = rest[1:]
 		}
 	}
-	return clients
+	return spared, hit
 }
 
 // mixes are 83% GETs, of which some objects get far more than others.

@@ -22,7 +22,8 @@ import (
 var Table = []string{
 	"none", "disk-slow=10", "disk-hung", "node-late=500ms", "node-paused", "gateway-late=500ms", "gateway-paused",
 	"ledger-late=500ms", "ledger-paused", "etcd-late=500ms", "etcd-paused",
-	"site-late=300ms", "site-late=700ms", "site-late=1900ms", "nodes-late=500ms", "nodes-late=2800ms",
+	"site-late=300ms", "site-late=700ms", "site-late=1900ms", "site-late=700ms@a+clients-stay",
+	"nodes-late=500ms", "nodes-late=2800ms",
 	"link-cut", "link-cut-one-way", "link-flaps", "site-flaps", "site-cut", "site-killed", "load=3+disks-slow=4",
 }
 
@@ -46,6 +47,7 @@ type Row struct {
 	Name string
 
 	load   float64 // as a multiple of the usual
+	stay   bool    // clients stay with the gateways that are hit. Their answers are checked, but not timed
 	faults []fault
 }
 
@@ -100,6 +102,7 @@ var kinds = map[string]struct {
 	"link-cut":         {noAmount, false, func(p place) fault { return p.link(true, false) }},
 	"link-cut-one-way": {noAmount, false, func(p place) fault { return p.link(false, false) }},
 	"link-flaps":       {noAmount, false, func(p place) fault { return p.link(true, true) }},
+	"clients-stay":     {noAmount, false, nil},
 	"load":             {aFactor, false, nil},
 }
 
@@ -127,9 +130,12 @@ func ParseRow(c *topology.Cluster, name string) (Row, error) {
 		} else if err := p.setAmount(kind.amount, size); err != nil {
 			return Row{}, fmt.Errorf("%s %w", text, err)
 		}
-		if kind.fault == nil {
+		switch text {
+		case "load":
 			row.load = p.factor
-		} else {
+		case "clients-stay":
+			row.stay = true
+		default:
 			row.faults = append(row.faults, kind.fault(p))
 		}
 	}
