@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/ledger/archive"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 )
@@ -33,6 +34,7 @@ type news struct {
 	Untidy    bool    `cbor:"4,keyasint,omitempty"` // it has failed to tidy, so the next should try
 	Shown     uint64  `cbor:"5,keyasint,omitempty"` // unless it is Archived
 	ShownHash [8]byte `cbor:"6,keyasint,omitzero"`
+	Late      bool    `cbor:"12,keyasint,omitempty"` // it offers, but its own changes are applied later than usual
 }
 
 // cursor is how far the log is on the nodes.
@@ -76,6 +78,7 @@ type archiver struct {
 	readers  int // who wait for shown
 	wanted   uint64
 	wantedAt time.Time
+	commits  health.Latency // of its own changes, until they are applied
 	peers    map[consensus.ID]*archiverPeer
 }
 
@@ -220,6 +223,7 @@ func (s *archiver) news() news {
 	defer s.mu.Unlock()
 	archived, shown := s.archived.safe, s.shown.safe
 	n := news{Archived: archived.Index, Hash: [8]byte(archived.Hash[:]), Offers: s.offers(), Untidy: s.untidy}
+	n.Late = n.Offers && s.late()
 	if shown != archived {
 		n.Shown, n.ShownHash = shown.Index, [8]byte(shown.Hash[:])
 	}
@@ -227,7 +231,27 @@ func (s *archiver) news() news {
 }
 
 func (s *archiver) offers() bool {
-	return s.failure == nil && (s.waiting > 0 || time.Since(s.wantedAt) < offerLasts)
+	return s.failure == nil && (s.waiting > 0 || time.Since(s.wantedAt) < offerLasts) && !s.yields()
+}
+
+// committed takes in how long one of this ledger's changes took to be applied.
+func (s *archiver) committed(took time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.commits.Answered(time.Now(), took)
+	s.commits.Judge(time.Now(), 0) // yields holds it against its peers
+}
+
+func (s *archiver) late() bool { return s.commits.Late(time.Now()) > 0 }
+
+// yields says that this ledger is late, and that one which is not offers to store. Every site's changes would otherwise wait for this one.
+func (s *archiver) yields() bool {
+	for _, p := range s.peers {
+		if p.Offers && !p.Late && p.works() {
+			return s.late()
+		}
+	}
+	return false
 }
 
 // lower counts the ledgers that come before this one and are at work, and those of them that offer to store.
