@@ -41,6 +41,7 @@ var worlds = []world{
 	repairs("a standby takes over", 1, 2, 1, 1, []string{"TERM_GUARD", "WAIT_TO_RECORD"}),
 	repairs("every site repairs", 3, 3, 0, 0, []string{"WITNESS_GUARD", "NAMES"}),
 	repairs("two sites repair and a disk is old", 2, 3, 1, 0, nil),
+	{"a spare makes up for a holder", "spares.pml", "", []string{"VOUCHING", "PROMISED_WITNESSES", "DIGEST", "GAP_FOR_STALE"}},
 	{"a share passes to another site", "takeover.pml", "-DSEALS=2", []string{"SEALING_THE_REST", "SAME_TAKEOVER", "SPARING_TARGETS", "RETURN_GUARD"}},
 	{"a stolen healer wants a share", "consent.pml", "-DSEALS=3", []string{"CONSENT", "HOLDERS_CONSENT", "NAMED_CONSENT", "FRESH_INTENT"}},
 	{"gateways open volumes", "opening.pml", "-DVOLUMES=3", []string{"SAME_COUNTER", "SAME_EDITION", "GATEWAYS_OPEN", "RESERVING"}},

@@ -22,16 +22,24 @@ func enough(v *volume.Volume, witnesses code.Set) bool {
 }
 
 // enoughWithSpares says that a repair may go on with fewer, since only spares can bring the volume back. With this site's, the
-// witnesses must give all of its share, and with those that other sites may have they must decode. One of them must be verified:
-// a spare takes no seal and may lack any stripe, so it vouches for nothing. model/spares.pml has the rule.
+// witnesses must give all of its share, and with those that other sites may have they must decode. That leaves more witnesses than
+// the tolerance can take. But a spare has no seal and may lack any stripe, so they must vouch for themselves. See model/spares.pml.
 func (c *Core) enoughWithSpares(v *volume.Volume, witnesses code.Set, boots map[code.Position]health.Boot) bool {
 	scheme, spares := v.Code(), c.spareNodes(v, (*node).present).Set().Len()
 	return spares > 0 && witnesses.Intersect(v.Positions(c.site)).Len()+spares >= scheme.Share() &&
-		scheme.Decodable(scheme.BeyondSpares(v.Everywhere().Minus(witnesses), volume.MostSpares)) && c.oneVerified(v, witnesses, boots)
+		scheme.Decodable(scheme.BeyondSpares(v.Everywhere().Minus(witnesses), volume.MostSpares)) && c.vouched(v, witnesses, boots)
 }
 
-func (c *Core) oneVerified(v *volume.Volume, witnesses code.Set, boots map[code.Position]health.Boot) bool {
-	return slices.ContainsFunc(slices.Collect(witnesses.All()), func(p code.Position) bool { return c.verified(v, p, boots[p]) })
+// vouched says that a witness is verified, or that most of the volume's holders answer from the disks that they were verified on.
+// Any one of those may be an old copy.
+func (c *Core) vouched(v *volume.Volume, witnesses code.Set, boots map[code.Position]health.Boot) bool {
+	for p := range witnesses.All() {
+		if c.verified(v, p, boots[p]) {
+			return true
+		}
+	}
+	same, unknown := c.onOwnDisks(v, witnesses, boots)
+	return 2*same.Union(unknown).Len() > len(v.Nodes)
 }
 
 // suffice says that a swap may rest on these witnesses' lists alone.
@@ -99,11 +107,10 @@ func (c *Core) lastWitnesses(v *volume.Volume, some, heard code.Set) bool {
 // Any number of witnesses may be on empty disks, and a holder that counts as dead may only be away. So it takes a
 // witness that is verified, or several on the disks that they were verified on, or too few others to decode.
 func (c *Core) doubt(v *volume.Volume, witnesses code.Set, boots map[code.Position]health.Boot) string {
-	if c.oneVerified(v, witnesses, boots) {
+	if c.vouched(v, witnesses, boots) {
 		return ""
 	}
-	// Any one of them may be an old copy.
-	if same, unknown := c.onOwnDisks(v, witnesses, boots); 2*same.Union(unknown).Len() > len(v.Nodes) || c.lastWitnesses(v, same, witnesses) {
+	if same, _ := c.onOwnDisks(v, witnesses, boots); c.lastWitnesses(v, same, witnesses) {
 		return ""
 	}
 	var unheard code.Set
