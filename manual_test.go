@@ -35,11 +35,12 @@ var budgets = map[string]int{
 	"docs/s3.md":          1900,
 	"docs/security.md":    1700,
 
-	"docs/architecture.md": 1200,
-	"docs/codes.md":        1200,
-	"docs/metadata.md":     1600,
-	"docs/reclaim.md":      1200,
-	"docs/repair.md":       1200,
+	"docs/architecture.md":  1200,
+	"docs/codes.md":         1200,
+	"docs/metadata.md":      1600,
+	"docs/reclaim.md":       1200,
+	"docs/spares-repair.md": 600,
+	"docs/repair.md":        1200,
 
 	"docs/benchmarks.md":    900,
 	"docs/compatibility.md": 600,

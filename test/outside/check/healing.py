@@ -1,9 +1,9 @@
-"""Scenarios for a blackout, a site that is rebuilt through relays, and reads that spare a healing site."""
+"""Scenarios for a blackout, a site that is rebuilt through relays, reads that spare a healing site, and spare parities."""
 
 from clients import MAIN, MIB, together
 from lab import ProvesNothing
 from scenarios import mend, repaired, scenario
-from trial import HEAL, SERVICE, wait
+from trial import HEAL, SERVICE, Trial, wait
 
 OFFLOAD_SHARE = .015
 
@@ -68,6 +68,46 @@ def relayed(t):
         if t.status()["healthy"]:
             raise ProvesNothing("the site was rebuilt before the faults had ended")
         t.must("repair", "limit", "0", "--links")
+        t.heals()
+
+
+@scenario("--spares", "2", clients=False, eager=False, profiles=["local"])
+def badweek(t: Trial) -> None:
+    """A site, a rack of another and one more of its nodes are erased. Every object had its spares, and so must return."""
+    lab, rng = t.lab, t.rng
+    t.stock()
+    fill(t, 12, 3 * MIB)
+
+    def spares_are_made() -> None:
+        if not wait(HEAL, lambda: t.status().get("spares", {}).get("ready_share") == 1):
+            raise ProvesNothing("the spares were not made")
+
+    def rack_and_node(site: str) -> list[str]:
+        rack = lab.names("node", rack=f"{site}-rack{rng.randint(1, 8)}")
+        return [*rack, rng.choice([name for name in lab.names("node", site) if name not in rack])]
+
+    def erase(names: list[str]) -> None:
+        lab.do("destroy", *names)
+        await_dead(t, [name for name in names if name in lab.names("node", damaged)])
+
+    burnt, damaged = rng.sample(lab.sites, 2)
+    spares_are_made()
+    before = totals(t)
+    erase(rack_and_node(damaged))
+    if not wait(HEAL, lambda: t.status()["healthy"]):
+        t.stuck("heals", "a rack and a node were not rebuilt")
+    sent, rebuilt = (totals(t)[key] - before[key] for key in ("cross_site_bytes", "rebuilt_bytes"))
+    if sent > .02 * rebuilt:
+        t.breach("traffic", f"with all spares made, a rack and a node sent {sent} bytes between sites, for {rebuilt} rebuilt")
+    t.heals()
+
+    t.sleep(20)  # for spares to leave the nodes that repair has given a fragment of the same volume
+    spares_are_made()
+    with t.span("apart", site=None):
+        erase(lab.names(site=burnt) + rack_and_node(damaged))
+        if rng.random() < .5:
+            t.start_all()
+        t.sweep([site for site in lab.sites if site != burnt], "after a site, a rack and a node were erased")
         t.heals()
 
 
