@@ -15,13 +15,14 @@ import (
 )
 
 type bucketCmd struct {
-	List       bucketListCmd       `cmd:"" log:"no" help:"List the buckets, with their usage and settings."`
-	Quota      bucketQuotaCmd      `cmd:"" help:"Limit what a bucket may hold."`
-	Public     bucketPublicCmd     `cmd:"" help:"Let anyone read a bucket's objects, with no key."`
-	Private    bucketPrivateCmd    `cmd:"" help:"End the public reading of a bucket."`
-	Versioning bucketVersioningCmd `cmd:"" help:"Keep what is overwritten or deleted in a bucket, or stop that."`
-	WriteOnce  bucketWriteOnceCmd  `cmd:"" help:"Forbid overwrites and deletes in a bucket, for good."`
-	Confirm    bucketConfirmCmd    `cmd:"" help:"Allow overwrites and deletes again after a restore."`
+	List         bucketListCmd         `cmd:"" log:"no" help:"List the buckets, with their usage and settings."`
+	Quota        bucketQuotaCmd        `cmd:"" help:"Limit what a bucket may hold."`
+	Public       bucketPublicCmd       `cmd:"" help:"Let anyone read a bucket's objects, with no key."`
+	Private      bucketPrivateCmd      `cmd:"" help:"End the public reading of a bucket."`
+	Versioning   bucketVersioningCmd   `cmd:"" help:"Keep what is overwritten or deleted in a bucket, or stop that."`
+	WriteOnce    bucketWriteOnceCmd    `cmd:"" help:"Forbid overwrites and deletes in a bucket, for good."`
+	Confirm      bucketConfirmCmd      `cmd:"" help:"Allow overwrites and deletes again after a restore."`
+	ReleaseHolds bucketReleaseHoldsCmd `cmd:"" help:"End the legal holds that a restore has put on a whole bucket."`
 }
 
 func (*bucketCmd) Help() string {
@@ -33,7 +34,7 @@ func (f clusterFlags) withBucket(ctx context.Context, name string, run func(*cat
 	err := f.withCatalog(ctx, run)
 	if errors.Is(err, catalog.ErrNoSuchBucket) {
 		return fmt.Errorf("there is no bucket %s; make it first, as with `aws --endpoint-url URL s3 mb s3://%[1]s`", name)
-	} else if errors.Is(err, catalog.ErrVersionedWriteOnce) {
+	} else if errors.Is(err, catalog.ErrVersionedWriteOnce) || errors.Is(err, catalog.ErrLockedVersioning) || errors.Is(err, catalog.ErrNoLocking) {
 		return fmt.Errorf("%w; `regrow bucket list` shows the settings of %s", err, name)
 	}
 	return err
@@ -56,6 +57,8 @@ type bucketInfo struct {
 	WriteOnce   bool      `json:"write_once"`
 	Unconfirmed bool      `json:"unconfirmed"`
 	Versioning  string    `json:"versioning"`
+	ObjectLock  bool      `json:"object_lock"`
+	Held        bool      `json:"held_since_restore"`
 }
 
 func (b bucketInfo) cells() []string {
@@ -70,6 +73,10 @@ func (b bucketInfo) cells() []string {
 		changes = "forbidden"
 	} else if b.Unconfirmed {
 		changes = "forbidden until `regrow bucket confirm`"
+	} else if b.Held {
+		changes = "old versions held until `regrow bucket release-holds`"
+	} else if b.ObjectLock {
+		changes = "under Object Lock"
 	}
 	return []string{b.Name, b.Created.Format(time.DateOnly), units.Count(b.Objects), units.Bytes(b.Bytes), quota, readers, b.Versioning, changes}
 }
@@ -93,7 +100,7 @@ func (c *bucketListCmd) Run(ctx context.Context) error {
 			public := slices.ContainsFunc(keys, func(k *catalog.AccessKey) bool { return k.ID == catalog.PublicKey(b.Name) && !k.Unconfirmed })
 			infos[i] = bucketInfo{
 				b.Name, b.Created, usage[b.Name].Objects, usage[b.Name].Bytes, b.Settings.Quota, public, b.WriteOnce, b.Unconfirmed,
-				versioningNames[b.Versioning],
+				versioningNames[b.Versioning], b.Locking.Enabled, b.Locking.Loss != 0,
 			}
 		}
 		// Usage is exact. Scripts for earlier releases may still look for the reason why it is not.
@@ -196,6 +203,33 @@ func (c *bucketWriteOnceCmd) Run(ctx context.Context) error {
 		}
 		return c.print(map[string]any{"name": c.Bucket, "write_once": true}, func(w io.Writer) {
 			fmt.Fprintf(w, "Objects in %s can no longer be overwritten or deleted.\n", c.Bucket)
+		})
+	})
+}
+
+type bucketReleaseHoldsCmd struct {
+	clusterFlags
+	consent
+	Bucket string `arg:"" help:"The bucket's name."`
+}
+
+func (*bucketReleaseHoldsCmd) Help() string {
+	return "A restore that gives up changes may lose the extension of a retention, or a legal hold. So it holds every version in a bucket " +
+		"with Object Lock. Set again what was lost, and then run this. Retentions stay, and so do the holds that clients have set.\n\n" +
+		example("regrow bucket release-holds records")
+}
+
+func (c *bucketReleaseHoldsCmd) Run(ctx context.Context) error {
+	warning := fmt.Sprintf("Each version in %s will be kept only by the lock that is now on record for it.", c.Bucket)
+	if err := c.ask(warning, c.Bucket); err != nil {
+		return err
+	}
+	return c.withBucket(ctx, c.Bucket, func(cat *catalog.Catalog) error {
+		if err := cat.ReleaseHolds(ctx, c.Bucket); err != nil {
+			return err
+		}
+		return c.print(map[string]any{"name": c.Bucket, "held_since_restore": false}, func(w io.Writer) {
+			fmt.Fprintf(w, "The restore's holds in %s have ended.\n", c.Bucket)
 		})
 	})
 }

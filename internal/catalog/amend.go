@@ -1,7 +1,10 @@
 package catalog
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"errors"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
@@ -46,4 +49,51 @@ func (c *Catalog) amendment(
 // sameVersion compares what no amendment changes. The row alone would not do, since an overwrite can take it.
 func (o *Object) sameVersion(other *Object) bool {
 	return o.rank == other.rank && o.Upload == other.Upload && o.Modified.Equal(other.Modified) && o.MD5 == other.MD5
+}
+
+// amendTries bounds how often amend looks for its version again.
+const amendTries = 8
+
+// amend is a client's amendment of the version with a name. It gives that version as it was left. If the name has no id, it applies
+// only while the version is the current one.
+func (c *Catalog) amend(ctx context.Context, n Name, edit func(bucketRecord, *Object) error) (amended *Object, _ error) {
+	if err := cmp.Or(c.requireThirdFormat(), checkVersionID(n.Version)); err != nil {
+		return nil, err
+	}
+	o := c.Peek(ctx, n.Bucket, n.Key) // a right guess saves a round trip
+	if o != nil && n.Version != "" && n.Version != o.id() {
+		o = nil
+	}
+	current := objectKey(n.Bucket, n.Key)
+	for range amendTries {
+		var err error
+		if o == nil {
+			if o, err = c.LookupVersion(ctx, n.Bucket, n.Key, n.Version); err != nil {
+				return nil, err
+			}
+		}
+		var b bucketRecord
+		ch := c.amendment(n.Bucket, o, []span{one(current)}, func(now *Object, _ snapshot) ([]clientv3.Op, error) {
+			amended = now
+			return nil, edit(b, now)
+		})
+		decide := ch.decide
+		ch.decide = func(ctx context.Context, bucket bucketRecord, seen snapshot) (txn, error) {
+			if b = bucket; n.Version != "" {
+				return decide(ctx, b, seen)
+			} else if !bytes.Equal(seen.first(0).GetValue(), seen.first(1).GetValue()) {
+				return txn{}, ErrPrecondition
+			}
+			t, err := decide(ctx, b, seen)
+			t.when = append(t.when, unchanged(current, seen.first(1)))
+			return t, err
+		}
+		if err := c.apply(ctx, ch); err == nil {
+			return b.shown(amended), nil
+		} else if !errors.Is(err, ErrPrecondition) {
+			return nil, err
+		}
+		o = nil
+	}
+	return nil, ErrContended
 }

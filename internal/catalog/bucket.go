@@ -44,6 +44,8 @@ type bucketRecord struct {
 	// Versioning lets overwrites and deletes be undone. It is off, as in S3, because no space comes back until old versions are deleted
 	// by their ids. Enable it where the archive is the only copy. See journal/versions.md.
 	Versioning Versioning `cbor:"9,keyasint,omitempty"`
+	Locking    Locking    `cbor:"30,keyasint,omitzero"`
+	EverLocked bool       `cbor:"31,keyasint,omitempty"` // some bucket of this name has had Object Lock, which the nodes never forget
 
 	stored *keyValue
 }
@@ -70,24 +72,44 @@ func (b bucketRecord) public(name string) Bucket {
 	writeOnce := b.WriteOnce && !b.Spreading
 	return Bucket{
 		Name: name, Created: fromMillis(b.Created), WriteOnce: writeOnce, Unconfirmed: b.Unconfirmed && !writeOnce, Settings: b.Settings,
-		Guessed: b.Guessed, Versioning: b.Versioning,
+		Guessed: b.Guessed, Versioning: b.Versioning, Locking: b.Locking,
 	}
 }
 
 // CreateBucket makes a bucket, or returns ErrBucketExists.
 func (c *Catalog) CreateBucket(ctx context.Context, name string, writeOnce bool) error {
-	if _, err := c.readBucket(ctx, name); !errors.Is(err, ErrNoSuchBucket) { // before any lack of room
+	return c.CreateBucketWith(ctx, name, NewBucket{WriteOnce: writeOnce})
+}
+
+// NewBucket is what a bucket can have from its first moment.
+type NewBucket struct {
+	WriteOnce bool
+	Locked    bool // it has versioning and Object Lock
+	Tags      Tags
+}
+
+// CreateBucketWith is CreateBucket with more choices.
+func (c *Catalog) CreateBucketWith(ctx context.Context, name string, with NewBucket) error {
+	old, err := c.readBucket(ctx, name)
+	if !errors.Is(err, ErrNoSuchBucket) { // before any lack of room
 		return cmp.Or(err, ErrBucketExists)
 	}
 	if err := c.room(c.home().id); err != nil {
 		return err
 	}
-	return c.createBucket(ctx, Bucket{Name: name, Created: c.now(), WriteOnce: writeOnce})
+	want := Bucket{Name: name, Created: c.now(), WriteOnce: with.WriteOnce}
+	if with.Locked {
+		if err := c.mayEnableLocking(ctx, old); err != nil {
+			return err
+		}
+		want.Versioning, want.Locking.Enabled = Enabled, true
+	}
+	return c.createBucket(ctx, want, with.Tags...)
 }
 
 func validBucketName(name string) bool { return name != "" && name != AnyBucket }
 
-func (c *Catalog) createBucket(ctx context.Context, want Bucket) error {
+func (c *Catalog) createBucket(ctx context.Context, want Bucket, tags ...Tag) error {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	name := want.Name
@@ -101,13 +123,18 @@ func (c *Catalog) createBucket(ctx context.Context, want Bucket) error {
 		} else if !errors.Is(err, ErrNoSuchBucket) {
 			return err
 		}
+		created := max(want.Created.UnixMilli(), old.Created+1)
+		var tagging []clientv3.Op
+		if len(tags) > 0 {
+			tagging = append(tagging, putTags(name, created, tags))
+		}
 		b, err := c.advance(ctx, name, old, func(b *bucketRecord) {
 			*b = bucketRecord{
-				State: open, Born: old.Version + 1, Created: max(want.Created.UnixMilli(), old.Created+1),
-				WriteOnce: want.WriteOnce,
-				Settings:  Settings{Changed: old.Settings.Changed, Quota: old.Settings.Quota}, // or its user could be rid of it
+				State: open, Born: old.Version + 1, Created: created,
+				WriteOnce: want.WriteOnce, Versioning: want.Versioning, Locking: want.Locking, EverLocked: old.EverLocked || want.Locking.Enabled,
+				Settings: Settings{Changed: old.Settings.Changed, Quota: old.Settings.Quota}, // or its user could be rid of it
 			}
-		})
+		}, tagging...)
 		if err == nil {
 			_ = c.spread(ctx, name, b) // only saves the first writers a trip
 		}
@@ -235,12 +262,15 @@ func (c *Catalog) Bucket(ctx context.Context, name string) (*Bucket, error) {
 	return new(b.public(name)), nil
 }
 
-// WriteOnce gives the buckets that this site's member takes to be write-once.
+// WriteOnce gives the buckets that this site's member takes to be write-once, or to have had Object Lock.
 func (c *Catalog) WriteOnce(ctx context.Context) (stripe.Buckets, error) {
 	var hashes []stripe.BucketHash
 	err := c.home().walk(ctx, 0, under(bucketSpace), func(kv *keyValue) error {
+		hash := stripe.HashBucket(string(kv.Key[len(bucketSpace):]))
 		if b, _ := decodeBucket(kv); b.WriteOnce { // one spoilt record must not hide the others
-			hashes = append(hashes, stripe.HashBucket(string(kv.Key[len(bucketSpace):])))
+			hashes = append(hashes, hash)
+		} else if b.EverLocked {
+			hashes = append(hashes, hash.Locked())
 		}
 		return nil
 	})
@@ -275,7 +305,7 @@ func (c *Catalog) resolveBucket(ctx context.Context, g *group, name string, copi
 
 // advance replaces old with its next version, or returns errReread if another writer came first.
 func (c *Catalog) advance(
-	ctx context.Context, name string, old bucketRecord, edit func(*bucketRecord),
+	ctx context.Context, name string, old bucketRecord, edit func(*bucketRecord), also ...clientv3.Op,
 ) (bucketRecord, error) {
 	next, key := old, bucketSpace+name
 	edit(&next)
@@ -285,11 +315,11 @@ func (c *Catalog) advance(
 	then := []clientv3.Op{clientv3.OpPut(key, next.encode()), clientv3.OpTxn(copying.when, nil, copying.otherwise)}
 	if next.State == absent { // whoever takes the name next must not find it public
 		isPublic := clientv3.Compare(clientv3.Value(accessSpace+PublicKey(name)), "!=", revoked) // which fails if there is no key
-		then = append(then, clientv3.OpTxn([]clientv3.Cmp{isPublic}, c.revocation(PublicKey(name)), nil))
+		then = append(then, clientv3.OpTxn([]clientv3.Cmp{isPublic}, c.revocation(PublicKey(name)), nil), clientv3.OpDelete(tagSpace+name))
 	}
 	r, lost, err := c.home().send(ctx, txn{
 		when:      []clientv3.Cmp{unchanged(key, old.stored)},
-		then:      append(then, get),
+		then:      append(append(then, also...), get),
 		otherwise: []clientv3.Op{c.openBucketRound(name), get},
 		wanted:    wantedIn(ctx),
 		author:    authorIn(ctx),

@@ -24,6 +24,7 @@
 //	l blob               the log of released stripes, by time
 //	b bucket             this group's copy of the bucket's record
 //	B bucket             the bucket's record (group 0)
+//	T bucket             its tags (group 0)
 //	k id                 an access key (group 0)
 //	M                    the operators' settings of the cluster map (group 0)
 //	N second time        some key was changed under a date in this second. Each change removes the earlier seconds
@@ -56,12 +57,13 @@
 //     acknowledged writes something even if it finds nothing to do, or one that was given up could still land on top of it.
 //   - A version is not dated in an earlier second than any that its key has had, unless that one's date is in the future.
 //   - A key's versions are ranked in the order of their commits. The copy under o changes in the same step as the newest.
+//   - A version is removed only if its lock allows that, by a change that has compared its record.
 //   - Tombstones and receipts are forgotten only behind the floor.
 //   - A group takes writes for a bucket only while its copy says that the bucket is open.
 //   - A group without its stamp answers nothing. An erased one would call every stripe dead.
 //
 // The cluster's time (see WithClock) dates blobs, orders the log and chooses what to prune. If most sites' clocks
-// are wrong, reclaim is delayed or writes under way fail, and nothing worse.
+// are wrong, reclaim is delayed, writes under way fail or retentions end early, and nothing worse.
 package catalog
 
 import (
@@ -93,6 +95,7 @@ type Catalog struct {
 	draw         func() uint64               // see WithSeed
 	reclaimAfter time.Duration               // see WithReclaimAfter
 	awaitClock   func(context.Context) error // nil if now is the machine's
+	median       func() time.Time            // likewise; see agreedTime
 	full         func(stripe.Group) bool     // optional
 	scarcity     func() int64                // optional
 

@@ -12,6 +12,8 @@ import (
 // Clock is the cluster's time.
 type Clock interface {
 	Now() time.Time
+	// Median is Now without this machine's own say. It is in 1970 until the sites have agreed.
+	Median() time.Time
 	// Await returns once Now can be trusted.
 	Await(context.Context) error
 }
@@ -19,8 +21,16 @@ type Clock interface {
 // WithClock gives the same catalog, going by clock instead of this machine's.
 func (c *Catalog) WithClock(clock Clock) *Catalog {
 	dated := *c
-	dated.now, dated.awaitClock = clock.Now, clock.Await
+	dated.now, dated.median, dated.awaitClock = clock.Now, clock.Median, clock.Await
 	return &dated
+}
+
+// agreedTime is what locks go by. One wrong clock cannot move it even by the few seconds that it can move now.
+func (c *Catalog) agreedTime() time.Time {
+	if c.median == nil {
+		return c.now()
+	}
+	return c.median()
 }
 
 // WithSeed gives the same catalog, drawing the names of writes from seed.

@@ -27,6 +27,12 @@ var (
 	ErrNotEnabled         = errors.New("the bucket's versioning is not enabled")
 	ErrLostPlace          = errors.New("the version that the listing should go on from has been deleted")
 	ErrVersionedWriteOnce = errors.New("a bucket cannot both be write-once and have versioning")
+
+	ErrLocked           = errors.New("the version is protected by Object Lock")
+	ErrNoLocking        = errors.New("the bucket does not have Object Lock")
+	ErrLockedVersioning = errors.New("a bucket with Object Lock cannot suspend its versioning")
+	ErrPastDate         = errors.New("the date until which to retain the version must be in the future")
+	ErrUpgrading        = errors.New("tags and Object Lock are offered once the operator has run `regrow upgrade finish`")
 )
 
 var (

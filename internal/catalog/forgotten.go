@@ -15,10 +15,11 @@ import (
 const forgottenVersions = 1 << 32
 
 // HoldBack gives the rows to put in a group whose later changes are lost. Any of those may have revoked a key, made a bucket
-// write-once, deleted an object, or buried a write that is still under way. So keys and buckets wait to be confirmed, marks count
+// write-once, extended a lock, deleted an object, or buried a write that is still under way. So keys and buckets wait to be confirmed, marks count
 // only from now, and a floor refuses all earlier writes. rows gives those that the group has under a prefix.
 func HoldBack(rows func(prefix string) ([]*mvccpb.KeyValue, error), now time.Time) (puts []*mvccpb.KeyValue, _ error) {
 	puts = append(puts, firstRow(timeKey(floorSpace, now), ""), firstRow(marksSinceKey, timeKey("", now)))
+	heldBucket := func(row *keyValue) (string, error) { return heldBucket(row, now) }
 	for space, restricted := range map[string]func(*keyValue) (string, error){accessSpace: heldKey, bucketSpace: heldBucket, copySpace: heldBucket} {
 		all, err := rows(space)
 		if err != nil {
@@ -72,8 +73,9 @@ func heldKey(row *keyValue) (string, error) {
 	return encode(k), err
 }
 
-func heldBucket(row *keyValue) (string, error) {
+func heldBucket(row *keyValue, now time.Time) (string, error) {
 	b, err := decodeBucket(row)
 	b.Version, b.Unconfirmed = b.Version+forgottenVersions, b.State == open && !b.WriteOnce
+	b.Locking = b.Locking.afterLoss(now)
 	return b.encode(), err
 }

@@ -35,12 +35,6 @@ func decode[T any](value []byte) (record T, err error) {
 	return record, nil
 }
 
-// Encode gives the form that goes in stripe.Label.Meta.
-func (h Headers) Encode() []byte { return []byte(encode(h)) }
-
-// ParseHeaders undoes Encode.
-func ParseHeaders(b []byte) (Headers, error) { return decode[Headers](b) }
-
 type stampRecord struct {
 	Group int `cbor:"1,keyasint"`
 	Of    int `cbor:"2,keyasint"`
@@ -60,6 +54,8 @@ type objectRecord struct {
 	OtherUntil int64           `cbor:"21,keyasint,omitempty"` // a release that does not know it loses nothing else by dropping it
 
 	SecondShared bool `cbor:"22,keyasint,omitempty"` // from format 3 on
+	Tags         Tags `cbor:"30,keyasint,omitempty"` // likewise
+	Lock         Lock `cbor:"31,keyasint,omitzero"`  // likewise
 	identity
 }
 
@@ -94,6 +90,7 @@ func encodeObject(o *Object) string {
 	r := objectRecord{
 		Size: o.Size, MD5: o.MD5, CRC: o.CRC, Modified: o.Modified.UnixMilli(),
 		Headers: o.Headers, Checksum: o.Checksum, Upload: o.Upload, Trace: o.Trace, SecondShared: o.secondShared,
+		Tags: o.Tags, Lock: o.Lock,
 	}
 	if !o.otherUntil.IsZero() {
 		r.OtherUntil = o.otherUntil.UnixMilli()
@@ -131,7 +128,7 @@ func decodeObject(key string, kv *keyValue) (*Object, error) {
 	o := &Object{
 		Key: key, Size: r.Size, MD5: r.MD5, CRC: r.CRC, Modified: fromMillis(r.Modified), Headers: r.Headers,
 		Checksum: r.Checksum, Upload: r.Upload, Trace: r.Trace, Revision: kv.ModRevision,
-		VersionID: r.Version, DeleteMarker: r.Marker, rank: r.Rank, secondShared: r.SecondShared,
+		VersionID: r.Version, DeleteMarker: r.Marker, rank: r.Rank, secondShared: r.SecondShared, Tags: r.Tags, Lock: r.Lock,
 	}
 	if r.OtherUntil != 0 {
 		o.otherUntil = fromMillis(r.OtherUntil)
@@ -186,6 +183,8 @@ type uploadRecord struct {
 	Starter  string       `cbor:"5,keyasint,omitempty"`
 	Life     int64        `cbor:"20,keyasint,omitempty"` // its bucket's Created. Not in one of 0.1.0
 	If       TagCondition `cbor:"21,keyasint,omitzero"`
+	Tags     Tags         `cbor:"30,keyasint,omitempty"`
+	Lock     Lock         `cbor:"31,keyasint,omitzero"`
 }
 
 // reference names the owner of the stripes that one commit brought.

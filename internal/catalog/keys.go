@@ -26,6 +26,7 @@ const (
 	vacancySpace = "x"
 	copySpace    = "b"
 	bucketSpace  = "B"
+	tagSpace     = "T"
 	accessSpace  = "k"
 	holdSpace    = "h"
 	stampKey     = "g"

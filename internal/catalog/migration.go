@@ -205,6 +205,7 @@ func HeadRows(g, of int, buckets []Bucket, keys []*AccessKey, began, loaded time
 		record := bucketRecord{
 			Version: firstVersion, Born: firstVersion, State: open, Created: b.Created.UnixMilli(),
 			WriteOnce: b.WriteOnce, Unconfirmed: b.Unconfirmed, Settings: b.Settings, Guessed: b.Guessed, Versioning: b.Versioning,
+			Locking: b.Locking, EverLocked: b.Locking.Enabled,
 		}.encode()
 		if rows = append(rows, firstRow(copySpace+b.Name, record)); g == 0 {
 			rows = append(rows, firstRow(bucketSpace+b.Name, record))

@@ -22,7 +22,7 @@ func (u *Upload) key() string { return uploadKey(u.Bucket, u.Key, u.ID) }
 func (u *Upload) parts() span { return under(partSpace + u.ID) }
 
 func encodeUpload(u *Upload, born uint64) string {
-	return encode(uploadRecord{born, u.Started.UnixMilli(), u.Headers, u.Checksum, u.Starter, u.Life, u.If})
+	return encode(uploadRecord{born, u.Started.UnixMilli(), u.Headers, u.Checksum, u.Starter, u.Life, u.If, u.Tags, u.Lock})
 }
 
 // decodeUpload also says which life of its bucket the upload belongs to.
@@ -38,6 +38,7 @@ func decodeUpload(kv *keyValue) (u *Upload, born uint64, err error) {
 	return &Upload{
 		Bucket: string(rest[width:keyStart]), Key: string(rest[keyStart:keyEnd]), ID: string(rest[keyEnd+1:]),
 		Started: fromMillis(r.Started), Headers: r.Headers, Checksum: r.Checksum, Starter: r.Starter, Life: r.Life, If: r.If,
+		Tags: r.Tags, Lock: r.Lock,
 	}, r.Born, err
 }
 
@@ -55,7 +56,7 @@ func openUpload(b bucketRecord, kv *keyValue) (*Upload, error) {
 	if err == nil && !b.began(u, born) {
 		return nil, ErrNoSuchUpload
 	} else if err == nil {
-		u.Quota, u.Life = b.Settings.Quota, b.Created
+		u.Quota, u.Life, u.locking = b.Settings.Quota, b.Created, b.Locking
 	}
 	return u, err
 }
@@ -75,6 +76,9 @@ func (c *Catalog) CreateUpload(ctx context.Context, u *Upload) error {
 		decide: func(_ context.Context, b bucketRecord, seen snapshot) (txn, error) {
 			if seen.count(0) >= maxOpenUploads {
 				return txn{}, fmt.Errorf("%w: this key has %d uploads open; complete or abort some", ErrInvalid, maxOpenUploads)
+			}
+			if _, err := c.newLock(b, u.Lock, u.Started); err != nil {
+				return txn{}, err
 			}
 			u.Life = b.Created
 			return txn{then: g.putListed(u.key(), encodeUpload(u, b.Born))}, nil
@@ -125,7 +129,7 @@ func (c *Catalog) Parts(ctx context.Context, u *Upload, after, limit int) (parts
 }
 
 // Complete publishes the chosen parts, which came from Parts and ascend, as o, and ends the upload.
-// The caller sets o.MD5, Headers, Checksum and Trace; the rest is filled in. ErrPartChanged if a part
+// The caller sets o.MD5, Headers, Tags, Lock, Checksum and Trace; the rest is filled in. ErrPartChanged if a part
 // was replaced meanwhile. A repeated request gets ErrNoSuchUpload: compare Lookup's Object.Upload.
 // While versioning is enabled, the version's id is the upload's.
 func (c *Catalog) Complete(ctx context.Context, u *Upload, chosen []Part, o *Object, cond Condition) error {
@@ -139,7 +143,7 @@ func (a *Admission) Complete(ctx context.Context, u *Upload, chosen []Part, o *O
 		return err
 	}
 	g := c.groupOf(u.Bucket, u.Key)
-	s := replacement{c: c, bucket: u.Bucket, key: u.Key, cond: cond, date: o.Modified}
+	s := replacement{c: c, bucket: u.Bucket, key: u.Key, cond: cond, date: o.Modified, lock: o.Lock}
 	var unlogged []stripe.Ref // the unused stripes for which the transaction has no room
 	ch := s.change(func(ctx context.Context, b bucketRecord, seen snapshot) (txn, error) {
 		if _, err := openUpload(b, seen.first(seenMore)); err != nil {

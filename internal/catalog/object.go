@@ -24,7 +24,7 @@ func (cond Condition) check(b bucketRecord, old *Object) error {
 	switch {
 	case cond.Basis != Basis{} && b.Versioning != Enabled:
 		return ErrNotEnabled
-	case cond.Still != nil && (old == nil || !old.sameAs(cond.Still)):
+	case cond.Still != nil && (old == nil || !old.sameAs(cond.Still) || !slices.Equal(old.Tags, cond.Still.Tags)):
 		return ErrReplaced
 	case old == nil && cond.IfMatch != "":
 		return ErrNoSuchKey
@@ -50,6 +50,7 @@ type Admission struct {
 	bucket  string
 	guess   *snapshot
 	drawnID string
+	locking Locking
 }
 
 // Commit is the catalog's, for the key that was admitted and extents that are new. If that key was absent, it
@@ -79,7 +80,7 @@ func (c *Catalog) Admit(ctx context.Context, bucket, key string, cond Condition)
 		if err != nil {
 			return err
 		}
-		a.Quota, a.Life = b.Settings.Quota, b.Created
+		a.Quota, a.Life, a.locking = b.Settings.Quota, b.Created, b.Locking
 		a.foresee(b.Versioning)
 		old, err := decodeObject(key, seen.first(seenRecord))
 		if err != nil {
@@ -91,6 +92,19 @@ func (c *Catalog) Admit(ctx context.Context, bucket, key string, cond Condition)
 		}
 		return cmp.Or(cond.check(b, old), c.Room(bucket, key))
 	})
+}
+
+// Allows refuses properties that the commit would refuse. Like Admit it asks a quorum before it says no.
+func (a *Admission) Allows(ctx context.Context, p Properties) error {
+	if p.Lock != (Lock{}) && !a.locking.Enabled {
+		if err := a.c.requireThirdFormat(); err != nil {
+			return err
+		} else if a.locking, err = a.c.Locking(ctx, a.bucket); !a.locking.Enabled {
+			return cmp.Or(err, ErrNoLocking)
+		}
+		a.foresee(Enabled)
+	}
+	return cmp.Or(a.c.MayTag(p.Tags), a.c.CheckRetention(p.Lock.Retention))
 }
 
 // confirmRefusal trusts a local read to say yes, but not to say no.
@@ -133,7 +147,7 @@ func (c *Catalog) commit(ctx context.Context, o *Object, a *Admission) error {
 		return err
 	}
 	o.Upload, o.Parts = "", nil
-	s := replacement{c: c, bucket: bucket, key: o.Key, cond: cond, date: o.Modified, drawnID: a.drawnID}
+	s := replacement{c: c, bucket: bucket, key: o.Key, cond: cond, date: o.Modified, drawnID: a.drawnID, lock: o.Lock}
 	a.drawnID = "" // no other commit may have it
 	ch := s.change(func(ctx context.Context, b bucketRecord, seen snapshot) (txn, error) {
 		if life != 0 && life != b.Created { // a restore would go by its labels, and take it for deleted
@@ -182,12 +196,14 @@ func (c *Catalog) date(t *time.Time) {
 //
 // In a bucket with versioning, addVersion and removeVersion make the tries.
 type replacement struct {
-	c           *Catalog
-	bucket, key string
-	cond        Condition
-	date        time.Time // zero unless the caller has chosen it
-	tries       int
-	tried       *snapshot // what its last try saw
+	c            *Catalog
+	bucket, key  string
+	cond         Condition
+	date         time.Time // zero unless the caller has chosen it
+	lock         Lock      // that the new version's writer asks for
+	keepsStripes bool      // the new version takes over those of the one that it replaces
+	tries        int
+	tried        *snapshot // what its last try saw
 	entrant
 
 	version *Object // that its last try adds or removes; nil without versioning
@@ -253,6 +269,9 @@ func (s *replacement) replace(next *Object, b bucketRecord, seen snapshot) (t tx
 		return t, err
 	}
 	removal, err := s.remove(b, old, key)
+	if err == nil && s.lock != (Lock{}) {
+		err = ErrNoLocking
+	}
 	if err != nil {
 		return t, err
 	}
@@ -284,7 +303,7 @@ func (s *replacement) try(b bucketRecord, old, next *Object, seen snapshot) (tim
 	latest, nothingLater := latestSecond(now, date, seen)
 	same := unchanged(objectKey(s.bucket, s.key), seen.first(seenRecord))
 	switch inRound := seen.first(seenRound) != nil; {
-	case inRound && changed(seenRecord) && s.mayOvertake(b):
+	case inRound && changed(seenRecord) && s.mayOvertake(b, true):
 		return latest, []clientv3.Cmp{nothingLater}
 	case old != nil || next == nil:
 		return date, []clientv3.Cmp{same}

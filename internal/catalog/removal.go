@@ -13,7 +13,7 @@ import (
 // that takes another version's id. So a rule about which versions may go has one place.
 //
 // The exception is a try that overtakes others on a hot key, since it replaces a version that it has not seen. No rule can be
-// asked about that one, so mayOvertake must be false in every bucket in which remove could refuse.
+// asked about that one, so mayOvertake must be false wherever remove could refuse, or a lock could be written over.
 
 // remove gives the operations that delete a version's rows and release its stripes, or refuses. o is nil if there is none.
 // The caller's transaction must check that o is as it was read. It writes or deletes the rows named in own itself.
@@ -22,6 +22,9 @@ func (s *replacement) remove(b bucketRecord, o *Object, own ...string) ([]client
 		return nil, nil
 	}
 	if err := s.cond.mayReplace(b); err != nil {
+		return nil, err
+	}
+	if err := b.lockOf(o).forbids(s.c.agreedTime(), s.cond.BypassGovernance); err != nil {
 		return nil, err
 	}
 	rows, ops := []string{o.recordKey(s.bucket)}, s.releaseVersion(o)
@@ -49,9 +52,13 @@ func (cond Condition) mayReplace(b bucketRecord) error {
 	return nil
 }
 
-// mayOvertake says that the change does not depend on which version its key holds.
-func (s *replacement) mayOvertake(b bucketRecord) bool {
-	return (s.cond == Condition{} || s.cond == Condition{IfMatch: "*"}) && s.cond.mayReplace(b) == nil
+// mayOvertake says that the change does not depend on which version its key holds. rewrites says that it would remove that version
+// or move its record, and not only add another on top.
+func (s *replacement) mayOvertake(b bucketRecord, rewrites bool) bool {
+	cond := s.cond
+	cond.BypassGovernance = false
+	mayBeLocked := b.Locking.Enabled || s.bucket == AsideBucket
+	return (cond == Condition{} || cond == Condition{IfMatch: "*"}) && cond.mayReplace(b) == nil && !(rewrites && mayBeLocked)
 }
 
 // releaseOvertaken is given the record that a try turns out to have replaced.
@@ -65,7 +72,9 @@ func (s *replacement) releaseOvertaken(record *keyValue) []clientv3.Op {
 
 func (s *replacement) releaseVersion(o *Object) []clientv3.Op {
 	g := s.c.groupOf(s.bucket, s.key)
-	if o.paged() {
+	if s.keepsStripes {
+		return nil
+	} else if o.paged() {
 		return s.c.log(g, logRecord{Refs: stripe.RefsOf(o.Trace), Upload: o.Upload})
 	}
 	return s.c.giveUp(g, s.bucket, slices.Concat(o.Extents, o.Trace))

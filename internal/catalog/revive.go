@@ -32,6 +32,7 @@ type Found struct {
 	BeforeLedgers bool
 	// WasWriteOnce says that the nodes know its bucket's name as write-once.
 	WasWriteOnce bool
+	WasLocked    bool // its label says that its bucket had Object Lock
 	Superseded   bool // another that was found has a better claim to be its key's current object
 }
 
@@ -100,6 +101,13 @@ func (h *Hold) Revive(ctx context.Context, f Found) (bool, error) {
 	} else if err != nil {
 		return false, err
 	}
+	if f.WasLocked && !b.Locking.Enabled { // the bucket's record has been lost or changed too
+		if b, err = h.c.relock(ctx, f.Bucket); errors.Is(err, ErrVersionedWriteOnce) {
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+	}
 	added, err := h.add(ctx, f.Entry, b, when)
 	if errors.Is(err, errOwned) {
 		return false, nil
@@ -110,6 +118,34 @@ func (h *Hold) Revive(ctx context.Context, f Found) (bool, error) {
 		err = h.c.groupOf(f.Bucket, f.Key()).writeAll(ctx, []clientv3.Op{h.c.requeue(f.Bucket, x[0])})
 	}
 	return true, err
+}
+
+// Held gives a found object a legal hold if it may have had a lock, since its label lacks any extension or later hold.
+func (c *Catalog) Held(ctx context.Context, f Found) (Found, error) {
+	b, err := c.readBucket(ctx, f.Bucket)
+	if err != nil && !errors.Is(err, ErrNoSuchBucket) {
+		return f, err
+	}
+	if f.WasLocked || b.Locking.Enabled {
+		held := *f.Object
+		held.Lock.Hold = HoldOn
+		f.Object = &held
+	}
+	return f, nil
+}
+
+func (c *Catalog) relock(ctx context.Context, name string) (bucketRecord, error) {
+	err := c.editBucket(ctx, name, func(b *bucketRecord) error {
+		if b.WriteOnce {
+			return ErrVersionedWriteOnce
+		}
+		b.enableLocking(c.now())
+		return nil
+	})
+	if err != nil {
+		return bucketRecord{}, err
+	}
+	return c.readBucket(ctx, name)
 }
 
 // SetAside records an object in AsideBucket. That takes nothing from any other, even if they list the same stripes.

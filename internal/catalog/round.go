@@ -97,14 +97,15 @@ func (e *entrant) await(ctx context.Context, g *group, clock func() time.Time, s
 // inRound makes a try keep to the rules above. A change that may not overtake is mostly refused after a lost race, so only its
 // later tries open a round.
 func (s *replacement) inRound(t txn, b bucketRecord, seen snapshot) (txn, error) {
-	if !s.mayOvertake(b) && s.tries == mostStrictTries {
+	mayOvertake := s.mayOvertake(b, b.Versioning != Enabled)
+	if !mayOvertake && s.tries == mostStrictTries {
 		return txn{}, ErrContended
 	}
 	t = s.keepToRound(t, seen)
 	if s.cond.IfMatch == "*" { // which is all that it asks of a version that it overtakes
 		t.when = append(t.when, clientv3.Compare(clientv3.ModRevision(objectKey(s.bucket, s.key)), ">", 0))
 	}
-	if s.mayOvertake(b) || s.tries > 0 {
+	if mayOvertake || s.tries > 0 {
 		t.otherwise = []clientv3.Op{s.openRound(roundOf(s.bucket, s.key), s.c.now())}
 	}
 	s.tries++

@@ -114,7 +114,7 @@ func (c *Catalog) recentBucket(ctx context.Context, name string) (bucketRecord, 
 	if err != nil {
 		return bucketRecord{}, err
 	} else if b.State == absent {
-		b = bucketRecord{Settings: Settings{Quota: b.Settings.Quota}}
+		b = bucketRecord{Settings: Settings{Quota: b.Settings.Quota}, EverLocked: b.EverLocked}
 	}
 	b.stored = nil // which would double the cache
 	c.settings.Add(name, cached[bucketRecord]{b, now})

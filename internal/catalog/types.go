@@ -22,6 +22,7 @@ type Bucket struct {
 	Settings    Settings
 	Versioning  Versioning `json:",omitempty" cbor:",omitempty"`
 	Guessed     bool       `json:"-" cbor:",omitempty"` // a restore made it for objects that it had found
+	Locking     Locking    `json:",omitzero" cbor:",omitzero"`
 }
 
 // Headers are what a client stores with an object and gets back.
@@ -50,6 +51,8 @@ type Object struct {
 	CRC      CRC
 	Modified time.Time // kept to the millisecond; set to now by Commit and Complete if zero
 	Headers  Headers
+	Tags     Tags
+	Lock     Lock // to a commit, what its writer asks for. From LookupVersion, what is in force
 	Checksum Checksum
 	Extents  []stripe.Extent // nil for a large multipart object: read through Catalog.Extents
 	Trace    []stripe.Extent // where its Trace is stored, if it is multipart or empty
@@ -101,6 +104,8 @@ type Condition struct {
 	// Still is a version that the writer has read, and that the key must still have; else ErrReplaced. It may have been recoded.
 	Still *Object
 	Basis Basis
+	// BypassGovernance lets a delete remove a version that is retained in that mode.
+	BypassGovernance bool
 }
 
 // Matches says that the change needs something to be there, so that a restore must not take a free key for its own.
@@ -119,11 +124,15 @@ type Upload struct {
 	ID          string // a key's uploads sort by age
 	Started     time.Time
 	Headers     Headers
+	Tags        Tags
+	Lock        Lock
 	Checksum    Checksum     // the algorithm and kind asked for, with no value
 	If          TagCondition // from its start, for its completion
 	Starter     string       // the access key that began it, if that is AddOnly
 	Quota       int64        // on reads: the bucket's, for Fits
 	Life        int64        // the bucket's Created, for the labels
+
+	locking Locking // on reads: the bucket's
 }
 
 // Part is one uploaded part.

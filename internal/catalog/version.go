@@ -59,37 +59,50 @@ func (e *MarkerError) Unwrap() error { return ErrNoSuchKey }
 // LookupVersion is Lookup for the version with an id, or the current one if that is empty. If the key has no version
 // with that id, the error is ErrNoSuchVersion.
 func (c *Catalog) LookupVersion(ctx context.Context, bucket, key, id string) (*Object, error) {
+	o, _, err := c.lookupVersion(ctx, Name{bucket, key, id})
+	return o, err
+}
+
+func (c *Catalog) lookupVersion(ctx context.Context, n Name) (_ *Object, b bucketRecord, _ error) {
+	bucket, key, id := n.Bucket, n.Key, n.Version
 	if err := checkVersionID(id); err != nil {
-		return nil, err
+		return nil, b, err
 	}
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	seen, b, err := c.readInBucket(ctx, linearizable, bucket, key, one(objectKey(bucket, key)))
 	if err != nil {
-		return nil, err
+		return nil, b, err
 	}
 	g, record, absent := c.groupOf(bucket, key), seen.first(0), ErrNoSuchKey
 	if id != "" {
 		absent = ErrNoSuchVersion
-		record, err = g.findVersion(ctx, seen.revision, Name{Bucket: bucket, Key: key, Version: id}, record)
+		record, err = g.findVersion(ctx, seen.revision, n, record)
 	} else if record == nil && b.Versioning != Unversioned {
 		var h head
 		h, err = g.readHead(ctx, seen.revision, bucket, key)
 		record = h.newest
 	}
 	if err != nil {
-		return nil, err
+		return nil, b, err
 	}
 	o, err := decodeObject(key, record)
 	switch {
 	case o == nil:
-		return nil, cmp.Or(err, absent)
+		return nil, b, cmp.Or(err, absent)
 	case o.DeleteMarker:
-		return nil, &MarkerError{o}
-	case b.Versioning != Unversioned:
+		return nil, b, &MarkerError{o}
+	}
+	return b.shown(o), b, nil
+}
+
+// shown completes a version's record, for a client, with what its bucket says.
+func (b bucketRecord) shown(o *Object) *Object {
+	if b.Versioning != Unversioned {
 		o.VersionID = o.id()
 	}
-	return o, nil
+	o.Lock = b.lockOf(o)
+	return o
 }
 
 // head is a key's record under o and its two newest under v, as of one revision. Any may be nil.

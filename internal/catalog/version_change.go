@@ -114,7 +114,8 @@ func (s *replacement) addVersion(ctx context.Context, next *Object, b bucketReco
 	}
 	id, fresh := s.chooseID(next, b)
 	inRound := s.tries > 0 && seen.first(seenRound) != nil
-	overtakes := inRound && h.newest != nil && h.newest.ModRevision != s.triedOn && s.mayOvertake(b)
+	rewrites := identityOf(h.newest.GetValue()).Version == id || old != nil && old.rank == 0
+	overtakes := inRound && h.newest != nil && h.newest.ModRevision != s.triedOn && s.mayOvertake(b, rewrites)
 	before, _ := decodeObject(s.key, cmp.Or(h.newest, h.current))
 	rank := s.bid(h, before)
 	if newest := identityOf(h.newest.GetValue()); newest.Version == id {
@@ -134,6 +135,11 @@ func (s *replacement) addVersion(ctx context.Context, next *Object, b bucketReco
 	}
 	date, inOrder := s.dateVersion(before, h, seen, overtakes)
 	next.VersionID, next.rank, next.Modified = id, rank, fromMillis(cmp.Or(s.date, date).UnixMilli())
+	if !next.DeleteMarker {
+		if next.Lock, err = s.c.newLock(b, s.lock, next.Modified); err != nil {
+			return t, err
+		}
+	}
 	next.succeed(before, seen)
 	next.secondShared = s.sharesSecond(next, before, seen)
 	if old != nil && old.rank == 0 {

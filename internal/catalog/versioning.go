@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"context"
-	"errors"
 	"fmt"
 )
 
@@ -22,36 +21,18 @@ func (c *Catalog) SetVersioning(ctx context.Context, name string, v Versioning) 
 	if v != Enabled && v != Suspended {
 		return fmt.Errorf("%w: versioning is either %s or %s", ErrInvalid, Enabled, Suspended)
 	}
-	if err := c.awaitBucketRound(ctx, name); err != nil {
-		return err
-	}
-	ctx, cancel := c.bound(ctx)
-	defer cancel()
-	var lostAt uint64 // see overtaken
-	for {
-		b, err := c.readBucket(ctx, name)
+	return c.editBucket(ctx, name, func(b *bucketRecord) error {
 		switch {
-		case err != nil:
-			return err
 		case b.WriteOnce:
 			return ErrVersionedWriteOnce
 		case b.Unconfirmed && b.Versioning == Unversioned:
 			return fmt.Errorf("%w, and this one is write-once until an operator confirms its settings after a restore", ErrVersionedWriteOnce)
-		case overtaken(lostAt, b) && b.Versioning == v:
-			return harmless(c.catchUpCopies(ctx, name, b))
+		case b.Locking.Enabled && v != Enabled:
+			return ErrLockedVersioning
 		}
-		b, err = c.advance(ctx, name, b, func(b *bucketRecord) { b.Versioning = v })
-		if errors.Is(err, errReread) {
-			lostAt = b.Version
-			continue
-		} else if err != nil {
-			return err
-		}
-		if err := c.catchUpCopies(ctx, name, b); err != nil {
-			return unknown(err)
-		}
+		b.Versioning = v
 		return nil
-	}
+	})
 }
 
 // Versioning gives a bucket's, once it holds for every key. So it finishes a SetVersioning whose gateway died.

@@ -144,7 +144,7 @@ func (d *duplicates) vet(ctx context.Context, p pair, offset, length int64) (out
 		for i, e := range w.Extents {
 			want.Last = i == len(w.Extents)-1
 			if at < offset+length && at+int64(e.Length) > offset {
-				if found, err := d.vetExtent(ctx, e, want); found != harmless {
+				if found, err := d.vetExtent(ctx, e, want, p.lock()); found != harmless {
 					return found, err
 				}
 			}
@@ -154,7 +154,7 @@ func (d *duplicates) vet(ctx context.Context, p pair, offset, length int64) (out
 	return harmless, nil
 }
 
-func (d *duplicates) vetExtent(ctx context.Context, e stripe.Extent, want stripe.Label) (outcome, error) {
+func (d *duplicates) vetExtent(ctx context.Context, e stripe.Extent, want stripe.Label, lock catalog.Lock) (outcome, error) {
 	v := d.checker.Map.Snapshot().Volumes[e.Volume]
 	if v == nil {
 		return differs, stripe.ErrUnreadable
@@ -166,6 +166,8 @@ func (d *duplicates) vetExtent(ctx context.Context, e stripe.Extent, want stripe
 		return differs, err
 	} else if i < 0 || !samePlace(runs[i].Label, want) {
 		return forged, nil
+	} else if lock.Binds(d.now()) && !run(runs[i]).lock().Outlasts(lock) {
+		return differs, nil
 	}
 	if !v.Code().Decodable(d.unprotected(ctx, v, e.Stripe, want.Bucket)) {
 		return differs, errUnprotected

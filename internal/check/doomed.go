@@ -147,17 +147,17 @@ func (d *Doomed) Report(ctx context.Context, sites []*protocol.SiteReport, s *re
 		}
 		s.Add(report.Problem{
 			Kind: report.ErasingWriteOnce, Severity: report.Warning,
-			Text: "The metadata has given up objects of write-once buckets. " + writeOnceFate + nameless + among(names),
-			Action: "Unless those writes failed, records were forged. Replace the certificates (docs/security.md), " +
+			Text: "The metadata has given up objects of write-once buckets, or locked ones. " + writeOnceFate + nameless + among(names),
+			Action: "Unless those writes failed, or an owner ended their locks early, records were forged. Replace the certificates (docs/security.md), " +
 				"and run `regrow restore --lost-objects`.",
 		})
 	}
 	if names := namesOf(conflicting); len(names) > 0 {
 		s.Add(report.Problem{
 			Kind: report.ConflictingWriteOnce, Severity: report.Warning,
-			Text: "Keys of write-once buckets cannot be shown to have the bytes of another write to them. " +
+			Text: "Keys of write-once or locked buckets cannot be shown to have the bytes of another write to them. " +
 				writeOnceFate + among(names),
-			Action: "A write that failed, was aborted or lost a race leaves this, but so does a forged record. Check that the keys have " +
+			Action: "A write that failed, was aborted or lost a race leaves this, as does a lock that was ended early, but so does a forged record. Check that the keys have " +
 				"what their clients stored. If not, replace the certificates (docs/security.md), " +
 				"and run `regrow restore --lost-objects`.",
 		})
@@ -202,6 +202,9 @@ func (d *Doomed) unexplained(ctx context.Context, from list, runs []run) (odd, d
 		first := int(d.now().Unix()/60) * mostNamed % len(runs)
 		runs = slices.Concat(runs[first:], runs[:first])[:mostNamed]
 	}
+	if !from.suspected { // if one of those is wanted after all, an examination makes it a suspect
+		runs, _ = d.splitLapsed(ctx, runs)
+	}
 	odd, differing, replaced, err := d.byTheirKeys(ctx, runs)
 	if err != nil && from.suspected {
 		return runs, nil // an examination has found fault with each
@@ -215,9 +218,9 @@ func (d *Doomed) unexplained(ctx context.Context, from list, runs []run) (odd, d
 // byTheirKeys sorts runs by what the catalog has under their keys, or in their open uploads. Only the bytes can tell about the replaced ones.
 // A piece whose key is absent is most likely of an aborted upload, but a thief can make a finished object look like one.
 func (d *Doomed) byTheirKeys(ctx context.Context, runs []run) (odd, differing []run, replaced []pair, _ error) {
-	names := make([]catalog.Name, len(runs))
-	for i, r := range runs {
-		names[i] = r.name()
+	var names []catalog.Name
+	for _, r := range runs {
+		names = append(names, slices.Compact([]catalog.Name{r.version(), r.name()})...)
 	}
 	current, err := d.checker.Catalog.Current(ctx, names)
 	if err != nil {
@@ -225,7 +228,7 @@ func (d *Doomed) byTheirKeys(ctx context.Context, runs []run) (odd, differing []
 	}
 	var unfinished []catalog.PartName
 	for _, r := range runs {
-		if current[r.name()].Revision == 0 {
+		if current[r.version()].Revision == 0 {
 			unfinished = append(unfinished, r.part())
 		}
 	}
@@ -238,7 +241,11 @@ func (d *Doomed) byTheirKeys(ctx context.Context, runs []run) (odd, differing []
 		hashes[name] = hashOf(o)
 	}
 	for _, r := range runs {
-		o, hash := current[r.name()], hashes[r.name()]
+		name := r.version()
+		if current[name].Revision == 0 { // a write that failed may have been sent again, and got another id
+			name = r.name()
+		}
+		o, hash := current[name], hashes[name]
 		if part, open := parts[r.part()]; open {
 			o, hash = part, hashOf(part)
 		}
@@ -307,7 +314,7 @@ func (d *Doomed) readOnce(ctx context.Context, s protocol.QuarantinedStripe) rea
 		r.failed = d.now()
 	}
 	for _, l := range labels {
-		l.Label.Meta = nil // kilobytes, of no use here
+		l.Label.Meta = slimMeta(l.Label)
 		r.runs = append(r.runs, run(l))
 	}
 	if ctx.Err() == nil {

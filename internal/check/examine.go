@@ -14,16 +14,33 @@ const comparedAtOnce = 8 // of one stripe's runs
 
 // Examine tells a healer what a status would say of one write-once stripe, if it had the time for every run.
 func (d *Doomed) Examine(ctx context.Context, s *protocol.QuarantinedStripe) (*protocol.Examination, error) {
-	found, err, _ := d.examining.Do(fmt.Sprint(*s), func() (any, error) { return d.examine(ctx, *s) })
+	return d.examineOnce(ctx, *s, false)
+}
+
+// ExamineReleased is Examine for a stripe that a record or an operator has given up. Its runs may then go once their locks have ended.
+func (d *Doomed) ExamineReleased(ctx context.Context, s *protocol.QuarantinedStripe) (*protocol.Examination, error) {
+	return d.examineOnce(ctx, *s, true)
+}
+
+func (d *Doomed) examineOnce(ctx context.Context, s protocol.QuarantinedStripe, released bool) (*protocol.Examination, error) {
+	found, err, _ := d.examining.Do(fmt.Sprint(s, released), func() (any, error) { return d.examine(ctx, s, released) })
 	return new(found.(protocol.Examination)), err
 }
 
-func (d *Doomed) examine(ctx context.Context, s protocol.QuarantinedStripe) (protocol.Examination, error) {
+func (d *Doomed) examine(ctx context.Context, s protocol.QuarantinedStripe, released bool) (protocol.Examination, error) {
 	read := d.readOnce(ctx, s)
-	odd, differing, replaced, err := d.byTheirKeys(ctx, read.runs)
+	bound, lapsed := read.runs, []run(nil)
+	if released { // or its record may have been lost, with a lock that was extended
+		bound, lapsed = d.splitLapsed(ctx, read.runs)
+	}
+	used, err := d.stillUsed(ctx, lapsed)
 	if err != nil {
 		return protocol.Examination{}, err
-	} else if len(odd) > 0 || read.lasting() {
+	}
+	odd, differing, replaced, err := d.byTheirKeys(ctx, bound)
+	if err != nil {
+		return protocol.Examination{}, err
+	} else if len(odd)+len(used) > 0 || read.lasting() {
 		return protocol.Examination{Finding: protocol.Unexplained}, nil
 	}
 	d.duplicates.settleAll(ctx, replaced)
@@ -47,7 +64,7 @@ func (d *Doomed) examine(ctx context.Context, s protocol.QuarantinedStripe) (pro
 	if worst == protocol.Harmless && unsure {
 		worst = protocol.Unexamined
 	}
-	return protocol.Examination{Finding: worst, Copies: stripe.RefsOf(copies)}, ctx.Err()
+	return protocol.Examination{Finding: worst, Copies: stripe.RefsOf(copies), Lapsed: bucketsOf(lapsed)}, ctx.Err()
 }
 
 // unexcused says that a read has failed, and not because its stripe is torn.

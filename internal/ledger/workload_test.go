@@ -113,4 +113,5 @@ func object(key string, now time.Time) *catalog.Object {
 type clock struct{ now *time.Time }
 
 func (c clock) Now() time.Time            { return *c.now }
+func (c clock) Median() time.Time         { return c.Now() }
 func (clock) Await(context.Context) error { return nil }

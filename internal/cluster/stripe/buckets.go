@@ -12,6 +12,10 @@ type BucketHash uint64
 // HashBucket is a bucket's.
 func HashBucket(bucket string) BucketHash { return BucketHash(xxh3.HashString(bucket)) }
 
+// Locked stands for the same bucket in a set of protected ones, if it has Object Lock. That protects its data as write-once does,
+// but lets it go without a warning once its lock has ended. So it must not pass for the bucket's own hash, nor hide that.
+func (h BucketHash) Locked() BucketHash { return ^h }
+
 // Buckets is a sorted set that only grows. Once it has mostBuckets, it stands for all buckets.
 type Buckets []BucketHash
 
@@ -25,12 +29,15 @@ func (b Buckets) With(hashes ...BucketHash) Buckets {
 	return all[:min(len(all), mostBuckets)]
 }
 
-// HasAny says whether one of the hashes is in the set.
+// HasAny says whether one of the hashes is in the set, as it is or as Locked.
 func (b Buckets) HasAny(hashes ...BucketHash) bool {
-	return len(b) >= mostBuckets || slices.ContainsFunc(hashes, func(hash BucketHash) bool {
-		_, found := slices.BinarySearch(b, hash)
-		return found
-	})
+	return slices.ContainsFunc(hashes, func(hash BucketHash) bool { return b.Has(hash) || b.Has(hash.Locked()) })
+}
+
+// Has says whether just this hash is in the set.
+func (b Buckets) Has(hash BucketHash) bool {
+	_, found := slices.BinarySearch(b, hash)
+	return found || len(b) >= mostBuckets
 }
 
 // BucketsOf are those of a stripe's runs.

@@ -227,6 +227,16 @@ func (c *Clock) AtLeast() time.Time {
 	return time.UnixMilli(0)
 }
 
+// Median is AtLeast, but never goes by this machine's clock just because that is near.
+func (c *Clock) Median() time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.origin.IsZero() {
+		return time.UnixMilli(0)
+	}
+	return c.origin.Add(time.Since(c.began))
+}
+
 // Agreed says whether Now is the cluster's time.
 func (c *Clock) Agreed() bool {
 	c.mu.Lock()

@@ -151,7 +151,7 @@ func (r *Recoder) narrow(extents []stripe.Extent) bool {
 func labelOfCopy(e catalog.Entry, w catalog.Write) stripe.Label {
 	o := e.Object
 	label := stripe.Label{
-		Bucket: e.Bucket, Key: o.Key, Upload: o.Upload, Part: w.Part, Meta: o.Headers.Encode(),
+		Bucket: e.Bucket, Key: o.Key, Upload: o.Upload, Part: w.Part, Meta: o.Meta().Encode(),
 		Origin: &w.Extents[0], Modified: o.Modified.UnixMilli(),
 	}
 	if w.Part != catalog.TracePart { // which holds the checksum itself

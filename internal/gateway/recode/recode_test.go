@@ -212,7 +212,7 @@ func TestOnlyTheStripesChange(t *testing.T) {
 		}
 		for j, write := range e.Writes() {
 			want := stripe.Label{
-				Bucket: bucket, Key: was.Key, Upload: was.Upload, Part: writes[j].Part, Meta: was.Headers.Encode(),
+				Bucket: bucket, Key: was.Key, Upload: was.Upload, Part: writes[j].Part, Meta: catalog.Meta{Properties: catalog.Properties{Headers: was.Headers}}.Encode(),
 				Origin: &writes[j].Extents[0], Modified: was.Modified.UnixMilli(),
 			}
 			if want.Part != catalog.TracePart {

@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"github.com/versity/versitygw/s3err"
+
+	"github.com/regrow-archive/regrow/internal/catalog"
 )
 
 const maxBuckets = 10000 // in one answer
@@ -21,32 +23,53 @@ type otherElement struct {
 	Content string `xml:",innerxml"`
 }
 
-func (s *server) createBucket(r *request) error {
-	if r.hasBody() {
-		claim, err := r.claim()
-		if err != nil {
-			return err
-		}
-		var config struct {
-			LocationConstraint string
-			Other              []otherElement `xml:",any"`
-		}
-		if err := s.readXML(r, &config, claim); err != nil {
-			return err
-		}
-		for _, other := range config.Other {
-			if strings.TrimSpace(other.Content) != "" {
-				return notImplemented("buckets with %s", other.XMLName.Local)
-			}
-		}
-		if c := config.LocationConstraint; c != "" && c != s.Region {
-			return s3err.GetInvalidLocationConstraintErr(c)
+// readCreation checks a new bucket's configuration, and gives its tags.
+func (s *server) readCreation(r *request) (catalog.Tags, error) {
+	if !r.hasBody() {
+		return nil, nil
+	}
+	claim, err := r.claim()
+	if err != nil {
+		return nil, err
+	}
+	var config struct {
+		LocationConstraint string
+		Tags               tagSet
+		Other              []otherElement `xml:",any"`
+	}
+	if err := s.readXML(r, &config, claim); err != nil {
+		return nil, err
+	}
+	for _, other := range config.Other {
+		if strings.TrimSpace(other.Content) != "" {
+			return nil, notImplemented("buckets with %s", other.XMLName.Local)
 		}
 	}
-	if err := cmp.Or(s.ration(r, ""), s.ration(r, "")); err != nil { // the second is for its delete, which is never refused
+	if c := config.LocationConstraint; c != "" && c != s.Region {
+		return nil, s3err.GetInvalidLocationConstraintErr(c)
+	}
+	return config.Tags.check(maxBucketTags)
+}
+
+func (s *server) createBucket(r *request) error {
+	tags, err := s.readCreation(r)
+	if err := cmp.Or(err, s.Catalog.MayTag(tags)); err != nil {
+		return err
+	} else if len(tags) > 0 && !r.ownsBucket() {
+		return errNotOwner
+	}
+	// The second is for its delete, which is never refused.
+	if err := cmp.Or(s.rationBytes(r, tags.Bytes()), s.ration(r, "")); err != nil {
 		return err
 	}
-	if err := s.Catalog.CreateBucket(r.commit, r.bucket, false); err != nil {
+	locked := strings.ToLower(r.header("X-Amz-Bucket-Object-Lock-Enabled"))
+	if locked != "" && locked != "true" && locked != "false" {
+		return invalidArgument("x-amz-bucket-object-lock-enabled must be true or false.")
+	} else if locked == "true" && !r.ownsBucket() {
+		return errNotOwner
+	}
+	want := catalog.NewBucket{Locked: locked == "true", Tags: tags}
+	if err := s.Catalog.CreateBucketWith(r.commit, r.bucket, want); err != nil {
 		return err
 	}
 	r.set("Location", "/"+r.bucket)

@@ -31,6 +31,7 @@ func (s *server) deleteObject(r *request) error {
 // deleteKey lets only the bucket's owner erase what versioning keeps. Others may remove a delete marker, which loses no data.
 // What it lets them do stays harmless whatever happens between its look and the change.
 func (s *server) deleteKey(r *request, n objectName, condition catalog.Condition) (none catalog.Deletion, _ error) {
+	condition.BypassGovernance = r.bypassesGovernance()
 	switch {
 	case n.version == "" || r.ownsBucket():
 	case n.version == catalog.NullVersion: // which is how tools empty a bucket without versioning

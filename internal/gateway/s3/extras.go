@@ -31,10 +31,19 @@ var honouredHeaders = strings.Fields("content-sha256 date decoded-content-length
 	"mp-object-size copy-source copy-source-range copy-source-if-match copy-source-if-none-match copy-source-if-modified-since " +
 	"copy-source-if-unmodified-since object-attributes max-parts part-number-marker regrow-if-newest regrow-if-kept")
 
+// ownHeaders are those that only some operations read. Any other that would leave them undone refuses them.
+var ownHeaders = map[string][]string{
+	"tagging": beginVersions, "object-lock-mode": beginVersions, "object-lock-retain-until-date": beginVersions,
+	"object-lock-legal-hold": beginVersions, "tagging-directive": {"CopyObject"}, "bucket-object-lock-enabled": {"CreateBucket"},
+}
+
+var beginVersions = []string{"PutObject", "CopyObject", "CreateMultipartUpload"}
+
 // idleHeaders ask for nothing, or with the values listed for what is so anyway.
 var idleHeaders = map[string][]string{
-	"user-agent": nil, "api-version": nil, "te": nil, "mfa": nil, "request-payer": nil, "bypass-governance-retention": nil,
-	"cf-id": nil, "request-id": nil, "id-2": nil, "source-account": nil, "source-arn": nil, // which proxies add
+	"user-agent": nil, "api-version": nil, "te": nil, "mfa": nil, "request-payer": nil,
+	"bypass-governance-retention": nil,                                                                           // which only allows something
+	"cf-id":                       nil, "request-id": nil, "id-2": nil, "source-account": nil, "source-arn": nil, // which proxies add
 
 	"acl":                          {"private", "bucket-owner-read", "bucket-owner-full-control"},
 	"grant-full-control":           {"id=" + theOwner.ID, "id=" + quoted(theOwner.ID)},
@@ -98,7 +107,10 @@ func checkHeaders(r *request, op *operation) error {
 		name, ours := strings.CutPrefix(strings.ToLower(string(header)), "x-amz-")
 		switch {
 		case !ours, hasAnyPrefix(name, "meta-", "checksum-"), slices.Contains(honouredHeaders, name):
+		case slices.Contains(ownHeaders[name], op.name):
 		case op.ignoresHeader(name, string(value)):
+		case ownHeaders[name] != nil:
+			return notImplemented("x-amz-%s on %s, but only on %s", name, op.name, strings.Join(ownHeaders[name], ", "))
 		case idleHeaders[name] != nil:
 			return notImplemented("x-amz-%s: %s", name, value)
 		default:
@@ -120,7 +132,7 @@ func (op *operation) ignoresHeader(name, value string) bool {
 	case value == "": // a condition or an offset whose value was lost must not become a plain delete or overwrite
 		return !hasAnyPrefix(name, "if-", "write-offset-", "copy-source", "rename-source")
 	}
-	// A directive says whether a copy keeps some property, and objects here have none but metadata. New values come in other headers.
+	// A directive says whether a copy keeps some property, and objects here have none but metadata and tags. New values come in other headers.
 	directive := strings.HasSuffix(name, "-directive") && name != "metadata-directive"
 	return directive && slices.ContainsFunc([]string{"COPY", "REPLACE", "EXCLUDE"}, is)
 }

@@ -156,6 +156,7 @@ func TestAPublicBucketGivesItsObjectsAndNothingElse(t *testing.T) {
 type stoppedClock struct{ time.Time }
 
 func (c stoppedClock) Now() time.Time            { return c.Time }
+func (c stoppedClock) Median() time.Time         { return c.Now() }
 func (stoppedClock) Await(context.Context) error { return nil }
 
 func TestABucketThatIsMadeAgainIsPrivateAtEveryGatewayAtOnce(t *testing.T) {

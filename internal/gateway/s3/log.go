@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
@@ -20,6 +21,9 @@ func (o *Options) forReading(ctx context.Context) context.Context {
 	return ctx
 }
 
+// evenWhenFull are the changes, beside DELETEs, that may use an archive's last room. A lock must not lapse for lack of it.
+var evenWhenFull = []string{"delete", "retention", "legal-hold"}
+
 // prepareLog refuses changes while the catalog's log cannot be stored. One would be applied and never acknowledged, and
 // its key could not be read meanwhile.
 func (s *server) prepareLog(r *request, op *operation) error {
@@ -29,19 +33,26 @@ func (s *server) prepareLog(r *request, op *operation) error {
 		r.ctx = s.forReading(r.ctx)
 		return nil
 	}
-	storesBytes := op.target == onObject && op.method == http.MethodPut && (op.copies || r.body.size != 0)
+	storesBytes := op.needs == add && op.method == http.MethodPut && (op.copies || r.body.size != 0)
 	if storesBytes { // which fails first
 		return nil
 	}
-	adds := op.method != http.MethodDelete && op.selector != "delete"
-	err := s.LogRoom(r.ctx, adds)
+	adds := op.method != http.MethodDelete && !slices.Contains(evenWhenFull, op.selector)
+	err := s.checkLogRoom(r, adds)
 	if makesBucket := op.target == onBucket && op.method == http.MethodPut && op.selector == ""; makesBucket && errors.Is(err, stripe.ErrNoSpace) {
 		// Tools such as rclone make their bucket first, and go on only if they hear that it exists.
 		if _, absent := s.Catalog.Bucket(s.forReading(r.ctx), r.bucket); absent == nil {
 			return nil
 		}
 	}
-	switch {
+	return err
+}
+
+func (s *server) checkLogRoom(r *request, adds bool) error {
+	if s.LogRoom == nil {
+		return nil
+	}
+	switch err := s.LogRoom(r.ctx, adds); {
 	case err == nil || adds && errors.Is(err, stripe.ErrNoSpace):
 		return err
 	case errors.Is(err, stripe.ErrNoSpace): // whose own advice is to delete objects

@@ -78,8 +78,11 @@ func (r *Rations) fit(c *topology.Cluster) {
 }
 
 // ration counts a change of one key, and refuses it once the caller has used up its ration in a bucket with a quota.
-func (s *server) ration(r *request, key string) error {
-	if s.Rations == nil || s.Rations.take(s.Cluster(), r.caller.ID, changeBytes+len(r.bucket)+len(key)) {
+func (s *server) ration(r *request, key string) error { return s.rationBytes(r, len(key)) }
+
+// rationBytes is ration for a change that has so many bytes of a client's text.
+func (s *server) rationBytes(r *request, bytes int) error {
+	if s.Rations == nil || s.Rations.take(s.Cluster(), r.caller.ID, changeBytes+len(r.bucket)+bytes) {
 		return nil
 	}
 	settings, err := s.Catalog.Settings(r.ctx, r.bucket)

@@ -243,6 +243,7 @@ func (r *request) describe(o *catalog.Object, sp span) {
 	for name, value := range h.User {
 		r.response.Header.Set("x-amz-meta-"+name, value)
 	}
+	r.describeProperties(o)
 	if r.query("partNumber") != "" && len(o.Parts) > 0 {
 		r.set("x-amz-mp-parts-count", strconv.Itoa(len(o.Parts)))
 	}
@@ -254,14 +255,6 @@ func (r *request) describe(o *catalog.Object, sp span) {
 		r.setChecksum(o.Checksum, len(o.Parts))
 		r.set("x-amz-checksum-type", checksumType(o.Checksum))
 	}
-}
-
-// getTagging says that an object has no tags. The aws CLI asks before it copies a large one.
-func (s *server) getTagging(r *request) error {
-	if _, err := s.lookup(r); err != nil {
-		return err
-	}
-	return r.writeXML("Tagging", struct{ TagSet struct{} }{})
 }
 
 // listAnnotations says that an object has none. The aws CLI asks if it is told to copy all properties.

@@ -217,7 +217,7 @@ func (s *server) answer(r *request) (err error) {
 		r.ctx = admission.WithSender(r.ctx, r.body.wire)
 	}
 	if op.needs == add && op.method != http.MethodDelete {
-		if err := s.ration(r, r.key); err != nil {
+		if err := s.rationBytes(r, len(r.key)+len(r.header("X-Amz-Tagging"))); err != nil {
 			return err
 		}
 	}

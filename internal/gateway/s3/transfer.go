@@ -62,6 +62,7 @@ type order struct {
 
 func (o order) same(other order) bool {
 	sameBytes := o.name == other.name && o.span == other.span && o.object.SameRecord(other.object)
+	o.label.Meta, other.label.Meta = catalog.WithoutVersion(o.label.Meta), catalog.WithoutVersion(other.label.Meta) // see Admission.Adopt
 	return sameBytes && o.checksum == other.checksum && reflect.DeepEqual(o.label, other.label)
 }
 

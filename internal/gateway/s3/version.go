@@ -20,13 +20,17 @@ const (
 var (
 	errVersionID = invalidArgument("That is not a version id. ListObjectVersions gives those that a key has.")
 	errNotOwner  = refusal(http.StatusForbidden, "AccessDenied",
-		"Only a key that may write all of the bucket can erase a version, change the bucket's versioning or CORS rules, or delete the bucket.")
+		"Only a key that may write all of the bucket can erase a version, lift a legal hold, change the bucket's settings, or delete the bucket.")
 )
 
 // objectName is one version of a key: the current one, if version is empty.
 type objectName struct{ bucket, key, version string }
 
 func (r *request) named() objectName { return objectName{r.bucket, r.key, r.query("versionId")} }
+
+func (n objectName) inCatalog() catalog.Name {
+	return catalog.Name{Bucket: n.bucket, Key: n.key, Version: n.version}
+}
 
 func versionOf(o *catalog.Object) string { return cmp.Or(o.VersionID, catalog.NullVersion) }
 

@@ -34,12 +34,12 @@ type stored struct {
 	crc      catalog.CRC
 	checksum catalog.Checksum
 	extents  []stripe.Extent
+	label    stripe.Label // that they were written under, which may be an earlier try's
 }
 
 // draft is the outcome of a write to the archive. It must be published or given up, even after an error.
 type draft struct {
 	stored
-	label   stripe.Label
 	written stripe.Written
 	err     error
 	done    context.CancelFunc // ends the write's context, if it had one
@@ -68,7 +68,7 @@ func (s *server) write(ctx context.Context, label stripe.Label, body *checked, s
 	if err == nil && (body.err != io.EOF || written != size) {
 		err = fmt.Errorf("the archive took %d of %d bytes, and left the body at %w", written, size, body.err)
 	}
-	return draft{stored{size, sum, body.crc, checksum, w.Extents}, label, w, err, done}
+	return draft{stored{size, sum, body.crc, checksum, w.Extents, label}, w, err, done}
 }
 
 // store writes content to the archive and publishes it, or leaves nothing behind.
@@ -129,15 +129,19 @@ func isRefusal(err error) bool {
 }
 
 // storeObject makes a body the new version of the request's key.
-func (s *server) storeObject(r *request, h catalog.Headers, a *catalog.Admission, c content) (*catalog.Object, error) {
+func (s *server) storeObject(r *request, p catalog.Properties, a *catalog.Admission, c content) (*catalog.Object, error) {
 	if err := s.checkRoom(r, a.Quota, c.size); err != nil {
 		return nil, err
 	}
-	o := &catalog.Object{Key: r.key, Headers: h}
-	label := stripe.Label{Bucket: r.bucket, Key: r.key, Meta: h.Encode(), Life: a.Life, IfMatch: a.Condition.Matches()}
+	o := &catalog.Object{Key: r.key, Headers: p.Headers, Tags: p.Tags, Lock: p.Lock}
+	label := stripe.Label{Bucket: r.bucket, Key: r.key, Meta: a.Meta(p).Encode(), Life: a.Life, IfMatch: a.Condition.Matches()}
 	return o, s.store(r.ctx, label, c, func(b stored) error {
 		o.Size, o.MD5, o.Checksum, o.Extents = b.size, b.md5, b.checksum, b.extents
 		o.CRC = b.crc
+		if !bytes.Equal(b.label.Meta, label.Meta) {
+			a.Adopt(b.label.Meta)
+			label.Meta = b.label.Meta
+		}
 		commit := func() error { return a.Commit(r.commit, o) }
 		if o.Size == 0 {
 			return s.storeTrace(r.ctx, label, o, nil, commit)
@@ -163,16 +167,22 @@ func (s *server) storeTrace(
 }
 
 // admit reads what a write says about its object, and refuses early what the commit would refuse.
-func (s *server) admit(r *request) (h catalog.Headers, a *catalog.Admission, err error) {
-	if h, err = r.objectHeaders(); err != nil {
-		return h, nil, err
+func (s *server) admit(r *request) (p catalog.Properties, a *catalog.Admission, err error) {
+	if p.Headers, err = r.objectHeaders(); err != nil {
+		return p, nil, err
+	} else if p.Tags, err = r.headerTags(); err != nil {
+		return p, nil, err
+	} else if p.Lock, err = r.headerLock(); err != nil {
+		return p, nil, err
 	}
 	c, err := r.condition()
 	if err != nil {
-		return h, nil, err
+		return p, nil, err
 	}
-	a, err = s.Catalog.Admit(r.ctx, r.bucket, r.key, c)
-	return h, a, err
+	if a, err = s.Catalog.Admit(r.ctx, r.bucket, r.key, c); err != nil {
+		return p, nil, err
+	}
+	return p, a, a.Allows(r.ctx, p)
 }
 
 func (s *server) putObject(r *request) error {
@@ -187,11 +197,11 @@ func (s *server) putObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	headers, admission, err := s.admit(r)
+	asked, admission, err := s.admit(r)
 	if err != nil {
 		return err
 	}
-	o, err := s.storeObject(r, headers, admission, s.contentOf(r.ctx, body, r.body.size))
+	o, err := s.storeObject(r, asked, admission, s.contentOf(r.ctx, body, r.body.size))
 	if err != nil {
 		return err
 	}
@@ -296,16 +306,22 @@ func (s *server) copyObject(r *request) error {
 		return err
 	}
 	directive := cmp.Or(r.header("X-Amz-Metadata-Directive"), "COPY")
+	tagDirective := strings.ToUpper(cmp.Or(r.header("X-Amz-Tagging-Directive"), "COPY"))
+	keep := kept{headers: directive == "COPY", tags: tagDirective == "COPY"}
 	switch {
+	case !keep.tags && tagDirective != "REPLACE":
+		return invalidArgument("x-amz-tagging-directive must be COPY or REPLACE.")
+	case keep.tags && r.header("X-Amz-Tagging") != "" && !r.hasHeader("X-Amz-Tagging-Directive"):
+		return invalidArgument("A copy takes x-amz-tagging only with x-amz-tagging-directive: REPLACE.")
 	case directive != "COPY" && directive != "REPLACE":
 		return s3err.GetInvalidArgumentErr(s3err.InvalidArgMetadataDirective, directive)
-	case directive == "COPY" && claim.algorithm == "" && from == r.named():
+	case keep.headers && keep.tags && claim.algorithm == "" && from == r.named():
 		return s3err.GetAPIError(s3err.ErrInvalidCopyDest)
 	case r.header("X-Amz-Copy-Source-Range") != "":
 		return invalidArgument("Only a part can be copied from a range.")
 	}
 	for range 1 + maxRereads {
-		o, err := s.copyOnce(r, from, directive == "COPY", claim)
+		o, err := s.copyOnce(r, from, keep, claim)
 		if errors.Is(err, catalog.ErrReplaced) {
 			continue
 		} else if err != nil {
@@ -313,7 +329,7 @@ func (s *server) copyObject(r *request) error {
 		}
 		r.set(versionHeader, writtenVersion(o.VersionID))
 		return r.writeXML("CopyObjectResult", copyResult{
-			quoted(o.ETag()), xmlTime(o.Modified), checksumElement(o.Checksum, 0), checksumType(o.Checksum),
+			quoted(o.ETag()), xmlTime(o.Modified), checksumElement(o.Checksum, len(o.Parts)), checksumType(o.Checksum),
 		})
 	}
 	return errOvertaken
@@ -332,9 +348,12 @@ func (s *server) copiesInPlace(r *request, from objectName) (bool, error) {
 	return err == nil && versionOf(newest) == catalog.NullVersion, err
 }
 
+// kept says which of its source's properties a copy takes over. As in S3, the lock is never one.
+type kept struct{ headers, tags bool }
+
 // copyOnce gives ErrReplaced if a copy onto its own key would undo a change that was made meanwhile, or its source has just been replaced.
-func (s *server) copyOnce(r *request, from objectName, keepHeaders bool, checksum claim) (*catalog.Object, error) {
-	headers, admission, err := s.admit(r)
+func (s *server) copyOnce(r *request, from objectName, keep kept, checksum claim) (*catalog.Object, error) {
+	p, admission, err := s.admit(r)
 	if err != nil {
 		return nil, err
 	}
@@ -347,9 +366,26 @@ func (s *server) copyOnce(r *request, from objectName, keepHeaders bool, checksu
 	} else if inPlace {
 		admission.Condition.Still = original.object
 	}
-	if keepHeaders {
-		headers = original.object.Headers
+	was := original.object
+	if keep.headers {
+		p.Headers = was.Headers
 	}
-	checksum.algorithm = cmp.Or(checksum.algorithm, original.object.Checksum.Algorithm)
-	return s.storeObject(r, headers, admission, s.copyOf(r, original, checksum))
+	if keep.tags {
+		p.Tags = was.Tags
+	}
+	checksum.algorithm = cmp.Or(checksum.algorithm, was.Checksum.Algorithm)
+	// A copy that changes nothing is a request to write the bytes anew, in today's format and under today's keys.
+	sameBytes := checksum == claim{algorithm: was.Checksum.Algorithm} && !r.hasHeader("X-Amz-Server-Side-Encryption")
+	if admission.MayRestamp() && sameBytes && !p.DescribeAlike(was) {
+		return s.restamp(r, admission, p)
+	}
+	return s.storeObject(r, p, admission, s.copyOf(r, original, checksum))
+}
+
+// restamp is a copy onto its own key that moves no data.
+func (s *server) restamp(r *request, a *catalog.Admission, p catalog.Properties) (*catalog.Object, error) {
+	if err := s.checkLogRoom(r, true); err != nil {
+		return nil, err
+	}
+	return a.Restamp(r.commit, p)
 }

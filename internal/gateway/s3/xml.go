@@ -50,8 +50,11 @@ func (s *server) readXML(r *request, into any, checksum claim) error {
 		return err
 	}
 	document := text.Bytes()
-	if _, namesKeys := into.(*deletions); namesKeys {
+	switch into := into.(type) {
+	case *deletions: // which names keys
 		document = shield(document)
+	case configuration:
+		return into.decode(document)
 	}
 	return decodeXML(document, into)
 }

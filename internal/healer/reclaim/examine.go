@@ -11,6 +11,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
@@ -38,6 +39,9 @@ func (r *Reclaimer) newExaminer() *examiner {
 	ask := func(ctx context.Context, gateway *topology.Process, s *protocol.QuarantinedStripe) (*protocol.Examination, error) {
 		ctx, cancel := context.WithTimeout(ctx, examineLimit)
 		defer cancel()
+		if r.Reprieves.released(s.Ref) && r.Cluster().Edition.ClusterFormat() >= release.ThirdFormat {
+			return protocol.ExamineReleased.Call(ctx, r.Client, wire.Control, gateway, s)
+		}
 		return protocol.Examine.Call(ctx, r.Client, wire.Control, gateway, s)
 	}
 	return &examiner{Reclaimer: r, ask: ask}
@@ -86,6 +90,9 @@ func (e *examiner) examine(ctx context.Context, s protocol.QuarantinedStripe, fa
 				}
 				continue
 			}
+			if writeOnce, _ := e.writeOnceBuckets(); slices.ContainsFunc(found.Lapsed, writeOnce.Has) {
+				found.Finding = protocol.Unexplained
+			}
 			if found.Finding != protocol.Unexamined {
 				all.Finding, all.Copies = max(all.Finding, min(found.Finding, protocol.Unexplained)), append(all.Copies, found.Copies...)
 				answers++
@@ -115,6 +122,14 @@ func (r *Reprieves) toExamine(upTo protocol.Finding) (some []protocol.Quarantine
 	r.mu.Unlock()
 	slices.SortFunc(some, func(a, b protocol.QuarantinedStripe) int { return a.Ref.ID.Compare(b.Ref.ID) })
 	return some
+}
+
+// released says that there is more against a stripe than silence.
+func (r *Reprieves) released(ref stripe.Ref) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s, begun := r.stripes[ref]
+	return begun && !s.silent
 }
 
 // examined notes a finding. A copy that is itself to be erased excuses nothing, or two stripes could go on each other's account.

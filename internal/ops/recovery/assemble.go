@@ -13,6 +13,7 @@ import (
 // version is an object of which every byte was found.
 type version struct {
 	catalog.Found
+	id        string   // that its label gives, in a bucket with Object Lock
 	last      *write   // the one that was committed with it: its trace, if it has one
 	writes    []*write // that hold its bytes, or else its trace
 	committed int64    // see catalog.CommittedAt
@@ -57,14 +58,19 @@ func assemble(writes []*write) (versions []version, malformed int) {
 		if w.label.Part > 0 {
 			continue
 		}
-		e, whole, err := objectOf(w, found)
+		meta, err := catalog.ParseMeta(w.label.Meta)
+		if err != nil {
+			malformed++
+			continue
+		}
+		e, whole, err := objectOf(w, meta, found)
 		if err != nil {
 			malformed++
 		}
 		if !whole {
 			continue
 		}
-		v := version{Found: catalog.Found{Entry: e, Life: w.label.Life, Began: w.time()}, last: w, writes: writesOf(e, byExtent)}
+		v := version{Found: catalog.Found{Entry: e, Life: w.label.Life, Began: w.time(), WasLocked: meta.Version != ""}, id: meta.Version, last: w, writes: writesOf(e, byExtent)}
 		v.Stored, v.BeforeLedgers = w.extents[0].Stripe.Blob().Time(), w.label.Framing == stripe.Checksummed
 		for _, part := range found {
 			if w.label.Upload != "" && part.label.Upload == w.label.Upload && part.time().Before(v.Began) {
@@ -99,13 +105,9 @@ func distinct(writes []*write) map[writeID]*write {
 }
 
 // objectOf gives the object that a write is, or is the trace of. It is not whole if a part is missing, as while it is being freed.
-func objectOf(w *write, found map[writeID]*write) (_ catalog.Entry, whole bool, _ error) {
+func objectOf(w *write, meta catalog.Meta, found map[writeID]*write) (_ catalog.Entry, whole bool, _ error) {
 	l := w.label
-	headers, err := catalog.ParseHeaders(l.Meta)
-	if err != nil {
-		return catalog.Entry{}, false, err
-	}
-	o := &catalog.Object{Key: l.Key, Modified: w.time(), Headers: headers}
+	o := &catalog.Object{Key: l.Key, Modified: w.time(), Headers: meta.Headers, Tags: meta.Tags, Lock: meta.LockAt(w.time())}
 	e := catalog.Entry{Bucket: l.Bucket, Object: o}
 	if l.Part != catalog.TracePart {
 		o.MD5, o.Checksum, o.Size, o.Extents = w.md5, w.checksum, w.size, w.extents

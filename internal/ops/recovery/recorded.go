@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -50,7 +51,7 @@ func (s *salvage) stillListed(ctx context.Context, e catalog.Entry, w *write) (b
 func (s *salvage) recordedElsewhere(ctx context.Context, v version, owners []catalog.Entry) (bool, error) {
 	var copies []catalog.Write
 	for _, e := range owners {
-		if s.wasWriteOnce(v.Bucket) && e.Object != nil && e.Object.ETag() == v.Object.ETag() && e.Object.Size == v.Object.Size {
+		if s.wasWriteOnce(v.Bucket) && e.Object != nil && v.mayBe(e.Object) && e.Object.ETag() == v.Object.ETag() && e.Object.Size == v.Object.Size {
 			copies = append(copies, e.Writes()...)
 		}
 	}
@@ -66,6 +67,11 @@ func (s *salvage) recordedElsewhere(ctx context.Context, v version, owners []cat
 		}
 	}
 	return true, nil
+}
+
+// mayBe says that a record is not of another version with the same bytes, which may have a weaker lock.
+func (v version) mayBe(o *catalog.Object) bool {
+	return v.id == "" || v.id == cmp.Or(o.VersionID, catalog.NullVersion)
 }
 
 // sameBytes reads what a record lists, since a forged one may name an attempt that was never made. Under another bucket's

@@ -151,7 +151,7 @@ func TestReadBlobJoinsRunsInAnyOrder(t *testing.T) {
 
 func wrote(second int, upload string, part int) *write {
 	return &write{
-		label:   stripe.Label{Bucket: "b", Key: "k", Upload: upload, Part: part, Meta: catalog.Headers{}.Encode()},
+		label:   stripe.Label{Bucket: "b", Key: "k", Upload: upload, Part: part, Meta: catalog.Meta{}.Encode()},
 		extents: []stripe.Extent{{Stripe: stripe.NewBlob(1, at(second)).Stripe(0), Length: 5}}, size: 5,
 		from: []source{{volume: new(volume.Volume), fate: catalog.Unreferenced}},
 	}

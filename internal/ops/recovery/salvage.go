@@ -108,6 +108,7 @@ func (s *salvage) count(n *int) {
 	*n++
 }
 
+// wasWriteOnce counts a bucket with Object Lock too.
 func (s *salvage) wasWriteOnce(bucket string) bool {
 	return s.writeOnce.HasAny(stripe.HashBucket(bucket))
 }
@@ -289,7 +290,7 @@ func (s *salvage) rank(ctx context.Context, versions []version) (err error) {
 	}
 	slices.SortFunc(versions, func(a, b version) int {
 		byDate := b.last.time().Compare(a.last.time())
-		if s.wasWriteOnce(a.Bucket) {
+		if s.writeOnce.Has(stripe.HashBucket(a.Bucket)) {
 			byDate = -byDate
 		}
 		return cmp.Or(cmp.Compare(b.committed, a.committed), a.last.flaws()-b.last.flaws(), byDate)
@@ -311,6 +312,11 @@ func (s *salvage) place(ctx context.Context, v version, owners []catalog.Entry, 
 		return err
 	}
 	v.WasWriteOnce, v.Superseded = s.wasWriteOnce(v.Bucket), !best
+	if v.WasWriteOnce || v.WasLocked {
+		if v.Found, err = s.Catalog.Held(ctx, v.Found); err != nil {
+			return err
+		}
+	}
 	var current bool
 	switch {
 	case w.some(source.lackedByASite) || s.clusterID.Foreign(lineage.WriterOf(w.label)):

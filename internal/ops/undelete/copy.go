@@ -120,6 +120,13 @@ func (c copier) begin(ctx context.Context, client *s3.Client, o *catalog.Object)
 		ContentType: &h.ContentType, ContentEncoding: &h.ContentEncoding, ContentDisposition: &h.ContentDisposition,
 		ContentLanguage: &h.ContentLanguage, CacheControl: &h.CacheControl,
 	}
+	if len(o.Tags) > 0 {
+		tags := make(url.Values)
+		for _, t := range o.Tags {
+			tags.Set(t.Key, t.Value)
+		}
+		in.Tagging = new(tags.Encode())
+	}
 	if o.Checksum.Composite {
 		in.ChecksumType = types.ChecksumTypeComposite
 	} else if o.Checksum.Algorithm != "" {

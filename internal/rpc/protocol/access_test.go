@@ -77,6 +77,7 @@ var doors = []door{
 	opensFor(Compare, healer, farHealer),
 	opensFor(Probe, gateway, healer, farHealer),
 	opensFor(Examine, healer, farHealer),
+	opensFor(ExamineReleased, healer, farHealer),
 	opensFor(Inspect, gateway, admin, healer, farHealer),
 	opensFor(Time, gateway, healer, farHealer, admin),
 	opensFor(PollGateway, healer),

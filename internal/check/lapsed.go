@@ -1,0 +1,94 @@
+package check
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/regrow-archive/regrow/internal/catalog"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+)
+
+// The nodes protect a bucket with Object Lock as if it were write-once, but its versions may be deleted once their locks have ended.
+// Any record of that could be forged, so a run is let go on its label's word: the lock that its version had when it was written.
+
+// metaOf is empty if it cannot be read.
+func metaOf(l stripe.Label) catalog.Meta {
+	m, _ := catalog.ParseMeta(l.Meta)
+	return m
+}
+
+// slimMeta drops the headers and tags, which are kilobytes of no use here.
+func slimMeta(l stripe.Label) []byte {
+	m := metaOf(l)
+	if m.Version == "" {
+		return nil
+	}
+	m.Headers, m.Tags = catalog.Headers{}, nil
+	return m.Encode()
+}
+
+func (r run) lock() catalog.Lock { return metaOf(r.Label).LockAt(r.Extent.Stripe.Blob().Time()) }
+
+// version is the run's name, with its version's id if the label has one.
+func (r run) version() catalog.Name {
+	n := r.name()
+	n.Version = metaOf(r.Label).Version
+	return n
+}
+
+// splitLapsed sets apart the runs of buckets with Object Lock whose labels show no lock in force.
+func (d *Doomed) splitLapsed(ctx context.Context, runs []run) (bound, lapsed []run) {
+	onlyLocked := make(map[string]bool)
+	for _, r := range runs {
+		bucket := r.Label.Bucket
+		if _, asked := onlyLocked[bucket]; !asked {
+			onlyLocked[bucket], _ = d.checker.Catalog.OnlyLocked(ctx, bucket) // in doubt it is write-once
+		}
+		if onlyLocked[bucket] && !r.lock().Binds(d.now()) {
+			lapsed = append(lapsed, r)
+		} else {
+			bound = append(bound, r)
+		}
+	}
+	return bound, lapsed
+}
+
+// stillUsed gives those of the runs whose stripes some version of their key lists, as after a forged release.
+func (d *Doomed) stillUsed(ctx context.Context, runs []run) (used []run, _ error) {
+	var mu sync.Mutex
+	var lookups errgroup.Group
+	lookups.SetLimit(labelsAtOnce)
+	for _, r := range runs {
+		lookups.Go(func() error {
+			listed, err := d.listed(ctx, r)
+			if listed {
+				mu.Lock()
+				defer mu.Unlock()
+				used = append(used, r)
+			}
+			return err
+		})
+	}
+	err := lookups.Wait()
+	return used, err
+}
+
+func (d *Doomed) listed(ctx context.Context, r run) (bool, error) {
+	if n := r.version(); n.Version != "" {
+		found, err := d.checker.Catalog.Current(ctx, []catalog.Name{n})
+		return uses(found[n], r.Extent.Stripe), err
+	}
+	all, err := d.checker.Catalog.Owners(ctx, r.name(), nil)
+	return slices.ContainsFunc(all, func(e catalog.Entry) bool { return uses(catalog.Stored{Writes: e.Writes()}, r.Extent.Stripe) }), err
+}
+
+func bucketsOf(runs []run) stripe.Buckets {
+	labels := make([]stripe.Label, len(runs))
+	for i, r := range runs {
+		labels[i] = r.Label
+	}
+	return stripe.BucketsOf(labels)
+}
