@@ -58,6 +58,8 @@ func (h *leader) execute(command core.Command) {
 			h.retrieve(ctx, q, done.Failed)
 			return done
 		})
+	case core.DropJunk:
+		h.tasks.Go(func() { _ = h.distrustSpare(h.ctx, q.Node, q.Slot) }) // the keeper drops it if this fails
 	case core.Cancel:
 		h.calls[q.Call]()
 	case core.Log:
@@ -148,7 +150,7 @@ func (h *leader) rebuild(ctx context.Context, q core.Rebuild) core.Rebuilt {
 		Attested: attested,
 		Volume:   q.Volume, Wanted: holders(q.Wanted), Capabilities: capabilities, Stripes: q.Stripes, Unusable: q.Unusable, Gateways: q.Gateways,
 		Absent: q.Absent, Slow: q.Spare, Avoid: q.Avoid, Margin: q.Margin, Urgent: q.Urgent, Via: q.Via, LinkRate: h.linkRate(q),
-		Stray: q.Stray,
+		Stray: q.Stray, SpareNodes: q.SpareNodes,
 	})
 	if err == nil {
 		err = h.checkDelivery(ctx, q, slices.Concat(a.Failed, a.Postponed))
@@ -159,7 +161,10 @@ func (h *leader) rebuild(ctx context.Context, q core.Rebuild) core.Rebuilt {
 	for _, to := range q.Wanted {
 		h.targets.trust(target{q.Volume.ID, to}, idsBut(q.Stripes, slices.Concat(a.Failed, a.Postponed)))
 	}
-	return core.Rebuilt{Call: q.Call, Failed: a.Failed, Lacks: a.Lacks, Postponed: a.Postponed, Lacking: a.Lacking, Why: report.Plain(a.Reason)}
+	return core.Rebuilt{
+		Call: q.Call, Failed: a.Failed, Lacks: a.Lacks, Postponed: a.Postponed, Lacking: a.Lacking, Why: report.Plain(a.Reason),
+		SilentSpares: a.SilentSpares, JunkSpares: a.JunkSpares,
+	}
 }
 
 // linkRate is the budget of the link from a batch's relay, or else the least of those from its volume's sites. Zero is for no steps.

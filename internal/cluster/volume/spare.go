@@ -9,13 +9,18 @@ import (
 // they take no seal, and a node may drop one at any time. Spare s of share i is the slot at position 128 + 2i + s, which no
 // code has, so it is in no code.Set.
 const (
-	MostSpares = 2 // of one share
+	MostSpares = topology.MostSpares // of one share
 	firstSpare = code.MaxFragments
 )
 
 // SpareSlot names one of the spares of a site that has a share in the volume.
 func (v *Volume) SpareSlot(site topology.SiteID, spare int) Slot {
-	return Slot{Volume: v.ID, Position: uint8(firstSpare + MostSpares*v.Index(site) + spare)}
+	return v.ID.SpareSlot(v.Index(site), spare)
+}
+
+// SpareSlot does the same by the code's number for the site.
+func (id ID) SpareSlot(share, spare int) Slot {
+	return Slot{Volume: id, Position: uint8(firstSpare + MostSpares*share + spare)}
 }
 
 // IsSpare says that the slot holds spare parities, and no promised fragments.

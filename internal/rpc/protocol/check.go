@@ -70,6 +70,8 @@ type InspectRequest struct {
 	Depth   Depth           `cbor:"1,keyasint,omitzero"`
 	Volumes []VolumeStripes `cbor:"2,keyasint,omitzero"`
 	Against []byte          `cbor:"3,keyasint,omitzero"`
+	// SparesOn are nodes to ask for the spare parities of the one volume's share, in place of its holders. From release.ThirdFormat on.
+	SparesOn []topology.NodeID `cbor:"4,keyasint,omitempty"`
 }
 
 // VolumeStripes names stripes of one volume, and their holders in one site.
@@ -88,4 +90,6 @@ type Inspection struct {
 
 	Manifests map[code.Position][]byte `cbor:"4,keyasint,omitzero"` // of all that have the stripe, if they were asked for
 	Holders   map[stripe.ID][]Holders  `cbor:"5,keyasint,omitzero"` // for OnDisk; one for a stripe on which the site's nodes agree
+
+	Spares map[stripe.ID]code.SpareSet `cbor:"6,keyasint,omitempty"` // that any of SparesOn has
 }
