@@ -19,7 +19,10 @@ func (a *Admission) Restamp(ctx context.Context, p Properties) (next *Object, _ 
 			return t, ErrReplaced
 		}
 		next.Headers, next.Tags = p.Headers, p.Tags
-		return s.to(ctx, next, b, seen)
+		t, err = s.to(ctx, next, b, seen)
+		// The labels keep the former headers. So if this record is ever lost, a restore must set the object aside.
+		t.then = append(t.then, a.c.markRefused(s.bucket, s.key))
+		return t, err
 	})
 	ch.release = nil
 	err := a.c.apply(ctx, ch)

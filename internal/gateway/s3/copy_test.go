@@ -33,7 +33,7 @@ func TestACopyOntoItselfUndoesNoOtherChange(t *testing.T) {
 				return nil
 			}))
 			request := f.request("PUT", "/k", nil, "X-Amz-Copy-Source", bucket+"/k",
-				"X-Amz-Metadata-Directive", "REPLACE", "Content-Type", "image/tiff")
+				"X-Amz-Metadata-Directive", "REPLACE", "Content-Type", "image/tiff", "X-Amz-Checksum-Algorithm", "SHA1")
 			copied := make(chan error)
 			go func() {
 				answer, err := f.Options().HTTPClient.Do(request) // which may succeed or be refused

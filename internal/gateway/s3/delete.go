@@ -17,6 +17,7 @@ func (s *server) deleteObject(r *request) error {
 	if err != nil {
 		return err
 	}
+	condition.BypassGovernance = r.bypassesGovernance()
 	done, err := s.deleteKey(r, r.named(), condition)
 	if err != nil {
 		return err
@@ -31,7 +32,6 @@ func (s *server) deleteObject(r *request) error {
 // deleteKey lets only the bucket's owner erase what versioning keeps. Others may remove a delete marker, which loses no data.
 // What it lets them do stays harmless whatever happens between its look and the change.
 func (s *server) deleteKey(r *request, n objectName, condition catalog.Condition) (none catalog.Deletion, _ error) {
-	condition.BypassGovernance = r.bypassesGovernance()
 	switch {
 	case n.version == "" || r.ownsBucket():
 	case n.version == catalog.NullVersion: // which is how tools empty a bucket without versioning
@@ -203,6 +203,7 @@ func refusalOfBatch(outcomes []error) (gone error) {
 func (s *server) deleteAll(r *request, keys []deletion) ([]catalog.Deletion, []error) {
 	done, errs := make([]catalog.Deletion, len(keys)), make([]error, len(keys))
 	var down atomic.Bool
+	bypass := r.bypassesGovernance()
 	for i, d := range keys {
 		errs[i] = d.check(r)
 	}
@@ -212,7 +213,8 @@ func (s *server) deleteAll(r *request, keys []deletion) ([]catalog.Deletion, []e
 		}
 		errs[i] = catalog.ErrUnavailable
 		if !down.Load() {
-			done[i], errs[i] = s.deleteKey(r, objectName{r.bucket, keys[i].Key, keys[i].version()}, catalog.Condition{IfMatch: keys[i].ifMatch()})
+			condition := catalog.Condition{IfMatch: keys[i].ifMatch(), BypassGovernance: bypass}
+			done[i], errs[i] = s.deleteKey(r, objectName{r.bucket, keys[i].Key, keys[i].version()}, condition)
 		}
 		if unanswered(errs[i]) {
 			down.Store(true)

@@ -31,7 +31,7 @@ func TestAHeaderThatAsksForNothingIsAccepted(t *testing.T) {
 	f.want(501, "PUT", "/k", data, "Content-Range", "bytes 0-4/6")
 	f.answers(root, 200, "GET ?list-type=2 X-Amz-Optional-Object-Attributes RestoreStatus", "GET /k X-Amz-Acl public-read", "HEAD /k X-Amz-New 1")
 	f.want(200, "PUT", "-new", []byte("<CreateBucketConfiguration><Tags> </Tags><Location/></CreateBucketConfiguration>"))
-	f.want(501, "PUT", "-tagged", []byte("<CreateBucketConfiguration><Tags><Tag><Key>a</Key></Tag></Tags></CreateBucketConfiguration>"))
+	f.want(501, "PUT", "-zonal", []byte("<CreateBucketConfiguration><Location><Name>a</Name></Location></CreateBucketConfiguration>"))
 }
 
 func TestAParameterThatAsksForNothingIsAccepted(t *testing.T) {
@@ -67,11 +67,11 @@ func TestWhatWouldNotBeDoneIsNeverIgnored(t *testing.T) {
 	f := start(t)
 	f.want(200, "PUT", "/k", []byte("kept"))
 	f.answers(root, 501,
-		"PUT /k?notInventedYet", "DELETE /k?notInventedYet&name=a", "DELETE ?notInventedYet", "PUT /k?tagging=true", "DELETE ?lifecycle=1",
+		"PUT /k?notInventedYet", "DELETE /k?notInventedYet&name=a", "DELETE ?notInventedYet", "PUT /k?acl=true", "DELETE ?lifecycle=1",
 		"PUT /k?annotation&annotationName=a", "GET /k?annotation&annotationName=a", "DELETE /k?annotation&annotationName=a", "PUT /k?renameObject",
 		"DELETE /?uploadId=1", "DELETE /k?uploadid=1", "DELETE /k?version_id=7", "PUT /k?upload-id=1&part-number=1", "PUT /k?partNumber=",
 		"PUT /k?x-amz-meta-by=ana", "PUT /k?x-amz-acl=public-read", "PUT /k?x-amz-acl=public-read&X-Amz-Signature=",
-		"GET /k?acl", "HEAD /k?tagging", "GET /k?retention=1", "GET /k?versionid=7", "GET ?start-after=a", "GET ?list-type=2&marker=a", "GET ?metrics&id=1",
+		"GET /k?acl", "HEAD /k?tagging", "GET /k?torrent=1", "GET /k?versionid=7", "GET ?start-after=a", "GET ?list-type=2&marker=a", "GET ?metrics&id=1",
 		"PUT /k X-Amz-Not-Invented-Yet false", "PUT /k X-Amz-Not-Invented-Yet-Directive MERGE", "DELETE /k X-Amz-If-Match-Size 1",
 		"GET /k X-Amz-Expected-Bucket-Owner 111122223333", "GET /k X-Amz-Server-Side-Encryption-Customer-Algorithm AES256",
 	)

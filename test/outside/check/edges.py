@@ -27,15 +27,20 @@ def expect(t, check, statuses, method, bucket, name="", **options):
 
 def not_offered(t):
     t.insist(lambda g: t.clients.put(g, MAIN, "kept", 200_000))
-    for method, query in [(m, q) for m in ("PUT", "DELETE") for q in ("tagging", "acl", "retention", "legal-hold", "nonsense")] + [("POST", "restore")]:
+    for method, query in [("PUT", "acl"), ("PUT", "nonsense"), ("POST", "restore")] + [("DELETE", q) for q in ("acl", "retention", "legal-hold", "nonsense")]:
         expect(t, "limits", [501], method, MAIN, "kept", query={query: ""}, body=b"<x/>" * (method != "DELETE"))
+    for query in ("tagging", "retention", "legal-hold"):
+        expect(t, "limits", [400], "PUT", MAIN, "kept", query={query: ""}, body=b"<x/>")
+    expect(t, "limits", [204], "DELETE", MAIN, "kept", query={"tagging": ""})
     expect(t, "limits", [400, 404, 501], "DELETE", MAIN, "kept", query={"versionId": "abc"})
     expect(t, "limits", [200], "PUT", "empty")
     for method in ("PUT", "DELETE"):
-        for query in ("policy", "lifecycle", "encryption", "tagging", "website", "replication"):
+        for query in ("policy", "lifecycle", "encryption", "website", "replication"):
             expect(t, "limits", [501], method, "empty", query={query: ""})
     expect(t, "limits", [200], "HEAD", "empty")
-    for header in [("x-amz-tagging", "a=b"), ("x-amz-acl", "public-read"), ("x-amz-object-lock-mode", "COMPLIANCE"),
+    for header in [("x-amz-tagging", "a=b&a=c"), ("x-amz-object-lock-mode", "COMPLIANCE"), ("x-amz-object-lock-legal-hold", "ON")]:
+        expect(t, "limits", [400], "PUT", MAIN, "kept", headers=dict([header]), body=b"other")
+    for header in [("x-amz-acl", "public-read"), ("x-amz-object-lock-event-hold", "ON"),
                    ("x-amz-write-offset-bytes", "200000"), ("x-amz-storage-class", "GLACIER")]:
         expect(t, "limits", [501], "PUT", MAIN, "kept", headers=dict([header]), body=b"other")
     for method in ("PUT", "DELETE"):

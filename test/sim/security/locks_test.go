@@ -2,7 +2,6 @@ package security_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -59,9 +58,10 @@ func TestAForgedDeleteOfALockedVersionIsNamedAndUndone(t *testing.T) {
 		fixture.EnableLocking(t, c, catalog.Term{})
 		until := time.Now().Add(time.Hour)
 		old := fixture.PutRetained(t, c, load.Object{Key: "k", Size: 2e6, Seed: 1}, until)
+		c.Stored = []load.Object{old.Object}
+		refs := fixture.StoredStripes(t, c) // of the current versions
 		newer := fixture.PutRetained(t, c, load.Object{Key: "k", Size: 2e6, Seed: 2}, until)
-		c.Stored = []load.Object{newer.Object}
-		forgeDeaths(t, c, "a-gateway1", fixture.StoredStripes(t, c), "r", "o", "v", "i", "b", "B")
+		forgeDeaths(t, c, "a-gateway1", append(refs, fixture.StoredStripes(t, c)...), "r", "o", "v", "i", "b", "B")
 		awaitNamed(c)
 		if r := fixture.RestoreMetadata(c, "--lost-objects"); r.FromFragments != 1 || r.SetAside != 1 {
 			t.Fatalf("restored %+v", r)
@@ -124,7 +124,7 @@ func TestNoWrongClockEndsARetention(t *testing.T) {
 		for _, ahead := range []time.Duration{4 * time.Second, 10 * time.Minute} { // the first counts as right
 			until := time.Now().Add(30 * time.Second).Truncate(time.Second)
 			v := fixture.PutRetained(t, c, load.Object{Key: "k", Size: 100}, until)
-			c.Lab("skew", slices.Concat([]string{"--by", ahead.String()}, c.Sites[:1])...)
+			c.Must(c.Sim.Skew(ahead, c.Sites[0]))
 			time.Sleep(time.Until(until) - 2*time.Second)
 			v.WantLocked(t, c, c.At(c.Sites[0])[0], until, "")
 			time.Sleep(3 * time.Second)
