@@ -21,7 +21,9 @@ var budgets = map[string]int{
 	"docs/lost-log.md":   750,
 	"docs/runbook.md":    2350,
 	"docs/sites.md":      600,
+	"docs/slow-parts.md": 750,
 	"docs/cache.md":      400,
+	"docs/backlogs.md":   500,
 	"docs/bill.md":       400,
 	"docs/logs.md":       400,
 	"docs/moving-in.md":  400,
@@ -35,7 +37,7 @@ var budgets = map[string]int{
 
 	"docs/architecture.md": 1200,
 	"docs/codes.md":        1200,
-	"docs/metadata.md":     1500,
+	"docs/metadata.md":     1600,
 	"docs/reclaim.md":      1200,
 	"docs/repair.md":       1200,
 

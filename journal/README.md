@@ -27,6 +27,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 |---|---|
 | [s3-front](s3-front.md) | We use versitygw's code for signatures and chunked bodies, behind our own table of operations. |
 | [virtual-hosts](virtual-hosts.md) | A bucket may be named in the host. A host that the cluster does not know is refused. |
+| [catalog-ceilings](catalog-ceilings.md) | Packing, freeing and pruning follow what changed, and send their writes side by side, so that thousands of writes and deletes a second leave no queue growing. |
 | [attacks-on-the-new-log](attacks-on-the-new-log.md) | What an outside tester found in the log's new design, and what was not tried. |
 | [folders-of-the-metadata](folders-of-the-metadata.md) | The catalog, the map and etcd's client are packages apart from the servers, and commands fetch the topology once. |
 | [key-ring](key-ring.md) | Data has keys of its own, in copies that merge on the gateways' disks. A new S3 key makes no read dearer. |
@@ -53,6 +54,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [write-once-reads](write-once-reads.md) | A read in a write-once bucket trusts the site's own replica of the catalog. |
 | [gateway-memory](gateway-memory.md) | One setting is divided into fixed shares of a gateway's memory. Stripes grow to 64 MiB. |
 | [overload](overload.md) | A gateway refuses excess requests at once, and admits as many as can finish in their usual time. |
+| [slow-peers](slow-peers.md) | One estimate of each peer's delay, from probes that need no disk, sends reads, writes and the log round late sites, gateways and ledgers. |
 | [recoding](recoding.md) | What was written on three sites during an outage is copied to four, one write at a time. |
 
 ## Repair
@@ -129,6 +131,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [log-volumes-and-hedges](log-volumes-and-hedges.md) | A segment goes whole to one volume: of two sites while a third is out, and to another if it is late. |
 | [ledger-archive](ledger-archive.md) | Ledgers answer a change once their log is on the nodes, so a restore only replays it. |
 | [generations](generations.md) | The log on the nodes has one kind of durable, and its histories are ordered by claimed epochs, not by length. |
+| [log-tokens](log-tokens.md) | A segment of the log counts at once if its holders return tokens that a barrier has followed. That saves each change a round trip. |
 | [ledger-reads](ledger-reads.md) | A read asks a majority of the ledgers, in one round trip and with no sync. |
 | [erased-in-mid-repair](erased-in-mid-repair.md) | Repair forgets the stripes that are erased after it has listed them. |
 | [verdicts](verdicts.md) | No client hears of a decision until it is on the nodes, so that a restore gives back what clients were told. |
@@ -775,7 +778,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [room-counts-all-of-a-large-disk](bug-room-counts-all-of-a-large-disk.md) | fixed | The status gave a site with one large disk room that it lacked. |
 | [apply-omits-machine-warnings](bug-apply-omits-machine-warnings.md) | fixed | `apply` did not repeat `plan`'s warnings about machines. |
 | [pruning-rests-with-work-left](bug-pruning-rests-with-work-left.md) | fixed | Pruning rested for ten minutes with work left. |
-| [deletes-outrun-pruning](bug-deletes-outrun-pruning.md) | open | Steady deletes can outrun pruning. |
+| [deletes-outrun-pruning](bug-deletes-outrun-pruning.md) | fixed | Steady deletes could outrun pruning. |
 | [undelete-goes-by-operators-clock](bug-undelete-goes-by-operators-clock.md) | fixed | `undelete` on a machine with a wrong clock spoiled dates. |
 | [packed-write-once-called-forged](bug-packed-write-once-called-forged.md) | fixed | Without the catalog, the status called sound write-once objects forged. |
 | [retried-upload-warns](bug-retried-upload-warns.md) | fixed | A part that was sent twice raised a write-once warning while its upload was open. |

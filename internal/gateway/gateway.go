@@ -105,6 +105,7 @@ func New(c Config) *Gateway {
 		Led: c.Groups.Led,
 	})
 	g.S3.Gate, g.S3.RoundTrip = admission.New(func() int { return leastAdmitted(c.Cluster()) }), g.clock.RoundTrip
+	g.S3.Held = func() time.Duration { return g.relay.Health().WriteDelay() }
 	for _, group := range c.Groups {
 		group.OnStall(func(lasted time.Duration) {
 			if lasted > 4*g.clock.RoundTrip() { // or it may have been one slow commit between far sites
@@ -131,6 +132,7 @@ func New(c Config) *Gateway {
 	}
 	g.archive = archiveFor(pace.Foreground)
 	g.S3.LogRoom, g.S3.Lost = g.archive.AwaitRoom, g.archive.Lost
+	g.S3.Keys = g.archive.Finder
 	g.S3.OldLedgers = func() bool { return c.Cluster().Edition.ClusterFormat() < release.SecondFormat }
 	background := archiveFor(pace.Recode)
 	g.serveFiles(background)

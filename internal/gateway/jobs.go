@@ -14,6 +14,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/gateway/certwatch"
 	"github.com/regrow-archive/regrow/internal/gateway/object"
 	"github.com/regrow-archive/regrow/internal/jobs"
+	"github.com/regrow-archive/regrow/internal/jobs/backlog"
 )
 
 const (
@@ -40,15 +41,20 @@ func (g *Gateway) newJobs(background *object.Archive) *jobs.Runner {
 	return &jobs.Runner{
 		Self: g.Self.Name, Answers: g.relay.Answers, Records: g.Map.Records(), Now: g.clock.Now, Log: g.Log,
 		Jobs: []jobs.Job{
+			{Name: "backlogs", Shards: once(g.backlogs().Step), Rate: g.backlogs().Rate, Ready: g.settled},
 			{Name: "certificates", Shards: perSite(g.certificates.Step), Rate: fixed(certwatch.Rate)},
 			{Name: check.JobName, Cause: bill.Checks, Shards: perSite(g.patrol.Step), Rate: fixed(check.Rate), Ready: founded},
 			g.packJob(background),
-			{Name: "prune", Shards: perSite(g.prune), Rate: fixed(pruneRate), Ready: g.settled},
+			{Name: "prune", Shards: once(g.prune), Rate: fixed(pruneRate), Ready: g.settled},
 			{Name: "recode", Cause: bill.Recoding, Shards: g.recodeShards, Rate: g.recoder.Rate, Ready: calm},
 			{Name: "references", Cause: bill.Checks, Shards: once(g.accountant().Step), Rate: g.accountant().Rate, Ready: upgraded},
 			{Name: "settings", Shards: once(g.mirrorSettings), Rate: fixed(jobs.Every(mirrorEvery)), Ready: founded},
 		},
 	}
+}
+
+func (g *Gateway) backlogs() backlog.Counter {
+	return backlog.Counter{Cluster: g.Cluster, Catalog: g.S3.Catalog, Map: g.Groups[0].Client, Now: g.clock.Now}
 }
 
 // settled says that the map is there, with the operators' pauses and budgets.
@@ -71,11 +77,12 @@ func (g *Gateway) prune(ctx context.Context, _ []byte) (jobs.Progress, error) {
 		return jobs.Progress{}, nil
 	}
 	_, unlisted := g.S3.Catalog.Buckets(ctx) // which finishes the changes of settings that were broken off
+	unsealed := g.sealSecrets(ctx)
 	err := g.S3.Catalog.WithReclaimAfter(g.Cluster().Timing.ReclaimAfter).Prune(ctx)
 	if errors.Is(err, catalog.ErrMoreToPrune) {
 		return jobs.Progress{}, nil
 	}
-	return jobs.Progress{Finished: true}, cmp.Or(err, unlisted)
+	return jobs.Progress{Finished: true}, cmp.Or(err, unlisted, unsealed)
 }
 
 // mirrorSettings does what an operator's command has left undone, because the catalog was down or the command was broken off.

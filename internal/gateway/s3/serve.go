@@ -73,11 +73,14 @@ type Options struct {
 	LogRoom func(_ context.Context, adds bool) error
 	// Lost, if set, gives those of some extents' stripes that the nodes no longer have.
 	Lost func(context.Context, []stripe.Extent) ([]stripe.ID, error)
+	// Keys finds those of the key ring. Without it no sealed secret opens.
+	Keys func(context.Context) stripe.KeyFinder
 	// OldLedgers, if set, says whether any ledger, or other process, may still be of 0.2.0.
 	OldLedgers func() bool
 
 	Gate      *admission.Gate
 	RoundTrip func() time.Duration // to the farthest site
+	Held      func() time.Duration // if it is not nil, the delay of a late site that writes cannot go round
 
 	Cluster                func() *topology.Cluster // for its hosts
 	Region                 string
