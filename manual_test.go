@@ -28,6 +28,8 @@ var budgets = map[string]int{
 	"docs/logs.md":       400,
 	"docs/moving-in.md":  400,
 	"docs/versions.md":   775,
+	"docs/locks.md":      850,
+	"docs/tags.md":       325,
 
 	"docs/glossary.md":    750,
 	"docs/performance.md": 1150,

@@ -9,7 +9,7 @@
 
 **What passes by them.**
 
-- A try that overtakes others on a hot key replaces a version that it has not seen, so no rule can be asked about that one. `mayOvertake` sits beside `remove`, and must be false in any bucket where `remove` could refuse. With versioning enabled, such a try removes nothing.
+- A try that overtakes others on a hot key replaces a version that it has not seen, so no rule can be asked about that one. `mayOvertake` sits beside `remove`, and must be false wherever `remove` could refuse ([Object Lock](object-lock.md)). With versioning enabled, such a try removes nothing.
 - A null delete marker that is the newest version is replaced unasked. It has no data.
 - A change that adds or erases the newest version rewrites its neighbour's notes on dates (`cover` and `uncover`), in the same step.
 

@@ -1,0 +1,21 @@
+# Tags, and copies that change only headers
+
+**Problem.** One tagged object stopped `mc mirror --preserve`, and 0 of 15 of Ceph's s3-tests for tags passed. A new `Cache-Control`, or rclone's new modification time, sent 1.67 times the object between sites.
+
+**A version's tags** are in its record, and change by an amendment ([two doors](two-doors.md)). The gateway guesses the record from its own site's ledger, so a change is one round trip between sites and its log. Without a version id the change also compares the key's current record, or it could land on a version that had just been covered.
+
+**A bucket's tags** have a row of their own. They can be 57 kB, and the bucket's record is read with every key.
+
+**Write-once buckets refuse changes of tags.** Their objects are read with no quorum, on the ground that they never change.
+
+| option | why not |
+|---|---|
+| Allow changes, and read tags with a quorum | `x-amz-tagging-count` on a GET would be up to 5 s old, and clients go by it to decide whether to ask for the tags. |
+| Leave that header out there | The same wrong answer, for good. |
+| Acknowledge a change only after 5 s | Right, but no pipeline could use it. |
+
+**A copy onto its own key** is a replacement whose new record takes over the old one's stripes. An amendment would not do, since the date must move, and dates are ordered by the replacement's rules. The stripes are read in each try, so packing in between is not undone. `Condition.Still` now compares tags too, or the copy could undo a change of them.
+
+- The labels keep the former headers, and a search would have put those back under the key. The copy marks its key as a refusal does, so such an object is set aside.
+- With versioning the bytes are still copied. Two versions would share stripes, which needs references with suffixes and vacancies that count owners.
+- A copy that changes nothing still writes the bytes, since that is how an old object gets today's format.
