@@ -68,6 +68,7 @@ func (p *packers) must(err error) {
 }
 
 func (p *packers) Now() time.Time              { return time.Now().Add(time.Duration(p.ahead.Load())) }
+func (p *packers) Median() time.Time           { return p.Now() }
 func (p *packers) Await(context.Context) error { return nil }
 func (p *packers) wait(d time.Duration)        { p.ahead.Add(int64(d)) }
 func (p *packers) PackSize() int               { return stripe.MaxRun }

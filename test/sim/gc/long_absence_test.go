@@ -16,6 +16,7 @@ import (
 type dayLater struct{}
 
 func (dayLater) Now() time.Time              { return time.Now().Add(25 * time.Hour) }
+func (c dayLater) Median() time.Time         { return c.Now() }
 func (dayLater) Await(context.Context) error { return nil }
 
 func TestASiteThatMissedADayOfDeletesCallsNothingLost(t *testing.T) {
