@@ -28,6 +28,8 @@ var budgets = map[string]int{
 	"docs/logs.md":       400,
 	"docs/moving-in.md":  400,
 	"docs/versions.md":   775,
+	"docs/locks.md":      850,
+	"docs/tags.md":       325,
 
 	"docs/glossary.md":    750,
 	"docs/performance.md": 1150,
@@ -35,11 +37,12 @@ var budgets = map[string]int{
 	"docs/s3.md":          1900,
 	"docs/security.md":    1700,
 
-	"docs/architecture.md": 1200,
-	"docs/codes.md":        1200,
-	"docs/metadata.md":     1600,
-	"docs/reclaim.md":      1200,
-	"docs/repair.md":       1200,
+	"docs/architecture.md":  1200,
+	"docs/codes.md":         1200,
+	"docs/metadata.md":      1600,
+	"docs/reclaim.md":       1200,
+	"docs/spares-repair.md": 600,
+	"docs/repair.md":        1200,
 
 	"docs/benchmarks.md":    900,
 	"docs/compatibility.md": 600,
