@@ -126,7 +126,7 @@ func New(c Config) *Gateway {
 		return object.New(object.Config{
 			Cluster: c.Cluster, Map: c.Map, Sites: g.relay, Registry: g.S3.Catalog, Class: class, Dispute: g.disputes.Add, Log: c.Log,
 			Keys: c.Ring.Keys, FetchKeys: c.Ring.Fetch, Discard: g.discard, Disk: g.diskCache, Seed: c.Seed.For("archive", class),
-			Writes: &g.writes, OpenDetours: g.opener.wantDetours, OpenInTwoSites: g.opener.wantTwoSites,
+			Writes: &g.writes, Overloaded: g.S3.Gate.Crowded, OpenDetours: g.opener.wantDetours, OpenInTwoSites: g.opener.wantTwoSites,
 			Lacking: g.newLacking(),
 		})
 	}

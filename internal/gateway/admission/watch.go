@@ -334,12 +334,17 @@ func AtEase(ctx context.Context) (atEase bool) {
 // then: only cache hits finish, and they keep it ahead of the pile.
 func Crowded(ctx context.Context) (crowded bool) {
 	if g, ok := ctx.Value(gateKey{}).(*Gate); ok {
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		return g.crowded()
+		return g.Crowded()
 	}
 	watched(ctx, func(g *Gate, _ *Watch) { crowded = g.crowded() })
 	return crowded
+}
+
+// Crowded is the same for work that belongs to no request.
+func (g *Gate) Crowded() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.crowded()
 }
 
 func (g *Gate) crowded() bool {

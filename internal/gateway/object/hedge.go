@@ -142,7 +142,8 @@ func (r *route) avoiding(kind placement.Kind, suspects placement.Suspects) *volu
 	if m := r.Map.Snapshot(); sole && r.mayDetour(true) && m.Refusal() == nil {
 		if without := r.Sites.Health().For(kind).Without(site); without != nil {
 			detours, err := without.Writable(m.Volumes)
-			if suspects.BlameSite() && (err != nil || detours[0].Full) {
+			busy := r.Overloaded != nil && r.Overloaded() // a site's hot disks then make it look slow
+			if suspects.BlameSite() && !busy && (err != nil || detours[0].Full) {
 				r.OpenDetours(kind, []topology.SiteID{site})
 			}
 			volumes = slices.Concat(volumes, detours)

@@ -80,6 +80,8 @@ type Config struct {
 	// OpenDetours has volumes opened that each leave out one of some sites, or usual ones if it is given none. It does not wait.
 	// If it is nil, no detour is taken.
 	OpenDetours func(placement.Kind, []topology.SiteID)
+	// Overloaded, if it is not nil, says that the gateway has more requests than it can serve in time.
+	Overloaded func() bool
 	// OpenInTwoSites has volumes opened for placement.Health.InTwoSites. It does not wait.
 	OpenInTwoSites func()
 	// Lacking, if it is not nil, asks the holders of some stripes, and gives those that say that they do not have theirs.
