@@ -20,6 +20,7 @@ type bucketCmd struct {
 	Public       bucketPublicCmd       `cmd:"" help:"Let anyone read a bucket's objects, with no key."`
 	Private      bucketPrivateCmd      `cmd:"" help:"End the public reading of a bucket."`
 	Versioning   bucketVersioningCmd   `cmd:"" help:"Keep what is overwritten or deleted in a bucket, or stop that."`
+	Lifecycle bucketLifecycleCmd `cmd:"" log:"no" help:"Show what a bucket's lifecycle rules would remove."`
 	WriteOnce    bucketWriteOnceCmd    `cmd:"" help:"Forbid overwrites and deletes in a bucket, for good."`
 	Confirm      bucketConfirmCmd      `cmd:"" help:"Allow overwrites and deletes again after a restore."`
 	ReleaseHolds bucketReleaseHoldsCmd `cmd:"" help:"End the legal holds that a restore has put on a whole bucket."`
@@ -31,7 +32,11 @@ func (*bucketCmd) Help() string {
 
 // withBucket is withCatalog for a command about one bucket.
 func (f clusterFlags) withBucket(ctx context.Context, name string, run func(*catalog.Catalog) error) error {
-	err := f.withCatalog(ctx, run)
+	return aboutBucket(name, f.withCatalog(ctx, run))
+}
+
+// aboutBucket says what to do about the catalog's refusal.
+func aboutBucket(name string, err error) error {
 	if errors.Is(err, catalog.ErrNoSuchBucket) {
 		return fmt.Errorf("there is no bucket %s; make it first, as with `aws --endpoint-url URL s3 mb s3://%[1]s`", name)
 	} else if errors.Is(err, catalog.ErrVersionedWriteOnce) || errors.Is(err, catalog.ErrLockedVersioning) || errors.Is(err, catalog.ErrNoLocking) {

@@ -47,6 +47,8 @@ type bucketRecord struct {
 	Locking    Locking    `cbor:"30,keyasint,omitzero"`
 	EverLocked bool       `cbor:"31,keyasint,omitempty"` // some bucket of this name has had Object Lock, which the nodes never forget
 
+	Lifecycle lifecycleRef `cbor:"40,keyasint,omitzero"`
+
 	stored *keyValue
 }
 
@@ -316,6 +318,7 @@ func (c *Catalog) advance(
 	if next.State == absent { // whoever takes the name next must not find it public
 		isPublic := clientv3.Compare(clientv3.Value(accessSpace+PublicKey(name)), "!=", revoked) // which fails if there is no key
 		then = append(then, clientv3.OpTxn([]clientv3.Cmp{isPublic}, c.revocation(PublicKey(name)), nil), clientv3.OpDelete(tagSpace+name))
+		then = append(then, clientv3.OpDelete(lifecycleSpace+name))
 	}
 	r, lost, err := c.home().send(ctx, txn{
 		when:      []clientv3.Cmp{unchanged(key, old.stored)},

@@ -26,6 +26,7 @@
 //	b bucket             this group's copy of the bucket's record
 //	B bucket             the bucket's record (group 0)
 //	T bucket             its tags (group 0)
+//	L bucket             its lifecycle rules (group 0)
 //	k id                 an access key (group 0)
 //	M                    the operators' settings of the cluster map (group 0)
 //	N second time        some key was changed under a date in this second. Each change removes the earlier seconds
@@ -91,6 +92,7 @@ type Catalog struct {
 	settings     *lru.Cache[string, cached[bucketRecord]]
 	gauges       *lru.Cache[string, *gauge]
 	writeOnce    *lru.Cache[string, struct{}] // buckets; only a hint
+	rules *lru.Cache[rulesKey, Rules]
 	bulk         chan struct{}                // see InBulk
 	now          func() time.Time
 	draw         func() uint64               // see WithSeed
@@ -121,6 +123,7 @@ func New(groups []*clientv3.Client) *Catalog {
 	}
 	c.accessKeys, _ = lru.New[string, cached[*AccessKey]](mostCached) // fails only for a size below 1
 	c.settings, _ = lru.New[string, cached[bucketRecord]](mostCached)
+	c.rules, _ = lru.New[rulesKey, Rules](mostCachedRules)
 	c.gauges, _ = lru.New[string, *gauge](mostCached)
 	c.writeOnce, _ = lru.New[string, struct{}](writeOnceBuckets)
 	return c

@@ -76,6 +76,6 @@ func heldKey(row *keyValue) (string, error) {
 func heldBucket(row *keyValue, now time.Time) (string, error) {
 	b, err := decodeBucket(row)
 	b.Version, b.Unconfirmed = b.Version+forgottenVersions, b.State == open && !b.WriteOnce
-	b.Locking = b.Locking.afterLoss(now)
+	b.Locking, b.Lifecycle = b.Locking.afterLoss(now), b.Lifecycle.afterLoss()
 	return b.encode(), err
 }

@@ -32,6 +32,8 @@ const (
 	holdSpace    = "h"
 	stampKey     = "g"
 
+	lifecycleSpace = "L"
+
 	groupSpace   = "N" // what a group records of itself, and of no one bucket or object
 	secondSpace  = groupSpace + "second"
 	cellSpace    = groupSpace + "deleted"

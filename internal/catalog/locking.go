@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
 // Locking is a bucket's Object Lock. Once it is enabled it stays so, and so does the bucket's versioning. It is off, as in S3, because
@@ -92,7 +94,7 @@ func (c *Catalog) OnlyLocked(ctx context.Context, name string) (bool, error) {
 }
 
 // editBucket changes what every change of a key must heed. After ErrUnknown that may hold for some keys only.
-func (c *Catalog) editBucket(ctx context.Context, name string, edit func(*bucketRecord) error) error {
+func (c *Catalog) editBucket(ctx context.Context, name string, edit func(*bucketRecord) error, also ...clientv3.Op) error {
 	if err := c.awaitBucketRound(ctx, name); err != nil {
 		return err
 	}
@@ -110,7 +112,7 @@ func (c *Catalog) editBucket(ctx context.Context, name string, edit func(*bucket
 		} else if overtaken(lostAt, b) && next == b {
 			return harmless(c.catchUpCopies(ctx, name, b))
 		}
-		b, err = c.advance(ctx, name, b, func(b *bucketRecord) { *b = next })
+		b, err = c.advance(ctx, name, b, func(b *bucketRecord) { *b = next }, also...)
 		if errors.Is(err, errReread) {
 			lostAt = b.Version
 			continue

@@ -56,7 +56,7 @@ func openUpload(b bucketRecord, kv *keyValue) (*Upload, error) {
 	if err == nil && !b.began(u, born) {
 		return nil, ErrNoSuchUpload
 	} else if err == nil {
-		u.Quota, u.Life, u.locking = b.Settings.Quota, b.Created, b.Locking
+		u.Quota, u.Life, u.locking, u.rules = b.Settings.Quota, b.Created, b.Locking, b.rulesInForce()
 	}
 	return u, err
 }
@@ -80,7 +80,7 @@ func (c *Catalog) CreateUpload(ctx context.Context, u *Upload) error {
 			if _, err := c.newLock(b, u.Lock, u.Started); err != nil {
 				return txn{}, err
 			}
-			u.Life = b.Created
+			u.Life, u.rules = b.Created, b.rulesInForce()
 			return txn{then: g.putListed(u.key(), encodeUpload(u, b.Born))}, nil
 		},
 	})
@@ -213,9 +213,11 @@ func (g *group) unusedStripes(ctx context.Context, revision int64, u *Upload, ch
 }
 
 // Abort ends an upload and releases its parts.
-func (c *Catalog) Abort(ctx context.Context, u *Upload) error {
+func (c *Catalog) Abort(ctx context.Context, u *Upload) error { return c.apply(ctx, c.abortion(u)) }
+
+func (c *Catalog) abortion(u *Upload) change {
 	g := c.groupOf(u.Bucket, u.Key)
-	return c.apply(ctx, change{
+	return change{
 		group: g, reads: []span{one(u.key()), one(u.round())},
 		decide: func(_ context.Context, _ bucketRecord, seen snapshot) (txn, error) {
 			if seen.first(0) == nil {
@@ -226,5 +228,5 @@ func (c *Catalog) Abort(ctx context.Context, u *Upload) error {
 				then: append(c.log(g, logRecord{Upload: u.ID}), clientv3.OpDelete(u.key()), c.markRefused(u.Bucket, u.Key)),
 			}, u, seen.revision, seen.first(1)), nil
 		},
-	})
+	}
 }

@@ -246,6 +246,9 @@ func (s *replacement) to(ctx context.Context, next *Object, b bucketRecord, seen
 	if err := s.awaitTurn(ctx, seen); err != nil {
 		return t, err
 	}
+	if next != nil {
+		next.rules = b.rulesOfVersions()
+	}
 	if b.Versioning == Unversioned {
 		t, err = s.replace(next, b, seen)
 	} else {

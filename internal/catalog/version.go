@@ -101,7 +101,7 @@ func (b bucketRecord) shown(o *Object) *Object {
 	if b.Versioning != Unversioned {
 		o.VersionID = o.id()
 	}
-	o.Lock = b.lockOf(o)
+	o.Lock, o.rules = b.lockOf(o), b.rulesOfVersions()
 	return o
 }
 

@@ -85,6 +85,7 @@ type Gateway struct {
 	certificates certwatch.Watch
 	jobs         *jobs.Runner
 	logbook      *logbook.Book
+	lifecycle *lifecycle.Job
 	bill         *billing.Keeper
 
 	leaders failover.Sticky
@@ -238,6 +239,7 @@ func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
 	servers, ctx := errgroup.WithContext(ctx)
 	wg.Go(func() { g.doomed.Run(ctx) })
 	wg.Go(func() { g.runJobs(ctx) })
+	wg.Go(func() { g.lifecycle.Watch(ctx) })
 	wg.Go(func() { g.disputes.Run(ctx, g.patrol.Inspect, g.Log) })
 	servers.Go(func() error { return g.server.Serve(rest, inside, g.Identity, g.Log) })
 	servers.Go(func() error {

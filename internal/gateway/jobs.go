@@ -44,6 +44,7 @@ func (g *Gateway) newJobs(background *object.Archive) *jobs.Runner {
 			{Name: "backlogs", Shards: once(g.backlogs().Step), Rate: g.backlogs().Rate, Ready: g.settled},
 			{Name: "certificates", Shards: perSite(g.certificates.Step), Rate: fixed(certwatch.Rate)},
 			{Name: check.JobName, Cause: bill.Checks, Shards: perSite(g.patrol.Step), Rate: fixed(check.Rate), Ready: founded},
+			g.lifecycleJob(),
 			g.packJob(background),
 			{Name: "prune", Shards: once(g.prune), Rate: fixed(pruneRate), Ready: g.settled},
 			{Name: "recode", Cause: bill.Recoding, Shards: g.recodeShards, Rate: g.recoder.Rate, Ready: calm},

@@ -148,7 +148,7 @@ func (w *worker) step(ctx context.Context, s Shard, t *task) {
 
 // advance takes in a step's outcome, and gives the rest that follows.
 func (t *task) advance(p Progress, failure error, r Rate, gateway string, now time.Time) time.Duration {
-	rest := r.afterStep(p.Busy)
+	rest := max(r.afterStep(p.Busy), p.Idle)
 	switch {
 	case failure != nil:
 		t.passRest = r.afterPass(t.passRest, 0)

@@ -195,7 +195,7 @@ func (p *parser) file(v value) {
 		share.errorf("repair_share is %v; use a fraction of a link above 0 and up to 1, such as 0.5", c.RepairShare)
 	}
 	c.HourWorth = v.get("hour_worth").number(0)
-	t := v.get("timing").only("dead_after", "reclaim_after", "abandon_after", "grace_period", "audit_every", "pack_after")
+	t := v.get("timing").only("dead_after", "reclaim_after", "abandon_after", "grace_period", "audit_every", "pack_after", "lifecycle_day")
 	c.Timing = Timing{
 		DeadAfter:    t.get("dead_after").duration(15 * time.Minute),
 		ReclaimAfter: t.get("reclaim_after").duration(15 * time.Minute),
@@ -203,6 +203,7 @@ func (p *parser) file(v value) {
 		AbandonAfter: t.get("abandon_after").duration(6 * time.Hour),
 		Grace:        t.get("grace_period").duration(7 * 24 * time.Hour),
 		AuditEvery:   t.get("audit_every").duration(24 * time.Hour),
+		LifecycleDay: t.get("lifecycle_day").duration(WholeDay),
 	}
 	steps := v.get("steps").only("page", "batch", "slice")
 	c.Steps = Steps{steps.get("page").integer(0, 0, 4096), steps.get("batch").integer(0, 0, 4096), steps.get("slice").integer(0, 0, 4<<20)}

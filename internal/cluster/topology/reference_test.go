@@ -68,6 +68,7 @@ var describedSettings = []struct {
 		{key: "abandon_after", meaning: "The age at which an unfinished write counts as abandoned."},
 		{key: "grace_period", meaning: "How long data that nothing refers to is [quarantined](reclaim.md#the-grace-period) before it is erased."},
 		{key: "audit_every", meaning: "How often the disks are searched for such data."},
+		{key: "lifecycle_day", meaning: "How long a day of a [lifecycle rule](lifecycle.md) lasts. Shorten it only in a test, since objects then expire early."},
 	}},
 	{"Links", "These go under `links`. Its list `except` sets other values for single directions: " +
 		"each entry names the sites `from` and `to`, and has its own rate or price.", []described{

@@ -208,7 +208,13 @@ type Timing struct {
 	AbandonAfter time.Duration // age at which an uncommitted write counts as abandoned
 	Grace        time.Duration // how long data that nothing refers to is kept before it is erased
 	AuditEvery   time.Duration // how often each volume's lists are compared with the catalog
+	// LifecycleDay lets a lab try in seconds rules that take days. Anywhere else it must stay a WholeDay, since a shorter one
+	// removes objects early. See journal/lifecycle.md.
+	LifecycleDay time.Duration
 }
+
+// WholeDay is the usual Timing.LifecycleDay.
+const WholeDay = 24 * time.Hour
 
 // Node finds a storage node by id, or returns nil.
 func (c *Cluster) Node(id NodeID) *Process { return c.byID[id] }

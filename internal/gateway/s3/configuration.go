@@ -76,7 +76,7 @@ func checkElements(d *xml.Decoder, parent string, t reflect.Type) error {
 			if t.Kind() == reflect.Struct {
 				field, _ = t.FieldByName(name)
 			}
-			if field.Type == nil {
+			if field.Type == nil || field.Anonymous {
 				return fmt.Errorf("this archive knows no %s in %s", name, parent)
 			} else if seen[name] && field.Type.Kind() != reflect.Slice {
 				return fmt.Errorf("%s has %s twice", parent, name)

@@ -35,6 +35,7 @@ var honouredHeaders = strings.Fields("content-sha256 date decoded-content-length
 var ownHeaders = map[string][]string{
 	"tagging": beginVersions, "object-lock-mode": beginVersions, "object-lock-retain-until-date": beginVersions,
 	"object-lock-legal-hold": beginVersions, "tagging-directive": {"CopyObject"}, "bucket-object-lock-enabled": {"CreateBucket"},
+	"transition-default-minimum-object-size": {"PutBucketLifecycleConfiguration"},
 }
 
 var beginVersions = []string{"PutObject", "CopyObject", "CreateMultipartUpload"}

@@ -187,6 +187,7 @@ func (s *server) getObject(r *request) error {
 		return r.missing(err)
 	}
 	r.describe(found.object, found.span)
+	s.describeExpiration(r, found.object)
 	if found.left < found.span.length {
 		r.conn.limitUnsent(unsentBytes)
 	}
@@ -210,6 +211,7 @@ func (s *server) headObject(r *request) error {
 		return err
 	}
 	r.describe(o, sp)
+	s.describeExpiration(r, o)
 	r.response.Header.SetContentLength(int(sp.length))
 	return nil
 }

@@ -207,6 +207,7 @@ func (s *server) putObject(r *request) error {
 	}
 	r.set("ETag", quoted(o.ETag()))
 	r.set(versionHeader, writtenVersion(o.VersionID))
+	s.describeExpiration(r, o)
 	r.setChecksum(o.Checksum, 0)
 	r.set("x-amz-checksum-type", checksumType(o.Checksum))
 	return nil
@@ -328,6 +329,7 @@ func (s *server) copyObject(r *request) error {
 			return err
 		}
 		r.set(versionHeader, writtenVersion(o.VersionID))
+		s.describeExpiration(r, o)
 		return r.writeXML("CopyObjectResult", copyResult{
 			quoted(o.ETag()), xmlTime(o.Modified), checksumElement(o.Checksum, len(o.Parts)), checksumType(o.Checksum),
 		})

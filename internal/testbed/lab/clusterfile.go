@@ -33,8 +33,12 @@ func format(c *topology.Cluster) []byte {
 		fmt.Fprintf(w, "disk_cache: %s\n", units.Exact(c.DiskCacheBytes))
 	}
 	fmt.Fprintf(w, "gateway_memory: %s\nnode_memory: %s\nhour_worth: %v\n", units.Exact(c.GatewayMemory), units.Exact(c.NodeMemory), c.HourWorth)
-	fmt.Fprintf(w, "timing: {dead_after: %v, reclaim_after: %v, abandon_after: %v, grace_period: %v, audit_every: %v, pack_after: %v}\n",
+	fmt.Fprintf(w, "timing: {dead_after: %v, reclaim_after: %v, abandon_after: %v, grace_period: %v, audit_every: %v, pack_after: %v",
 		t.DeadAfter, t.ReclaimAfter, t.AbandonAfter, t.Grace, t.AuditEvery, t.PackAfter)
+	if t.LifecycleDay != topology.WholeDay { // releases before 0.3.0 do not know the setting
+		fmt.Fprintf(w, ", lifecycle_day: %v", t.LifecycleDay)
+	}
+	fmt.Fprintln(w, "}")
 	fmt.Fprintf(w, "steps: {page: %d, batch: %d, slice: %d}\n", c.Steps.Page, c.Steps.Batch, c.Steps.Slice)
 	formatLinks(w, c)
 	fmt.Fprintln(w, "sites:")
