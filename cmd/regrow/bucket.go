@@ -20,7 +20,7 @@ type bucketCmd struct {
 	Public       bucketPublicCmd       `cmd:"" help:"Let anyone read a bucket's objects, with no key."`
 	Private      bucketPrivateCmd      `cmd:"" help:"End the public reading of a bucket."`
 	Versioning   bucketVersioningCmd   `cmd:"" help:"Keep what is overwritten or deleted in a bucket, or stop that."`
-	Lifecycle bucketLifecycleCmd `cmd:"" log:"no" help:"Show what a bucket's lifecycle rules would remove."`
+	Lifecycle    bucketLifecycleCmd    `cmd:"" log:"no" help:"Show what a bucket's lifecycle rules would remove."`
 	WriteOnce    bucketWriteOnceCmd    `cmd:"" help:"Forbid overwrites and deletes in a bucket, for good."`
 	Confirm      bucketConfirmCmd      `cmd:"" help:"Allow overwrites and deletes again after a restore."`
 	ReleaseHolds bucketReleaseHoldsCmd `cmd:"" help:"End the legal holds that a restore has put on a whole bucket."`
@@ -153,7 +153,7 @@ type bucketVersioningCmd struct {
 }
 
 func (*bucketVersioningCmd) Help() string {
-	return "It is the setting of S3's PutBucketVersioning. Old versions take room until they are deleted by their ids, and suspending keeps them.\n\n" +
+	return "It is the setting of S3's PutBucketVersioning. Old versions take room until they are deleted by their ids or by a lifecycle rule, and suspending keeps them.\n\n" +
 		example("regrow bucket versioning imagery on")
 }
 

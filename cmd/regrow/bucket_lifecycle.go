@@ -10,6 +10,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/catalog"
+	"github.com/regrow-archive/regrow/internal/ops/admin"
 )
 
 type bucketLifecycleCmd struct {

@@ -92,8 +92,8 @@ type Catalog struct {
 	settings     *lru.Cache[string, cached[bucketRecord]]
 	gauges       *lru.Cache[string, *gauge]
 	writeOnce    *lru.Cache[string, struct{}] // buckets; only a hint
-	rules *lru.Cache[rulesKey, Rules]
-	bulk         chan struct{}                // see InBulk
+	rules        *lru.Cache[rulesKey, Rules]
+	bulk         chan struct{} // see InBulk
 	now          func() time.Time
 	draw         func() uint64               // see WithSeed
 	reclaimAfter time.Duration               // see WithReclaimAfter

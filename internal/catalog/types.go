@@ -72,8 +72,8 @@ type Object struct {
 	rank       int64
 	otherUntil time.Time // see ChangedSince
 
-	secondShared bool // see SharesDate
-	rules uint64 // on reads and commits: its bucket's, for ExpirationOf
+	secondShared bool   // see SharesDate
+	rules        uint64 // on reads and commits: its bucket's, for ExpirationOf
 }
 
 // PartSize is one part of a completed object.
@@ -134,7 +134,7 @@ type Upload struct {
 	Life        int64        // the bucket's Created, for the labels
 
 	locking Locking // on reads: the bucket's
-	rules uint64 // likewise, for AbortOf
+	rules   uint64  // likewise, for AbortOf
 }
 
 // Part is one uploaded part.

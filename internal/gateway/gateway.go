@@ -40,6 +40,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/gateway/s3"
 	"github.com/regrow-archive/regrow/internal/gateway/underway"
 	"github.com/regrow-archive/regrow/internal/jobs"
+	"github.com/regrow-archive/regrow/internal/jobs/lifecycle"
 	"github.com/regrow-archive/regrow/internal/logbook"
 	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/failover"
@@ -85,7 +86,7 @@ type Gateway struct {
 	certificates certwatch.Watch
 	jobs         *jobs.Runner
 	logbook      *logbook.Book
-	lifecycle *lifecycle.Job
+	lifecycle    *lifecycle.Job
 	bill         *billing.Keeper
 
 	leaders failover.Sticky

@@ -50,7 +50,7 @@ type Progress struct {
 	Done     int64         // in the job's own unit
 	Finished bool          // the pass
 	Busy     time.Duration // how long it has used what its Rate is meant to spare
-	Idle time.Duration // for which it will have nothing to do
+	Idle     time.Duration // for which it will have nothing to do
 }
 
 // Owner is the first candidate that answers, or empty.

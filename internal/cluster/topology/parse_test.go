@@ -67,7 +67,7 @@ func TestTheExampleStatesTheRealDefaults(t *testing.T) {
 	if days := float64(15e12/implied.ScrubRate) / (24 * 3600); days < 11 || days > 13 {
 		t.Errorf("the scrub takes %.1f days for 15 TB", days)
 	}
-	if want := (Timing{15 * time.Minute, 15 * time.Minute, time.Hour, 6 * time.Hour, 7 * 24 * time.Hour, 24 * time.Hour}); implied.Timing != want {
+	if want := (Timing{15 * time.Minute, 15 * time.Minute, time.Hour, 6 * time.Hour, 7 * 24 * time.Hour, 24 * time.Hour, 24 * time.Hour}); implied.Timing != want {
 		t.Errorf("timing is %v, want %v", implied.Timing, want)
 	}
 }

@@ -179,7 +179,7 @@ func TestWhatIsNotOfferedIsRefused(t *testing.T) {
 		{"PUT", "/k?uploadId=1&partNumber=1", "X-Amz-Object-Lock-Mode", "COMPLIANCE"},
 		{"PUT", "/k", "X-Amz-Bucket-Object-Lock-Enabled", "true"},
 		{"POST", "/k?tagging"}, {"DELETE", "/k?retention"}, {"PUT", "/k?acl"}, {"PUT", "/k?partNumber=1"},
-		{"DELETE", "?versioning"}, {"PUT", "?lifecycle"}, {"PUT", "?encryption"}, {"PUT", "?policy"},
+		{"DELETE", "?versioning"}, {"POST", "?lifecycle"}, {"PUT", "?encryption"}, {"PUT", "?policy"},
 		{"DELETE", "?policy"}, {"DELETE", "/k?legal-hold"}, {"DELETE", "?object-lock"}, {"PUT", "/k?versionId=null"},
 		{"GET", "/k?torrent"}, {"GET", "?website"}, {"POST", ""}, {"POST", "/k?restore"}, {"PATCH", "/k"},
 	} {

@@ -67,7 +67,7 @@ func TestWhatWouldNotBeDoneIsNeverIgnored(t *testing.T) {
 	f := start(t)
 	f.want(200, "PUT", "/k", []byte("kept"))
 	f.answers(root, 501,
-		"PUT /k?notInventedYet", "DELETE /k?notInventedYet&name=a", "DELETE ?notInventedYet", "PUT /k?acl=true", "DELETE ?lifecycle=1",
+		"PUT /k?notInventedYet", "DELETE /k?notInventedYet&name=a", "DELETE ?notInventedYet", "PUT /k?acl=true", "DELETE ?replication=1",
 		"PUT /k?annotation&annotationName=a", "GET /k?annotation&annotationName=a", "DELETE /k?annotation&annotationName=a", "PUT /k?renameObject",
 		"DELETE /?uploadId=1", "DELETE /k?uploadid=1", "DELETE /k?version_id=7", "PUT /k?upload-id=1&part-number=1", "PUT /k?partNumber=",
 		"PUT /k?x-amz-meta-by=ana", "PUT /k?x-amz-acl=public-read", "PUT /k?x-amz-acl=public-read&X-Amz-Signature=",
