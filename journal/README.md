@@ -35,6 +35,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [usage](usage.md) | A bucket's usage is counted by following etcd's history, so a commit costs no more. |
 | [versions](versions.md) | A key has all its versions in one range, and a copy of the newest serves plain reads and listings. |
 | [two-doors](two-doors.md) | One function removes a version, and one amends its record in place. |
+| [lifecycle](lifecycle.md) | A daily pass suggests what the rules have made due, and each delete checks that nothing has changed since. |
 | [object-lock](object-lock.md) | A lock is in its version's record and in its labels. A restore that may have lost one holds the bucket. |
 | [tags](tags.md) | Tags are amended in place, except in write-once buckets. A copy that changes only headers keeps its stripes. |
 | [versions-in-s3](versions-in-s3.md) | Only a bucket's owner erases a version. `undelete` removes markers where that is enough, and otherwise copies through S3. |

@@ -17,8 +17,8 @@ type bucketLifecycleCmd struct {
 	clusterFlags
 	Bucket string `arg:"" help:"The bucket's name."`
 	Rule   string `help:"Try only the rule with this ID, even if it is disabled." placeholder:"ID"`
-	InDays uint16 `help:"Look so many days ahead." placeholder:"N"`
-	List   uint   `default:"10" help:"How many of the objects to name."`
+	InDays int    `help:"Look so many days ahead." placeholder:"N"`
+	List   int    `default:"10" help:"How many of the objects to name."`
 }
 
 func (*bucketLifecycleCmd) Help() string {
@@ -87,6 +87,10 @@ func (c *bucketLifecycleCmd) rules(ctx context.Context, cat *catalog.Catalog) (l
 }
 
 func (c *bucketLifecycleCmd) Run(ctx context.Context) error {
+	const mostDays = 36500
+	if c.InDays > mostDays {
+		return fmt.Errorf("--in-days is %d; use %d or fewer", c.InDays, mostDays)
+	}
 	cluster, err := admin.Connect(ctx, c.keys())
 	if err != nil {
 		return err
@@ -97,7 +101,7 @@ func (c *bucketLifecycleCmd) Run(ctx context.Context) error {
 		p := lifecyclePreview{Halted: halted, Totals: []*dueTotal{}, First: []dueEntry{}}
 		for at := (catalog.Sweep{}); err == nil && !at.Done; {
 			at, err = cat.Due(ctx, l, catalog.Day(day), time.Duration(c.InDays)*day, at, func(e catalog.Expiry) error {
-				p.add(e, int(c.List))
+				p.add(e, c.List)
 				return nil
 			})
 		}

@@ -1,7 +1,6 @@
 package gc_test
 
 import (
-	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"

@@ -1,10 +1,10 @@
 package replay_test
 
 import (
-	"strings"
 	"testing"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
