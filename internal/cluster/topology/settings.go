@@ -65,7 +65,7 @@ var (
 		{"abandon_after", live, func(c *Cluster) any { return c.Timing.AbandonAfter }},
 		{"grace_period", live, func(c *Cluster) any { return c.Timing.Grace }},
 		{"audit_every", live, func(c *Cluster) any { return c.Timing.AuditEvery }},
-		{"lifecycle_day", live, func(c *Cluster) any { return c.Timing.LifecycleDay }},
+		{"lifecycle_day", fixed, func(c *Cluster) any { return c.Timing.LifecycleDay }},
 		{"steps", restart(Node, Healer), func(c *Cluster) any { return c.Steps }},
 		{"workload", live, func(c *Cluster) any { return c.Workload }},
 	}

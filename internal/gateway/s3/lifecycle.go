@@ -77,10 +77,22 @@ func (r *lifecycleRule) conditions() (ruleConditions, error) {
 		return ruleConditions{}, malformed("A rule must have either a Filter or a Prefix. An empty Filter stands for the whole bucket.")
 	case f == nil:
 		return ruleConditions{Prefix: r.Prefix}, nil
-	case len(f.Tag)+count(f.Prefix != nil, f.ObjectSizeGreaterThan != nil, f.ObjectSizeLessThan != nil, f.And != nil) > 1:
-		return ruleConditions{}, malformed("A Filter has one condition at most. Put several in an And.")
+	case f.And == nil:
+		return f.ruleConditions, nil
 	}
-	return *cmp.Or(f.And, &f.ruleConditions), nil
+	// S3 wants several conditions only in an And. Ceph's clients also put them beside it or do without, and all must hold.
+	all := *f.And
+	all.Tag = append(slices.DeleteFunc(slices.Clone(f.Tag), func(t tag) bool { return slices.Contains(all.Tag, t) }), all.Tag...)
+	if !merge(&all.Prefix, f.Prefix) || !merge(&all.ObjectSizeGreaterThan, f.ObjectSizeGreaterThan) || !merge(&all.ObjectSizeLessThan, f.ObjectSizeLessThan) {
+		return all, malformed("A Filter and its And have different values for one condition.")
+	}
+	return all, nil
+}
+
+// merge is false if both are set, and differ.
+func merge[T comparable](into **T, other *T) bool {
+	*into = cmp.Or(*into, other)
+	return other == nil || **into == *other
 }
 
 func (c ruleConditions) narrow(rule *catalog.Rule) (err error) {

@@ -111,26 +111,27 @@ class Lockers:
             self.t.breach("locks", f"version {v.id} was acknowledged until {stamp(v.until)}, held {v.held}, and was gone at {stamp(v.gone)}")
 
 
+def every_kind_of_fault(t: Trial, over: threading.Event) -> None:
+    try:
+        for fault in (lambda: scattered(t, t.lab.tolerance), lambda: [break_site(t, t.rng.choice(t.lab.sites))]):
+            t.sleep(8)
+            with t.span("apart", site=None):
+                mends = fault()
+                t.sleep(12)
+                mend(t, mends)
+                t.heals()
+        lose(t, True, t.lab.metadata())
+    finally:
+        over.set()
+
+
 @scenario()
 def locks(t: Trial) -> None:
     """Versions are locked, extended, held and tagged against deletes, through scattered faults, a lost site and the loss of all metadata."""
     t.clients.large, lockers = False, Lockers(t)
     expect(t, "locks", [200], "PUT", BUCKET, headers={"x-amz-bucket-object-lock-enabled": "true"})
 
-    def faults() -> None:
-        try:
-            for fault in (lambda: scattered(t, t.lab.tolerance), lambda: [break_site(t, t.rng.choice(t.lab.sites))]):
-                t.sleep(8)
-                with t.span("apart", site=None):
-                    mends = fault()
-                    t.sleep(12)
-                    mend(t, mends)
-                    t.heals()
-            lose(t, True, t.lab.metadata())
-        finally:
-            lockers.stopping.set()
-
-    together(faults, *[lockers.keep] * 3, *[lockers.attack] * 4)
+    together(lambda: every_kind_of_fault(t, lockers.stopping), *[lockers.keep] * 3, *[lockers.attack] * 4)
     together(*(lambda n=n: [lockers.judge(v) for v in lockers.versions[n::16]] for n in range(16)))
     gone = sum(v.gone < math.inf for v in lockers.versions)
     t.history.event("figure" if gone and lockers.refused else "doubt",
