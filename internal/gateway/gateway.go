@@ -87,8 +87,9 @@ type Gateway struct {
 	logbook      *logbook.Book
 	bill         *billing.Keeper
 
-	leaders failover.Sticky
-	saved   atomic.Pointer[report.Totals] // the totals that were last made durable for a status
+	encrypting atomic.Bool // old data, as an operator has asked
+	leaders    failover.Sticky
+	saved      atomic.Pointer[report.Totals] // the totals that were last made durable for a status
 }
 
 // New puts a gateway together.
@@ -136,6 +137,7 @@ func New(c Config) *Gateway {
 	background := archiveFor(pace.Recode)
 	g.serveFiles(background)
 	g.recoder = g.newRecoder(background)
+	g.recoder.Encryption = g.newEncryption(background)
 	g.patrol = g.newPatrol()
 	g.doomed = check.NewDoomed(&g.patrol.Checker, g.archive.Labels, background)
 	g.certificates = certwatch.Watch{Cluster: c.Cluster, Site: c.Self.Site, HTTPS: c.S3.Certificate != nil, Records: c.Map.Records()}
@@ -236,6 +238,7 @@ func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
 	servers, ctx := errgroup.WithContext(ctx)
 	wg.Go(func() { g.doomed.Run(ctx) })
 	wg.Go(func() { g.runJobs(ctx) })
+	wg.Go(func() { g.followEncryption(ctx) })
 	wg.Go(func() { g.disputes.Run(ctx, g.patrol.Inspect, g.Log) })
 	servers.Go(func() error { return g.server.Serve(rest, inside, g.Identity, g.Log) })
 	servers.Go(func() error {

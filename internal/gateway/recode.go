@@ -39,6 +39,9 @@ func needsRecoding(c *topology.Cluster, v *volume.Volume) bool {
 // recodeShards gives the work to the sites that stayed in the last outage, since they have half of
 // each stripe at hand. A cluster that never had a site out has none.
 func (g *Gateway) recodeShards() []jobs.Shard {
+	if g.encrypting.Load() {
+		return g.encryptShards()
+	}
 	c := g.Cluster()
 	var last *volume.Volume
 	for _, v := range g.Map.Snapshot().Volumes {

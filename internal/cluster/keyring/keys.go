@@ -63,6 +63,12 @@ func (k *Keys) Refusal() error {
 var errNoneReady = fmt.Errorf("%w: new data is encrypted, and gateways in %d sites do not yet have a trusted key for that. "+
 	"Start them, or run `regrow keyring sync`", stripe.ErrNoKey, LeastSites)
 
+// Exposes says that an extent is not encrypted, or only with a key that is distrusted.
+func (k *Keys) Exposes(e stripe.Extent) bool {
+	_, trusted := k.trusted[e.Key]
+	return e.Framing != stripe.Encrypted || k.Has(e.Key) && !trusted
+}
+
 // Has says whether Find would succeed.
 func (k *Keys) Has(id stripe.KeyID) bool {
 	_, found := k.all[id]

@@ -9,6 +9,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 )
 
 // An Encrypted run is sealed with AES-256-GCM under a key of its own, which HKDF makes of a Key, a random salt and the stripe's id.
@@ -26,6 +27,11 @@ const (
 
 // ErrTag is an ErrChecksum that a forger can cause too.
 var ErrTag = fmt.Errorf("%w: it does not have its authentication tag", ErrChecksum)
+
+// AllEncrypted is true of no extents too.
+func AllEncrypted(extents []Extent) bool {
+	return !slices.ContainsFunc(extents, func(e Extent) bool { return e.Framing != Encrypted })
+}
 
 // runCipher seals or opens the pieces of one run. A piece is some bytes, and then their tag and salt. It is for one goroutine.
 type runCipher struct {

@@ -1,6 +1,7 @@
 package object
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -43,10 +44,10 @@ func (a *Archive) feed(ctx context.Context, to stripe.Verifier, b blocks, framed
 	return key.Plain(b.Extent, b.first, framed, 0).Feed(to)
 }
 
-// stamp adds what the archive says in every label of an object.
+// stamp adds what the archive says in every label of an object. A label that asks for MACs alone is left so: see catalog.PartsEncrypted.
 func (a *Archive) stamp(label stripe.Label) (stripe.Label, error) {
 	keys := a.Keys()
-	label.Cluster, label.Framing, label.RingKey = a.Map.Snapshot().Cluster(), keys.Framing(), keys.Writing()
+	label.Cluster, label.Framing, label.RingKey = a.Map.Snapshot().Cluster(), cmp.Or(label.Framing, keys.Framing()), keys.Writing()
 	return label, keys.Refusal()
 }
 

@@ -1,7 +1,9 @@
 package object
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -43,6 +45,19 @@ func (a *Archive) Labels(ctx context.Context, s protocol.QuarantinedStripe, at .
 		runs, offset = append(runs, stripe.Labelled{Label: *label, Extent: e}), e.End()
 	}
 	return runs, nil
+}
+
+// LabelOf reads the label in front of an extent.
+func (a *Archive) LabelOf(ctx context.Context, e stripe.Extent) (stripe.Label, error) {
+	v, err := a.volumeOf(ctx, e)
+	if err != nil {
+		return stripe.Label{}, err
+	}
+	runs, err := a.Labels(ctx, protocol.QuarantinedStripe{Ref: e.Ref(), Length: e.PartSize * uint32(v.Code().Parts())}, e.Offset)
+	if i := slices.IndexFunc(runs, func(r stripe.Labelled) bool { return r.Extent.Offset == e.Offset }); i >= 0 {
+		return runs[i].Label, nil
+	}
+	return stripe.Label{}, cmp.Or(err, unreadable(e.Stripe, errors.New("it has no label for the extent")))
 }
 
 // listed reads the labels of the runs that follow a directory.

@@ -1,5 +1,5 @@
 // Package recode moves objects to better stripes. A Packer gathers small ones, and a Recoder moves what was written on three
-// sites to four, once the missing site is back.
+// sites to four, once the missing site is back. On request it also moves what is not encrypted: see encrypt.go.
 //
 // The Recoder goes through the catalog, and copies each write (an object, one of its parts, or its trace) that
 // has a stripe on three sites. One transaction then puts the copy in the write's place, if the object
@@ -64,6 +64,8 @@ type Recoder struct {
 	Timing  func() topology.Timing
 	Log     *slog.Logger
 
+	Encryption *Encryption // optional
+
 	inSince time.Time // see Calm
 	packer  *Packer   // optional
 }
@@ -82,7 +84,7 @@ func (r *Recoder) Rate() jobs.Rate {
 
 // step recodes a page of a shard. The cursor passes only objects that have been tried.
 func (r *Recoder) step(ctx context.Context, s Shard, after []byte) (jobs.Progress, error) {
-	if after == nil && !r.Work(ctx) {
+	if after == nil && !r.encrypting() && !r.Work(ctx) {
 		return jobs.Progress{Finished: true}, ctx.Err()
 	}
 	page, after, err := r.Catalog.Page(ctx, s.Group, after, pageObjects)
@@ -101,9 +103,9 @@ func (r *Recoder) step(ctx context.Context, s Shard, after []byte) (jobs.Progres
 	return jobs.Progress{Cursor: after, Done: copied, Finished: after == nil}, ctx.Err()
 }
 
-// copyAll recodes the narrow writes of some objects, and counts their bytes. One that fails waits for the next pass.
+// copyAll recodes the wanted writes of some objects, and counts their bytes. One that fails waits for the next pass.
 func (r *Recoder) copyAll(ctx context.Context, entries []catalog.Entry) (copiedBytes, failedBytes int64) {
-	return r.copyChosen(ctx, entries, r.narrow)
+	return r.copyChosen(ctx, entries, r.wanted)
 }
 
 func (r *Recoder) copyChosen(ctx context.Context, entries []catalog.Entry, chosen func([]stripe.Extent) bool) (copiedBytes, failedBytes int64) {
@@ -166,13 +168,17 @@ func labelOfCopy(e catalog.Entry, w catalog.Write) stripe.Label {
 func (r *Recoder) recode(ctx context.Context, e catalog.Entry, w catalog.Write, sums *partSums) error {
 	ctx, committed := context.WithCancel(ctx) // until then no healer may bury the copy
 	defer committed()
+	label, err := r.label(ctx, e, w)
+	if err != nil {
+		return err
+	}
 	body, err := r.open(ctx, e, w, sums)
 	if err != nil {
 		return err
 	}
 	defer body.Close()
 	o := e.Object
-	written, err := r.Archive.Write(ctx, r.Catalog.Group(e.Bucket, o.Key), labelOfCopy(e, w), body, w.Size())
+	written, err := r.Archive.Write(ctx, r.Catalog.Group(e.Bucket, o.Key), label, body, w.Size())
 	if err != nil {
 		return err
 	}

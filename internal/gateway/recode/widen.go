@@ -8,17 +8,17 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 
-// inNarrowPack says that an object shares a coded stripe on three sites. To copy it alone would make whole copies of it again.
-func (p *Packer) inNarrowPack(e catalog.Entry) bool {
+// inWantedPack says that an object shares a coded stripe that is to be recoded. To copy it alone would make whole copies of it again.
+func (p *Packer) inWantedPack(e catalog.Entry) bool {
 	x := e.Object.Extents
-	return e.Object.Upload == "" && len(x) == 1 && x[0].Sharers > 1 && p.Recoder.narrow(x) && !p.Copies(x[0].Volume)
+	return e.Object.Upload == "" && len(x) == 1 && x[0].Sharers > 1 && p.Recoder.wanted(x) && !p.Copies(x[0].Volume)
 }
 
 // widen moves those packs of some objects that fall to a shard, each as one. It counts the bytes, and gives the objects that are in no such pack.
 func (p *Packer) widen(ctx context.Context, s Shard, page []catalog.Entry) (moved int64, others []catalog.Entry) {
 	tried := make(map[string]bool)
 	for _, e := range page {
-		if !p.inNarrowPack(e) {
+		if !p.inWantedPack(e) {
 			continue
 		}
 		q := &catalog.Queued{Bucket: e.Bucket, Blob: e.Object.Extents[0].Stripe.Blob()}
@@ -31,7 +31,7 @@ func (p *Packer) widen(ctx context.Context, s Shard, page []catalog.Entry) (move
 			moved += n
 		}
 	}
-	return moved, slices.DeleteFunc(page, p.inNarrowPack)
+	return moved, slices.DeleteFunc(page, p.inWantedPack)
 }
 
 // repack leaves to the next pass what does not fit one pack.
