@@ -81,11 +81,11 @@ func (c *Client) Exposure(ctx context.Context, progress recovery.Progress) (*Exp
 }
 
 // toRewrite is about the bytes that cross the links when a write is read in one site and stored again. It errs on the high side,
-// since some codes have each site compute parities of its own.
+// since a read finds some bytes in its own site, and some codes have each site compute parities of its own.
 func toRewrite(c *topology.Cluster, wide *code.Code, w catalog.Write) int64 {
 	sites := float64(wide.Shape().Sites)
 	far := (sites - 1) / sites
-	perByte := far + far*float64(wide.Fragments()*wide.Parts())/float64(wide.DataParts())
+	perByte := 1 + far*float64(wide.Fragments()*wide.Parts())/float64(wide.DataParts())
 	if w.Size() <= c.CopiesUpTo && w.Extents[0].Sharers < stripe.Crowd { // it is whole copies first, and may be packed later
 		perByte += sites - 1
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/catalog"
@@ -66,16 +65,18 @@ func (c *Client) Sealed(ctx context.Context, k *catalog.AccessKey) (*catalog.Acc
 
 // keyFinder has the keys of the pki folder. If those are not all, it asks the gateways, once for each key.
 func (c *Client) keyFinder(ctx context.Context) stripe.KeyFinder {
-	var found sync.Map
+	turn, asked := make(chan struct{}, 1), map[stripe.KeyID]*keyring.Keys{}
 	return func(id stripe.KeyID) (stripe.Key, error) {
-		find, _ := found.LoadOrStore(id, sync.OnceValues(func() (stripe.Key, error) {
+		turn <- struct{}{}
+		defer func() { <-turn }()
+		if asked[id] == nil {
 			ring, err := c.ringThat(ctx, func(r keyring.Ring) bool { return slices.Contains(r.IDs(), id) })
 			if err != nil {
 				return stripe.Key{}, fmt.Errorf("%w: %w", stripe.ErrNoKey, err)
 			}
-			return ring.Keys(keyring.Entry{}).Find(id)
-		}))
-		return find.(func() (stripe.Key, error))()
+			asked[id] = ring.Keys(keyring.Entry{})
+		}
+		return asked[id].Find(id)
 	}
 }
 

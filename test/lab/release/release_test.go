@@ -20,6 +20,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/control/edition"
+	"github.com/regrow-archive/regrow/internal/ops/admin"
 	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
@@ -270,6 +271,25 @@ func readRelease(t *testing.T, file string) {
 	fixture.RestoreMetadata(c)
 	check()
 	c.VerifyAtTolerance(c.Sites[0]) // the parities too are as they were
+}
+
+// encryptRelease has all that a release stored written again.
+func encryptRelease(t *testing.T, file string) {
+	c, _ := unpack(t, file)
+	c.Up()
+	check := checkOf(t, c)
+	finishUpgrade(t, c)
+	var left admin.Exposure
+	if c.Must(json.Unmarshal(c.Run("encrypt", "--start", "--json"), &left)); !left.Asked || left.Exposed <= int64(len(c.Stored)) {
+		t.Fatalf("with %d objects and a write-once one, it begins with %+v", len(c.Stored), left)
+	}
+	c.Eventually("all is encrypted", func() error {
+		if c.Must(json.Unmarshal(c.Run("encrypt", "--json"), &left)); left.Exposed > 0 || left.Asked {
+			return fmt.Errorf("%+v", left)
+		}
+		return nil
+	})
+	check()
 }
 
 // readWithoutRepair has no object written or freed, since repair may rightly complete one that it meets half-way. So whatever it
