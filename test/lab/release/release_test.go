@@ -127,6 +127,7 @@ func TestWhatEachReleaseStoredIsRead(t *testing.T) {
 	// A recording has its addresses, so each of these ends before the next lab starts on it.
 	for name, test := range map[string]func(*testing.T, string){
 		"from its groups": readRelease, "with its metadata lost": recoverRelease, "with no repair": readWithoutRepair,
+		"encrypted on request": encryptRelease,
 	} {
 		t.Run(name, func(t *testing.T) {
 			for _, version := range release.Published {
