@@ -31,6 +31,7 @@ func (f clusterFlags) withMetadata(ctx context.Context, run func(recovery.Cluste
 		return err
 	}
 	defer cluster.Close()
+	cluster.LostKeys = f.lostKeys
 	var b bars
 	defer b.abandon()
 	return cluster.AwaitMetadata(ctx, b.count, func(c recovery.Cluster) error {

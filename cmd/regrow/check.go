@@ -65,7 +65,10 @@ func (c *checkCmd) Run(ctx context.Context) error {
 			return inDanger || unreachable
 		}))
 	})
-	if err == nil && len(r.Unreadable) > 0 {
+	if err == nil && len(r.Keyless) > 0 {
+		return fmt.Errorf("%s cannot be read, since the gateways lack the keys %v; run `regrow keyring sync` with a copy of pki/keyring that has them",
+			units.Plural(len(r.Keyless), "object"), r.MissingKeys)
+	} else if err == nil && len(r.Unreadable) > 0 {
 		return fmt.Errorf("%s cannot be read; `regrow explain BUCKET/KEY` shows what is missing", units.Plural(len(r.Unreadable), "object"))
 	} else if err == nil && len(r.Unreachable) > 0 {
 		return fmt.Errorf("%s cannot be reached now; `regrow status` shows the nodes that do not answer", units.Plural(len(r.Unreachable), "object"))

@@ -15,6 +15,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/regrow-archive/regrow/internal/base/buffer"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/control/edition"
 	"github.com/regrow-archive/regrow/internal/ops/metrics"
@@ -32,6 +33,8 @@ type clusterFlags struct {
 	Dir     string `help:"A lab's folder." placeholder:"D" type:"path" xor:"cluster"`
 	Cluster string `help:"A cluster file, with its pki folder beside it (default: $REGROW_CLUSTER, or ./cluster.yaml)." placeholder:"FILE" type:"path" xor:"cluster"`
 	outputFlags
+
+	lostKeys []stripe.KeyID // see restoreCmd
 }
 
 // An operation is a command that has clusterFlags.

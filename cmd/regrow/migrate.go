@@ -38,6 +38,7 @@ func (f clusterFlags) migrate(ctx context.Context, backup string, acceptLoss boo
 		return nil, err
 	}
 	defer client.Close()
+	client.LostKeys = f.lostKeys
 	var b bars
 	defer b.abandon()
 	r, err := migrate.Run(ctx, client, migrate.Options{

@@ -9,6 +9,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/catalog"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
 )
 
@@ -22,6 +23,9 @@ type restoreCmd struct {
 	LostObjects bool     `help:"Also bring back the objects that are on the nodes, and whose records were lost or forged."`
 	Group       []string `help:"Rebuild the map although it seems sound, or seek lost objects in these of the catalog's groups." placeholder:"NAME"`
 	DryRun      bool     `help:"Report what would be restored, and change nothing."`
+	// LostKey lets a restore pass over the data of a key that no copy of the ring has. It is off because that data is then freed.
+	// Use it only when every copy has been tried. See journal/encryption.md.
+	LostKey []stripe.KeyID `help:"A key of the ring that is lost for good. What it encrypted counts as unreadable." placeholder:"ID"`
 	lossFlag
 	clusterFlags
 }
@@ -41,6 +45,7 @@ func (*restoreCmd) Help() string {
 }
 
 func (c *restoreCmd) Run(ctx context.Context) error {
+	c.lostKeys = c.LostKey
 	switch {
 	case c.NoBackup && c.File+c.Backup != "":
 		return errors.New("name a backup file or say --no-backup, but not both")

@@ -16,6 +16,8 @@ type Settings struct {
 	// Quota keeps one bucket from filling the archive. There is none at first, since only its owner knows the size. Set it where
 	// several share a cluster. In three runs, writes went on for 1.2 to 2.9 s after it was reached. See journal/usage.md.
 	Quota int64 `cbor:"3,keyasint,omitempty"` // in bytes; zero for none
+	// Encryption is the rule that a client has put, to be given back. Objects are encrypted whatever it says.
+	Encryption string `cbor:"10,keyasint,omitempty"`
 }
 
 // Configure changes a bucket's settings. After ErrUnknown they may hold for some keys only, until it is repeated or Buckets is asked.
@@ -41,7 +43,8 @@ func (c *Catalog) Configure(ctx context.Context, name string, edit func(*Setting
 		edit(&next)
 		// It is written to every group. Only clients set rules, and they must not use up a group's last room.
 		full := c.eachGroup(func(g *group) error { return c.room(g.id) })
-		if full != nil && next.CORS != "" && next.CORS != b.Settings.CORS {
+		sets := func(next, was string) bool { return next != "" && next != was }
+		if full != nil && (sets(next.CORS, b.Settings.CORS) || sets(next.Encryption, b.Settings.Encryption)) {
 			return full
 		}
 		next.Changed = max(c.now().UnixMilli(), b.Settings.Changed+1)

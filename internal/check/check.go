@@ -47,6 +47,7 @@ type Checker struct {
 	Catalog *catalog.Catalog
 	Map     Map
 	Inspect func(context.Context, topology.SiteID, *protocol.InspectRequest) (*protocol.Inspection, error)
+	Keys    func(context.Context) stripe.KeyFinder // those that the gateways have; optional
 }
 
 // Finding is an object that is not whole, if every node that did not answer counts as missing.
@@ -187,6 +188,10 @@ type Result struct {
 	Unreachable []string `json:"unreachable"` // those of the degraded that cannot be read until absent nodes answer
 
 	OnDeadNodes []string `json:"on_dead_nodes,omitempty"` // those of the unreadable that are not lost if dead nodes return with their disks
+
+	// Keyless objects cannot be read, whatever the nodes have, until the gateways get the MissingKeys.
+	Keyless     []string       `json:"keyless,omitempty"`
+	MissingKeys []stripe.KeyID `json:"missing_keys,omitempty"`
 }
 
 // Run examines every object of a walk, and adds what is unreadable or in danger to the register. It has forged fragments mended.
@@ -222,12 +227,27 @@ func (c *Checker) Run(ctx context.Context, w catalog.Walk, depth protocol.Depth,
 		}
 		_, _ = r.enter(ctx, grades) // a map that takes no writes is a problem in the status already
 		c.settle(ctx, found)
+		keyless := c.keyless(ctx, objects)
+		_ = r.enterKeyless(ctx, keyless)
+		for _, w := range keyless {
+			result.Keyless = append(result.Keyless, w.Name.String())
+			if !slices.Contains(result.MissingKeys, w.Key) {
+				result.MissingKeys = append(result.MissingKeys, w.Key)
+			}
+		}
 		result.Checked, done = result.Checked+int64(len(objects)), end
 	}
+	result.Keyless = inOrder(result.Keyless)
+	// They are out of reach, for whoever does not know the list above.
+	result.Unreachable = inOrder(append(result.Unreachable, result.Keyless...))
+	result.Degraded = inOrder(append(result.Degraded, result.Keyless...))
 	slices.Sort(result.Unreadable)
 	slices.Sort(result.OnDeadNodes)
-	slices.Sort(result.Degraded)
 	slices.Sort(result.InDanger)
-	slices.Sort(result.Unreachable)
 	return result, nil
+}
+
+func inOrder(names []string) []string {
+	slices.Sort(names)
+	return slices.Compact(names)
 }

@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -45,7 +46,8 @@ type Doomed struct {
 }
 
 type reading struct {
-	runs []run
+	runs  []run
+	noKey error // says nothing about the stripe
 	failure
 }
 
@@ -307,6 +309,9 @@ func (d *Doomed) readOnce(ctx context.Context, s protocol.QuarantinedStripe) rea
 	labels, err := d.labels(ctx, s)
 	last := r.failure
 	r = reading{}
+	if errors.Is(err, stripe.ErrNoKey) {
+		r.noKey = err
+	}
 	incomplete := err != nil || len(labels) == 0
 	if incomplete && !d.checker.torn(ctx, s.Ref) {
 		r.failure = last.again(d.now())

@@ -37,6 +37,9 @@ func (d *Doomed) examine(ctx context.Context, s protocol.QuarantinedStripe, rele
 	if err != nil {
 		return protocol.Examination{}, err
 	}
+	if read.noKey != nil { // and what is not examined is not erased
+		return protocol.Examination{}, read.noKey
+	}
 	odd, differing, replaced, err := d.byTheirKeys(ctx, bound)
 	if err != nil {
 		return protocol.Examination{}, err

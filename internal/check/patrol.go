@@ -74,6 +74,9 @@ func (p *Patrol) Step(ctx context.Context, cursor []byte) (jobs.Progress, error)
 	}
 	here, checked := p.Look(ctx, objects, protocol.InIndex, &p.Site), int64(len(objects))
 	progress.Busy = here.Took
+	if err := p.Register.enterKeyless(ctx, p.keyless(ctx, objects)); err != nil {
+		return progress, err
+	}
 	objects = slices.DeleteFunc(objects, func(o catalog.Stored) bool {
 		listed := slices.ContainsFunc(list, func(e entry) bool { return e.Name == o.Name })
 		return listed || !here.lacks(o) && here.grade(o, p.Down) < InDanger

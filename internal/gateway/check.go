@@ -71,7 +71,8 @@ func (g *Gateway) newChecker() check.Checker {
 		}
 		return elsewhere.Inspect(ctx, site, q)
 	}
-	return check.Checker{Cluster: g.Cluster, Catalog: g.S3.Catalog, Map: g.Map, Inspect: inspect}
+	keys := func(ctx context.Context) stripe.KeyFinder { return g.archive.Finder(ctx) } // which is made after the first checker
+	return check.Checker{Cluster: g.Cluster, Catalog: g.S3.Catalog, Map: g.Map, Inspect: inspect, Keys: keys}
 }
 
 // addCutOff lists as silent the sites that this gateway does not reach, in each volume that it cannot read without them.

@@ -133,7 +133,7 @@ func New(c Config) *Gateway {
 	}
 	g.archive = archiveFor(pace.Foreground)
 	g.S3.LogRoom, g.S3.Lost = g.archive.AwaitRoom, g.archive.Lost
-	g.S3.Keys = g.archive.Finder
+	g.S3.Keys, g.S3.Encrypts = g.archive.Finder, c.Ring.Encrypts
 	g.S3.OldLedgers = func() bool { return c.Cluster().Edition.ClusterFormat() < release.SecondFormat }
 	background := archiveFor(pace.Recode)
 	g.serveFiles(background)

@@ -75,6 +75,7 @@ func (g *Gateway) addRecords(ctx context.Context, s *report.Status) {
 	ctx, cancel := context.WithTimeout(ctx, reportLimit)
 	defer cancel()
 	err := cmp.Or(g.jobs.Report(ctx, s), g.backlogs().Report(ctx, s), g.patrol.Register.Report(ctx, s), g.certificates.Report(ctx, s))
+	err = cmp.Or(err, g.patrol.ReportKeyless(ctx, g.Ring.Keys().Has, s))
 	if err != nil && s.Healthy {
 		s.Add(report.Problem{
 			Kind: report.NoAnswer, Severity: report.Error, Subject: topology.MapGroup,

@@ -123,9 +123,14 @@ func (k *Keeper) publish(ring, stored keyring.Ring) {
 	k.now.Store(s)
 }
 
+// Encrypts says that new data is encrypted, or else refused. Once it is true it stays so.
+func (k *Keeper) Encrypts() bool {
+	return !k.Unencrypted && k.Cluster().Edition.ClusterFormat() >= release.ThirdFormat
+}
+
 // Keys are those to read and write with now.
 func (k *Keeper) Keys() *keyring.Keys {
-	if k.Unencrypted || k.Cluster().Edition.ClusterFormat() < release.ThirdFormat {
+	if !k.Encrypts() {
 		return k.now.Load().byRoot
 	}
 	return k.now.Load().byNewest

@@ -217,6 +217,8 @@ func TestOnlyTheStripesChange(t *testing.T) {
 			}
 			if want.Part != catalog.TracePart {
 				want.Sum = was.Checksum.Algorithm
+			} else if was.Key == "paged" { // whose trace speaks for parts that are not encrypted
+				want.Framing = stripe.Authenticated
 			}
 			if got, copied := w.labels[write.Extents[0].Stripe]; copied && !reflect.DeepEqual(got, want) {
 				t.Errorf("a copy is labelled %+v, want %+v", got, want)

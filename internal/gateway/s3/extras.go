@@ -35,6 +35,7 @@ var honouredHeaders = strings.Fields("content-sha256 date decoded-content-length
 var ownHeaders = map[string][]string{
 	"tagging": beginVersions, "object-lock-mode": beginVersions, "object-lock-retain-until-date": beginVersions,
 	"object-lock-legal-hold": beginVersions, "tagging-directive": {"CopyObject"}, "bucket-object-lock-enabled": {"CreateBucket"},
+	"server-side-encryption": beginVersions,
 }
 
 var beginVersions = []string{"PutObject", "CopyObject", "CreateMultipartUpload"}
@@ -111,6 +112,8 @@ func checkHeaders(r *request, op *operation) error {
 		case op.ignoresHeader(name, string(value)):
 		case ownHeaders[name] != nil:
 			return notImplemented("x-amz-%s on %s, but only on %s", name, op.name, strings.Join(ownHeaders[name], ", "))
+		case otherEncryption(name) != nil:
+			return otherEncryption(name)
 		case idleHeaders[name] != nil:
 			return notImplemented("x-amz-%s: %s", name, value)
 		default:

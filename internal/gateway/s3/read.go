@@ -234,6 +234,7 @@ func (r *request) describeRefusal(o *catalog.Object, err error) {
 }
 
 func (r *request) describe(o *catalog.Object, sp span) {
+	r.setEncrypted(o.Encrypted())
 	r.set("Accept-Ranges", "bytes")
 	h := o.Headers
 	h.ContentType = cmp.Or(h.ContentType, "binary/octet-stream")

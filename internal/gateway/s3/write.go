@@ -160,6 +160,9 @@ func (s *server) storeTrace(
 		return err
 	}
 	label.Part = catalog.TracePart
+	if !catalog.PartsEncrypted(chosen) {
+		label.Framing = stripe.Authenticated
+	}
 	return s.store(ctx, label, s.contentOf(ctx, body, int64(len(trace))), func(b stored) error {
 		o.Trace = b.extents
 		return publish()
@@ -168,7 +171,9 @@ func (s *server) storeTrace(
 
 // admit reads what a write says about its object, and refuses early what the commit would refuse.
 func (s *server) admit(r *request) (p catalog.Properties, a *catalog.Admission, err error) {
-	if p.Headers, err = r.objectHeaders(); err != nil {
+	if err = s.checkEncryption(r); err != nil {
+		return p, nil, err
+	} else if p.Headers, err = r.objectHeaders(); err != nil {
 		return p, nil, err
 	} else if p.Tags, err = r.headerTags(); err != nil {
 		return p, nil, err
@@ -207,6 +212,7 @@ func (s *server) putObject(r *request) error {
 	}
 	r.set("ETag", quoted(o.ETag()))
 	r.set(versionHeader, writtenVersion(o.VersionID))
+	r.setEncrypted(o.Encrypted())
 	r.setChecksum(o.Checksum, 0)
 	r.set("x-amz-checksum-type", checksumType(o.Checksum))
 	return nil
@@ -315,7 +321,7 @@ func (s *server) copyObject(r *request) error {
 		return invalidArgument("A copy takes x-amz-tagging only with x-amz-tagging-directive: REPLACE.")
 	case directive != "COPY" && directive != "REPLACE":
 		return s3err.GetInvalidArgumentErr(s3err.InvalidArgMetadataDirective, directive)
-	case keep.headers && keep.tags && claim.algorithm == "" && from == r.named():
+	case keep.headers && keep.tags && claim.algorithm == "" && r.header(encryptionHeader) == "" && from == r.named():
 		return s3err.GetAPIError(s3err.ErrInvalidCopyDest)
 	case r.header("X-Amz-Copy-Source-Range") != "":
 		return invalidArgument("Only a part can be copied from a range.")
@@ -328,6 +334,7 @@ func (s *server) copyObject(r *request) error {
 			return err
 		}
 		r.set(versionHeader, writtenVersion(o.VersionID))
+		r.setEncrypted(o.Encrypted())
 		return r.writeXML("CopyObjectResult", copyResult{
 			quoted(o.ETag()), xmlTime(o.Modified), checksumElement(o.Checksum, len(o.Parts)), checksumType(o.Checksum),
 		})

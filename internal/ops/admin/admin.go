@@ -16,6 +16,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/clustermap"
 	"github.com/regrow-archive/regrow/internal/control/clock"
@@ -37,6 +38,9 @@ const (
 
 // Client operates one cluster.
 type Client struct {
+	// LostKeys of the ring are gone for good, by the operator's word. A restore goes on without what they encrypted.
+	LostKeys []stripe.KeyID
+
 	keys     pki.Folder
 	held     *edition.Holder
 	identity *pki.Identity

@@ -64,7 +64,7 @@ func (c *Client) WithMetadata(ctx context.Context, f func(recovery.Cluster) erro
 		failure = c.catalogFrom(site, func(objects *catalog.Catalog) error {
 			return f(recovery.Cluster{
 				File: c.Cluster(), Site: site, Map: etcd, Catalog: objects, Via: c.via, Latest: c.askAround, RootSecret: c.rootSecret,
-				Keys:    c.keyFinder(ctx),
+				Keys:    c.keyFinder(ctx, c.ringThat),
 				Archive: func() (*archive.Archive, error) { return c.archive(site) },
 				Ledgers: func(ctx context.Context) (report.Group, error) { return c.examineLedgers(ctx, site) },
 			})

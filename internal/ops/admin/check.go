@@ -8,6 +8,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/check"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/clustermap"
 	"github.com/regrow-archive/regrow/internal/etcd/access"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
@@ -28,6 +29,8 @@ func (c *Client) Check(
 				return err
 			}
 		}
+		served := c.keyFinder(ctx, c.ringOfGateways)
+		checker.Keys = func(context.Context) stripe.KeyFinder { return served }
 		result, err = checker.Run(ctx, catalog.Walk{Bucket: bucket, Prefix: prefix}, depth, register, progress)
 		return err
 	})

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/keyring"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/ops/recovery"
 	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
@@ -63,18 +65,26 @@ func (c *Client) Sealed(ctx context.Context, k *catalog.AccessKey) (*catalog.Acc
 	return k.SealedWith(key), cmp.Or(err, keys.Refusal())
 }
 
-// keyFinder has the keys of the pki folder. If those are not all, it asks the gateways, once for each key.
-func (c *Client) keyFinder(ctx context.Context) stripe.KeyFinder {
+// ringSource gives a ring that is enough, if it can.
+type ringSource func(_ context.Context, enough func(keyring.Ring) bool) (keyring.Ring, error)
+
+// keyFinder asks its source once for each key.
+func (c *Client) keyFinder(ctx context.Context, from ringSource) stripe.KeyFinder {
 	turn, asked := make(chan struct{}, 1), map[stripe.KeyID]*keyring.Keys{}
 	return func(id stripe.KeyID) (stripe.Key, error) {
 		turn <- struct{}{}
 		defer func() { <-turn }()
 		if asked[id] == nil {
-			ring, err := c.ringThat(ctx, func(r keyring.Ring) bool { return slices.Contains(r.IDs(), id) })
-			if err != nil {
+			ring, err := from(ctx, func(r keyring.Ring) bool { return slices.Contains(r.IDs(), id) })
+			if errors.Is(err, errNoRing) { // so it is not known to be missing
+				return stripe.Key{}, err
+			} else if err != nil {
 				return stripe.Key{}, fmt.Errorf("%w: %w", stripe.ErrNoKey, err)
 			}
 			asked[id] = ring.Keys(keyring.Entry{})
+		}
+		if !asked[id].Has(id) && slices.Contains(c.LostKeys, id) {
+			return stripe.Key{}, fmt.Errorf("%w: %v", recovery.ErrKeyGivenUp, id)
 		}
 		return asked[id].Find(id)
 	}
@@ -87,15 +97,26 @@ func (c *Client) ringThat(ctx context.Context, enough func(keyring.Ring) bool) (
 	if err != nil || enough(ring) {
 		return ring, err
 	}
-	for t := range c.offerRing(ctx, keyring.Ring{Cluster: ring.Cluster}) {
+	theirs, _ := c.ringOfGateways(ctx, enough)
+	return ring.Merge(theirs)
+}
+
+// ringOfGateways is ringThat without the folder.
+func (c *Client) ringOfGateways(ctx context.Context, enough func(keyring.Ring) bool) (keyring.Ring, error) {
+	ring, silence := keyring.Ring{Cluster: c.Cluster().Name}, errNoRing
+	for t := range c.offerRing(ctx, ring) {
 		if t.err != nil {
 			continue
-		} else if ring, _ = ring.Merge(t.answer.Ring); enough(ring) { // one that is refused gives no keys
+		}
+		silence = nil
+		if ring, _ = ring.Merge(t.answer.Ring); enough(ring) { // one that is refused gives no keys
 			break
 		}
 	}
-	return ring, nil
+	return ring, silence
 }
+
+var errNoRing = errors.New("no gateway answers with its key ring")
 
 // traded is a gateway's answer to a ring.
 type traded struct {

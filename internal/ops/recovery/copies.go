@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -58,7 +57,7 @@ func (c Cluster) CopiesSince(ctx context.Context, since, newestObject time.Time,
 			return nil
 		}
 		writes, err := r.read(ctx, blob)
-		if errors.Is(err, stripe.ErrNoKey) { // to go on would leave the copies without records
+		if err := stopForKey(err); err != nil { // to go on would leave the copies without records
 			return err
 		}
 		mu.Lock()

@@ -3,7 +3,6 @@ package recovery
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -47,7 +46,7 @@ type salvage struct {
 
 	mu     sync.Mutex
 	report *Report
-	noKey  error                         // of a read. It is no loss, so it cannot be accepted as one
+	noKey  error                         // see stopForKey
 	packs  map[stripe.ID]func() []*write // see readListed
 }
 
@@ -171,9 +170,7 @@ func (s *salvage) readBlob(ctx context.Context, blob []source) []*write {
 func (s *salvage) noteRead(writes []*write, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if errors.Is(err, stripe.ErrNoKey) {
-		s.noKey = err
-	}
+	s.noKey = cmp.Or(s.noKey, stopForKey(err))
 	if err != nil {
 		s.report.Unreadable++
 	}

@@ -12,10 +12,13 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/catalog"
+	"github.com/regrow-archive/regrow/internal/cluster/keyring"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/ops/admin"
+	"github.com/regrow-archive/regrow/internal/ops/recovery"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -113,6 +116,50 @@ func TestOldDataIsEncryptedOnRequestWithinItsBillAndCanStillBeFound(t *testing.T
 	})
 }
 
+// The operator's copy of the ring is from before a key was added, and the gateways have lost their folders.
+func TestAKeyThatNobodyHasIsFoundByTheChecksAndCanBeGivenUp(t *testing.T) {
+	labtest.Simulate(t, quickToErase, func(t *testing.T, c *labtest.Cluster) {
+		ctx, file := t.Context(), pki.KeyRingFile(c.PKI())
+		c.Stored = []load.Object{{Key: "lost/earlier", Seed: 1, Size: 2000}}
+		c.Must(c.Clients[0].Put(ctx, c.Stored[0]))
+		earlier, err := os.ReadFile(file)
+		c.Must(err)
+		syncKeyRing(t, c, func(r keyring.Ring) (keyring.Ring, error) { return r.WithNewKey(time.Now()) })
+		c.Must(c.Clients[0].Put(ctx, load.Object{Key: "lost/later", Seed: 2, Size: 2000}))
+		c.Must(os.WriteFile(file, earlier, 0o600))
+		eraseGateways(c)
+		c.Await("the patrol has found it", func(s *report.Status) bool { return !s.Healthy && fixture.Warns(s, "key-lost") })
+		operator, err := c.Admin()
+		c.Must(err)
+		defer operator.Close()
+		r, err := operator.Check(ctx, "", "", protocol.InIndex, func(int64) {})
+		if c.Must(err); !slices.Equal(r.Keyless, []string{labtest.Bucket + "/lost/later"}) || len(r.MissingKeys) != 1 || len(r.Unreachable) != 1 {
+			t.Fatalf("the check gives %+v", r)
+		}
+
+		time.Sleep(time.Minute)
+		fixture.LoseRecords(t, c, "lost/", true)
+		operator.LostKeys = r.MissingKeys
+		c.Must(operator.WithMetadata(ctx, func(cluster recovery.Cluster) error {
+			_, err := recovery.Restore(ctx, cluster, recovery.Options{LostObjects: true, AcceptLoss: true, Progress: func(string, int, int) {}})
+			return err
+		}))
+		c.Verify(c.Clients)
+		if fixture.Warns(c.Status(), "key-lost") {
+			t.Error("the status names a key that no object needs")
+		}
+	})
+}
+
+func eraseGateways(c *labtest.Cluster) {
+	var gateways []string
+	for _, site := range c.Sites {
+		gateways = append(gateways, labtest.Names(c.Processes("gateway", site))...)
+	}
+	c.Lab("destroy", gateways...)
+	c.Lab("start", gateways...)
+}
+
 func TestALostKeyRingIsNamedAndCostsNothingOnceItIsBack(t *testing.T) {
 	labtest.Simulate(t, quickToErase, func(t *testing.T, c *labtest.Cluster) {
 		ctx, client, kept, lost := t.Context(), c.Clients[0], ofEachKind("kept/"), ofEachKind("lost/")
@@ -121,12 +168,7 @@ func TestALostKeyRingIsNamedAndCostsNothingOnceItIsBack(t *testing.T) {
 		time.Sleep(time.Minute)
 		file, aside := pki.KeyRingFile(c.PKI()), filepath.Join(c.Dir, "keyring")
 		c.Must(os.Rename(file, aside))
-		var gateways []string
-		for _, site := range c.Sites {
-			gateways = append(gateways, labtest.Names(c.Processes("gateway", site))...)
-		}
-		c.Lab("destroy", gateways...)
-		c.Lab("start", gateways...)
+		eraseGateways(c)
 		c.Await("the status says so", func(s *report.Status) bool { return fixture.Warns(s, "no-key-ring") })
 		named := func(what string, err error) {
 			if !strings.Contains(fmt.Sprint(err), stripe.ErrNoKey.Error()) {

@@ -41,7 +41,8 @@ assert there.get_object(**at("small"), Range="bytes=10-19")["Body"].read() == da
 refused("304", there.get_object, **at("small"), IfNoneMatch=etag)
 refused("PreconditionFailed", there.get_object, **at("small"), IfMatch='"other"')
 refused("BadDigest", here.put_object, **at("small"), Body=b"other", ChecksumSHA256=sha256)
-refused("NotImplemented", here.put_object, **at("small"), Body=b"other", ServerSideEncryption="AES256")
+refused("NotImplemented", here.put_object, **at("small"), Body=b"other", ServerSideEncryption="aws:kms")
+assert here.head_object(**at("small"))["ServerSideEncryption"] == "AES256"
 refused("NoSuchKey", there.get_object, **at("absent"))
 
 # boto3 sends, copies and fetches this one in parts.
