@@ -19,7 +19,8 @@ var budgets = map[string]int{
 	"docs/operations.md": 1900,
 	"docs/recovery.md":   1400,
 	"docs/lost-log.md":   750,
-	"docs/runbook.md":    2350,
+	"docs/runbook.md":    2400,
+	"docs/encryption.md": 800,
 	"docs/sites.md":      600,
 	"docs/slow-parts.md": 750,
 	"docs/cache.md":      400,
@@ -36,7 +37,7 @@ var budgets = map[string]int{
 	"docs/performance.md": 1150,
 	"docs/promises.md":    1900,
 	"docs/s3.md":          1900,
-	"docs/security.md":    1700,
+	"docs/security.md":    1600,
 
 	"docs/architecture.md":  1200,
 	"docs/codes.md":         1200,

@@ -79,7 +79,7 @@ func (c *initCmd) Run() error {
 		fmt.Fprintf(w, "The first S3 key:\t%s\nS3 clients must trust:\t%s\n\n", keyFile, trustFile)
 		fmt.Fprintln(w, "Keep pki/authority here. Give each machine pki/trust, which has the topology, and the pki/identity/NAME")
 		fmt.Fprintln(w, "of its own processes, and give gateways pki/root-key.json and pki/keyring too. docs/install.md has the steps.")
-		fmt.Fprintln(w, "Keep a copy of pki/keyring outside the cluster: it has the keys of the stored data.")
+		fmt.Fprintln(w, "Keep a copy of pki/keyring outside the cluster: the stored data cannot be read without it.")
 		fmt.Fprintln(w, "Give ledgers pki/archive-key, and keep a copy: the catalog cannot be restored without it.")
 		printList(w, "Warnings", warnings)
 	})

@@ -19,7 +19,7 @@ import (
 type keyringCmd struct {
 	Sync     keyringSyncCmd     `cmd:"" help:"Give pki/keyring and the gateways the keys that any of them has, and list them."`
 	Add      keyringAddCmd      `cmd:"" help:"Draw a new key for new data."`
-	Distrust keyringDistrustCmd `cmd:"" help:"Stop believing the MACs of keys that were stolen."`
+	Distrust keyringDistrustCmd `cmd:"" help:"Stop using and believing keys that were stolen."`
 }
 
 func (*keyringCmd) Help() string {
@@ -56,7 +56,7 @@ type keyringDistrustCmd struct {
 
 func (*keyringDistrustCmd) Help() string {
 	return "This cannot be undone. What those keys wrote is still read, but is verified by reading it again from other sites, " +
-		"which sends several times the bytes. If no key is left for new data, a new one is drawn.\n\n" +
+		"which sends several times the bytes, until `regrow encrypt` has written it again. If no key is left for new data, a new one is drawn.\n\n" +
 		example("regrow keyring distrust 9c41e07a --cluster cluster.yaml", "regrow keyring distrust --all --cluster cluster.yaml")
 }
 
@@ -127,7 +127,7 @@ func (f clusterFlags) syncKeyRing(ctx context.Context, change func(keyring.Ring)
 			fmt.Fprintf(w, "\nThe gateways %s did not answer. They fetch the ring from the others when they are back.\n", report.Some(s.Silent))
 		}
 		if !upgraded {
-			fmt.Fprintln(w, "\nUntil `regrow upgrade finish`, new data gets the key that is made from the first S3 key.")
+			fmt.Fprintln(w, "\nUntil `regrow upgrade finish`, new data is not encrypted, and its MACs follow from the first S3 key.")
 		}
 		fmt.Fprintf(w, "\nKeep a copy of %s outside the cluster.\n", file)
 	})

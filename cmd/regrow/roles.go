@@ -18,7 +18,7 @@ func (c *nodeCmd) Run(ctx context.Context) error { return c.run(ctx, topology.No
 type gatewayCmd struct{ roleFlags }
 
 func (*gatewayCmd) Help() string {
-	return "A gateway's folder holds the topology, its logs, the bill and any disk cache. No object depends on it. On SIGTERM it finishes the requests under way.\n\n" +
+	return "A gateway's folder holds the topology, its logs, the bill, any disk cache and a copy of the key ring, which it can fetch again. On SIGTERM it finishes the requests under way.\n\n" +
 		example("regrow gateway --name a-gateway1 --dir /var/lib/regrow/a-gateway1")
 }
 

@@ -49,6 +49,7 @@ func (c *upgradeFinishCmd) Run(ctx context.Context) error {
 			return
 		}
 		fmt.Fprintf(w, "The cluster has gone from format %d to %d. Releases that do not know it are now refused.\n", was, now)
-		fmt.Fprintf(w, "Keep a copy of %s outside the cluster: it has the keys of the stored data.\n", pki.KeyRingFile(c.keys()))
+		fmt.Fprintf(w, "Keep a copy of %s outside the cluster: new data is encrypted, and cannot be read without it.\n"+
+			"`regrow encrypt` says what it would cost to encrypt the older data.\n", pki.KeyRingFile(c.keys()))
 	})
 }

@@ -37,7 +37,7 @@ type Entry struct {
 
 	// Ready says that gateways in LeastSites have had it on disk.
 	Ready bool `json:"ready,omitempty"`
-	// Distrusted says that it may have been stolen, so that its MACs prove nothing.
+	// Distrusted says that it may have been stolen, so that its MACs and tags prove nothing.
 	Distrusted bool `json:"distrusted,omitempty"`
 }
 
