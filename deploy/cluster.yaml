@@ -17,6 +17,7 @@ fragments_per_site: 10   # of each stripe (default)
 local_parities: 2        # that profile local adds to those, and so the losses that a site repairs by itself (default)
 # fragments_per_word: 5  # with 5 or 2, a range of a lost site reads 15 or 6 disks, not 30, but any 8 or 6 may be lost, not 10 (default: all)
 placement: spread        # of a stripe over a site's racks, or "pairs": two fragments in each of six; `regrow plan` compares them (default)
+# spares: 2              # more parities in each site, kept in empty room and dropped when that is needed: 0, 1 or 2 (default: 2 with profile local)
 copies_up_to: 1MB        # objects up to this size are 12 or more whole copies until they are packed; 0 codes them all (default)
 pack_up_to: 8MiB         # objects up to this size share stripes; 0 gives each its own (default)
 
