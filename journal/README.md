@@ -54,6 +54,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [write-once-reads](write-once-reads.md) | A read in a write-once bucket trusts the site's own replica of the catalog. |
 | [gateway-memory](gateway-memory.md) | One setting is divided into fixed shares of a gateway's memory. Stripes grow to 64 MiB. |
 | [overload](overload.md) | A gateway refuses excess requests at once, and admits as many as can finish in their usual time. |
+| [slow-peers](slow-peers.md) | One estimate of each peer's delay, from probes that need no disk, sends reads, writes and the log round late sites, gateways and ledgers. |
 | [recoding](recoding.md) | What was written on three sites during an outage is copied to four, one write at a time. |
 
 ## Repair
@@ -200,6 +201,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [measuring-repair](measuring-repair.md) | Repair's traffic is what the link meter shows, less what the clients sent. |
 | [modelled-disk](modelled-disk.md) | The model of a spinning disk sits under the store, so that it can judge a layout. |
 | [projection](projection.md) | Full-size heals are projected by running the real core on a model, which is checked against labs. |
+| [where-the-time-goes](where-the-time-goes.md) | The table of a rack's heal at full size. In virtual time the disks are busy; on 253 starved machines they waited for the slowest. |
 | [scale-test](scale-test.md) | The real roles heal a full site in virtual time, with bytes shrunk by a compiler overlay. |
 | [manifests-without-seeks](manifests-without-seeks.md) | Helpers remember the fingerprints that repair has read, so that comparing them takes no access. |
 | [real-machines](real-machines.md) | Runs on separate virtual machines: power cuts, scaling, capped disks and overload. |
