@@ -150,7 +150,7 @@ def absent(t):
     c.stop()
     t.heals()
     nodes = lab.names("node", t.rng.choice(lab.sites))
-    held = sum(size for n in nodes for size in lab.segments(n).values())
+    held = sum(map(lab.promised_bytes, nodes))
     with t.span("apart", site=None):
         lab.do("kill", *nodes)
         lab.do("destroy", *lab.members("map"))

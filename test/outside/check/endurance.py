@@ -15,6 +15,7 @@ import urllib.parse
 import judge
 import s3
 from clients import CYCLES, MAIN, MIB, ODD, ONCE, PUBLIC, ok, together
+from lab import FIRST_SPARE
 from scenarios import EAGER, break_process, break_site, leaders, mend, scenario
 from trial import HEAL, SERVICE, wait
 
@@ -59,7 +60,10 @@ def orphans(records):
 
 
 def disks(t):
-    """Once the clients have stopped, the disks must come to hold each fragment of each object where `explain` says, and no other."""
+    """Once the clients have stopped, the disks must come to hold each fragment of each object where `explain` says, and no other.
+
+    Those objects may also have spare parities. A deleted one may not.
+    """
     lab, c = t.lab, t.clients
     c.stop()
     t.heals()
@@ -82,7 +86,7 @@ def disks(t):
         found, used = on_disks(lab), {stripe for *_, stripe in wanted}
         others = collections.Counter(stripe for *_, stripe in found if stripe not in used)
         traces = sum("-" in o["etag"] or not o["size"] for o in objects)  # such an object has one more stripe, which is not named
-        seen.update(lacking=sorted(wanted - found), astray=sorted(f for f in found - wanted if f[3] in used),
+        seen.update(lacking=sorted(wanted - found), astray=sorted(f for f in found - wanted if f[3] in used and f[2] < FIRST_SPARE),
                     garbage=others.most_common()[::-1] if len(others) > traces + left else [], traces=traces, fragments=len(wanted))
         return not (seen["lacking"] or seen["astray"] or seen["garbage"])
 
