@@ -22,6 +22,7 @@ var budgets = map[string]int{
 	"docs/runbook.md":    2350,
 	"docs/sites.md":      600,
 	"docs/slow-parts.md": 750,
+	"docs/spares.md":     750,
 	"docs/cache.md":      400,
 	"docs/backlogs.md":   500,
 	"docs/bill.md":       400,

@@ -38,4 +38,4 @@ A node's disk feeds a worker 0.2 GB/s at most, so this is not the limit, and it 
 
 ## What is left
 
-A repair with a spare reads ten whole fragments. One loss still regenerates from the twelve alone, as before. No plan mixes spares with other sites' sums, and nothing stores a spare yet.
+A repair with a spare reads ten whole fragments. One loss still regenerates from the twelve alone, as before.

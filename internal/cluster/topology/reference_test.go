@@ -42,7 +42,7 @@ var describedSettings = []struct {
 		{key: "local_parities", meaning: "The parities that `local` adds in each site, from 2 to 4. A site repairs that many losses without the links."},
 		{key: "fragments_per_word", usual: "all", meaning: "How many of each site's fragments are coded together across sites: all, [5 or 2](codes.md#shorter-words-across-sites)."},
 		{key: "placement", meaning: "`spread` puts a stripe in as many racks as it can, and `pairs` puts two fragments in each rack. `auto` uses pairs wherever there are spare parities and enough racks."},
-		{key: "spares", meaning: "The spare parities that each site adds in room that is otherwise empty: 0, 1 or 2. Only `local` has them."},
+		{key: "spares", meaning: "The [spare parities](spares.md) that each site adds in room that is otherwise empty: 0, 1 or 2. Only `local` has them."},
 		{key: "copies_up_to", meaning: "Objects up to this size are whole copies until they are [packed](reclaim.md#packing). " +
 			"It is 1MiB at most, and 0 codes every object. Without packing, the default is 128KiB."},
 		{key: "pack_up_to", meaning: "Objects up to this size may share a stripe. The default is the most, and 0 turns packing off."},

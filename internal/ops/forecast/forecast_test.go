@@ -168,7 +168,10 @@ func TestEachWordShowsItsToleranceAndWhatFitsWithASiteOut(t *testing.T) {
 }
 
 func TestTheShapeFollowsTheExpectedLosses(t *testing.T) {
-	f := asItIs()
+	withoutSpares := func(edit func(*topology.Cluster)) *Forecast { // and so spread over the racks
+		return tidewater(func(c *topology.Cluster) { c.Spares = 0; edit(c) })
+	}
+	f := withoutSpares(func(*topology.Cluster) {})
 	for i, want := range []struct {
 		name                      string
 		storage, twoRacks, random float64
@@ -192,7 +195,7 @@ func TestTheShapeFollowsTheExpectedLosses(t *testing.T) {
 		{2, 240 * time.Hour, "20+4", "does not regenerate"},
 		{30, 24 * time.Hour, "10+3", "does not regenerate"},
 	} {
-		f := tidewater(func(t *topology.Cluster) {
+		f := withoutSpares(func(t *topology.Cluster) {
 			t.Workload.RandomLossesPerYear, t.Workload.HealRackWithin = c.bursts, c.within
 			t.Workload.HealNodeWithin = max(t.Workload.HealNodeWithin, c.within/24) // 20+4 takes 4.3 h
 		})
@@ -200,11 +203,11 @@ func TestTheShapeFollowsTheExpectedLosses(t *testing.T) {
 			t.Errorf("with %v bursts to heal within %v: %s. %s", c.bursts, c.within, f.RecommendedShape, f.ShapeReason)
 		}
 	}
-	own := tidewater(func(c *topology.Cluster) { c.Extra = 2 })
+	own := withoutSpares(func(c *topology.Cluster) { c.Extra = 2 })
 	if own.Recommended != "local" || own.RecommendedShape != "10+2" || !strings.Contains(own.ShapeReason, "10+4 does not regenerate") {
 		t.Errorf("for a file with 10+4: %s, %s. %s", own.Recommended, own.RecommendedShape, own.ShapeReason)
 	}
-	finer := tidewater(func(c *topology.Cluster) {
+	finer := withoutSpares(func(c *topology.Cluster) {
 		for _, s := range c.Sites {
 			for i, n := range s.Nodes {
 				n.Rack = fmt.Sprint(i / 20)
