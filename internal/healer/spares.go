@@ -98,17 +98,21 @@ func spareUsage(u protocol.SlotUsage) spares.Usage {
 // sparesMustWait says that repair needs the disks, that an operator wants them left alone, or that this leader knows too little.
 // It needs the mutex.
 func (h *leader) sparesMustWait() bool {
-	repairs := func(j core.JobStatus) bool { return j.Waits == "" && j.Bytes > 0 && !j.Order.LowPriority }
+	repairs := func(j core.JobStatus) bool { return j.Waits == "" && !j.Order.LowPriority }
 	return h.core.Space().Limit == 0 || h.snapshot.Fenced != "" || h.snapshot.PausedIn(h.site) || slices.ContainsFunc(h.core.Queue(), repairs)
 }
 
-// rankSpares keeps the order of eviction for the polls, and ends a round that is in repair's way.
-func (h *leader) rankSpares(context.Context) error {
-	h.lock()
-	site := h.spareSite()
+// yieldSpares ends a round that is in repair's way. It needs the mutex.
+func (h *leader) yieldSpares() {
 	if h.spares.endRound != nil && h.sparesMustWait() {
 		h.spares.endRound()
 	}
+}
+
+// rankSpares keeps the order of eviction for the polls.
+func (h *leader) rankSpares(context.Context) error {
+	h.lock()
+	site := h.spareSite()
 	h.mu.Unlock()
 	var order map[topology.NodeID][]volume.Slot
 	if site != nil {

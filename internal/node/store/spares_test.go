@@ -1,17 +1,20 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"math/rand/v2"
 	"os"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/node/queue"
 )
 
 func spareSlot(v, spare int) volume.Slot {
@@ -216,4 +219,33 @@ func TestSparesAndPromisedFragmentsCannotPassForEachOther(t *testing.T) {
 	wantErr(t, s.Install(t.Context(), spare(1, 0, 1, 100)), errSpareSlot)
 	wantErr(t, s.AddSpares(t.Context(), fragment(1, 1, 1, 100)), errSpareSlot)
 	wantErr(t, s.DropSpare(slotOf(1)), errSpareSlot)
+}
+
+// Its caller holds memory that repair may be waiting for.
+func TestSparesThatWaitBehindRepairHoldUpNoInstallAndEndWithTheirCall(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := open(t, memDir, options(vfs.NewMem(), 8<<20))
+		turn, err := s.queue.Take(t.Context(), queue.Priority{Class: queue.Repair})
+		must(t, err)
+		ctx, cancel := context.WithCancel(t.Context())
+		added, installed := make(chan error, 1), make(chan error, 1)
+		go func() { added <- s.AddSpares(ctx, spare(1, 0, 1, 100)) }()
+		synctest.Wait()
+		cancel()
+		synctest.Wait()
+		if len(added) == 0 || <-added == nil {
+			t.Fatal("the call goes on")
+		}
+		go func() { added <- s.AddSpares(t.Context(), spare(1, 0, 1, 100)) }()
+		synctest.Wait()
+		go func() { installed <- s.Install(t.Context(), fragment(1, 1, 1, 100)) }()
+		synctest.Wait()
+		turn.End()
+		must(t, errors.Join(<-installed, <-added, s.Usage().Failed))
+		first, _ := whereIs(t, s, fragment(1, 1, 1, 100))
+		if second, _ := whereIs(t, s, spare(1, 0, 1, 100)); second.segment < first.segment {
+			t.Error("the spare was written before the install")
+		}
+	})
 }
