@@ -16,8 +16,11 @@ import (
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
+// With a fourth site, writes would go round the late one.
+const needsEverySite = fixture.IdlesCheaply + " --sites 3 --dead-after 1h"
+
 func TestASiteWhoseNodesAreAllVeryLateOnlyDelaysAWrite(t *testing.T) {
-	labtest.Simulate(t, fixture.IdlesCheaply+" --dead-after 1h", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, needsEverySite, func(t *testing.T, c *labtest.Cluster) {
 		slowSite(c)
 		began := time.Now()
 		err := put(t.Context(), c.Clients[0], "k", "text", nil)
@@ -47,7 +50,7 @@ func slowSite(c *labtest.Cluster) {
 
 // Now a change waits for others' segments too, and so does each step of one that takes several.
 func TestEveryKindOfChangeOutwaitsAVeryLateSite(t *testing.T) {
-	labtest.Simulate(t, fixture.IdlesCheaply+" --dead-after 1h", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, needsEverySite, func(t *testing.T, c *labtest.Cluster) {
 		slowSite(c)
 		ctx := t.Context()
 		var clients sync.WaitGroup
@@ -77,7 +80,7 @@ func TestEveryKindOfChangeOutwaitsAVeryLateSite(t *testing.T) {
 // The delete is applied at once, and its segment is on its way to the late site when the outage begins.
 func TestAChangeThatWaitsForTheArchiveIsRefusedInTimeIfAnOutageBegins(t *testing.T) {
 	ledgers := func(c *labtest.Cluster) []string { return labtest.Names(c.Processes("ledger", "")) }
-	nodes := func(c *labtest.Cluster) []string { return slices.Concat(c.Nodes("b"), c.Nodes("c"), c.Nodes("d")) }
+	nodes := func(c *labtest.Cluster) []string { return slices.Concat(c.Nodes("b"), c.Nodes("c")) }
 	const patience, segmentFails = 5500 * time.Millisecond, 15 * time.Second
 	for name, outage := range map[string]struct {
 		begin  func(*labtest.Cluster)
@@ -89,7 +92,7 @@ func TestAChangeThatWaitsForTheArchiveIsRefusedInTimeIfAnOutageBegins(t *testing
 		"the nodes are paused": {func(c *labtest.Cluster) { c.Lab("pause", nodes(c)...) }, segmentFails},
 	} {
 		t.Run(name, func(t *testing.T) {
-			labtest.Simulate(t, fixture.IdlesCheaply+" --dead-after 1h", func(t *testing.T, c *labtest.Cluster) {
+			labtest.Simulate(t, needsEverySite, func(t *testing.T, c *labtest.Cluster) {
 				via := c.At("a")[0]
 				c.Must(put(t.Context(), via, "k", "text", nil))
 				slowSite(c)
