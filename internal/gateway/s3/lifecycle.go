@@ -83,7 +83,9 @@ func (r *lifecycleRule) conditions() (ruleConditions, error) {
 	// S3 wants several conditions only in an And. Ceph's clients also put them beside it or do without, and all must hold.
 	all := *f.And
 	all.Tag = append(slices.DeleteFunc(slices.Clone(f.Tag), func(t tag) bool { return slices.Contains(all.Tag, t) }), all.Tag...)
-	if !merge(&all.Prefix, f.Prefix) || !merge(&all.ObjectSizeGreaterThan, f.ObjectSizeGreaterThan) || !merge(&all.ObjectSizeLessThan, f.ObjectSizeLessThan) {
+	shorter, longer := min(orZero(all.Prefix), orZero(f.Prefix)), max(orZero(all.Prefix), orZero(f.Prefix))
+	all.Prefix = &longer
+	if !strings.HasPrefix(longer, shorter) || !merge(&all.ObjectSizeGreaterThan, f.ObjectSizeGreaterThan) || !merge(&all.ObjectSizeLessThan, f.ObjectSizeLessThan) {
 		return all, malformed("A Filter and its And have different values for one condition.")
 	}
 	return all, nil

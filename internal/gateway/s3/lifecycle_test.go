@@ -47,7 +47,7 @@ func TestARuleThatWouldNotBeFollowedIsRefused(t *testing.T) {
 	for _, c := range [][3]string{
 		{"MalformedXML", "either a Filter or a Prefix", enabled + afterADay},
 		{"MalformedXML", "either a Filter or a Prefix", "<Prefix>a</Prefix>" + filtered("")},
-		{"MalformedXML", "different values", filtered("<Prefix>a</Prefix><And><Prefix></Prefix></And>")},
+		{"MalformedXML", "different values", filtered("<Prefix>a</Prefix><And><Prefix>b</Prefix></And>")},
 		{"MalformedXML", "knows no prefix", filtered("<prefix>a</prefix>")},
 		{"MalformedXML", "text outside", filtered("logs/")},
 		{"MalformedXML", "Prefix twice", filtered("<And><Prefix>a</Prefix><Prefix></Prefix></And>")},
@@ -101,8 +101,8 @@ func TestAnswersSayWhenAnObjectExpires(t *testing.T) {
 func TestConditionsBesideAnAndMustHoldToo(t *testing.T) {
 	t.Parallel()
 	f := start(t)
-	f.want(200, "PUT", "?lifecycle", rulesDocument("<Filter><Prefix>tmp/</Prefix>"+oneTag+"<And><ObjectSizeLessThan>2</ObjectSizeLessThan></And></Filter>"+enabled+afterADay))
-	for i, c := range [][3]string{{"/tmp/k", "x", "k=v"}, {"/k", "x", "k=v"}, {"/tmp/k", "xx", "k=v"}, {"/tmp/k", "x", "k=w"}} {
+	f.want(200, "PUT", "?lifecycle", rulesDocument("<Filter><Prefix>tmp/</Prefix>"+oneTag+"<And><Prefix>t</Prefix><ObjectSizeLessThan>2</ObjectSizeLessThan></And></Filter>"+enabled+afterADay))
+	for i, c := range [][3]string{{"/tmp/k", "x", "k=v"}, {"/t", "x", "k=v"}, {"/tmp/k", "xx", "k=v"}, {"/tmp/k", "x", "k=w"}} {
 		if got := f.want(200, "PUT", c[0], []byte(c[1]), taggingHeader, c[2]).Header.Get("x-amz-expiration"); (got != "") != (i == 0) {
 			t.Errorf("%q gets the expiration %q", c, got)
 		}
