@@ -146,11 +146,14 @@ func (h *leader) rebuild(ctx context.Context, q core.Rebuild) core.Rebuilt {
 	attested := h.attest(ctx, q)
 	capabilities, revoke := h.orders.issue(q, attested)
 	defer revoke()
+	if h.Cluster().Edition.ClusterFormat() < release.ThirdFormat {
+		q.Late = 0
+	}
 	a, err := protocol.Rebuild.CallNode(ctx, h.client, wire.Control, q.Worker, &protocol.RebuildRequest{
 		Attested: attested,
 		Volume:   q.Volume, Wanted: holders(q.Wanted), Capabilities: capabilities, Stripes: q.Stripes, Unusable: q.Unusable, Gateways: q.Gateways,
 		Absent: q.Absent, Slow: q.Spare, Avoid: q.Avoid, Margin: q.Margin, Urgent: q.Urgent, Via: q.Via, LinkRate: h.linkRate(q),
-		Stray: q.Stray, SpareNodes: q.SpareNodes,
+		Late: q.Late, Stray: q.Stray, SpareNodes: q.SpareNodes,
 	})
 	if err == nil {
 		err = h.checkDelivery(ctx, q, slices.Concat(a.Failed, a.Postponed))

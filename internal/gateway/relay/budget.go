@@ -27,7 +27,7 @@ func (r *Relay) paced(ctx context.Context, to topology.SiteID, size int, forRela
 			return err
 		}
 		if budget := r.budget(to); budget > 0 && sent+n > spent {
-			upTo := max(sent+n, min(size, sent+int(float64(budget)*spendAhead.Seconds())))
+			upTo := max(sent+n, min(size, sent+int(float64(budget)*(spendAhead+r.ownerLateBy(to)).Seconds())))
 			if err := r.spend(ctx, &protocol.SpendRequest{To: to, Bytes: upTo - max(spent, sent), ForRelay: forRelay}); err != nil {
 				return err
 			}
@@ -57,6 +57,16 @@ func (r *Relay) AwaitSettled(ctx context.Context) error {
 
 func (r *Relay) budget(to topology.SiteID) int64 {
 	return r.Map.Snapshot().Budget(r.Cluster(), clustermap.Link{From: r.Site, To: to})
+}
+
+// ownerLateBy is what each call to a link's owner takes longer than usual.
+func (r *Relay) ownerLateBy(to topology.SiteID) time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if owner := r.hearing.owner(r.Name, to); owner != nil && owner.Name != r.Name {
+		return r.lateBy(owner.Name)
+	}
+	return 0
 }
 
 // spend returns when a link's owner has let the bytes through. What a lost owner had let through is spent again.

@@ -72,6 +72,9 @@ func (r *Relay) relay(ctx context.Context, q *protocol.SumRequest) (*protocol.Pi
 // next link of a relay idles until then. So one that takes the link long goes alone, and only short ones share it, for TCP's sake.
 func (r *Relay) turns(q *protocol.SumRequest, size int) int {
 	const long = 0.1 // seconds
+	if r.budget(q.To) > 0 && r.ownerLateBy(q.To) > 0 { // the few that had a turn would spend it waiting, and leave the link idle
+		return 0
+	}
 	if (q.Relay != nil || q.ForRelay) && r.budget(q.To) > 0 && float64(size) > long*float64(r.budget(q.To)) {
 		return relaysAtOnce
 	}

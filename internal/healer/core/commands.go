@@ -1,6 +1,8 @@
 package core
 
 import (
+	"time"
+
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
@@ -121,8 +123,9 @@ type Rebuild struct {
 
 	SpareNodes volume.SpareNodes // whose spare parities the worker may use
 
-	Via     *code.Via // the relay to ask first, if any
-	InSteps bool      // see takesSteps
+	Via     *code.Via     // the relay to ask first, if any
+	InSteps bool          // see takesSteps
+	Late    time.Duration // see lateness
 
 	Stray topology.NodeID        // see protocol.RebuildRequest
 	Lacks map[stripe.ID]code.Set // this site's other holders that did not list a stripe

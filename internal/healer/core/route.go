@@ -1,6 +1,8 @@
 package core
 
 import (
+	"time"
+
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -67,6 +69,18 @@ func (c *Core) takesSteps(b *batch) bool {
 		}
 	}
 	return 2*lesser < len(c.active)
+}
+
+// lateness is the longest delay that a piece from another site meets.
+func (c *Core) lateness() (most time.Duration) {
+	for _, g := range c.gateways {
+		for _, view := range g.views {
+			if g.State().Present() {
+				most = max(most, view.Delay)
+			}
+		}
+	}
+	return most
 }
 
 // routeOf chooses between a batch's own plan and its relays: the route whose slowest link is through first. With equal budgets

@@ -352,6 +352,8 @@ type RebuildRequest struct {
 	Via *code.Via `cbor:",omitzero"` // the relay to ask first, if any
 	// LinkRate is the bytes a second at which its pieces may come from another site, if it is to take them in steps. From release.SecondFormat on.
 	LinkRate int64 `cbor:",omitzero"`
+	// Late is by how much the latest of those sites answers. From release.ThirdFormat on.
+	Late time.Duration `cbor:",omitzero"`
 	// Stray is a node in another site, from which the one wanted position is to be copied. The usable holders are only witnesses.
 	Stray topology.NodeID `cbor:",omitzero"`
 	// SpareNodes hold the site's spare parities of the volume, which there are from release.ThirdFormat on.

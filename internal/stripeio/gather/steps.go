@@ -14,6 +14,7 @@ import (
 const (
 	stepTime  = 100 * time.Millisecond
 	leastStep = 32 << 10 // or the calls would cost more than the deaths
+	mostSteps = 32       // under way at once
 )
 
 // StepFor gives how many bytes of a plan's output make one step on links of so many bytes a second. It is zero
@@ -59,23 +60,32 @@ func stepsOf(t Task, step int) (steps [][]slice) {
 	return steps
 }
 
-// InSteps has run fill a task's outputs, about so many bytes at a time. A step of zero is all of them.
-func InSteps(t Task, step int, run func(Task) Result) Result {
+// InSteps has run fill a task's outputs, about so many bytes at a time. A step of zero is all of them. If a site answers late,
+// as many more steps are under way as its delay would last. They wait there before they have crossed, and so keep its link busy at no cost.
+func InSteps(t Task, step int, late time.Duration, run func(Task) Result) Result {
 	if step == 0 {
 		return run(t)
 	}
-	all, began := newResult(len(t.Batch.Cuts)), time.Now()
+	all, began, atOnce := newResult(len(t.Batch.Cuts)), time.Now(), int(min(1+late/stepTime, mostSteps))
+	var underWay []func()
 	for _, slices := range stepsOf(t, step) {
-		all.take(t, slices, run)
+		underWay = append(underWay, all.begin(t, slices, run))
+		if len(underWay) >= atOnce {
+			underWay[0]()
+			underWay = underWay[1:]
+		}
 		t.Batch.Age = time.Since(began)
 		t.Slow = t.Slow.Union(all.Troubled) // so that the next step does not wait for them again, if it has another way
 		t.SpareNodes = t.SpareNodes.Without(all.SilentSpares)
 	}
+	for _, finish := range underWay {
+		finish()
+	}
 	return all
 }
 
-// take runs one step, without the cuts that have failed.
-func (all *Result) take(t Task, slices []slice, run func(Task) Result) {
+// begin starts one step, without the cuts that have failed. A cut's manifest comes with its first slice.
+func (all *Result) begin(t Task, slices []slice, run func(Task) Result) (finish func()) {
 	some, open := t, []slice(nil)
 	some.Batch.Cuts, some.Out, some.Batch.Manifests = nil, nil, false
 	for _, s := range slices {
@@ -87,16 +97,25 @@ func (all *Result) take(t Task, slices []slice, run func(Task) Result) {
 			out, some.Batch.InFull = make([]byte, s.size()), true
 		}
 		open, some.Batch.Cuts, some.Out = append(open, s), append(some.Batch.Cuts, s.Cut), append(some.Out, out)
-		some.Batch.Manifests = some.Batch.Manifests || t.Batch.Manifests && all.Manifests[s.of] == nil
+		some.Batch.Manifests = some.Batch.Manifests || t.Batch.Manifests && s.Offset == t.Batch.Cuts[s.of].Offset
 	}
 	if len(open) == 0 {
-		return
+		return func() {}
 	}
-	got := run(some)
+	done := make(chan Result, 1)
+	go func() { done <- run(some) }()
+	return func() { all.take(t, some, open, <-done) }
+}
+
+// take adds what came of a step to the whole task's result.
+func (all *Result) take(t, some Task, open []slice, got Result) {
 	all.Asked, all.Troubled = all.Asked.Union(got.Asked), all.Troubled.Union(got.Troubled)
 	all.NearBytes += got.NearBytes
 	all.SilentSpares |= got.SilentSpares
 	for at, s := range open {
+		if all.Errs[s.of] != nil { // in an earlier step, after this one had begun
+			continue
+		}
 		all.Errs[s.of], all.Lacks[s.of] = got.Errs[at], all.Lacks[s.of].Union(got.Lacks[at])
 		all.Spares[s.of] |= got.Spares[at]
 		if all.Manifests[s.of] == nil {

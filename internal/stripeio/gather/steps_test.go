@@ -3,7 +3,9 @@ package gather
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/regrow-archive/regrow/internal/base/buffer"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
@@ -40,9 +42,9 @@ func TestStepsMakeWhatOneRunWould(t *testing.T) {
 	}
 	whole := task()
 	want := run(whole)
-	for _, step := range []int{0, 1, 10, 100, 1000, 1e6} {
+	for i, step := range slices.Repeat([]int{0, 1, 10, 100, 1000, 1e6}, 2) {
 		stepped := task()
-		got := InSteps(stepped, step, run)
+		got := InSteps(stepped, step, time.Duration(i/6)*time.Second, run)
 		for i := range whole.Out {
 			sameBytes := i == spoiled || bytes.Equal(stepped.Out[i], whole.Out[i])
 			if got.Errs[i] != want.Errs[i] || !bytes.Equal(got.Manifests[i], want.Manifests[i]) || !sameBytes {

@@ -48,6 +48,8 @@ type account struct {
 	stacks map[stack]string
 	spent  map[string]disk.Counters
 	disks  []work
+
+	healing bool
 }
 
 func newAccount(survivors []string) *account {
@@ -58,10 +60,14 @@ func newAccount(survivors []string) *account {
 	return a
 }
 
-func (a *account) halveSpeed(node string) {
+// noteLoss is told which survivors turn slow with it.
+func (a *account) noteLoss(halfSpeed []string) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.disks[a.survivors[node]].halfSpeed = true
+	a.healing = true
+	for _, node := range halfSpeed {
+		a.disks[a.survivors[node]].halfSpeed = true
+	}
 }
 
 // coded says whether a file holds fragments of coded stripes. Only those fill the page cache, which is written out under no name.
@@ -91,6 +97,9 @@ func (a *account) audit(node string, call disk.Call) disk.Counters {
 		a.stacks[s] = causeOf(s[:depth])
 	}
 	cause := a.stacks[s]
+	if cause == "repair's" && !a.healing { // the same calls read for the spares, whose making pauses during a repair
+		cause = "spares' reads"
+	}
 	if cause == "clients'" || cause == "repair's" {
 		cause += kind + map[bool]string{false: " reads", true: " writes"}[call.Write]
 	}
