@@ -15,6 +15,7 @@ var budgets = map[string]int{
 
 	"docs/lab.md":        800,
 	"docs/planning.md":   1000,
+	"docs/risk.md":       300,
 	"docs/install.md":    1150,
 	"docs/operations.md": 1900,
 	"docs/recovery.md":   1400,

@@ -19,6 +19,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [spares-code](spares-code.md) | Two spare parities extend a site's fragments without changing them, and any ten of the fourteen give the rest. |
 | [checksums](checksums.md) | Checksums are stored inside the data, so that a range is verified however it was decoded. |
 | [block-framing](block-framing.md) | Each block's MAC is stored after its checksum, so a range takes no access of its own for MACs. |
+| [chance-of-loss](chance-of-loss.md) | `regrow plan` counts the damaged volumes that meet a lost site, and states what a heal needs of the machines. |
 | [forecast](forecast.md) | `regrow plan` counts the bytes of real plans, and uses no formula for them. |
 
 ## Reading and writing
@@ -96,6 +97,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [rack-verdict](rack-verdict.md) | With all of 0.2.0's changes, the projected heals meet their goals, and the lab's rate and read p99 do not. |
 | [last-figures](last-figures.md) | On ledgers a rack heals 23% faster than in 0.1.1, and a short heal sends slightly more between sites. |
 | [repair-processor](repair-processor.md) | Half of repair's processor time is TLS and sockets, and no small change made it less. |
+| [late-site-rebuild](late-site-rebuild.md) | Beside a late site, steps, calls for budget and batches overlap by its delay. |
 | [relays](relays.md) | The survivors take turns to add up a lost site's shares, so that nine links carry them and not three. |
 | [streaming](streaming.md) | Each slot has its own files, and repair reads them in long runs. |
 | [time-that-clients-leave](time-that-clients-leave.md) | Longer runs and reused buffers let repair use the disk time that clients leave. |

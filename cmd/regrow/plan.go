@@ -42,6 +42,8 @@ func (c *planCmd) Run() error {
 	return c.print(f, func(w io.Writer) {
 		fmt.Fprintln(w, f.Cluster)
 		printAdvice(w, f)
+		printRisk(w, f.Risk)
+		printNeeds(w, f.Needs)
 		printProfiles(w, f)
 		printTraffic(w, f)
 		printBills(w, f)

@@ -21,6 +21,10 @@ const (
 	nodeSlowdown = 1.3
 	rackSlowdown = 1.04
 
+	// coreSecondsPerByte is a node's time for each byte that repair sends and receives: 25 s for each GB rebuilt, which moves 7.25.
+	// See journal/repair-processor.md.
+	coreSecondsPerByte = 25 / 7.25e9
+
 	cacheMisses = 1.2 // times those of the best possible cache: see journal/cache.md
 
 	bearable = 0.7 // of a disk's time, beyond which clients queue

@@ -5,7 +5,7 @@
 // an assumption, listed in the result, or one of the corrections in corrections.go.
 //
 // Times to heal are what the link budgets and the disks allow. A disk's time goes on seeks and on bytes, and
-// clients have it first (package disktime). The network inside a site, and processors, are left out.
+// clients have it first (package disktime). The network inside a site, and processors, must keep up: see Needs.
 package forecast
 
 import (
@@ -47,6 +47,10 @@ type Forecast struct {
 
 	// Placements are those of the file's code, if there is a choice.
 	Placements []Placement `json:"placements,omitempty"`
+
+	// Risk and Needs are those of the file's code too.
+	Risk  *Risk  `json:"chance_of_loss,omitempty"`
+	Needs *Needs `json:"heal_needs,omitempty"`
 
 	Peak disktime.Load `json:"-"` // under which the heals are timed
 
@@ -160,6 +164,7 @@ func Make(c *topology.Cluster) (*Forecast, error) {
 		Ledgers:    sizeLedgers(c, m.load),
 		Placements: m.placements(c.Shape(c.Width())),
 	}
+	f.Risk, f.Needs = m.chosen(c)
 	var unfit []string
 	for _, name := range code.Profiles() {
 		p, err := m.profile(code.Shape{Profile: name, Sites: m.width, PerSite: m.perSite})

@@ -1,0 +1,22 @@
+# Rebuilding a site beside a late one
+
+**Problem.** With one site 1.2 s late, a lost site's rebuild took 15 times as long on real processes. Every sum needs the late site, so there is no way round it. But a delay need not be paid more than a few times.
+
+`TestASiteIsRebuiltBesideALateOneInThriceTheTime` rebuilds 86 MB at 2 MB/s a link, in virtual time. That takes 14 s with no late site. Each row adds to those above it, and is one run.
+
+| | with a site 1.2 s late |
+|---|---|
+| as it was | 57 MB after 183 s |
+| A worker keeps as many more steps under way as the delay would last, up to 32. | 54 MB after 183 s |
+| A gateway whose link's owner is late lets all its answers ask for budget at once, and each for the delay's worth. | 44 s |
+| The healer books up to three times as much on the links, by the delay. | **37 s** |
+
+**Our first guess was only half the cause.** From reading, we blamed the [steps](bug-dying-gateways-raise-the-bill.md), which ran one after another. Mending that alone gained nothing.
+A dump of the goroutines showed 74 answers in the late site behind three that waited for the budget. One gateway owns a link's budget, and the others ask it for 20 ms at a time. At 1.2 s a call, such a gateway sent at 5% of the link's rate.
+
+All three follow the delay that the gateways have already judged, so nothing changes while no site is late. Repair sent 2.499 for a plan of 2.5.
+
+**The price,** while a site is late: its answers no longer leave in the order of their batches' age, and a relay that dies may hold more steps' sums. We did not measure the second.
+A window that grew with each step's own time would need no word from the healer. We did not build it, since a step that queues for a busy link looks the same, and more steps would then only raise what a death costs.
+
+**What is left.** Of the 37 s, 6 go on sealing and listing, and a batch still takes 7 to 20 s. New connections to the late site pay the delay three times. A sender also pauses whenever its asker's probe is 400 ms overdue, which a late relay's mostly is. We did not separate those.
