@@ -16,17 +16,17 @@ func TestASiteIsRebuiltBesideALateOneInThriceTheTime(t *testing.T) {
 	labtest.Simulate(t, "--scrub-rate 0 --audit-every 1000h --spares 0", func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(stored, load.Sizes{Large: 9e6})
 		fixture.SetBudget(c, 2e6)
-		rebuild := func(lateBy string) time.Duration {
+		rebuild := func(site, lateBy string) time.Duration {
 			before := c.Healed().Repair.RebuiltBytes
 			c.Lab("slow", "c", "--by", lateBy)
 			time.Sleep(10 * time.Second)
 			began := time.Now()
-			c.Lab("destroy", c.Nodes("a")...)
-			c.Lab("start", c.Nodes("a")...)
+			c.Lab("destroy", c.Nodes(site)...)
+			c.Lab("start", c.Nodes(site)...)
 			c.Await("rebuilt", func(s *report.Status) bool { return float64(s.Repair.RebuiltBytes-before) > 0.99*0.4*stored })
 			return time.Since(began)
 		}
-		usual, late := rebuild("0"), rebuild("1200ms")
+		usual, late := rebuild("b", "0"), rebuild("a", "1200ms") // not one site twice, whose gateways would still have its pieces
 		t.Log(usual, "became", late)
 		fixture.AtMost(t, "the time, over that with no late site", late.Seconds()/usual.Seconds(), 3)
 		c.Lab("slow", "c", "--by", "0")
