@@ -14,6 +14,8 @@
 **Our first guess was only half the cause.** From reading, we blamed the [steps](bug-dying-gateways-raise-the-bill.md), which ran one after another. Mending that alone gained nothing.
 A dump of the goroutines showed 74 answers in the late site behind three that waited for the budget. One gateway owns a link's budget, and the others ask it for 20 ms at a time. At 1.2 s a call, such a gateway sent at 5% of the link's rate.
 
+The test as it stands rebuilds two sites in turn, and gives 14.1 and 39.3 s. Rebuilding one site twice gave a false 11 s, since its gateways still had the pieces.
+
 All three follow the delay that the gateways have already judged, so nothing changes while no site is late. Repair sent 2.499 for a plan of 2.5.
 
 **The price,** while a site is late: its answers no longer leave in the order of their batches' age, and a relay that dies may hold more steps' sums. We did not measure the second.

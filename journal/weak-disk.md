@@ -43,6 +43,18 @@ For the last column, the real schedule was run on the map until nothing moved, b
 
 A slot that has no place as good as its own stays. A site at its limit has only 2% to spare under that 85%, so with pairs, where slots should stay in their rack, a drain may stop short there.
 
+## Spares stand in for it
+
+A disk that has only just turned weak cannot have been drained. But with spare parities, a stripe that has lost a pair still has twelve fragments in its site, and needs ten. So a batch leaves out its busiest helper if a spare's node has less to do.
+
+| a rack in pairs under `tidewater`, projected hours, one run each | even disks | 6 at half speed | 26, with `--work 1TB` |
+|---|---|---|---|
+| no spares | 28.3 | 42.3 | |
+| **two spares, of which one may stand in** | 28.1 | **28.8** | 31.3 |
+| both may stand in (e219a73b) | | | 31.7 |
+
+We expected the second to help, since those 26 disks fill a rack, and so are often both of a pair. It did not, and we did not find out why. **Without spares, six slow disks still cost 14 hours**, because their stripes need all ten survivors.
+
 ## The first test failed on real machines
 
 It took the median speed of the last 32 reads. A disk that the kernel or a cloud rations reads in bursts, at up to 1.4 GB/s, and then waits. Equal disks were called weak, up to 19 of 64 at once,

@@ -8,6 +8,7 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/base/units"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
 
 // shaped is the profile that has a choice of shapes.
@@ -116,7 +117,7 @@ func (f *Forecast) recommendShape() {
 
 // finerDomains says how many power domains would let a shape rebuild any two inside their site, if there are fewer.
 func (m *model) finerDomains(p *Profile) string {
-	if p.TwoRacks.CrossSite == 0 {
+	if p.TwoRacks.CrossSite == 0 || m.placement == topology.Pairs { // pairs put two fragments in a domain, however many there are
 		return ""
 	}
 	each := (p.code.Width() - p.code.Share()) / 2
