@@ -71,10 +71,10 @@ func (r *Relay) relay(ctx context.Context, q *protocol.SumRequest) (*protocol.Pi
 // turns is how many of the transfers under way on a link an answer counts for. Those that share a link end together, and the
 // next link of a relay idles until then. So one that takes the link long goes alone, and only short ones share it, for TCP's sake.
 func (r *Relay) turns(q *protocol.SumRequest, size int) int {
-	const long = 0.1                                   // seconds
 	if r.budget(q.To) > 0 && r.ownerLateBy(q.To) > 0 { // the few that had a turn would spend it waiting, and leave the link idle
 		return 0
 	}
+	const long = 0.1 // seconds
 	if (q.Relay != nil || q.ForRelay) && r.budget(q.To) > 0 && float64(size) > long*float64(r.budget(q.To)) {
 		return relaysAtOnce
 	}
