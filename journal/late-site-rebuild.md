@@ -16,6 +16,9 @@ A dump of the goroutines showed 74 answers in the late site behind three that wa
 
 The test as it stands rebuilds two sites in turn, and gives 14.1 and 39.3 s. Rebuilding one site twice gave a false 11 s, since its gateways still had the pieces.
 
+Keeping the late site from being a relay as well gave 40.1 s, and was not kept.
+On real processes, on a machine that was far overloaded, one run each gave 8 s and 32 s, where it had been 10 s and 149 s. So three times as long is met in virtual time only.
+
 All three follow the delay that the gateways have already judged, so nothing changes while no site is late. Repair sent 2.499 for a plan of 2.5.
 
 **The price,** while a site is late: its answers no longer leave in the order of their batches' age, and a relay that dies may hold more steps' sums. We did not measure the second.
