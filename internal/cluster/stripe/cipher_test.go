@@ -41,7 +41,7 @@ func TestAnyRangeOfAnyFramingReadsBack(t *testing.T) {
 
 func TestAnEncryptedRunShowsNothingAndNeedsNoKeyToBeChecked(t *testing.T) {
 	text := bytes.Repeat([]byte("plain text "), 4000)
-	label := Label{Bucket: "the-bucket", Key: "the-name", Meta: []byte("the-header"), Length: uint32(len(text)), Framing: Encrypted, RingKey: testKey.ID()}
+	label := Label{Bucket: "the-bucket", Key: "the-name", Meta: []byte("the-header"), Length: uint32(len(text)), Framing: Encrypted, MACKey: testKey.ID()}
 	for _, l := range []Label{label, DirectoryOf([]Label{label, label})} {
 		data := bytes.Repeat([]byte("plain text "), 5000)[:l.RunSize(int(l.Length))]
 		first := testKey.SealRun(ID{1}, data, 0, l)
@@ -98,7 +98,7 @@ func TestATagHoldsOnlyForItsKeyItsBytesAndItsPlace(t *testing.T) {
 			t.Errorf("a block passes with byte %d changed", flip)
 		}
 	}
-	renamed := Label{Key: "another", Length: e.Length, Framing: Encrypted, RingKey: testKey.ID()}
+	renamed := Label{Key: "another", Length: e.Length, Framing: Encrypted, MACKey: testKey.ID()}
 	data = make([]byte, renamed.RunSize(int(e.Length)))
 	SealRun(e.Stripe, data, 0, renamed)
 	if _, _, err := KeyFinder(findTestKey).ParseRun(e.Stripe, data, 0); !errors.Is(err, ErrTag) {
@@ -121,7 +121,7 @@ func BenchmarkFramings(b *testing.B) {
 		b.Run(name+"/seal", func(b *testing.B) {
 			b.SetBytes(size)
 			for b.Loop() {
-				testKey.SealRun(e.Stripe, data, 0, Label{Bucket: "b", Key: "k", Length: size, Framing: f, RingKey: testKey.ID()})
+				testKey.SealRun(e.Stripe, data, 0, Label{Bucket: "b", Key: "k", Length: size, Framing: f, MACKey: testKey.ID()})
 			}
 		})
 	}

@@ -146,8 +146,8 @@ type Label struct {
 	Last   bool   `cbor:"8,keyasint,omitempty"`
 	// Key 12 was the length of 0.1.1's table of MACs.
 	Framing Framing `cbor:"16,keyasint,omitempty"`
-	// RingKey is the key that encrypted the run, or made its MACs.
-	RingKey KeyID `cbor:"15,keyasint,omitempty"`
+	// MACKey is the key that encrypted the run, or made its MACs.
+	MACKey KeyID `cbor:"15,keyasint,omitempty"`
 	// Cluster is the one that wrote it.
 	Cluster topology.ClusterID `cbor:"14,keyasint,omitempty"`
 	// Received is when the client's gateway had all of a part that may be packed, in Unix milliseconds. The stripe's own

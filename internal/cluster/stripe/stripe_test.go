@@ -15,7 +15,7 @@ import (
 var testKey = KeyOf([32]byte{1})
 
 func sealed(f Framing, id ID, object []byte) ([]byte, Extent) {
-	label := Label{Bucket: "b", Key: "k", Length: uint32(len(object)), Last: true, Framing: f, RingKey: testKey.ID()}
+	label := Label{Bucket: "b", Key: "k", Length: uint32(len(object)), Last: true, Framing: f, MACKey: testKey.ID()}
 	data := make([]byte, label.RunSize(len(object)))
 	for i, block := range slices.Collect(slices.Chunk(object, BlockSize)) {
 		copy(data[label.Room()+i*f.Stride():], block)

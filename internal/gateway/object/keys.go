@@ -47,7 +47,7 @@ func (a *Archive) feed(ctx context.Context, to stripe.Verifier, b blocks, framed
 // stamp adds what the archive says in every label of an object. A label that asks for MACs alone is left so: see catalog.PartsEncrypted.
 func (a *Archive) stamp(label stripe.Label) (stripe.Label, error) {
 	keys := a.Keys()
-	label.Cluster, label.Framing, label.RingKey = a.Map.Snapshot().Cluster(), cmp.Or(label.Framing, keys.Framing()), keys.Writing()
+	label.Cluster, label.Framing, label.MACKey = a.Map.Snapshot().Cluster(), cmp.Or(label.Framing, keys.Framing()), keys.Writing()
 	return label, keys.Refusal()
 }
 
@@ -58,7 +58,7 @@ func (a *Archive) seal(in stripe.Ref, partSize int, data []byte, runs []stripe.L
 	for _, label := range runs {
 		var key stripe.Key
 		if label.Framing != stripe.Checksummed {
-			if key, err = a.Keys().Find(label.RingKey); err != nil {
+			if key, err = a.Keys().Find(label.MACKey); err != nil {
 				return extents, err
 			}
 		}

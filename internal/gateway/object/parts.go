@@ -107,7 +107,7 @@ func (a *Archive) ServePack(ctx context.Context, q *protocol.PackRequest) (*prot
 	l := q.Label
 	if l.Length == 0 || l.Length > ShortRun || l.Framing == stripe.Checksummed || q.Len() != l.RunSize(int(l.Length)) {
 		return nil, errors.New("a part does not have its label's length")
-	} else if _, err := a.Finder(ctx)(l.RingKey); err != nil { // the part's gateway then stores it
+	} else if _, err := a.Finder(ctx)(l.MACKey); err != nil { // the part's gateway then stores it
 		return nil, err
 	}
 	extents, err := a.packer.join(&part{group: q.Group, label: q.Label, run: q.Bytes(), account: q.Account, copied: q.Release})

@@ -60,7 +60,7 @@ const writersSecret, heldBytes = "the writer's", 20*stripe.BlockSize + 5
 func hold(t *testing.T, shape code.Shape, macs bool) *held {
 	h, label := newHeld(t, shape), stripe.Label{}
 	if macs {
-		label.Framing, label.RingKey = stripe.Authenticated, keyring.Only(writersSecret).Writing()
+		label.Framing, label.MACKey = stripe.Authenticated, keyring.Only(writersSecret).Writing()
 	}
 	run := make([]byte, label.RunSize(heldBytes))
 	label, _ = (&source{body: bytes.NewReader(h.object)}).whole(run, label, heldBytes)
