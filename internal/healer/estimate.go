@@ -27,12 +27,12 @@ func (h *leader) estimator() func(context.Context) error {
 			}
 			bytes, here := float64(j.Bytes), v.Positions(h.site)
 			work := progress.Work{Disks: bytes * disktime.Swept(1, 1)} // of a plain copy
-			// One plan stands for all with as many losses.
+			// One plan stands for all with as many losses and spares.
 			if lost := j.Order.Unusable.Intersect(here).Len(); lost > 0 {
 				like := code.SetOf(slices.Collect(here.All())[:lost]...)
-				if plan := plans.For(c, h.site, v).Plan(like, like); plan != nil {
+				if plan := plans.For(c, h.site, v).With(1<<j.Order.Spares-1).Plan(like, like); plan != nil {
 					slot := bytes / float64(lost)
-					work = progress.Work{Disks: slot * disktime.Swept(len(plan.Reads), lost), Links: slot * plan.CrossSite}
+					work = progress.Work{Disks: slot * disktime.Swept(len(plan.Reads)+plan.Spares.Len(), lost), Links: slot * plan.CrossSite}
 				}
 			}
 			jobs[v.ID] = work

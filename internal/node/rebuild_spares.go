@@ -32,7 +32,7 @@ func (r *rebuilding) withFewerSpares(ctx context.Context, task gather.Task, made
 				r.junkSpares |= without & result.Spares[i]
 				fallthrough
 			case errors.Is(err, gather.ErrPostponed):
-				made[i], result.Errs[i], result.Lacks[i] = remade[at], err, outcome.Lacks[at]
+				made[i], result.Errs[i], result.Lacks[i], result.Spares[i] = remade[at], err, outcome.Lacks[at], outcome.Spares[at]
 			default:
 				result.Spares[i] |= outcome.Spares[at]
 			}

@@ -74,6 +74,9 @@ type Totals struct {
 	// CrossSiteLogBytes is the part of CrossSiteBytes that was for the ledgers' log alone. It is counted from release.ThirdFormat on.
 	CrossSiteLogBytes int64 `json:"cross_site_log_bytes" cbor:"cross_site_log_bytes,omitzero"`
 
+	// FromSparesBytes is what repair has taken from spare parities. The optimum and the plans above are those of the code without them.
+	FromSparesBytes int64 `json:"from_spares_bytes" cbor:"from_spares_bytes,omitzero"`
+
 	// TakenBytes are the fragments that a site has copied from another, to fill itself or to empty that one. TakenCrossSiteBytes is
 	// what that sent between sites. It is not part of CrossSiteBytes.
 	TakenBytes          int64 `json:"taken_over_bytes"`
@@ -114,6 +117,7 @@ func (t Totals) combine(u Totals, sign int64) Totals {
 	t.RebuiltBytes += sign * u.RebuiltBytes
 	t.CrossSiteBytes += sign * u.CrossSiteBytes
 	t.CrossSiteLogBytes += sign * u.CrossSiteLogBytes
+	t.FromSparesBytes += sign * u.FromSparesBytes
 	t.SameSiteBytes += sign * u.SameSiteBytes
 	t.OptimumCrossSiteBytes += sign * u.OptimumCrossSiteBytes
 	t.PlannedCrossSiteBytes += sign * u.PlannedCrossSiteBytes

@@ -66,6 +66,9 @@ func BillNotes(s *report.Status) (notes []string) {
 	if r := s.Repair; r.OffloadedBytes > 0 {
 		notes = append(notes, fmt.Sprintf("Measured includes %s for clients' reads that other sites decoded, to spare a healing site's disks.", units.Bytes(r.OffloadedBytes)))
 	}
+	if r := s.Repair; r.FromSparesBytes > 0 {
+		notes = append(notes, fmt.Sprintf("Repair took %s from spare parities. The optimum is for a code without them, which holds less.", units.Bytes(r.FromSparesBytes)))
+	}
 	if unpriced := s.Repair.RebuiltBytes - s.Repair.PricedBytes; unpriced > 0 {
 		notes = append(notes, fmt.Sprintf("The costs leave out %s rebuilt before release 0.2.0, when no prices were kept.", units.Bytes(unpriced)))
 	}

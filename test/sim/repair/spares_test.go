@@ -26,6 +26,9 @@ func TestARackAndANodeCostTheLinksNothingWithSpares(t *testing.T) {
 		if r.PlannedCrossSiteBytes < r.RebuiltBytes/10 {
 			t.Fatalf("the links would hardly have been needed without spares: %+v", r.Totals)
 		}
+		if r.FromSparesBytes*3 < r.PlannedCrossSiteBytes*9/10 {
+			t.Errorf("each byte from a spare saves three between sites, but the status has %+v", r.Totals)
+		}
 		fixture.AtMost(t, "bytes between sites for each byte rebuilt", fixture.PerRebuilt(r.Totals, r.CrossSiteBytes), 0.005)
 		c.VerifyAtTolerance("a")
 	})
