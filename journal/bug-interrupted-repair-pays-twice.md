@@ -19,6 +19,18 @@ A relay keeps sums in 0.4% of its memory, and a step is 0.1 s of a link's budget
 
 ## One schedule of helpers that die
 
-`TestHelpersThatDieInMidRepairWasteLittle` fails on seed 0 at commit fcb92f08, under the seeded scheduler, with the fingerprint 33b79b0cd3f0e8f2. The meter reads 1.41 after the allowance, and the bound is 1.30.
-Seeds 0 to 3 read 0.89 to 1.17 at ebf5d2b8, and 0.88 to 1.19 at 62ccc23c, and all eight passed. In the run that fails, the first site's leader stops jobs three times for more urgent ones, and twice for a new intent.
-We infer that their pieces crossed twice, but did not trace the bytes. The test is unchanged, so it can fail again when a change reshuffles the schedule.
+That part is fixed. `TestHelpersThatDieInMidRepairWasteLittle` failed on seed 0 at commit fcb92f08, under the seeded scheduler: the meter read 1.41 after the allowance, and the bound was 1.30.
+
+A trace of every piece that reached a gateway showed the cause. A job that stops, or that a more urgent one waits for, got 5 s for its batches. But the links are booked for 4 s of their sum, so with only two senders a batch that is on time takes longer.
+It was cancelled, the gateway fetched its pieces all the same, and so the links were not even freed. By the next try a helper had been replaced, the plan was another, and the kept pieces were of no use.
+
+Now each batch is due when its busiest link should have brought it, and the 5 s count from then (`healer/core/stop.go`). A budget that is cut still cancels them at once.
+
+| on that schedule | meter | bound |
+|---|---|---|
+| before | 1.41 | 1.30 |
+| the grace counts from when a batch is due | 1.35 | 1.32 |
+| **and a job's bytes are weighed against that time too** | 1.19 | 1.39 |
+
+The bound differs because the plans do. The story `pieces_on_their_way_are_used.txt` holds both rules.
+The cost is that a more urgent job may wait up to 12 s longer for a batch that is stuck, on four sites. Pieces are still wasted when a cancelled batch's plan changes.

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"time"
+
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -93,6 +95,16 @@ func (c *Core) routeOf(b *batch) route {
 		}
 	}
 	return best
+}
+
+// linkWait is how long a route's busiest link takes for what is booked on it, and then for the route's own bytes. The links are booked
+// against their sum, so one that carries it all has a queue of LinkQueue for each. Only a batch that is too large for them takes longer.
+func (c *Core) linkWait(r route) time.Duration {
+	var longest float64
+	for _, from := range r.senders {
+		longest = max(longest, c.seconds(from, c.site, c.inbound[from]+r.crossing/int64(len(r.senders))))
+	}
+	return min(time.Duration(longest*float64(time.Second)), c.tuning.LinkQueue*time.Duration(len(c.sites)-1))
 }
 
 // seconds is how long a link's budget takes for so many bytes.

@@ -222,6 +222,12 @@ func (m *model) do(t *testing.T, verb string, args []string) {
 	case "budget": // bytes a second
 		m.LinkBudget = int64(number(0))
 		m.publish()
+	case "links": // the same, for each of the three into this site
+		m.LinkBudget, m.Budgets = 3*int64(number(0)), make(map[[2]topology.SiteID]int64)
+		for _, from := range m.Cluster.Sites[1:] {
+			m.Budgets[[2]topology.SiteID{from.ID, 0}] = int64(number(0))
+		}
+		m.publish()
 	case "limit": // MiB a second
 		m.Limit = int64(number(0)) << 20
 		m.publish()

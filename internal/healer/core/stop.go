@@ -139,9 +139,20 @@ func (c *Core) stop(j *job, why Reason, detail string) {
 	case cancel:
 		j.deadline = c.now
 	case shorten:
-		j.deadline = cmp.Or(j.deadline, c.now.Add(c.tuning.Grace))
+		j.deadline = cmp.Or(j.deadline, c.graceFrom(j, c.now).Add(c.tuning.Grace))
 	}
 	c.finishStopping(j)
+}
+
+// graceFrom puts off the start of a job's grace until its batches are due. Their pieces cross even if they are cancelled, and are of
+// no use to another try if that has another plan.
+func (c *Core) graceFrom(j *job, earliest time.Time) time.Time {
+	for _, k := range j.calls {
+		if k.batch != nil && k.batch.due.After(earliest) {
+			earliest = k.batch.due
+		}
+	}
+	return earliest
 }
 
 // finishStopping cancels what has had its time, and lets the job go once nothing is under way. Starting again sooner
