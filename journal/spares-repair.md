@@ -32,7 +32,7 @@ Projected by `regrow bench project --load tidewater --placement spread --work 1T
 | two half racks | 0.353 | | 0.010 | 32.2, 31.7 |
 | a rack | 0.009 | | 0.009 | 34.2, 34.2 |
 
-The projection does not drop spares for room. So the real roles also ran in virtual time, on 60 nodes of 64 MiB a site, 79.7% full, with 98% of the bytes covered and no clients. The test is in commit MEASURED, and takes three minutes a run.
+The projection does not drop spares for room. So the real roles also ran in virtual time, on 60 nodes of 64 MiB a site, 79.7% full, with 98% of the bytes covered and no clients. The test is in commit 6dc8bde5, and takes three minutes a run.
 Eight nodes died. The survivors ended 92% full, and had dropped nine tenths of their spares by then.
 
 | lost | the plans without spares | sent |
