@@ -18,6 +18,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [code-kernels](code-kernels.md) | The arithmetic runs on a Reed-Solomon library's kernels, with no SIMD of our own. |
 | [spares-code](spares-code.md) | Two spare parities extend a site's fragments without changing them, and any ten of the fourteen give the rest. |
 | [spares-keeping](spares-keeping.md) | Spare parities are a cache that polls describe. A write that needs their room evicts them itself, and making them takes about 6% of the disks. |
+| [spares-repair](spares-repair.md) | The planner decodes with spare parities, and takes only the rest from other sites. A volume that only they can bring back may be listed. |
 | [checksums](checksums.md) | Checksums are stored inside the data, so that a range is verified however it was decoded. |
 | [block-framing](block-framing.md) | Each block's MAC is stored after its checksum, so a range takes no access of its own for MACs. |
 | [forecast](forecast.md) | `regrow plan` counts the bytes of real plans, and uses no formula for them. |

@@ -50,6 +50,7 @@ func (a *Allowance) Admit(claim Totals, term time.Duration, highestPrice float64
 		TakenBytes:            spend(claim.TakenBytes, &a.made, a.ordered),
 		SameSiteBytes:         spend(claim.SameSiteBytes, &a.carried, traffic),
 		DiskBytes:             spend(claim.DiskBytes, &a.carried, traffic),
+		FromSparesBytes:       spend(claim.FromSparesBytes, &a.carried, traffic),
 		PricedBytes:           within(claim.PricedBytes, rebuilt),
 		OptimumCost:           cost(claim.OptimumCost),
 		ReedSolomonCost:       cost(claim.ReedSolomonCost),
