@@ -71,6 +71,18 @@ func (c *Core) takesSteps(b *batch) bool {
 	return 2*lesser < len(c.active)
 }
 
+// lateness is the longest delay that a piece from another site meets.
+func (c *Core) lateness() (most time.Duration) {
+	for _, g := range c.gateways {
+		for _, view := range g.views {
+			if g.State().Present() {
+				most = max(most, view.Delay)
+			}
+		}
+	}
+	return most
+}
+
 // routeOf chooses between a batch's own plan and its relays: the route whose slowest link is through first. With equal budgets
 // the relays so take turns, and one behind a narrow link gets as much as that can carry. Links without a cap need no relief.
 // Stripes that are tried again go the way that they went, where their pieces are.
