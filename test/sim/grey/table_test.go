@@ -14,13 +14,10 @@ import (
 const lab = "--disk hdd --dead-after 15m"
 
 // REGROW_TEST_ROWS prints rows of `regrow bench slow` in virtual time: "all", or some names with spaces between them. It is off
-// because each takes several seconds of processor time. See journal/slow-peers.md.
+// because each takes a minute of processor time. See journal/slow-peers.md.
 func TestTable(t *testing.T) {
-	rows := strings.Fields(os.Getenv("REGROW_TEST_ROWS"))
-	if len(rows) == 1 && rows[0] == "all" {
-		rows = grey.Table
-	}
-	for _, row := range rows {
+	rows := strings.ReplaceAll(os.Getenv("REGROW_TEST_ROWS"), "all", strings.Join(grey.Table, " "))
+	for row := range strings.FieldsSeq(rows) {
 		t.Run(row, func(t *testing.T) {
 			labtest.Simulate(t, lab+" "+os.Getenv("REGROW_TEST_FLAGS"), func(t *testing.T, c *labtest.Cluster) { measure(t, c, grey.Usual, row) })
 		})
