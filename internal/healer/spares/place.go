@@ -100,7 +100,7 @@ func (r *round) keep(v *Volume, spare int) topology.NodeID {
 		}
 	}
 	for _, h := range r.copies[slot] {
-		if r.suits(v, spare, h.node) && stays(h.node) {
+		if r.suits(v, spare, h.node) && stays(h.node) && (Copy{h.node.ID, slot}) != r.memories[v.ID].junk {
 			return h.node.ID
 		}
 	}
@@ -161,7 +161,7 @@ func (r *round) rehouse(v *Volume, spare int) {
 			r.lack(v, spare, n.ID), // it may have begun there
 			r.seconds[n.ID] - r.room[n.ID],
 		}
-		if n.ID == m.distrusted {
+		if n.ID == m.junk.Node {
 			d[1] = 1
 		}
 		return d

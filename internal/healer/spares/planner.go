@@ -28,11 +28,11 @@ type Homes [volume.MostSpares]topology.NodeID
 
 // memory is all that is kept about one volume.
 type memory struct {
-	homes      Homes
-	distrusted topology.NodeID // had junk, or was given it
-	unproven   stripe.ID
-	behind     time.Time // since when some spare has differed from the holders
-	checked    time.Time
+	homes    Homes
+	junk     Copy // the last that was found to be
+	unproven stripe.ID
+	behind   time.Time // since when some spare has differed from the holders
+	checked  time.Time
 
 	// After visits that got nowhere, the next one waits, unless the holders have changed.
 	fruitless int
@@ -149,11 +149,12 @@ func (p *Planner) Done(now time.Time, task Task, o Outcome, t Timing) {
 	}
 }
 
-// Distrust has a volume's spares made on other nodes than one whose copy was junk, if there are any. The caller drops that copy.
+// Distrust has a volume's spares made on other nodes than one whose copy was junk, if there are any. The caller drops that copy,
+// and if that fails, a plan does once the spare has been made again.
 func (p *Planner) Distrust(c Copy) {
 	if m := p.volumes[c.Slot.Volume]; m != nil {
 		_, spare := c.Slot.Spare()
-		m.distrusted, m.homes[spare] = c.Node, 0
+		m.junk, m.homes[spare] = c, 0
 	}
 }
 

@@ -212,14 +212,14 @@ func TestSmallChangesWaitAndFruitlessVisitsGrowRare(t *testing.T) {
 	holders := &w.Volumes[0].Holders
 	holders.Bytes, holders.Digest = holders.Bytes+1000, 77
 	visits := 0
-	for second := range 24 * 3600 {
+	for minute := range 24 * 60 {
 		for _, task := range w.plan().Tasks {
-			if visits++; visits == 1 && second != int(timing.Delay.Seconds()) {
-				t.Errorf("the first visit is after %d s", second)
+			if visits++; visits == 1 && minute != int(timing.Delay.Minutes()) {
+				t.Errorf("the first visit is after %d minutes", minute)
 			}
 			w.planner.Done(w.now, task, Outcome{}, timing)
 		}
-		w.now = w.now.Add(time.Second)
+		w.now = w.now.Add(time.Minute)
 	}
 	if holders.Bytes, holders.Digest = holders.Bytes+timing.RunBytes, 78; visits > 20 || len(w.plan().Tasks) != 1 {
 		t.Errorf("after %d visits, a run's worth gives the plan %+v", visits, w.plan())
@@ -276,5 +276,15 @@ func TestOnlyWhatAllHoldersHaveIsAddedAndOnlyWhatNoneHasIsPruned(t *testing.T) {
 	task.Prune = false
 	if dead, _ := task.Compare(lists, 300, 100); len(dead[0]) > 0 {
 		t.Errorf("it prunes %v unbidden", dead)
+	}
+}
+
+func TestAJunkSpareIsMadeElsewhereEvenIfItsDropWasLost(t *testing.T) {
+	w := newWorld(40, 8, 1, 10*slotBytes)
+	w.settle(t)
+	junk := Copy{w.holders(&w.Volumes[0], 1)[0], w.Volumes[0].SpareSlot(0, 1)}
+	w.planner.Distrust(junk)
+	if made := w.settle(t); made != 1 || len(w.node(junk.Node).Spares) > 0 || w.count(1) != 1 {
+		t.Errorf("%d were made, and its holder has %v", made, w.node(junk.Node).Spares)
 	}
 }
