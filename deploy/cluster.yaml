@@ -58,6 +58,8 @@ workload:
   node_losses_per_day: 3
   heal_node_within: 4h
   heal_rack_within: 24h
+  # small_object_size: 16KiB
+  # deletes_per_second: 0  # of small objects, all year round; as many are written
   # rack_losses_per_year: 1
   # two_rack_losses_per_year: 0   # half of each of two racks at once
   # random_losses_per_year: 0     # as many nodes as a rack's, anywhere in one site

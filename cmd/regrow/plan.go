@@ -119,15 +119,15 @@ func printBills(w io.Writer, f *forecast.Forecast) {
 	fmt.Fprintln(w, "\nThe yearly bill")
 	line := func(name string, cells ...string) {
 		for i := range cells {
-			cells[i] = fmt.Sprintf("%11s", cells[i])
+			cells[i] = fmt.Sprintf("%13s", cells[i])
 		}
 		row(w, append([]string{name}, cells...)...)
 	}
 	bill := func(name string, b forecast.Bill) {
 		d := units.Dollars
-		line(name, d(b.Storage), d(b.Repair), d(b.Writes), d(b.Reads), d(b.Total()))
+		line(name, d(b.Storage), d(b.Repair), d(b.Writes), d(b.Reads), d(b.SmallObjects), d(b.Total()))
 	}
-	line("profile", "storage", "repair", "writes", "reads", "total")
+	line("profile", "storage", "repair", "writes", "reads", "small objects", "total")
 	for _, p := range f.Profiles {
 		bill(p.Name, p.Bill)
 	}
@@ -220,6 +220,16 @@ func printAdvice(w io.Writer, f *forecast.Forecast) {
 	if p.SmallBytes > 0 {
 		facts = append(facts, fmt.Sprintf("The small objects take %s of the disks, which the figures below include.", units.Bytes(p.SmallBytes)))
 	}
+	if s := p.Small; s.WritesPerSecond > 0 {
+		facts = append(facts, fmt.Sprintf("Each small object sends %s between sites in its life. Writing %s a second costs %s a year, and packing them takes %s.",
+			units.Bytes(s.CrossSite), units.Figure(s.WritesPerSecond), units.Dollars(p.Bill.SmallObjects), units.Plural(s.Gateways, "gateway")))
+	}
+	if s := p.Small; s.RepackingCost > 0 {
+		facts = append(facts, fmt.Sprintf("If deletes are scattered over objects of all ages, packing them again adds %s a year, and it takes %s.",
+			units.Dollars(s.RepackingCost), units.Plural(s.GatewaysIfScattered, "gateway")))
+	}
+	facts = append(facts, fmt.Sprintf("A full node's index takes %s, which needs a node_memory of %s.",
+		units.Bytes(p.NodeMemory.IndexBytes), units.Bytes(p.NodeMemory.LeastBytes)))
 	printList(w, "With "+p.Name, facts)
 	if l := f.Ledgers; l != nil {
 		printList(w, "The catalog", []string{

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
@@ -121,10 +122,13 @@ func (g *group) claimsOf(ctx context.Context, since int64, refs []*keyValue) (cl
 	for _, kv := range refs {
 		claims = append(claims, new(decodeClaim(kv)))
 	}
+	var all errgroup.Group
+	all.SetLimit(readsAtOnce) // owners lie all over the store, so each is a read of the ledger's SSD
 	for some := range slices.Chunk(claims, ownersPerCall) {
-		if err := g.askOwners(ctx, since, some); err != nil {
-			return nil, err
-		}
+		all.Go(func() error { return g.askOwners(ctx, since, some) })
+	}
+	if err := all.Wait(); err != nil {
+		return nil, err
 	}
 	return claims, nil
 }

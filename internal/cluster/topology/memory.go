@@ -9,6 +9,8 @@ const (
 
 	// What a node needs whatever its setting: the program, clients' calls, arriving fragments and the scrub.
 	fixedNodeMemory = 256e6
+
+	indexPercent = 48 // of the rest
 )
 
 // NodeShares divide a node's memory, in bytes. Each is a limit: nothing is taken before it is needed.
@@ -20,9 +22,12 @@ type NodeShares struct {
 	Help  int64 // pieces for others' batches: a run that is being read, and those on their way
 }
 
+// NodeMemoryFor gives the least setting whose share holds an index of so many bytes.
+func NodeMemoryFor(index float64) float64 { return fixedNodeMemory + index*100/indexPercent }
+
 // NodeShares gives the shares of each of the cluster's nodes.
 func (c *Cluster) NodeShares() NodeShares {
 	all := cmp.Or(c.NodeMemory, DefaultNodeMemory)
 	percent := (all - fixedNodeMemory) / 100
-	return NodeShares{Heap: all / 10 * 9, Index: 48 * percent, Work: 31 * percent, Help: 5 * percent}
+	return NodeShares{Heap: all / 10 * 9, Index: indexPercent * percent, Work: 31 * percent, Help: 5 * percent}
 }

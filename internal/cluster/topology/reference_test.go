@@ -105,6 +105,8 @@ var describedSettings = []struct {
 		{key: "stored", meaning: "The bytes that the archive holds."},
 		{key: "object_size", meaning: "The size of a usual object."},
 		{key: "small_objects", meaning: "How many small objects there are beside those."},
+		{key: "small_object_size", meaning: "The size of a usual one of them."},
+		{key: "deletes_per_second", meaning: "How many of them are deleted, and replaced by new ones, all year round."},
 		{key: "read_size", meaning: "The size of a usual read."},
 		{key: "writes_per_second", meaning: "Writes at the peak."},
 		{key: "reads_per_second", meaning: "Reads at the peak."},

@@ -12,6 +12,9 @@ type Workload struct {
 	ReadSize     int64   // of a usual read
 	SmallObjects float64 // how many there are, beside StoredBytes
 
+	SmallObjectSize  int64
+	DeletesPerSecond float64 // of small objects, all year. As many are written
+
 	WritesPerSecond, ReadsPerSecond float64 // at the peak
 	PeakWriteRate, PeakReadRate     int64   // bytes a second
 	WrittenPerYear, ReadPerYear     int64   // bytes
@@ -28,7 +31,8 @@ type Workload struct {
 }
 
 func workload(v value) Workload {
-	v = v.only("stored", "object_size", "read_size", "small_objects", "writes_per_second", "reads_per_second", "peak_write", "peak_read",
+	v = v.only("stored", "object_size", "read_size", "small_objects", "small_object_size", "deletes_per_second",
+		"writes_per_second", "reads_per_second", "peak_write", "peak_read",
 		"written_per_year", "read_per_year", "node_losses_per_day", "rack_losses_per_year", "two_rack_losses_per_year",
 		"random_losses_per_year", "heal_node_within", "heal_rack_within", "disk_access", "price_per_tb_month")
 	return Workload{
@@ -36,6 +40,8 @@ func workload(v value) Workload {
 		ObjectSize:           v.get("object_size").size(0),
 		ReadSize:             v.get("read_size").size(0),
 		SmallObjects:         v.get("small_objects").number(0),
+		SmallObjectSize:      v.get("small_object_size").size(0),
+		DeletesPerSecond:     v.get("deletes_per_second").number(0),
 		WritesPerSecond:      v.get("writes_per_second").number(0),
 		ReadsPerSecond:       v.get("reads_per_second").number(0),
 		PeakWriteRate:        v.get("peak_write").speed(0),

@@ -21,6 +21,13 @@ const (
 	nodeSlowdown = 1.3
 	rackSlowdown = 1.04
 
+	// Bytes between sites beside a small object's own, with the log's: see journal/catalog-ceilings.md.
+	writeTalk, moveTalk, deleteTalk = 4500, 3000, 2900
+	// What one gateway packs each second, on spinning disks. The lesser holds.
+	packedObjects, packedBytes = 600, 50e6
+
+	indexBytesPerFragment = 43
+
 	cacheMisses = 1.2 // times those of the best possible cache: see journal/cache.md
 
 	bearable = 0.7 // of a disk's time, beyond which clients queue

@@ -74,10 +74,12 @@ type Profile struct {
 	// ClientShare is how much of the disks' time the peak load takes while nothing is lost.
 	ClientShare float64 `json:"client_disk_share"`
 
-	SmallBytes float64 `json:"small_object_bytes"` // on the disks, with all their copies
-	Room       Room    `json:"room"`
-	SiteOut    SiteOut `json:"site_out"`
-	Cache      Cache   `json:"cache"`
+	SmallBytes float64    `json:"small_object_bytes"` // on the disks, with all their copies
+	Small      Small      `json:"small_objects"`
+	NodeMemory NodeMemory `json:"node_memory"`
+	Room       Room       `json:"room"`
+	SiteOut    SiteOut    `json:"site_out"`
+	Cache      Cache      `json:"cache"`
 
 	code *code.Code
 }
@@ -130,10 +132,12 @@ type Bill struct {
 	Repair  float64 `json:"repair"`
 	Writes  float64 `json:"writes"`
 	Reads   float64 `json:"reads"`
+	// SmallObjects is the traffic of their writes, their packing and their deletes.
+	SmallObjects float64 `json:"small_objects"`
 }
 
 // Total adds the bill up.
-func (b Bill) Total() float64 { return b.Storage + b.Repair + b.Writes + b.Reads }
+func (b Bill) Total() float64 { return b.Storage + b.Repair + b.Writes + b.Reads + b.SmallObjects }
 
 // Rival is the cross-site traffic of a code that has no plans here, and its bill.
 type Rival struct {

@@ -41,7 +41,10 @@ type model struct {
 	copiesUpTo  int64
 	packUpTo    int64
 	packAfter   time.Duration
-	rackNodes   int // in the largest rack
+	gateways    int
+	largestNode float64 // in bytes
+	indexBytes  float64 // that a node may keep in memory
+	rackNodes   int     // in the largest rack
 	load        topology.Workload
 	assumptions []string
 }
@@ -63,7 +66,7 @@ func newModel(c *topology.Cluster) *model {
 	m := &model{
 		name: c.Name, perSite: c.PerSite, extra: c.Extra, width: c.Width(), repairShare: c.RepairShare, load: c.Workload, copiesUpTo: int64(c.CopiesUpTo),
 		packUpTo: c.PackUpTo, packAfter: c.Timing.PackAfter,
-		placement: c.Placement,
+		placement: c.Placement, indexBytes: float64(c.NodeShares().Index),
 	}
 	sites := plannedSites(c)
 	m.links = make([][]topology.Link, len(sites))
@@ -106,11 +109,13 @@ func (m *model) addSites(sites []*topology.Site, cache int64) {
 	for _, s := range sites {
 		sum := site{name: s.Name, nodes: len(s.Nodes), limit: float64(placement.Limit(s, 0)), cache: float64(cache) * float64(len(s.Gateways))}
 		racks := map[string]int{}
+		m.gateways += len(s.Gateways)
 		for _, n := range s.Nodes {
 			sum.capacity += float64(n.Capacity)
 			sum.diskRate += float64(cmp.Or(n.DiskRate, disktime.Rate))
 			assumed = assumed || n.DiskRate == 0
 			racks[n.Rack]++
+			m.largestNode = max(m.largestNode, float64(n.Capacity))
 			m.rackNodes = max(m.rackNodes, racks[n.Rack])
 		}
 		sum.racks = len(racks)
@@ -134,9 +139,7 @@ func (m *model) completeLoad() {
 		m.assume("Objects are %s each.", units.Bytes(w.ObjectSize))
 	}
 	m.assume("Each object comes in one PUT, or in parts that are sent together. Writes that do not fit the peak's bytes are small objects.")
-	if w.SmallObjects > 0 {
-		m.assume("Small objects are %s each.", units.Bytes(assumedSmallSize))
-	}
+	m.completeSmallObjects()
 	if w.ReadSize == 0 {
 		w.ReadSize = w.ObjectSize
 		m.assume("Objects are read whole.")

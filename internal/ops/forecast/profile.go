@@ -6,7 +6,6 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/disktime"
-	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 
 func (m *model) profile(shape code.Shape) (Profile, error) {
@@ -60,6 +59,9 @@ func (m *model) profile(shape code.Shape) (Profile, error) {
 		Writes:  float64(m.load.WrittenPerYear) / gigabyte * p.WriteCrossSite * m.meanPrice(),
 		Reads:   float64(m.load.ReadPerYear) / gigabyte * readPerGB,
 	}
+	p.Small = m.smallObjects(&p)
+	p.Bill.SmallObjects = p.Small.CrossSite * p.Small.WritesPerSecond * yearSeconds / gigabyte * m.meanPrice()
+	p.NodeMemory = m.nodeMemory(c)
 	p.Cache = m.cache(p.Bill.Reads)
 	p.YearlyCost = p.Bill.Total()
 	return p, nil
@@ -68,20 +70,6 @@ func (m *model) profile(shape code.Shape) (Profile, error) {
 // rawBytes is the disk space that the archive takes.
 func (m *model) rawBytes(c *code.Code) float64 {
 	return float64(m.load.StoredBytes)*footprint(c, m.load.ObjectSize) + m.smallBytes(c)
-}
-
-// smallBytes is the disk space that the small objects take. Those that the peak's writes bring until packing's next pass are still loose.
-func (m *model) smallBytes(c *code.Code) float64 {
-	loose := m.load.SmallObjects
-	if m.packUpTo >= assumedSmallSize {
-		loose = min(loose, m.load.WritesPerSecond*(m.packAfter+m.packAfter/4).Seconds())
-	}
-	const label = 200 // bytes of a packed object, with a key of usual length
-	packed := (m.load.SmallObjects - loose) * (assumedSmallSize + label) * footprint(c, stripe.MaxSharers*assumedSmallSize)
-	if copies, err := code.New(c.Shape().Copies()); err == nil && m.copiesUpTo >= assumedSmallSize {
-		c = copies
-	}
-	return packed + loose*assumedSmallSize*footprint(c, assumedSmallSize)
 }
 
 // repairBill prices a year's expected losses.

@@ -15,6 +15,8 @@ func (m *model) warnings(p *Profile, ledgers *Ledgers) []string {
 	warn := func(format string, args ...any) { all = append(all, fmt.Sprintf(format, args...)) }
 	m.checkLoad(p, warn)
 	m.checkSpace(p, warn)
+	m.checkPacking(p.Small, warn)
+	m.checkNodeMemory(p.NodeMemory, warn)
 	ledgers.check(warn)
 	for _, goal := range []struct {
 		what   string
