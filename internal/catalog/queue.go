@@ -259,10 +259,7 @@ func (g *group) confirmOccupants(ctx context.Context, since int64, claims []occu
 	for i, c := range claims {
 		names[i] = c.owner
 	}
-	records, err := g.readKeys(ctx, &since, objectKeys(names))
-	if err == nil {
-		since, err = g.findVersions(ctx, since, names, records)
-	}
+	records, err := g.readVersions(ctx, &since, names)
 	if err != nil {
 		return err
 	}

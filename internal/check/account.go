@@ -34,10 +34,10 @@ type Accountant struct {
 	Now     func() time.Time // the cluster's
 }
 
-// Rate leaves the ledger alone for most of the time.
+// Rate leaves the ledger alone for two thirds of the time.
 func (a Accountant) Rate() jobs.Rate {
 	every := a.Cluster().Timing.AuditEvery
-	return jobs.Rate{RestRatio: 4, BetweenPasses: every, Most: every}
+	return jobs.Rate{RestRatio: 2, BetweenPasses: every, Most: every}
 }
 
 // Step has a catalog.Accounting as its cursor.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/catalog"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/jobs"
@@ -25,7 +26,10 @@ const JobName = "check"
 const (
 	// lookupsPerStep is about each node's share. A 15 TB disk has 24 million fragments, so a pass takes three days.
 	lookupsPerStep = 100
-	recheckAtOnce  = 16
+	// pagesPerStep bounds the ledger's share, where most objects are in packs and need no lookup. Ten billion then take five days.
+	pagesPerStep  = 16
+	mostSound     = 16 << 20 // packs, in about 300 MB. The objects of any more are each looked up
+	recheckAtOnce = 16
 )
 
 // Rate rests for many times as long as a step's lookups took, since an index that is not in memory makes each a seek.
@@ -47,6 +51,7 @@ type Patrol struct {
 	demanded map[volume.ID]time.Time // nil before the first step
 	waiting  map[catalog.Name]Grade  // those of the last step, if the register did not take them all
 	alarms   rate.Sometimes
+	sound    map[uint64]struct{} // the hashes of the packs that this pass has found whole in this site
 }
 
 // Step looks again at some of the listed objects, and checks the next page. Its cursor is a catalog.Place.
@@ -67,13 +72,16 @@ func (p *Patrol) Step(ctx context.Context, cursor []byte) (jobs.Progress, error)
 		return progress, err
 	}
 
-	c := p.Cluster()
-	objects, done, err := p.Catalog.Next(ctx, &walk, lookupsPerStep*len(c.Sites[p.Site].Nodes)/c.PerSite)
+	if cursor == nil || p.sound == nil {
+		p.sound = make(map[uint64]struct{})
+	}
+	objects, checked, done, err := p.next(ctx, &walk)
 	if err != nil {
 		return progress, err
 	}
-	here, checked := p.Look(ctx, objects, protocol.InIndex, &p.Site), int64(len(objects))
+	here := p.Look(ctx, objects, protocol.InIndex, &p.Site)
 	progress.Busy = here.Took
+	p.noteSound(objects, here)
 	objects = slices.DeleteFunc(objects, func(o catalog.Stored) bool {
 		listed := slices.ContainsFunc(list, func(e entry) bool { return e.Name == o.Name })
 		return listed || !here.lacks(o) && here.grade(o, p.Down) < InDanger
@@ -92,6 +100,51 @@ func (p *Patrol) Step(ctx context.Context, cursor []byte) (jobs.Progress, error)
 	progress.Done, progress.Finished = checked, done
 	progress.Cursor, err = cbor.Marshal(walk.Place)
 	return progress, err
+}
+
+// next gives a step's worth of objects to look at, and counts those that it has passed too.
+func (p *Patrol) next(ctx context.Context, walk *catalog.Walk) (objects []catalog.Stored, passed int64, done bool, _ error) {
+	c, volumes := p.Cluster(), p.Map.Snapshot().Volumes
+	lookups := lookupsPerStep * len(c.Sites[p.Site].Nodes) / c.PerSite
+	allUp := make(map[volume.ID]bool)
+	checked := func(o catalog.Stored) bool { // while nodes are down, each object's danger is judged anew
+		e, packed := packOf(o)
+		if _, sound := p.sound[e.Stripe.Hash()]; !packed || !sound {
+			return false
+		}
+		if _, known := allUp[e.Volume]; !known {
+			allUp[e.Volume] = volumes[e.Volume] != nil && p.Down(volumes[e.Volume]).Empty()
+		}
+		return allUp[e.Volume]
+	}
+	for page, asked := 0, 0; page < pagesPerStep && 2*asked < lookups && !done; page++ {
+		more, end, err := p.Catalog.Next(ctx, walk, lookups)
+		if err != nil {
+			return nil, 0, false, err
+		}
+		passed, done = passed+int64(len(more)), end
+		for _, o := range slices.DeleteFunc(more, checked) {
+			objects, asked = append(objects, o), asked+max(len(o.Extents), 1)
+		}
+	}
+	return objects, passed, done, nil
+}
+
+// packOf gives the one run of an object that shares its stripe.
+func packOf(o catalog.Stored) (_ stripe.Extent, packed bool) {
+	if o.Corrupt || len(o.Extents) != 1 {
+		return stripe.Extent{}, false
+	}
+	return o.Extents[0], o.Extents[0].Sharers > 1
+}
+
+func (p *Patrol) noteSound(objects []catalog.Stored, here *Sighting) {
+	for _, o := range objects {
+		e, packed := packOf(o)
+		if packed && len(p.sound) < mostSound && here.Lacking[e.Stripe].Empty() && here.Silent[e.Volume].Empty() && !here.lacks(o) {
+			p.sound[e.Stripe.Hash()] = struct{}{}
+		}
+	}
 }
 
 // recheck examines a few of the listed objects, and goes on to more while some have got better.

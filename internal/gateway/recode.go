@@ -15,7 +15,7 @@ import (
 
 func (g *Gateway) newRecoder(archive recode.Archive) *recode.Recoder {
 	return &recode.Recoder{
-		Catalog: g.S3.Catalog, Archive: archive, Memory: memory.Of(g.Cluster()).Recoding,
+		Catalog: g.S3.Catalog, Archive: archive, Memory: memory.Of(g.Cluster()).Recoding, Lists: narrowLists{g},
 		Narrow: g.narrow, Timing: func() topology.Timing { return g.Cluster().Timing }, Log: g.Log,
 		SitesIn: func() bool { return g.relay.Health().Sites() >= placement.FullWidth(g.Cluster()) },
 		Work: func(ctx context.Context) bool {

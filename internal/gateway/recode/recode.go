@@ -1,7 +1,7 @@
 // Package recode moves objects to better stripes. A Packer gathers small ones, and a Recoder moves what was written on three
 // sites to four, once the missing site is back.
 //
-// The Recoder goes through the catalog, and copies each write (an object, one of its parts, or its trace) that
+// The Recoder finds the objects (see search.go), and copies each write (an object, one of its parts, or its trace) that
 // has a stripe on three sites. One transaction then puts the copy in the write's place, if the object
 // still has that write. So a client's overwrite or delete always wins, and two recoders, or one that
 // dies, can only waste a copy. Whichever stripes lose are released, and freed like any others.
@@ -61,6 +61,7 @@ type Recoder struct {
 	Narrow  func(volume.ID) bool       // whether a volume is on three sites
 	SitesIn func() bool                // whether writes go to four sites
 	Work    func(context.Context) bool // whether anything is stored on three. It asks every site
+	Lists   Lists                      // optional
 	Timing  func() topology.Timing
 	Log     *slog.Logger
 
@@ -85,7 +86,7 @@ func (r *Recoder) step(ctx context.Context, s Shard, after []byte) (jobs.Progres
 	if after == nil && !r.Work(ctx) {
 		return jobs.Progress{Finished: true}, ctx.Err()
 	}
-	page, after, err := r.Catalog.Page(ctx, s.Group, after, pageObjects)
+	page, after, err := r.page(ctx, s.Group, after)
 	if err != nil {
 		return jobs.Progress{}, err
 	}
