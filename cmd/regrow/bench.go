@@ -21,6 +21,7 @@ type benchCmd struct {
 	Restart  benchRestartCmd  `cmd:"" help:"Time a restart and the return of a rack, with the true number of stripes."`
 	Catalog  benchCatalogCmd  `cmd:"" help:"Load the catalog with many keys, and compare it with an empty one."`
 	Serve    benchServeCmd    `cmd:"" help:"Send verified load to a lab or to any S3 server."`
+	Steady   benchSteadyCmd   `cmd:"" help:"Write, delete and read small objects for a long time, and show whether any backlog grows."`
 	Overload benchOverloadCmd `cmd:"" help:"Send more than a cluster can serve, and measure what it serves and how soon it recovers."`
 	Verify   benchVerifyCmd   `cmd:"" help:"Read back every write that bench serve recorded."`
 	Faults   benchFaultsCmd   `cmd:"" help:"Break a lab under load, and check every promise against what clients saw."`

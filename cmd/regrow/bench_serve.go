@@ -131,7 +131,7 @@ func (c *benchServeCmd) Run(ctx context.Context) (err error) {
 		return c.runSizes(ctx, s, &b)
 	}
 	var served *bench.Served
-	err = c.withServers(ctx, &b, func(clients load.Clients, cluster *bench.Cluster) (err error) {
+	err = c.withServers(ctx, c.Options, &b, func(clients load.Clients, cluster *bench.Cluster) (err error) {
 		served, err = bench.Serve(ctx, clients, cluster, s, b.show)
 		return err
 	})
@@ -143,32 +143,32 @@ func (c *benchServeCmd) Run(ctx context.Context) (err error) {
 		wrongAnswers(served.Wrong, served.ExampleFailure))
 }
 
-// withServers gives f a nil cluster if they are not a lab's.
-func (c *benchServeCmd) withServers(ctx context.Context, b *bars, f func(load.Clients, *bench.Cluster) error) error {
-	if len(c.Endpoint) > 0 {
-		clients, err := c.connect(ctx)
+// withServers gives work a nil cluster if they are not a lab's.
+func (f endpointFlags) withServers(ctx context.Context, o lab.Options, b *bars, work func(load.Clients, *bench.Cluster) error) error {
+	if len(f.Endpoint) > 0 {
+		clients, err := f.connect(ctx)
 		if err != nil {
 			return err
 		}
-		return f(clients, nil)
+		return work(clients, nil)
 	}
-	if c.Dir == "" {
-		return withLab(ctx, c.Options, b, func(cluster *bench.Cluster) error { return f(cluster.Clients, cluster) })
+	if o.Dir == "" {
+		return withLab(ctx, o, b, func(cluster *bench.Cluster) error { return work(cluster.Clients, cluster) })
 	}
-	l, err := lab.Open(c.Dir)
+	l, err := lab.Open(o.Dir)
 	if err != nil {
 		return err
 	}
-	cluster, err := bench.Connect(ctx, l, c.Bucket)
+	cluster, err := bench.Connect(ctx, l, f.Bucket)
 	if err != nil {
 		return err
 	}
-	return f(cluster.Clients, cluster)
+	return work(cluster.Clients, cluster)
 }
 
 func (c *benchServeCmd) runSizes(ctx context.Context, s bench.Service, b *bars) error {
 	var r *bench.BySize
-	err := c.withServers(ctx, b, func(clients load.Clients, cluster *bench.Cluster) (err error) {
+	err := c.withServers(ctx, c.Options, b, func(clients load.Clients, cluster *bench.Cluster) (err error) {
 		r, err = bench.ServeSizes(ctx, clients, cluster, s, b.show)
 		return err
 	})
