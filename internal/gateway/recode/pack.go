@@ -31,6 +31,7 @@ const (
 // Packs is the part of the archive that packing uses, in the traffic class of recoding.
 type Packs interface {
 	Read(ctx context.Context, extents []stripe.Extent, offset, length int64) (io.ReadCloser, error)
+	ReadNeighbours(ctx context.Context, runs []stripe.Extent, take func(i int, body io.Reader))
 	Load(label stripe.Label, body io.Reader, size int) (*object.Run, error)
 	WritePack(context.Context, stripe.Group, []*object.Run) ([]stripe.Extent, error)
 	WidenPack(context.Context, stripe.Group, []*object.Run) ([]stripe.Extent, error)
@@ -99,9 +100,11 @@ func (p *Packer) store(
 		return nil, nil, err
 	}
 	defer p.memory.Release(weight)
-	runs := make([]*object.Run, len(objects))
+	runs := p.loadNeighbours(ctx, bucket, objects)
 	stored = p.each(ctx, bucket, objects, readsAtOnce, func(i int, e catalog.Entry) (err error) {
-		runs[i], err = p.load(ctx, e)
+		if runs[i] == nil {
+			runs[i], err = p.load(ctx, e)
+		}
 		return err
 	})
 	if runs = slices.DeleteFunc(runs, func(r *object.Run) bool { return r == nil }); len(runs) == 0 {
@@ -137,13 +140,41 @@ func (p *Packer) each(
 	return slices.DeleteFunc(done, func(o *catalog.Object) bool { return o == nil })
 }
 
-// load reads an object, which must have the hash in its record.
+// loadNeighbours reads together those of some objects that lie side by side, since the disks' seeks set packing's pace.
+// It gives nil for the others, and for any that has failed.
+func (p *Packer) loadNeighbours(ctx context.Context, bucket string, objects []*catalog.Object) []*object.Run {
+	runs := make([]*object.Run, len(objects))
+	var all errgroup.Group
+	all.SetLimit(readsAtOnce)
+	for next := 0; next < len(objects); {
+		first, some := next, slices.Clone(objects[next].Extents)
+		for next++; next < len(objects) && object.Neighbours(some, objects[next].Extents[0]); next++ {
+			some = append(some, objects[next].Extents[0])
+		}
+		if len(some) == 1 {
+			continue
+		}
+		all.Go(func() error {
+			p.Archive.ReadNeighbours(ctx, some, func(i int, body io.Reader) {
+				runs[first+i], _ = p.hold(catalog.Entry{Bucket: bucket, Object: objects[first+i]}, body)
+			})
+			return nil
+		})
+	}
+	all.Wait()
+	return runs
+}
+
 func (p *Packer) load(ctx context.Context, e catalog.Entry) (*object.Run, error) {
-	o := e.Object
-	body, err := p.Archive.Read(stripe.Hashed(ctx), o.Extents, 0, o.Size)
+	body, err := p.Archive.Read(stripe.Hashed(ctx), e.Object.Extents, 0, e.Object.Size)
 	if err != nil {
 		return nil, err
 	}
 	defer body.Close()
-	return p.Archive.Load(labelOfCopy(e, e.Writes()[0]), &verified{body, md5.New(), o.MD5}, int(o.Size))
+	return p.hold(e, body)
+}
+
+// hold takes an object's bytes, which must have the hash in its record.
+func (p *Packer) hold(e catalog.Entry, body io.Reader) (*object.Run, error) {
+	return p.Archive.Load(labelOfCopy(e, e.Writes()[0]), &verified{io.NopCloser(body), md5.New(), e.Object.MD5}, int(e.Object.Size))
 }

@@ -40,6 +40,7 @@ type packers struct {
 
 	ahead        atomic.Int64 // of the machine's clock
 	rows, copied atomic.Int64 // that the ledger has sent, and objects that were written to packs
+	reads        atomic.Int64 // of the archive
 	beforeWrite  func()
 }
 
@@ -81,7 +82,16 @@ func (p *packers) Txn(ctx context.Context, q *pb.TxnRequest, options ...grpc.Cal
 }
 
 func (p *packers) Read(context.Context, []stripe.Extent, int64, int64) (io.ReadCloser, error) {
+	p.reads.Add(1)
 	return io.NopCloser(strings.NewReader(chunk)), nil
+}
+
+// ReadNeighbours cannot vouch for the first run.
+func (p *packers) ReadNeighbours(_ context.Context, runs []stripe.Extent, take func(int, io.Reader)) {
+	p.reads.Add(1)
+	for i := 1; i < len(runs); i++ {
+		take(i, strings.NewReader(chunk))
+	}
 }
 
 func (p *packers) Load(stripe.Label, io.Reader, int) (*object.Run, error) {
@@ -286,5 +296,17 @@ func TestAStripeThatAnObjectJoinsWhileItIsPackedStaysQueued(t *testing.T) {
 	p.beforeWrite = func() { p.inBulk(1, func(int) error { return commit(stripe.Crowd) }) }
 	if p.pass(); p.copied.Load() != stripe.Crowd || p.queued() != 2 {
 		t.Errorf("%d objects were packed, and %d stripes are queued, where the pack and the late object's should be", p.copied.Load(), p.queued())
+	}
+}
+
+func TestTheObjectsOfOneStripeAreReadTogether(t *testing.T) {
+	t.Parallel()
+	const inEach = 20
+	p := newPackers(t)
+	objects := objectsIn("new", append(p.stripeOf(inEach, wholeCopies), p.stripeOf(inEach, wholeCopies)...))
+	p.inBulk(len(objects), func(i int) error { return p.Commit(p.Context(), bucket, objects[i], catalog.Condition{}) })
+	p.wait(2 * time.Hour)
+	if p.pass(); p.copied.Load() != 2*inEach || p.reads.Load() != 4 { // and each one's first again
+		t.Errorf("%d objects were packed, after %d reads", p.copied.Load(), p.reads.Load())
 	}
 }
