@@ -24,7 +24,7 @@ const (
 	// Bytes between sites beside a small object's own, with the log's: see journal/catalog-ceilings.md.
 	writeTalk, moveTalk, deleteTalk = 4500, 3000, 2900
 	// What one gateway packs each second, on spinning disks. The lesser holds.
-	packedObjects, packedBytes = 600, 50e6
+	packedObjects, packedBytes = 1000, 100e6
 
 	indexBytesPerFragment = 43
 

@@ -12,7 +12,7 @@ func TestSmallObjectsThatComeAndGoAreBilledAndNeedGateways(t *testing.T) {
 	f := tidewater(func(c *topology.Cluster) {
 		c.Workload.SmallObjectSize, c.Workload.DeletesPerSecond = 256<<10, 2000
 		for _, s := range c.Sites {
-			s.Gateways = s.Gateways[:2]
+			s.Gateways = s.Gateways[:1]
 		}
 	})
 	local := f.Profile("local")
@@ -20,7 +20,7 @@ func TestSmallObjectsThatComeAndGoAreBilledAndNeedGateways(t *testing.T) {
 	near(t, "their bill", local.Bill.SmallObjects, 998e3+334e3+4e3, 10e3)
 	near(t, "repacking", local.Small.RepackingCost, 1760e3, 50e3)
 	near(t, "the rest of the bill", local.YearlyCost-local.Bill.SmallObjects, asItIs().Profile("local").YearlyCost, 10e3)
-	if s := local.Small; s.Gateways <= 8 || s.GatewaysIfScattered < 3*s.Gateways || !warns(f, "and the cluster has 8") || warns(asItIs(), "add gateways") {
+	if s := local.Small; s.Gateways != 6 || s.GatewaysIfScattered < 3*s.Gateways || !warns(f, "and the cluster has 4") || warns(asItIs(), "add gateways") {
 		t.Errorf("got %+v, and the warnings %q", s, f.Warnings)
 	}
 }
