@@ -1,3 +1,92 @@
 # Writes and deletes at the target's rate, for ever
 
 Ten billion objects are 58 days of the target's 2,000 writes a second. So such an archive also deletes 2,000 a second, and no queue may grow.
+Benchmarks of the real catalog on one store, and some arithmetic, found nine ceilings below that. Two, a ledger's memory and the count of the log's files, had been lifted already. This entry is about the others.
+
+"Before" is 94dd63a5. The figures are counts of rows and calls, or virtual time, so a busy machine does not change them.
+
+## Clearing up after copies
+
+A commit waits about 170 ms for the other sites and the nodes, however idle the ledgers are. So a job's rate is set by how many of its writes wait for one another. `pace_test.go` in internal/catalog counts those rounds, and leaves out the time of local reads.
+
+| stripes a second, at 170 ms a round | before | now | what changed |
+|---|---|---|---|
+| leaving the queue | 692 | 11,765 | 32 writes at once, and not one. A packer also removes the stripes that it has emptied, so nobody reads them again. |
+| burials | 1,961 | 7,843 | 32 at once, and not 8 |
+| pruning | 840 | 5,882 | 32 at once, vacancies in the same write as references, and pages of 8,000 |
+
+The first benchmark, with real sleeps, had measured 648, 1,712 and 699. So the count is within a fifth of it.
+
+- **64 at once** was the first plan. 32 reaches the goal of 4,000, and puts half as many rows ahead of a client's change.
+- **Reading a whole page before writing** was built and dropped. A page of 8,000 dead packs has eight million references. Now eight calls read at a time, and 32 write.
+- **Pruning runs in one gateway.** Every site used to do the same page, and send the same deletes.
+- **A slice of the log for each site** was not needed. Healers already bury a page in random order.
+- **Pruning and burials do not get faster with more gateways.** The next ceiling for them is near 5,900 a second.
+
+## Scattered deletes
+
+One delete put its pack back in the queue, and every gateway then looked up all 1,024 of its objects. New objects waited behind those packs.
+Now such a pack joins a second queue, whose row has its stripe and size. One gateway adds up its vacancies, which are adjacent rows, and looks up the objects only to pack them again.
+
+| rows that a ledger sends | before | now |
+|---|---|---|
+| to eight packers, for the first delete from a pack | 12,294 | 5 |
+| to eight packers, for each new object of a busy bucket | 30 | 5.4 |
+| to a healer, for a delete from a pack with one object left | 1,024 | 2 |
+
+A later delete costs a row for each vacancy that its pack has, so up to 256, and the healers' ledgers still count those rows. A counter for each pack, kept as a ledger's weight, would make that one row. It was not built, because vacancies from before the upgrade have no weight, and a count that is too low would never release the pack.
+
+## How often an object is packed again
+
+When the 1,024 objects of a pack expired over eight hours, each was moved 1.38 times first. Now a thin pack waits while it is still losing objects, and none is moved.
+
+Waiting for a quiet day, the first idea, never ends at the target: each pack loses an object every 1.4 hours. So a pack is also ripe once its vacancies of a day ago make it thin.
+
+**Two goals cannot both hold if deletes are scattered evenly over all ages.** Suppose that a pack is packed again when a share f of it is left. An object is then moved f/(1−f) times, and packs take 1.6·ln(1/f)/(1−f) times their live data.
+
+| f | moves | space |
+|---|---|---|
+| 0.75, as now | 3 | 1.84 |
+| 0.70 | 2.3 | 1.90 |
+| 0.50 | 1 | 2.22 |
+
+The goals were one move and 1.9. Three quarters stays, since the manual promises its bound on space. With objects of 256 KiB, a half would be cheaper: it would save about $1.2 million a year on the links, for 1 PB more of disks. `regrow plan` shows the price of the moves.
+
+## Packing
+
+One gateway packed a burst of writes on modelled spinning disks, in virtual time, with sites 30 ms apart. Each figure is one run.
+
+| objects a second | 16 KiB | 256 KiB |
+|---|---|---|
+| before | 200 | 150 |
+| four packs at once, with vacancies written side by side | 426 | 284 |
+| and one read for adjacent objects | 1,185 | 414 |
+
+Four at once gained less than was guessed. A few seconds' copies lie on about nine disks of a site, and each object was a seek there. Packs of 64 MiB go only two at once, in the default memory.
+
+Eight gateways would pack 9,500 and 3,300 a second, if they are independent. That is computed: each has other minutes of the writes, and so mostly other disks. A test shows only that they share a bucket and copy nothing twice.
+A gateway still commits 256 moves at a time, so a backlog takes no more of the catalog than it did.
+
+## Passes
+
+| pass | before, at ten billion | now | how it is known |
+|---|---|---|---|
+| recoding's search | 35 hours in each gateway, after any outage | It lists the volumes on three sites, and looks up only their objects. | A test counts the other objects that it looks at: none. |
+| the patrol | over 39 days | about 5 days | Computed. It asks the nodes about each pack once in a pass, and reads up to 40,000 records in a step, at a measured 107,000 a second. |
+| `references` | 53 days | REFERENCES | REFHOW |
+
+A queue in the catalog for the outage's writes would have needed the walk all the same, for data from before it and from backups. The lists need no new format. A site that lacks a share of some volume on three sites still walks.
+
+## A checkpoint's list
+
+It takes 40 bytes a piece, and one file may have 17 MiB, so a catalog of 7.4 TB could not be stored. A longer list is now cut into pieces like any of the store's files. That waits for `regrow upgrade finish`, since an older ledger would find no pieces in such a checkpoint, and prune them all. The test has 500,000 pieces, but no gateway.
+
+## Backlogs
+
+A status cannot count millions of rows, so a job does, and keeps an hour of counts. The age of the oldest row was the first idea for `oldest_seconds`. But a few copies stay queued for good, and a tombstone's key has the date of its object and not of its delete. So the age is that of the job's last finished pass.
+
+## What is left
+
+- **Write-once buckets still have room for only 2 million reprieves in a site,** which is 3.5 stripes a second. By reading, that is not the only limit. A healer examines eight stripes at once and ends 512 reprieves a second, which it picks at random. The examination reads four bytes for each that was packed. Reprieves would have to move to the healer's disk, which needs no new format.
+- **An object of 256 KiB still sends 4.1 times its size** between sites until it is packed. Coding each site's fragments from its own copies would leave just over 3, but a pack is now encrypted anew. Coding such objects at once costs a sync on 48 disks.
+- **Nothing was run with a billion records, or at the full rate.** `regrow bench steady` is the load for that.

@@ -16,7 +16,7 @@ import (
 // writes wait for one another.
 const (
 	writeTakes = 170 * time.Millisecond
-	leastRate  = 4000 // blobs a second
+	leastRate  = 4000 // a second
 )
 
 // rounds lets a job's writes go together, once it has sent all that it will without an answer.
@@ -58,7 +58,7 @@ func (r *rounds) deliver(c *call) (*pb.TxnResponse, error) {
 }
 
 // wantRate gives a job a catalog whose writes are counted in rounds.
-func (w *world) wantRate(blobs int, job func(*Catalog)) {
+func (w *world) wantRate(n int, least float64, job func(*Catalog)) {
 	w.t.Helper()
 	r := &rounds{next: make(chan struct{})}
 	r.quiet = time.AfterFunc(time.Second, r.release)
@@ -66,9 +66,9 @@ func (w *world) wantRate(blobs int, job func(*Catalog)) {
 	job(w.gateway(r.deliver))
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	rate := float64(blobs) / (time.Duration(r.n) * writeTakes).Seconds()
-	if w.t.Logf("%d rounds, or %.0f a second", r.n, rate); rate < leastRate {
-		w.t.Errorf("%d blobs took %d rounds of writes, which is %.0f a second", blobs, r.n, rate)
+	rate := float64(n) / (time.Duration(r.n) * writeTakes).Seconds()
+	if w.t.Logf("%d rounds, or %.0f a second", r.n, rate); rate < least {
+		w.t.Errorf("%d took %d rounds of writes, which is %.0f a second", n, r.n, rate)
 	}
 }
 
@@ -93,12 +93,18 @@ func TestPruningKeepsUpWithDeletesAlthoughEachWriteWaits(t *testing.T) {
 	ids := w.stockRows(prunePage, func(i int, e stripe.Extent) []clientv3.Op {
 		return append(ownerlessReference(i, e), clientv3.OpPut(blobKey(markSpace, e.Stripe.Blob()), encode([]uint16{0})))
 	})
-	w.wantRate(len(ids), func(c *Catalog) {
-		c.now = w.later(2 * keepMarks).now
+	w.wantPruned(len(ids), leastRate, 2*keepMarks, refSpace, markSpace)
+}
+
+// wantPruned demands that some spaces are empty after a Prune that comes so much later.
+func (w *world) wantPruned(n int, least float64, after time.Duration, spaces ...string) {
+	w.t.Helper()
+	w.wantRate(n, least, func(c *Catalog) {
+		c.now = w.later(after).now
 		w.must(c.Prune(ctx))
 	})
-	if left := w.count(refSpace, markSpace); left > 0 {
-		t.Errorf("it left %d rows", left)
+	if left := w.count(spaces...); left > 0 {
+		w.t.Errorf("it left %d rows", left)
 	}
 }
 
@@ -106,7 +112,7 @@ func TestBurialsKeepUpWithDeletesAlthoughEachWriteWaits(t *testing.T) {
 	t.Parallel()
 	w := start(t, 1)
 	ids := w.stockRows(leastRate, ownerlessReference)
-	w.wantRate(len(ids), func(c *Catalog) {
+	w.wantRate(len(ids), leastRate, func(c *Catalog) {
 		if dead, _, err := c.SettleToErase(ctx, ids, time.Time{}); err != nil || len(dead) != len(ids) {
 			t.Errorf("%d stripes are dead: %v", len(dead), err)
 		}
@@ -119,7 +125,7 @@ func TestDequeuingKeepsUpWithWritesAlthoughEachWriteWaits(t *testing.T) {
 	w.stockRows(leastRate, func(_ int, e stripe.Extent) []clientv3.Op { return []clientv3.Op{w.enqueue(bucket, e)} })
 	page, _, err := w.Queue(ctx, 0, nil, time.Now().Add(time.Hour), leastRate)
 	w.must(err)
-	w.wantRate(len(page), func(c *Catalog) { w.must(c.Dequeue(ctx, 0, page)) })
+	w.wantRate(len(page), leastRate, func(c *Catalog) { w.must(c.Dequeue(ctx, 0, page)) })
 	if left := w.count(queueSpace); left > 0 {
 		t.Errorf("it left %d rows", left)
 	}
@@ -141,4 +147,30 @@ func TestAHealerIsNotSentTheVacanciesOfAPackThatIsInUse(t *testing.T) {
 	if got := w.released(); len(got) != 1 {
 		t.Errorf("%d stripes are released once every run is vacant", len(got))
 	}
+}
+
+func TestPruningKeepsUpWithWholePacksThatAreDeleted(t *testing.T) {
+	t.Parallel()
+	const packs = 8
+	w := start(t, 1)
+	w.stockRows(packs, func(_ int, e stripe.Extent) (rows []clientv3.Op) {
+		for i := range stripe.MaxSharers {
+			e.Offset = uint32(100 * i)
+			rows = append(append(rows, ownerlessReference(i, e)...), w.vacate(e, false))
+		}
+		return append(rows, clientv3.OpPut(blobKey(markSpace, e.Stripe.Blob()), encode([]uint16{0})))
+	})
+	w.wantPruned(packs*stripe.MaxSharers, leastRate, 2*keepMarks, refSpace, markSpace, vacancySpace)
+}
+
+func TestPruningKeepsUpWithUploadsThatEnd(t *testing.T) {
+	t.Parallel()
+	const uploads, imagesAtThePeak = 4 * writesAtOnce, 84
+	w := start(t, 1)
+	w.stockRows(uploads, func(_ int, e stripe.Extent) []clientv3.Op {
+		id := fmt.Sprintf("%x", e.Stripe.Blob())
+		part := clientv3.OpPut(partKey(id, 1), encodePart(&Part{Number: 1, Size: 100, Extents: []stripe.Extent{e}}))
+		return append(w.log(w.home(), logRecord{Upload: id}), part)
+	})
+	w.wantPruned(uploads, imagesAtThePeak, 2*keepLog, logSpace, partSpace)
 }

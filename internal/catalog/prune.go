@@ -125,30 +125,43 @@ func (g *group) trimLog(ctx context.Context, now time.Time) (more bool, err erro
 	if err != nil || seen.first(0) == nil || seen.first(1) != nil {
 		return false, err
 	}
-	var last string
+	uploads := make(map[string]bool)
 	for _, kv := range seen.all(0) {
-		r, _ := decode[logRecord](kv.Value) // an unreadable entry stands for nothing
-		last = string(kv.Key)
-		if !validUploadID(r.Upload) {
-			continue
-		}
-		if unused, err := g.unusedParts(ctx, seen.revision, r.Upload); err != nil {
-			return false, err
-		} else if !unused {
-			continue
-		}
-		deleted, err := g.write(ctx, txn{
-			when: []clientv3.Cmp{
-				unwrittenSince(under(floorSpace), seen.revision),         // or a restore may have a use for them
-				unwrittenSince(under(partSpace+r.Upload), seen.revision), // or they are not the parts that were judged
-			},
-			then: []clientv3.Op{clientv3.OpDelete(partSpace+r.Upload, clientv3.WithPrefix())},
-		})
-		if err != nil || !deleted.Succeeded {
-			return err == nil, err
+		if r, _ := decode[logRecord](kv.Value); validUploadID(r.Upload) { // an unreadable entry stands for nothing
+			uploads[r.Upload] = true
 		}
 	}
-	return seen.more(0), g.writeAll(ctx, []clientv3.Op{clientv3.OpDelete(logSpace, clientv3.WithRange(after(last)))})
+	var contested atomic.Bool
+	var all errgroup.Group
+	all.SetLimit(writesAtOnce)
+	for _, upload := range slices.Sorted(maps.Keys(uploads)) {
+		all.Go(func() error {
+			if unused, err := g.unusedParts(ctx, seen.revision, upload); err != nil || !unused {
+				return err
+			}
+			return g.writeOrNote(ctx, &contested, txn{
+				when: []clientv3.Cmp{
+					unwrittenSince(under(floorSpace), seen.revision),       // or a restore may have a use for them
+					unwrittenSince(under(partSpace+upload), seen.revision), // or they are not the parts that were judged
+				},
+				then: []clientv3.Op{clientv3.OpDelete(partSpace+upload, clientv3.WithPrefix())},
+			})
+		})
+	}
+	if err := all.Wait(); err != nil || contested.Load() {
+		return err == nil, err
+	}
+	last := seen.all(0)[len(seen.all(0))-1].Key
+	return seen.more(0), g.writeAll(ctx, []clientv3.Op{clientv3.OpDelete(logSpace, clientv3.WithRange(after(string(last))))})
+}
+
+// writeOrNote notes a transaction whose conditions do not hold.
+func (g *group) writeOrNote(ctx context.Context, contested *atomic.Bool, t txn) error {
+	r, err := g.write(ctx, t)
+	if err == nil && !r.Succeeded {
+		contested.Store(true)
+	}
+	return err
 }
 
 // unusedParts says that an upload has part keys, and that neither it nor an object needs them. The log is only a hint, so
@@ -212,74 +225,6 @@ func (g *group) raiseFloor(ctx context.Context, now time.Time) (more bool, err e
 		}
 	}
 	return page.more, nil
-}
-
-// forget deletes those references of some blobs that keep nothing alive, and clears away what else their dead stripes have left.
-// The floor had passed the blobs by the revision since. It is not done if another process has changed some of them meanwhile.
-func (g *group) forget(ctx context.Context, since int64, blobs []stripe.Blob, now time.Time) (done bool, err error) {
-	var contested atomic.Bool
-	var all errgroup.Group
-	all.SetLimit(writesAtOnce)
-	reading := newReaders()
-	for some := range slices.Chunk(blobs, blobsPerCall) {
-		all.Go(func() error {
-			end := reading.begin()
-			histories, _, err := g.wholeHistories(ctx, since, some)
-			orphans, clearing := leftovers(histories)
-			end()
-			if err == nil { // only the log leads to an upload's part keys, and its entry may never have been made
-				err = g.writeAll(ctx, logUploads(orphans, now))
-			}
-			for i := 0; err == nil && i < len(clearing); i++ {
-				var r *clientv3.TxnResponse
-				if r, err = g.write(ctx, clearing[i].txn(since)); err == nil && !r.Succeeded {
-					contested.Store(true)
-				}
-			}
-			return err
-		})
-	}
-	err = all.Wait()
-	return err == nil && !contested.Load(), err
-}
-
-// clearance is as many spent rows as one transaction deletes.
-type clearance struct {
-	references map[string]int64 // with the revisions that wrote them
-	vacancies  []clientv3.Op
-}
-
-func (c clearance) txn(since int64) (t txn) {
-	for _, key := range slices.Sorted(maps.Keys(c.references)) { // a restore may have written it again, for an owner that it brought back
-		t.when, t.then = append(t.when, unwrittenSince(one(key), min(c.references[key], since))), append(t.then, clientv3.OpDelete(key))
-	}
-	t.then = append(t.then, c.vacancies...)
-	return t
-}
-
-// leftovers gives the uploads whose part keys have outlived them, the references that keep nothing alive, and the vacancies of dead stripes.
-func leftovers(histories []*history) (orphans []string, clearing []clearance) {
-	withRoom := func() *clearance {
-		if n := len(clearing); n == 0 || len(clearing[n-1].references)+len(clearing[n-1].vacancies) == maxOps-maxGuards {
-			clearing = append(clearing, clearance{references: make(map[string]int64)})
-		}
-		return &clearing[len(clearing)-1]
-	}
-	for _, h := range histories {
-		for _, op := range h.forgetVacancies() {
-			c := withRoom()
-			c.vacancies = append(c.vacancies, op)
-		}
-		for _, c := range h.claims {
-			if c.orphan && validUploadID(c.owner.Upload) && !slices.Contains(orphans, c.owner.Upload) {
-				orphans = append(orphans, c.owner.Upload)
-			}
-			if len(c.live) == 0 && !c.garbled {
-				withRoom().references[c.key] = c.written
-			}
-		}
-	}
-	return orphans, clearing
 }
 
 // marksPage is the blobs of a page of marks, in order.

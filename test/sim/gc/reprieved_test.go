@@ -1,0 +1,35 @@
+package gc_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/regrow-archive/regrow/internal/catalog"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/test/fixture"
+	"github.com/regrow-archive/regrow/test/labtest"
+)
+
+// The catalog forgets within a day why they are garbage, and their grace period lasts a week.
+func TestThePackedCopiesOfWriteOnceObjectsRaiseNoAlarmWhileTheyWait(t *testing.T) {
+	labtest.Simulate(t, "--pack-after 1s --audit-every 10s --abandon-after 20s --grace-period 24h --in-memory", func(t *testing.T, c *labtest.Cluster) {
+		const copies = 140 // more than is usual in a quarantine
+		c.Run("bucket", "write-once", labtest.Bucket)
+		for i := range copies + 20 {
+			c.Stored = append(c.Stored, load.Object{Key: fmt.Sprint(i), Size: 1000, Seed: uint64(i)})
+		}
+		c.Must(c.Clients.PutAll(t.Context(), c.Stored, load.Batch{Workers: 4}).Err())
+		c.Await("the copies reprieved", func(s *report.Status) bool { return s.Sites[0].Unreferenced.WriteOnce >= copies-10 })
+		ledgers := fixture.DialAs(c, "admin", 1)
+		defer ledgers.Close()
+		c.Must(catalog.New([]*clientv3.Client{ledgers}).WithClock(dayLater{}).Prune(t.Context()))
+		if s, warns := fixture.StatusWithin(c, time.Minute, func(s *report.Status) bool { return len(s.Problems) > 0 }); warns {
+			t.Errorf("%+v, and in one site %+v", s.Problems, s.Sites[0].Unreferenced)
+		}
+		t.Logf("%+v", c.Status().Sites[0].Unreferenced)
+	})
+}
