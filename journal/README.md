@@ -35,6 +35,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [usage](usage.md) | A bucket's usage is counted by following etcd's history, so a commit costs no more. |
 | [versions](versions.md) | A key has all its versions in one range, and a copy of the newest serves plain reads and listings. |
 | [two-doors](two-doors.md) | One function removes a version, and one amends its record in place. |
+| [lifecycle](lifecycle.md) | A daily pass suggests what the rules have made due, and each delete checks that nothing has changed since. |
 | [object-lock](object-lock.md) | A lock is in its version's record and in its labels. A restore that may have lost one holds the bucket. |
 | [tags](tags.md) | Tags are amended in place, except in write-once buckets. A copy that changes only headers keeps its stripes. |
 | [versions-in-s3](versions-in-s3.md) | Only a bucket's owner erases a version. `undelete` removes markers where that is enough, and otherwise copies through S3. |
@@ -781,6 +782,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [room-counts-all-of-a-large-disk](bug-room-counts-all-of-a-large-disk.md) | fixed | The status gave a site with one large disk room that it lacked. |
 | [apply-omits-machine-warnings](bug-apply-omits-machine-warnings.md) | fixed | `apply` did not repeat `plan`'s warnings about machines. |
 | [pruning-rests-with-work-left](bug-pruning-rests-with-work-left.md) | fixed | Pruning rested for ten minutes with work left. |
+| [packed-copies-stop-the-erasing](bug-packed-copies-stop-the-erasing.md) | fixed | Packing a write-once bucket raised a false alarm a day later. |
 | [deletes-outrun-pruning](bug-deletes-outrun-pruning.md) | fixed | Steady deletes could outrun pruning. |
 | [undelete-goes-by-operators-clock](bug-undelete-goes-by-operators-clock.md) | fixed | `undelete` on a machine with a wrong clock spoiled dates. |
 | [packed-write-once-called-forged](bug-packed-write-once-called-forged.md) | fixed | Without the catalog, the status called sound write-once objects forged. |

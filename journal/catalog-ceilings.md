@@ -3,7 +3,7 @@
 Ten billion objects are 58 days of the target's 2,000 writes a second. So such an archive also deletes 2,000 a second, and no queue may grow.
 Benchmarks of the real catalog on one store, and some arithmetic, found nine ceilings below that. Two, a ledger's memory and the count of the log's files, had been lifted already. This entry is about the others.
 
-"Before" is 94dd63a5. The figures are counts of rows and calls, or virtual time, so a busy machine does not change them.
+"Before" is 94dd63a5. Unless it says otherwise, a figure is a count of rows and calls, or is in virtual time, so a busy machine does not change it.
 
 ## Clearing up after copies
 
@@ -13,15 +13,25 @@ A commit waits about 170 ms for the other sites and the nodes, however idle the 
 |---|---|---|---|
 | leaving the queue | 692 | 11,765 | 32 writes at once, and not one. A packer also removes the stripes that it has emptied, so nobody reads them again. |
 | burials | 1,961 | 7,843 | 32 at once, and not 8 |
-| pruning | 840 | 5,882 | 32 at once, vacancies in the same write as references, and pages of 8,000 |
+| pruning | 840 | 9,412 | 32 at once and pages of 8,000 gave 5,882. The rest came from full transactions, with no delete of vacancies that are not there. |
 
-The first benchmark, with real sleeps, had measured 648, 1,712 and 699. So the count is within a fifth of it.
+A benchmark with real sleeps and reads ran three times on each commit, in turn, on 32 idle cores. It took 8,192 objects through their lives.
+
+| a second, from the worst run to the best | before | at 9ad4fab6 |
+|---|---|---|
+| one gateway's commits of packs | 383 to 388 | 806 to 851 |
+| leaving the queue | 630 to 635 | 6,569 to 7,642 |
+| burials | 1,693 to 1,727 | 5,285 to 5,461 |
+| pruning after packing | 680 to 684 | 3,115 to 3,179 |
+| pruning after all packs were deleted | 518 to 527 | 581 to 599 |
+
+**The last row showed what the count had missed.** Dead packs are old, so they sort together, and one caller deleted their thousands of references write after write. Readers now hand full transactions to writers of their own, and the count for that case is 9,638 a second. Reading on, the part keys of ended uploads also went one write at a time, or six uploads a second. They now go 32 at once. The benchmark was not repeated after that.
 
 - **64 at once** was the first plan. 32 reaches the goal of 4,000, and puts half as many rows ahead of a client's change.
 - **Reading a whole page before writing** was built and dropped. A page of 8,000 dead packs has eight million references. Now eight calls read at a time, and 32 write.
 - **Pruning runs in one gateway.** Every site used to do the same page, and send the same deletes.
 - **A slice of the log for each site** was not needed. Healers already bury a page in random order.
-- **Pruning and burials do not get faster with more gateways.** The next ceiling for them is near 5,900 a second.
+- **Pruning and burials do not get faster with more gateways.** They are the next ceiling. If deletes are scattered at the target's rate, pruning is busy nearly all the time, by a rough sum.
 
 ## Scattered deletes
 
@@ -73,7 +83,7 @@ A gateway still commits 256 moves at a time, so a backlog takes no more of the c
 |---|---|---|---|
 | recoding's search | 35 hours in each gateway, after any outage | It lists the volumes on three sites, and looks up only their objects. | A test counts the other objects that it looks at: none. |
 | the patrol | over 39 days | about 5 days | Computed. It asks the nodes about each pack once in a pass, and reads up to 40,000 records in a step, at a measured 107,000 a second. |
-| `references` | 53 days | REFERENCES | REFHOW |
+| `references` | 53 days | about 6 days | Computed from 61,000 references a second at two million objects (55,000 to 67,000), and rests of two thirds. It looks up eight batches of owners at once, where one at a time gave 16,600 (16,000 to 22,600). At ten billion those lookups go to the SSD, which was not measured. |
 
 A queue in the catalog for the outage's writes would have needed the walk all the same, for data from before it and from backups. The lists need no new format. A site that lacks a share of some volume on three sites still walks.
 
@@ -84,6 +94,10 @@ It takes 40 bytes a piece, and one file may have 17 MiB, so a catalog of 7.4 TB 
 ## Backlogs
 
 A status cannot count millions of rows, so a job does, and keeps an hour of counts. The age of the oldest row was the first idea for `oldest_seconds`. But a few copies stay queued for good, and a tombstone's key has the date of its object and not of its delete. So the age is that of the job's last finished pass.
+
+## The plan
+
+`regrow plan` takes these figures as they are: 1,000 objects or 100 MB a second for a gateway, and 43 bytes of a node's index for each fragment. A small object sends 53 kB or 791 kB between sites when it is written at 16 KiB or 256 KiB, 19 or 265 kB when it is packed, and 2.9 kB when it is deleted. Those were counted in virtual time before objects were encrypted.
 
 ## What is left
 

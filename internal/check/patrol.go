@@ -51,7 +51,7 @@ type Patrol struct {
 	demanded map[volume.ID]time.Time // nil before the first step
 	waiting  map[catalog.Name]Grade  // those of the last step, if the register did not take them all
 	alarms   rate.Sometimes
-	sound    map[uint64]struct{} // the hashes of the packs that this pass has found whole in this site
+	sound    map[uint64]struct{} // markOf the packs that this pass has found whole in this site
 }
 
 // Step looks again at some of the listed objects, and checks the next page. Its cursor is a catalog.Place.
@@ -82,6 +82,9 @@ func (p *Patrol) Step(ctx context.Context, cursor []byte) (jobs.Progress, error)
 	here := p.Look(ctx, objects, protocol.InIndex, &p.Site)
 	progress.Busy = here.Took
 	p.noteSound(objects, here)
+	if err := p.Register.enterKeyless(ctx, p.keyless(ctx, objects)); err != nil {
+		return progress, err
+	}
 	objects = slices.DeleteFunc(objects, func(o catalog.Stored) bool {
 		listed := slices.ContainsFunc(list, func(e entry) bool { return e.Name == o.Name })
 		return listed || !here.lacks(o) && here.grade(o, p.Down) < InDanger
@@ -109,7 +112,7 @@ func (p *Patrol) next(ctx context.Context, walk *catalog.Walk) (objects []catalo
 	allUp := make(map[volume.ID]bool)
 	checked := func(o catalog.Stored) bool { // while nodes are down, each object's danger is judged anew
 		e, packed := packOf(o)
-		if _, sound := p.sound[e.Stripe.Hash()]; !packed || !sound {
+		if _, sound := p.sound[markOf(e)]; !packed || !sound {
 			return false
 		}
 		if _, known := allUp[e.Volume]; !known {
@@ -138,11 +141,14 @@ func packOf(o catalog.Stored) (_ stripe.Extent, packed bool) {
 	return o.Extents[0], o.Extents[0].Sharers > 1
 }
 
+// markOf has the run's key too, since each of those is checked, and a pack may have two.
+func markOf(e stripe.Extent) uint64 { return e.Stripe.Hash() ^ uint64(e.Key) }
+
 func (p *Patrol) noteSound(objects []catalog.Stored, here *Sighting) {
 	for _, o := range objects {
 		e, packed := packOf(o)
 		if packed && len(p.sound) < mostSound && here.Lacking[e.Stripe].Empty() && here.Silent[e.Volume].Empty() && !here.lacks(o) {
-			p.sound[e.Stripe.Hash()] = struct{}{}
+			p.sound[markOf(e)] = struct{}{}
 		}
 	}
 }

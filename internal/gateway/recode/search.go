@@ -11,7 +11,7 @@ import (
 )
 
 // An outage's writes are a few among billions of objects, so they are found from the nodes' lists of their volumes.
-// A site that lacks a share of such a volume cannot list it, and walks the whole catalog instead.
+// A site that lacks a share of such a volume cannot list it, and walks the whole catalog instead. So does encryption, which wants any object.
 
 // Lists are those of a gateway's own site.
 type Lists interface {
@@ -39,7 +39,7 @@ func placeOf(cursor []byte) (_ stripe.Ref, inLists bool) {
 // page gives some objects that may need recoding, and the cursor after them. That is nil at the start and at the end.
 func (r *Recoder) page(ctx context.Context, group stripe.Group, cursor []byte) ([]catalog.Entry, []byte, error) {
 	after, inLists := placeOf(cursor)
-	if !inLists && (cursor != nil || r.Lists == nil || !r.Lists.Complete(ctx)) {
+	if r.encrypting() || !inLists && (cursor != nil || r.Lists == nil || !r.Lists.Complete(ctx)) {
 		return r.Catalog.Page(ctx, group, cursor, pageObjects)
 	}
 	ids, through, more := r.Lists.Next(ctx, after)

@@ -187,6 +187,7 @@ func (s *server) getObject(r *request) error {
 		return r.missing(err)
 	}
 	r.describe(found.object, found.span)
+	s.describeExpiration(r, found.object)
 	if found.left < found.span.length {
 		r.conn.limitUnsent(unsentBytes)
 	}
@@ -210,6 +211,7 @@ func (s *server) headObject(r *request) error {
 		return err
 	}
 	r.describe(o, sp)
+	s.describeExpiration(r, o)
 	r.response.Header.SetContentLength(int(sp.length))
 	return nil
 }
@@ -234,6 +236,7 @@ func (r *request) describeRefusal(o *catalog.Object, err error) {
 }
 
 func (r *request) describe(o *catalog.Object, sp span) {
+	r.setEncrypted(o.Encrypted())
 	r.set("Accept-Ranges", "bytes")
 	h := o.Headers
 	h.ContentType = cmp.Or(h.ContentType, "binary/octet-stream")
