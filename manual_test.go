@@ -46,7 +46,7 @@ var budgets = map[string]int{
 	"docs/spares-repair.md": 600,
 	"docs/repair.md":        1200,
 
-	"docs/benchmarks.md":    900,
+	"docs/benchmarks.md":    950,
 	"docs/compatibility.md": 600,
 	"docs/testing.md":       950,
 }

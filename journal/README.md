@@ -28,6 +28,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [s3-front](s3-front.md) | We use versitygw's code for signatures and chunked bodies, behind our own table of operations. |
 | [virtual-hosts](virtual-hosts.md) | A bucket may be named in the host. A host that the cluster does not know is refused. |
 | [catalog-ceilings](catalog-ceilings.md) | Packing, freeing and pruning follow what changed, and send their writes side by side, so that thousands of writes and deletes a second leave no queue growing. |
+| [unerased-fragments](unerased-fragments.md) | What is known of ten fragments that one node kept after an outside run. The cause was not found. |
 | [attacks-on-the-new-log](attacks-on-the-new-log.md) | What an outside tester found in the log's new design, and what was not tried. |
 | [folders-of-the-metadata](folders-of-the-metadata.md) | The catalog, the map and etcd's client are packages apart from the servers, and commands fetch the topology once. |
 | [key-ring](key-ring.md) | Data has keys of its own, in copies that merge on the gateways' disks. A new S3 key makes no read dearer. |
