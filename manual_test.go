@@ -11,10 +11,11 @@ import (
 // budgets are the most words that each page may have. Past that, leave something out; do not write more densely.
 var budgets = map[string]int{
 	"README.md":      750,
-	"docs/README.md": 350,
+	"docs/README.md": 400,
 
 	"docs/lab.md":        800,
 	"docs/planning.md":   1000,
+	"docs/risk.md":       300,
 	"docs/install.md":    1150,
 	"docs/operations.md": 1900,
 	"docs/recovery.md":   1400,
@@ -23,6 +24,7 @@ var budgets = map[string]int{
 	"docs/encryption.md": 800,
 	"docs/sites.md":      600,
 	"docs/slow-parts.md": 750,
+	"docs/spares.md":     750,
 	"docs/cache.md":      400,
 	"docs/backlogs.md":   500,
 	"docs/bill.md":       400,

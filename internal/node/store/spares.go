@@ -26,7 +26,7 @@ func (s *Store) Spares() []SlotUsage {
 }
 
 // AddSpares is Install for spare parities. It refuses them with ErrFull beyond placement.SparePercent of the capacity, or of the real
-// disk. It waits behind repair, and so has a lock of its own.
+// disk. It waits behind repair, and so has a lock of its own, and gives up as soon as ctx ends.
 func (s *Store) AddSpares(ctx context.Context, frags ...Fragment) error {
 	return s.install(ctx, s.sparing, sparer, frags)
 }

@@ -27,6 +27,9 @@ const (
 	packedObjects, packedBytes = 1000, 100e6
 
 	indexBytesPerFragment = 43
+	// coreSecondsPerByte is a node's time for each byte that repair sends and receives: 25 s for each GB rebuilt, which moves 7.25.
+	// See journal/repair-processor.md.
+	coreSecondsPerByte = 25 / 7.25e9
 
 	cacheMisses = 1.2 // times those of the best possible cache: see journal/cache.md
 
