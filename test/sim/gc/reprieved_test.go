@@ -17,7 +17,7 @@ import (
 
 // The catalog forgets within a day why they are garbage, and their grace period lasts a week.
 func TestThePackedCopiesOfWriteOnceObjectsRaiseNoAlarmWhileTheyWait(t *testing.T) {
-	labtest.Simulate(t, "--pack-after 1s --audit-every 10s --abandon-after 20s --grace-period 24h --in-memory", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, "--pack-after 1s --audit-every 10s --abandon-after 20s --grace-period 5m --spares 0 --in-memory", func(t *testing.T, c *labtest.Cluster) {
 		const copies = 160 // more than is usual in a quarantine
 		c.Run("bucket", "write-once", labtest.Bucket)
 		for i := range copies {
@@ -25,11 +25,11 @@ func TestThePackedCopiesOfWriteOnceObjectsRaiseNoAlarmWhileTheyWait(t *testing.T
 		}
 		c.Must(c.Clients.PutAll(t.Context(), c.Stored, load.Batch{Workers: 4}).Err())
 		c.Await("the copies reprieved", func(s *report.Status) bool { return s.Sites[0].Unreferenced.WriteOnce > copies-stripe.Crowd })
-		time.Sleep(30 * time.Second) // for their examination
+		time.Sleep(20 * time.Second) // they are examined every 5 s, as the grace period is short
 		ledgers := fixture.DialAs(c, "admin", 1)
 		defer ledgers.Close()
 		c.Must(catalog.New([]*clientv3.Client{ledgers}).WithClock(dayLater{}).Prune(t.Context()))
-		if s, warns := fixture.StatusWithin(c, time.Minute, func(s *report.Status) bool { return len(s.Problems) > 0 }); warns {
+		if s, warns := fixture.StatusWithin(c, 35*time.Second, func(s *report.Status) bool { return len(s.Problems) > 0 }); warns {
 			t.Errorf("%+v, and in one site %+v", s.Problems, s.Sites[0].Unreferenced)
 		}
 	})
