@@ -52,7 +52,7 @@ var layers = []struct {
 	{edge, "rpc/protocol etcd/etcdclient meta"},
 	{edge, "control/billing control/clock control/ringkeeper control/edition stripeio/gather stripeio/listing stripeio/census clustermap"},
 	{edge, "jobs ledger/nodes"},
-	{edge, "backup gateway/dispute jobs/backlog"},
+	{edge, "backup gateway/dispute gateway/notify jobs/backlog"},
 	{edge, "healer/reclaim check gateway/certwatch"},
 	{edge, "node gateway/relay gateway/object healer ops/recovery"},
 	{edge, "gateway/recode"},

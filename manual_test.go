@@ -29,6 +29,7 @@ var budgets = map[string]int{
 	"docs/moving-in.md":  400,
 	"docs/versions.md":   775,
 	"docs/locks.md":      850,
+	"docs/events.md":     550,
 	"docs/tags.md":       325,
 
 	"docs/glossary.md":    750,

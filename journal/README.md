@@ -37,6 +37,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [two-doors](two-doors.md) | One function removes a version, and one amends its record in place. |
 | [object-lock](object-lock.md) | A lock is in its version's record and in its labels. A restore that may have lost one holds the bucket. |
 | [tags](tags.md) | Tags are amended in place, except in write-once buckets. A copy that changes only headers keeps its stripes. |
+| [events](events.md) | An event is a row in its change's own transaction. A job posts it, and a gap replaces what is dropped. |
 | [versions-in-s3](versions-in-s3.md) | Only a bucket's owner erases a version. `undelete` removes markers where that is enough, and otherwise copies through S3. |
 | [versions-checked](versions-checked.md) | The outside check judges each key as a stack of versions. Its runs are listed. |
 | [s3-tests](s3-tests.md) | Which of Ceph's s3-tests pass, and why the others are left to fail. |

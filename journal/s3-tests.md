@@ -59,3 +59,15 @@ At first 30 of 47 passed. One failure was mended: a conditional delete of a vers
 | 1 | `versioning_concurrent_multi_object_delete` makes its bucket a second time, and gets 409. It passes with that call taken out |
 | 1 | `delete_marker_nonversioned`, as above |
 | 1 | skips itself |
+
+## The parts on locks and tags
+
+We ran `test_s3.py` at `5b39871`, with boto3 1.26.27, against a lab of 32 nodes:
+
+    pytest s3tests/functional/test_s3.py -k '(object_lock or tagging or tags or _tag) and not lifecycle and not logging'
+
+| tests | |
+|---:|---|
+| 51 | pass, all those named `object_lock` among them |
+| 11 | need a bucket policy: `bucket_policy_*` (8), `get_tags_acl_public`, `put_tags_acl_public` and `delete_tags_obj_public` |
+| 2 | need form uploads: `post_object_tags_*` |

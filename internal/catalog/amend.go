@@ -55,8 +55,8 @@ func (o *Object) sameVersion(other *Object) bool {
 const amendTries = 8
 
 // amend is a client's amendment of the version with a name. It gives that version as it was left. If the name has no id, it applies
-// only while the version is the current one.
-func (c *Catalog) amend(ctx context.Context, n Name, edit func(bucketRecord, *Object) error) (amended *Object, _ error) {
+// only while the version is the current one. event is empty if S3 announces no such change.
+func (c *Catalog) amend(ctx context.Context, n Name, event EventType, edit func(bucketRecord, *Object) error) (amended *Object, _ error) {
 	if err := cmp.Or(c.requireThirdFormat(), checkVersionID(n.Version)); err != nil {
 		return nil, err
 	}
@@ -75,7 +75,10 @@ func (c *Catalog) amend(ctx context.Context, n Name, edit func(bucketRecord, *Ob
 		var b bucketRecord
 		ch := c.amendment(n.Bucket, o, []span{one(current)}, func(now *Object, _ snapshot) ([]clientv3.Op, error) {
 			amended = now
-			return nil, edit(b, now)
+			if err := edit(b, now); err != nil || event == "" {
+				return nil, err
+			}
+			return c.announce(ctx, b, eventOf(event, n.Bucket, b.shown(new(*now))))
 		})
 		decide := ch.decide
 		ch.decide = func(ctx context.Context, bucket bucketRecord, seen snapshot) (txn, error) {

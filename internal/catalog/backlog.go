@@ -73,7 +73,7 @@ type backlogged struct {
 // seriesOf splits a key before its blob.
 func seriesOf(key []byte) (prefix string, at time.Time) {
 	start := 1
-	if space := string(key[:1]); space == queueSpace || space == thinnedSpace {
+	if space := string(key[:1]); space == queueSpace || space == thinnedSpace || space == outboxSpace {
 		start = max(start, len(key)-blobLen)
 	}
 	return string(key[:start]), blobOf(key[start-1:]).Time()

@@ -43,9 +43,10 @@ type bucketRecord struct {
 	Guessed     bool     `cbor:"20,keyasint,omitempty"` // a restore made it for objects that it had found, so these are older than it
 	// Versioning lets overwrites and deletes be undone. It is off, as in S3, because no space comes back until old versions are deleted
 	// by their ids. Enable it where the archive is the only copy. See journal/versions.md.
-	Versioning Versioning `cbor:"9,keyasint,omitempty"`
-	Locking    Locking    `cbor:"30,keyasint,omitzero"`
-	EverLocked bool       `cbor:"31,keyasint,omitempty"` // some bucket of this name has had Object Lock, which the nodes never forget
+	Versioning    Versioning `cbor:"9,keyasint,omitempty"`
+	Locking       Locking    `cbor:"30,keyasint,omitzero"`
+	EverLocked    bool       `cbor:"31,keyasint,omitempty"` // some bucket of this name has had Object Lock, which the nodes never forget
+	Notifications string     `cbor:"32,keyasint,omitempty"` // its rules for events, encoded
 
 	stored *keyValue
 }

@@ -23,6 +23,8 @@
 //	q bucket blob        the queue of stripes that packing has yet to look at
 //	t bucket blob        the queue of packs that have left that one, and have lost objects since
 //	l blob               the log of released stripes, by time
+//	e target 0 blob      an event that waits for its webhook
+//	E target             a gap: some of its events were dropped
 //	b bucket             this group's copy of the bucket's record
 //	B bucket             the bucket's record (group 0)
 //	T bucket             its tags (group 0)

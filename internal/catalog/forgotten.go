@@ -31,6 +31,9 @@ func HoldBack(rows func(prefix string) ([]*mvccpb.KeyValue, error), now time.Tim
 				return nil, err
 			}
 			puts = append(puts, firstRow(string(row.Key), value))
+			if space == copySpace {
+				puts = append(puts, lostEvents(row, now)...)
+			}
 		}
 	}
 	return puts, nil

@@ -28,6 +28,8 @@ const (
 	copySpace    = "b"
 	bucketSpace  = "B"
 	tagSpace     = "T"
+	outboxSpace  = "e"
+	gapSpace     = "E"
 	accessSpace  = "k"
 	holdSpace    = "h"
 	stampKey     = "g"

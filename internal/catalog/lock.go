@@ -126,7 +126,7 @@ func (c *Catalog) LookupLock(ctx context.Context, n Name) (*Object, error) {
 
 // SetRetention gives a version another retention, or none. It gives ErrLocked if that would weaken one that is in force.
 func (c *Catalog) SetRetention(ctx context.Context, n Name, next Retention, bypass bool) (*Object, error) {
-	return c.amend(ctx, n, func(b bucketRecord, o *Object) error {
+	return c.amend(ctx, n, "", func(b bucketRecord, o *Object) error {
 		if err := b.mayLock(o); err != nil {
 			return err
 		}
@@ -149,7 +149,7 @@ func (c *Catalog) CheckRetention(r Retention) error {
 
 // SetLegalHold puts a hold on a version, or lifts it.
 func (c *Catalog) SetLegalHold(ctx context.Context, n Name, hold LegalHold) (*Object, error) {
-	return c.amend(ctx, n, func(b bucketRecord, o *Object) error {
+	return c.amend(ctx, n, "", func(b bucketRecord, o *Object) error {
 		err := b.mayLock(o)
 		o.Lock.Hold, o.Lock.AfterLoss = hold, b.Locking.Loss
 		return err

@@ -143,7 +143,7 @@ func (a *Admission) Complete(ctx context.Context, u *Upload, chosen []Part, o *O
 		return err
 	}
 	g := c.groupOf(u.Bucket, u.Key)
-	s := replacement{c: c, bucket: u.Bucket, key: u.Key, cond: cond, date: o.Modified, lock: o.Lock}
+	s := replacement{c: c, bucket: u.Bucket, key: u.Key, cond: cond, date: o.Modified, lock: o.Lock, creates: EventComplete}
 	var unlogged []stripe.Ref // the unused stripes for which the transaction has no room
 	ch := s.change(func(ctx context.Context, b bucketRecord, seen snapshot) (txn, error) {
 		if _, err := openUpload(b, seen.first(seenMore)); err != nil {

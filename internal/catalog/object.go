@@ -45,6 +45,7 @@ type Admission struct {
 	Life      int64 // the bucket's, for the labels
 	// VersionID is the one that the first Commit will give, unless the bucket's versioning has changed by then.
 	VersionID string
+	IsCopy    bool // for its event
 
 	c       *Catalog
 	bucket  string
@@ -147,7 +148,10 @@ func (c *Catalog) commit(ctx context.Context, o *Object, a *Admission) error {
 		return err
 	}
 	o.Upload, o.Parts = "", nil
-	s := replacement{c: c, bucket: bucket, key: o.Key, cond: cond, date: o.Modified, drawnID: a.drawnID, lock: o.Lock}
+	s := replacement{c: c, bucket: bucket, key: o.Key, cond: cond, date: o.Modified, drawnID: a.drawnID, lock: o.Lock, creates: EventPut}
+	if a.IsCopy {
+		s.creates = EventCopy
+	}
 	a.drawnID = "" // no other commit may have it
 	ch := s.change(func(ctx context.Context, b bucketRecord, seen snapshot) (txn, error) {
 		if life != 0 && life != b.Created { // a restore would go by its labels, and take it for deleted
@@ -202,6 +206,8 @@ type replacement struct {
 	date         time.Time // zero unless the caller has chosen it
 	lock         Lock      // that the new version's writer asks for
 	keepsStripes bool      // the new version takes over those of the one that it replaces
+	creates      EventType // of the new version
+	expires      bool      // a lifecycle rule makes the delete
 	tries        int
 	tried        *snapshot // what its last try saw
 	entrant
@@ -250,6 +256,10 @@ func (s *replacement) to(ctx context.Context, next *Object, b bucketRecord, seen
 		t, err = s.replace(next, b, seen)
 	} else {
 		t, err = s.addVersion(ctx, next, b, seen)
+	}
+	// Without versioning, a delete that finds nothing changes nothing, unless it overtakes a write.
+	if err == nil && (next != nil || s.version != nil || seen.first(seenRecord) != nil || seen.first(seenRound) != nil) {
+		t, err = s.announced(ctx, t, b, next, s.version != nil)
 	}
 	if err != nil {
 		return t, err

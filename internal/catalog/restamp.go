@@ -11,7 +11,7 @@ func (a *Admission) MayRestamp() bool {
 // Restamp is such a copy. It gives the version in Condition.Still other properties and a new date, and leaves it its stripes.
 // It gives ErrReplaced if the key no longer has that version, or the bucket has versioning now.
 func (a *Admission) Restamp(ctx context.Context, p Properties) (next *Object, _ error) {
-	s := replacement{c: a.c, bucket: a.bucket, key: a.Condition.Still.Key, cond: a.Condition, lock: p.Lock, keepsStripes: true}
+	s := replacement{c: a.c, bucket: a.bucket, key: a.Condition.Still.Key, cond: a.Condition, lock: p.Lock, creates: EventCopy, keepsStripes: true}
 	ch := s.change(func(ctx context.Context, b bucketRecord, seen snapshot) (t txn, err error) {
 		if next, err = decodeObject(s.key, seen.first(seenRecord)); err != nil {
 			return t, err

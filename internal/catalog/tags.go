@@ -27,7 +27,11 @@ func (tags Tags) Bytes() (n int) {
 
 // SetTags replaces a version's tags. A write-once bucket refuses, since its objects are read without asking whether they have changed.
 func (c *Catalog) SetTags(ctx context.Context, n Name, tags Tags) (*Object, error) {
-	return c.amend(ctx, n, func(b bucketRecord, o *Object) error {
+	event := EventTag
+	if len(tags) == 0 {
+		event = EventUntag
+	}
+	return c.amend(ctx, n, event, func(b bucketRecord, o *Object) error {
 		if err := (Condition{}).mayReplace(b); err != nil {
 			return fmt.Errorf("%w, and its objects keep the tags that they were written with", err)
 		} else if err := c.Room(n.Bucket, n.Key); err != nil && tags.Bytes() > o.Tags.Bytes() {

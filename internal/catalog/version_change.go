@@ -303,7 +303,7 @@ func (s *replacement) removeVersion(ctx context.Context, id string, b bucketReco
 	default: // some newer version must remain. Any will do, so that many can be deleted at once
 		t.when = append(t.when, clientv3.Compare(clientv3.ModRevision(all.from), ">", 0).WithRange(min(key, all.to)))
 	}
-	return t, nil
+	return s.announced(ctx, t, b, nil, false)
 }
 
 // uncover makes the version under a removed one the newest. Its record is nil if there is none.

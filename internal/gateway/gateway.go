@@ -34,6 +34,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/gateway/diskcache"
 	"github.com/regrow-archive/regrow/internal/gateway/dispute"
 	"github.com/regrow-archive/regrow/internal/gateway/memory"
+	"github.com/regrow-archive/regrow/internal/gateway/notify"
 	"github.com/regrow-archive/regrow/internal/gateway/object"
 	"github.com/regrow-archive/regrow/internal/gateway/recode"
 	"github.com/regrow-archive/regrow/internal/gateway/relay"
@@ -84,6 +85,7 @@ type Gateway struct {
 	disputes     dispute.Queue
 	certificates certwatch.Watch
 	jobs         *jobs.Runner
+	notifier     *notify.Notifier
 	logbook      *logbook.Book
 	bill         *billing.Keeper
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/catalog"
@@ -12,9 +13,11 @@ import (
 	"github.com/regrow-archive/regrow/internal/clustermap"
 	"github.com/regrow-archive/regrow/internal/etcd/access"
 	"github.com/regrow-archive/regrow/internal/gateway/certwatch"
+	"github.com/regrow-archive/regrow/internal/gateway/notify"
 	"github.com/regrow-archive/regrow/internal/gateway/object"
 	"github.com/regrow-archive/regrow/internal/jobs"
 	"github.com/regrow-archive/regrow/internal/jobs/backlog"
+	"github.com/regrow-archive/regrow/internal/rpc/route"
 )
 
 const (
@@ -38,12 +41,16 @@ func (g *Gateway) newJobs(background *object.Archive) *jobs.Runner {
 	calm := func() bool { return g.recoder.Calm() && !g.Map.Snapshot().Unsettled }
 	upgraded := func() bool { return g.settled() && !g.S3.OldLedgers() }
 	pruneRate := jobs.Rate{Least: retryPruneAfter, Most: pruneEvery, BetweenPasses: pruneEvery}
+	g.notifier = notify.New(g.Cluster, g.S3.Catalog, func(ctx context.Context, addr string) (net.Conn, error) {
+		return route.DialOutside(ctx, g.Cluster(), g.Self.Site, addr)
+	})
 	return &jobs.Runner{
 		Self: g.Self.Name, Answers: g.relay.Answers, Records: g.Map.Records(), Now: g.clock.Now, Log: g.Log,
 		Jobs: []jobs.Job{
 			{Name: "backlogs", Shards: once(g.backlogs().Step), Rate: g.backlogs().Rate, Ready: g.settled},
 			{Name: "certificates", Shards: perSite(g.certificates.Step), Rate: fixed(certwatch.Rate)},
 			{Name: check.JobName, Cause: bill.Checks, Shards: perSite(g.patrol.Step), Rate: fixed(check.Rate), Ready: founded},
+			{Name: "events", Shards: g.notifier.Shards, Rate: fixed(notify.Rate), Ready: founded},
 			g.packJob(background),
 			{Name: "prune", Shards: once(g.prune), Rate: fixed(pruneRate), Ready: g.settled},
 			{Name: "recode", Cause: bill.Recoding, Shards: g.recodeShards, Rate: g.recoder.Rate, Ready: calm},
@@ -68,6 +75,7 @@ func (g *Gateway) settled() bool {
 func (g *Gateway) runJobs(ctx context.Context) {
 	if cmp.Or(g.clock.Await(ctx), g.relay.AwaitSettled(ctx), g.relay.AwaitView(ctx)) == nil {
 		g.jobs.Run(ctx)
+		g.notifier.Close()
 	}
 }
 
@@ -82,7 +90,7 @@ func (g *Gateway) prune(ctx context.Context, _ []byte) (jobs.Progress, error) {
 	if errors.Is(err, catalog.ErrMoreToPrune) {
 		return jobs.Progress{}, nil
 	}
-	return jobs.Progress{Finished: true}, cmp.Or(err, unlisted, unsealed)
+	return jobs.Progress{Finished: true}, cmp.Or(err, unlisted, unsealed, g.notifier.Trim(ctx))
 }
 
 // mirrorSettings does what an operator's command has left undone, because the catalog was down or the command was broken off.

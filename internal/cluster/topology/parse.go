@@ -145,7 +145,7 @@ func (p *parser) file(v value) {
 	v = v.only("version", "name", "region", "domains", "profile", "fragments_per_site", "local_parities", "fragments_per_word",
 		"repair_share", "cache", "disk_cache", "disk_cache_dir", "scrub_rate",
 		"copies_up_to", "gateway_memory", "node_memory", "hour_worth", "timing", "steps", "links", "sites", "etcd", "workload", "backups",
-		"pack_up_to", "placement", "spares", "access_log", "ledgers")
+		"pack_up_to", "placement", "spares", "access_log", "ledgers", "webhooks")
 	if !v.need("version", "1").isFormat() {
 		return
 	}
@@ -215,6 +215,7 @@ func (p *parser) file(v value) {
 	}
 	c.ScrubRate = v.get("scrub_rate").speed(c.usualScrubRate())
 	p.domains(v.get("domains"))
+	p.webhooks(v.get("webhooks"))
 	p.links(v.get("links"))
 	p.ledgers(v.get("ledgers"), v.get("etcd"))
 	p.etcd(v.need("etcd", "{map: ..., catalog: [...]}"))

@@ -34,6 +34,7 @@ var describedSettings = []struct {
 		{key: "name", usual: required, meaning: "The cluster's name, which is written on every disk."},
 		{key: "region", meaning: "The region that S3 clients sign their requests for."},
 		{key: "domains", usual: "none", meaning: "Further names by which clients reach the gateways, such as a load balancer's. `BUCKET.NAME` is then a virtual host."},
+		{key: "webhooks", usual: "none", meaning: "Where buckets may send their [events](events.md). Each entry has a `name` and a `url`."},
 	}},
 	{"How data is stored", "A change of the [code](codes.md) applies to new writes.", []described{
 		{key: "profile", meaning: "The erasure code: `local`, `hybrid`, `mbr`, `msr` or `rs`."},

@@ -37,6 +37,7 @@ var (
 		{"etcd groups", fixed, func(c *Cluster) any { return strings.Join(c.Stamp().Groups, ", ") }},
 		{"region", restart(Gateway), func(c *Cluster) any { return c.Region }},
 		{"domains", live, func(c *Cluster) any { return strings.Join(c.Domains, ", ") }},
+		{"webhooks", live, func(c *Cluster) any { return c.webhookList() }},
 		{"profile", live, func(c *Cluster) any { return c.Profile }},
 		{"fragments_per_word", live, func(c *Cluster) any { return c.fragmentsPerWord() }},
 		{"fragments_per_site", live, func(c *Cluster) any { return c.PerSite }},

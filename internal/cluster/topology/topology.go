@@ -48,8 +48,10 @@ type Cluster struct {
 	// empty by default because the names are the operator's, and a guess can misread a request. Set it before clients use any name but
 	// a gateway's own. See journal/virtual-hosts.md.
 	Domains []string // the names by which S3 clients reach the gateways; BUCKET.DOMAIN is a virtual host
-	Profile string   // the code for new writes
-	PerSite int      // the code's m: fragments in each site, before local parities
+	// Webhooks (`webhooks`) are where buckets may send their events. There are none at first. See journal/events.md.
+	Webhooks []Webhook
+	Profile  string // the code for new writes
+	PerSite  int    // the code's m: fragments in each site, before local parities
 	// Word (`fragments_per_word` of 5 or 2) lets a range of a lost site read 15 or 6 disks and not 30, so that the whole peak fits with a
 	// site out. It is off because stripes then survive any 8 or 6 lost nodes, and not any 10. Set it if reads must not suffer while a
 	// site is away: `regrow plan` shows what fits. See journal/words.md.

@@ -27,6 +27,9 @@ type configuration struct {
 	into any
 }
 
+// unread is an element of which only its presence matters.
+type unread struct{}
+
 // readConfiguration decodes the body into a struct whose fields have the names of the elements.
 func (s *server) readConfiguration(r *request, root string, into any) error {
 	if r.body.size > maxConfigurationBytes {
@@ -56,6 +59,9 @@ func (c configuration) decode(document []byte) error {
 func checkElements(d *xml.Decoder, parent string, t reflect.Type) error {
 	for t.Kind() == reflect.Pointer || t.Kind() == reflect.Slice {
 		t = t.Elem()
+	}
+	if t == reflect.TypeFor[unread]() {
+		return d.Skip()
 	}
 	seen := make(map[string]bool)
 	for {

@@ -42,8 +42,8 @@ var beginVersions = []string{"PutObject", "CopyObject", "CreateMultipartUpload"}
 // idleHeaders ask for nothing, or with the values listed for what is so anyway.
 var idleHeaders = map[string][]string{
 	"user-agent": nil, "api-version": nil, "te": nil, "mfa": nil, "request-payer": nil,
-	"bypass-governance-retention": nil,                                                                           // which only allows something
-	"cf-id":                       nil, "request-id": nil, "id-2": nil, "source-account": nil, "source-arn": nil, // which proxies add
+	"bypass-governance-retention": nil, "skip-destination-validation": nil, // which only allow something
+	"cf-id": nil, "request-id": nil, "id-2": nil, "source-account": nil, "source-arn": nil, // which proxies add
 
 	"acl":                          {"private", "bucket-owner-read", "bucket-owner-full-control"},
 	"grant-full-control":           {"id=" + theOwner.ID, "id=" + quoted(theOwner.ID)},

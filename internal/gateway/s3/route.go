@@ -75,6 +75,8 @@ var operations = []operation{
 	{"DeleteBucketTagging", "DELETE", onBucket, "tagging", false, write, (*server).deleteBucketTagging, nil},
 	{"GetObjectLockConfiguration", "GET", onBucket, "object-lock", false, read, (*server).getLockConfiguration, nil},
 	{"PutObjectLockConfiguration", "PUT", onBucket, "object-lock", false, write, (*server).putLockConfiguration, nil},
+	{"GetBucketNotificationConfiguration", "GET", onBucket, "notification", false, read, (*server).getNotification, nil},
+	{"PutBucketNotificationConfiguration", "PUT", onBucket, "notification", false, write, (*server).putNotification, nil},
 	{"ListMultipartUploads", "GET", onBucket, "uploads", false, read, (*server).listUploads,
 		listing("max-uploads", "key-marker", "upload-id-marker")},
 	{"ListObjectVersions", "GET", onBucket, "versions", false, read, (*server).listVersions,

@@ -367,6 +367,7 @@ func (s *server) copyOnce(r *request, from objectName, keep kept, checksum claim
 		admission.Condition.Still = original.object
 	}
 	was := original.object
+	admission.IsCopy = true
 	if keep.headers {
 		p.Headers = was.Headers
 	}

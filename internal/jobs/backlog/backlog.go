@@ -36,6 +36,7 @@ var stages = []stage{
 	{"repack", "packs that have lost objects", packingAction, "pack", Counter.thinned},
 	{"free", "deletes and moves whose space a site has yet to free", "See whether each site has a leading healer, and most of its nodes. That healer's log says what stops it.", "", Counter.unfreed},
 	{"prune", "old records in the catalog", "See whether `regrow status` shows the job prune as paused or failing, and whether a restore is running.", "prune", Counter.unpruned},
+	{"events", "events for webhooks", "See whether `regrow status` shows the job events as paused or failing, and whether the cluster file still names each bucket's webhook.", "", Counter.undelivered},
 }
 
 // Counter is the job, and its part of the status.
@@ -91,6 +92,17 @@ func (c Counter) thinned(ctx context.Context) (n int64, _ time.Time, err error) 
 func (c Counter) unpruned(ctx context.Context) (int64, time.Time, error) {
 	n, err := c.Catalog.WithReclaimAfter(c.Cluster().Timing.ReclaimAfter).Unpruned(ctx)
 	return n, time.Time{}, err
+}
+
+// undelivered leaves out the events that are merely on their way.
+func (c Counter) undelivered(ctx context.Context) (int64, time.Time, error) {
+	const onTheWay = 5 * time.Second
+	_, oldest, err := c.Catalog.Outboxes(ctx)
+	if err != nil || oldest.IsZero() {
+		return 0, oldest, err
+	}
+	n, err := c.Catalog.Undelivered(ctx, c.Now().Add(-onTheWay))
+	return n, oldest, err
 }
 
 // unfreed is that of the site which is furthest behind, by the place in the log that its leading healer last saved.

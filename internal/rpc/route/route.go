@@ -33,6 +33,14 @@ func Dial(ctx context.Context, c *topology.Cluster, from topology.SiteID, to *to
 	return &Metered{Conn: conn, meter: c.Meter, far: to.Site}, nil
 }
 
+// DialOutside connects from a site to a host and port that is not the cluster's.
+func DialOutside(ctx context.Context, c *topology.Cluster, from topology.SiteID, addr string) (net.Conn, error) {
+	if c.Network != nil {
+		return c.Network.Dial(ctx, from, addr)
+	}
+	return (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", addr)
+}
+
 func dial(ctx context.Context, c *topology.Cluster, from topology.SiteID, to *topology.Process) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()

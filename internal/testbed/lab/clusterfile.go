@@ -19,6 +19,12 @@ func format(c *topology.Cluster) []byte {
 	fmt.Fprintf(w, "# A lab's cluster file. `regrow lab add-node` and `remove-node` write it anew.\n")
 	fmt.Fprintf(w, "version: %d\nname: %s\nregion: %s\n", topology.Format, c.Name, c.Region)
 	fmt.Fprintf(w, "domains: [%s]\n", strings.Join(c.Domains, ", "))
+	if len(c.Webhooks) > 0 { // releases before 0.3.0 do not know the setting
+		fmt.Fprintln(w, "webhooks:")
+	}
+	for _, hook := range c.Webhooks {
+		fmt.Fprintf(w, "  - {name: %q, url: %q}\n", hook.Name, hook.URL)
+	}
 	if c.Word != 0 {
 		fmt.Fprintf(w, "fragments_per_word: %d\n", c.Word)
 	}
