@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
@@ -56,7 +57,9 @@ const amendTries = 8
 
 // amend is a client's amendment of the version with a name. It gives that version as it was left. If the name has no id, it applies
 // only while the version is the current one. event is empty if S3 announces no such change.
-func (c *Catalog) amend(ctx context.Context, n Name, event EventType, edit func(bucketRecord, *Object) error) (amended *Object, _ error) {
+func (c *Catalog) amend(
+	ctx context.Context, n Name, event EventType, edit func(bucketRecord, *Object) error, also ...clientv3.Op,
+) (amended *Object, _ error) {
 	if err := cmp.Or(c.requireThirdFormat(), checkVersionID(n.Version)); err != nil {
 		return nil, err
 	}
@@ -76,9 +79,10 @@ func (c *Catalog) amend(ctx context.Context, n Name, event EventType, edit func(
 		ch := c.amendment(n.Bucket, o, []span{one(current)}, func(now *Object, _ snapshot) ([]clientv3.Op, error) {
 			amended = now
 			if err := edit(b, now); err != nil || event == "" {
-				return nil, err
+				return slices.Clip(also), err
 			}
-			return c.announce(ctx, b, eventOf(event, n.Bucket, b.shown(new(*now))))
+			ops, err := c.announce(ctx, b, eventOf(event, n.Bucket, b.shown(new(*now))))
+			return append(ops, also...), err
 		})
 		decide := ch.decide
 		ch.decide = func(ctx context.Context, bucket bucketRecord, seen snapshot) (txn, error) {

@@ -102,3 +102,11 @@ func TestDroppedEventsLeaveAGapThatCoversThem(t *testing.T) {
 		t.Errorf("there are %+v", left)
 	}
 }
+
+func TestAnExpiryIsAnnouncedAsOne(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	o := w.put("k", "")
+	w.notifying(everyChange).must(w.apply(ctx, w.expiry(bucket, Expiry{Kind: CurrentVersion, Object: o})))
+	w.wantEvents("LifecycleExpiration:Delete k@")
+}

@@ -104,10 +104,10 @@ func TestALockSurvivesTheChangesThatRewriteItsRecord(t *testing.T) {
 	w.must(erase(w.overtaken(func() { w.must(failure(w.SetRetention(ctx, named(o), until, false))) }), next, false))
 	o, err := w.Lookup(ctx, bucket, key)
 	w.must(err)
-	tags := Tags{{Key: "k"}}
-	tagging := w.overtaken(func() { w.must(failure(w.SetTags(ctx, named(o), tags))) })
-	w.must(tagging.Relocate(ctx, bucket, o, Write{0, o.Extents}, w.written(key, 1)))
-	if o, err = w.Lookup(ctx, bucket, key); err != nil || o.Lock != (Lock{Retention: until, Hold: HoldOn}) || !slices.Equal(o.Tags, tags) {
+	until.Until++
+	extending := w.overtaken(func() { w.must(failure(w.SetRetention(ctx, named(o), until, false))) })
+	w.must(extending.Relocate(ctx, bucket, o, Write{0, o.Extents}, w.written(key, 1)))
+	if o, err = w.Lookup(ctx, bucket, key); err != nil || o.Lock != (Lock{Retention: until, Hold: HoldOn}) {
 		t.Errorf("the key has %+v: %v", o, err)
 	}
 }

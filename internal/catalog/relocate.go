@@ -72,7 +72,7 @@ func (e Entry) Replace(old Write, copied []stripe.Extent) bool {
 // Relocate moves one of o's writes to a copy of its bytes, and releases the old stripes. Nothing that
 // a client can see changes, so it works in a write-once bucket. It gives ErrPrecondition if the key no
 // longer has that write: stripe ids are never used again, so no other version can. It does so too if the record has
-// just moved among the key's versions, where the next pass finds it. After any error the caller should GiveUp the copy.
+// just moved among the key's versions, or got other tags, and then the next pass finds it. After any error the caller should GiveUp the copy.
 func (c *Catalog) Relocate(ctx context.Context, bucket string, o *Object, old Write, copied []stripe.Extent) error {
 	if err := checkSize(old.Size(), copied); err != nil {
 		return err
@@ -124,7 +124,7 @@ func (c *Catalog) relocation(bucket string, o *Object, old Write, copied []strip
 			}
 			e.Parts = []Part{p}
 		}
-		if !e.Replace(old, copied) {
+		if !slices.Equal(now.Tags, o.Tags) || !e.Replace(old, copied) { // a restore would believe the tags in the copy's label
 			return nil, ErrPrecondition
 		}
 		ops := c.giveUp(c.groupOf(bucket, o.Key), bucket, old.Extents)

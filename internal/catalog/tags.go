@@ -31,6 +31,9 @@ func (c *Catalog) SetTags(ctx context.Context, n Name, tags Tags) (*Object, erro
 	if len(tags) == 0 {
 		event = EventUntag
 	}
+	// The labels keep the former tags, by which a lifecycle rule might erase the object. So if its record is ever lost, a restore
+	// must set it aside.
+	mark := c.markRefused(n.Bucket, n.Key)
 	return c.amend(ctx, n, event, func(b bucketRecord, o *Object) error {
 		if err := (Condition{}).mayReplace(b); err != nil {
 			return fmt.Errorf("%w, and its objects keep the tags that they were written with", err)
@@ -39,7 +42,7 @@ func (c *Catalog) SetTags(ctx context.Context, n Name, tags Tags) (*Object, erro
 		}
 		o.Tags = tags
 		return nil
-	})
+	}, mark)
 }
 
 // bucketTags has a row of its own, since the bucket's record is read with every key.

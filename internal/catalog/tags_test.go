@@ -36,20 +36,25 @@ func TestARestampKeepsTheStripesThatItsVersionHasByThen(t *testing.T) {
 	}
 }
 
-func TestALostObjectDoesNotReturnToItsKeyWithItsFormerHeaders(t *testing.T) {
+func TestALostObjectDoesNotReturnToItsKeyWithItsFormerHeadersOrTags(t *testing.T) {
 	t.Parallel()
-	for _, restamped := range []bool{false, true} {
+	for _, changed := range []string{"nothing", "headers", "tags"} {
 		w := start(t, 1)
 		o := w.put(key, "old")
-		if restamped {
+		switch changed {
+		case "headers":
 			a, err := w.Admit(ctx, bucket, key, Condition{Still: o})
 			w.must(err)
 			w.must(failure(a.Restamp(ctx, Properties{Headers: Headers{ContentType: "a/b"}})))
+		case "tags":
+			w.must(failure(w.SetTags(ctx, named(o), Tags{{Key: "k"}})))
+			w.want(w.Relocate(ctx, bucket, o, Write{0, o.Extents}, w.written(key, 1)), ErrPrecondition) // whose label is later than the mark
 		}
 		w.must(w.home().writeAll(ctx, w.home().deleteListed(objectKey(bucket, key))))
 		written := o.Extents[0].Stripe.Blob().Time()
-		if vacant, err := w.Vacant(ctx, Found{Entry: Entry{Bucket: bucket, Object: o}, Began: written, Stored: written}); err != nil || vacant == restamped {
-			t.Errorf("restamped %v, vacant %v: %v", restamped, vacant, err)
+		vacant, err := w.Vacant(ctx, Found{Entry: Entry{Bucket: bucket, Object: o}, Began: written, Stored: written})
+		if err != nil || vacant != (changed == "nothing") {
+			t.Errorf("after a change of %s, vacant is %v: %v", changed, vacant, err)
 		}
 	}
 }

@@ -111,11 +111,27 @@ class Lockers:
             self.t.breach("locks", f"version {v.id} was acknowledged until {stamp(v.until)}, held {v.held}, and was gone at {stamp(v.gone)}")
 
 
+def in_place(t: Trial) -> None:
+    """An object in parts gets other headers, and keeps its bytes and its ETag."""
+    body, new = random.randbytes(300_000), {"x-amz-copy-source": "plain/k", "x-amz-metadata-directive": "REPLACE", "cache-control": "no-store"}
+    expect(t, "buckets", [200], "PUT", "plain")
+    upload = {"uploadId": s3.parse(expect(t, "bytes", [200], "POST", "plain", "k", query={"uploads": ""})[1]).findtext("UploadId")}
+    part = expect(t, "bytes", [200], "PUT", "plain", "k", query={**upload, "partNumber": 1}, body=body)[0]["etag"]
+    parts = f"<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>{part}</ETag></Part></CompleteMultipartUpload>"
+    etag = s3.parse(expect(t, "bytes", [200], "POST", "plain", "k", query=upload, body=parts.encode())[1]).findtext("ETag")
+    told = s3.parse(expect(t, "bytes", [200], "PUT", "plain", "k", headers=new)[1]).findtext("ETag")
+    headers, read = expect(t, "bytes", [200], "GET", "plain", "k")
+    if read != body or {told, headers.get("etag")} != {etag} or headers.get("cache-control") != "no-store":
+        t.breach("bytes", f"a copy of {etag} onto its own key answered {told}, and reads as {headers}")
+
+
 @scenario()
 def locks(t: Trial) -> None:
     """Versions are locked, extended, held and tagged against deletes, through scattered faults, a lost site and the loss of all metadata."""
     t.clients.large, lockers = False, Lockers(t)
     expect(t, "locks", [200], "PUT", BUCKET, headers={"x-amz-bucket-object-lock-enabled": "true"})
+
+    in_place(t)
 
     def faults() -> None:
         try:
