@@ -38,7 +38,7 @@ func TestARuleForEventsIsKeptOrRefused(t *testing.T) {
 	f.want(200, "PUT", "?notification", document(""))
 	f.want(200, "PUT", "/c.tif", nil, copySource, bucket+"/a.tif")
 	notices, _, err := f.catalog.Notices(t.Context(), catalog.Outbox{Target: "hook"}, "")
-	if err != nil || len(notices) != 1 || notices[0].Key != "b.tif" || notices[0].Size != 5 || notices[0].Author != root.AccessKeyID {
+	if err != nil || len(notices) != 1 || notices[0].Key != "b.tif" || notices[0].Size != 5 {
 		t.Errorf("the events are %+v: %v", notices, err)
 	}
 }

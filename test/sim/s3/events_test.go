@@ -22,7 +22,7 @@ func TestEveryAcknowledgedWriteIsAnnouncedThroughFaultsAndRestores(t *testing.T)
 	labtest.Simulate(t, fixture.SmallSites+" --webhook hook=http://"+addr, func(t *testing.T, c *labtest.Cluster) {
 		var heard sync.Map
 		var down atomic.Bool
-		listener, err := c.Sim.Network.Client().Listen(addr)
+		listener, err := c.Sim.Network.Host(3).Listen(addr)
 		c.Must(err)
 		receiver := &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			var m struct {
