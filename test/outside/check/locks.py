@@ -1,7 +1,9 @@
-"""Clients lock and tag versions while others try to delete them. Their bucket is not the judge's."""
+"""Clients lock and tag versions while others try to delete them, and a webhook hears of it. Their bucket is not the judge's."""
 
 import calendar
 import dataclasses
+import http.server
+import json
 import math
 import random
 import threading
@@ -11,11 +13,29 @@ import s3
 from clients import ok, together
 from edges import expect
 from scenarios import break_site, lose, mend, scattered, scenario
-from trial import Trial
+from trial import SERVICE, Trial, wait
 from versioned import document
 
 BUCKET, STAMP = "locked", "%Y-%m-%dT%H:%M:%SZ"
 BYPASS = {"x-amz-bypass-governance-retention": "true"}
+RECEIVER = (f"127.{random.randint(1, 254)}.{random.randint(0, 255)}.{random.randint(1, 254)}", random.randint(20_000, 30_000))
+RULE = ("<NotificationConfiguration><QueueConfiguration><Queue>arn:regrow:sqs::hook:webhook</Queue><Event>s3:ObjectCreated:*</Event>"
+        "<Event>s3:ObjectRemoved:Delete</Event></QueueConfiguration></NotificationConfiguration>")
+
+
+class Receiver(http.server.BaseHTTPRequestHandler):
+    """Refuses a fifth of what it gets."""
+    heard: dict[tuple[str, str], int] = {}  # each event's sequencer, by its name and its version's id
+
+    def do_POST(self) -> None:
+        message, taken = json.loads(self.rfile.read(int(self.headers["content-length"]))), random.random() < .8
+        for record in message.get("Records", []) if taken else []:
+            self.heard[record["eventName"], record["s3"]["object"]["versionId"]] = int(record["s3"]["object"]["sequencer"], 16)
+        self.send_response(200 if taken else 503)
+        self.end_headers()
+
+    def log_message(self, *_: object) -> None:
+        pass
 
 
 @dataclasses.dataclass
@@ -111,6 +131,17 @@ class Lockers:
             self.t.breach("locks", f"version {v.id} was acknowledged until {stamp(v.until)}, held {v.held}, and was gone at {stamp(v.gone)}")
 
 
+def announced(t: Trial, versions: list[Version]) -> None:
+    """Every version has been read by now, so it is known which are gone."""
+    def wrong() -> list[str]:
+        events = {v.id: (Receiver.heard.get(("ObjectCreated:Put", v.id)), Receiver.heard.get(("ObjectRemoved:Delete", v.id))) for v in versions}
+        return [f"{v.id}, gone at {v.gone}, has the sequencers {events[v.id]}" for v in versions for put, erased in [events[v.id]]
+                if not put or bool(erased) != (v.gone < math.inf) or erased and erased <= put]
+
+    if not wait(SERVICE, lambda: not wrong()):
+        t.breach("events", f"{len(wrong())} versions were announced wrongly or not at all: {wrong()[:3]}")
+
+
 def in_place(t: Trial) -> None:
     """An object in parts gets other headers, and keeps its bytes and its ETag."""
     body, new = random.randbytes(300_000), {"x-amz-copy-source": "plain/k", "x-amz-metadata-directive": "REPLACE", "cache-control": "no-store"}
@@ -125,12 +156,15 @@ def in_place(t: Trial) -> None:
         t.breach("bytes", f"a copy of {etag} onto its own key answered {told}, and reads as {headers}")
 
 
-@scenario()
+@scenario("--webhook", "hook=http://%s:%d" % RECEIVER)
 def locks(t: Trial) -> None:
     """Versions are locked, extended, held and tagged against deletes, through scattered faults, a lost site and the loss of all metadata."""
     t.clients.large, lockers = False, Lockers(t)
     expect(t, "locks", [200], "PUT", BUCKET, headers={"x-amz-bucket-object-lock-enabled": "true"})
 
+    receiver = http.server.ThreadingHTTPServer(RECEIVER, Receiver)
+    threading.Thread(target=receiver.serve_forever, daemon=True).start()
+    expect(t, "events", [200], "PUT", BUCKET, query={"notification": ""}, **document(RULE))
     in_place(t)
 
     def faults() -> None:
@@ -148,6 +182,9 @@ def locks(t: Trial) -> None:
 
     together(faults, *[lockers.keep] * 3, *[lockers.attack] * 4)
     together(*(lambda n=n: [lockers.judge(v) for v in lockers.versions[n::16]] for n in range(16)))
+    announced(t, lockers.versions)
+    receiver.shutdown()
+    receiver.server_close()
     gone = sum(v.gone < math.inf for v in lockers.versions)
     t.history.event("figure" if gone and lockers.refused else "doubt",
                     text=f"of {len(lockers.versions)} locked versions {gone} were deleted after their dates, and {lockers.refused} deletes were refused")
