@@ -16,7 +16,7 @@ def refusals(version: str, bypass: bool) -> list[str]:
     return [error["Code"] for error in answer.get("Errors", [])]
 
 
-until = datetime.datetime(2134, 1, 1, 0, 0, 0, 250_000, tzinfo=datetime.timezone.utc)
+until = datetime.datetime(2134, 1, 1, tzinfo=datetime.timezone.utc)
 first = s3.put_object(**name, Body=b"first", ObjectLockMode="GOVERNANCE", ObjectLockRetainUntilDate=until, ObjectLockLegalHoldStatus="ON")["VersionId"]
 s3.upload_fileobj(io.BytesIO(os.urandom(9 << 20)), bucket, "scene", ExtraArgs={"Tagging": "sensor=oli"})
 assert s3.get_object_retention(**name, VersionId=first)["Retention"] == {"Mode": "GOVERNANCE", "RetainUntilDate": until}
