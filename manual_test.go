@@ -23,6 +23,7 @@ var budgets = map[string]int{
 	"docs/encryption.md": 800,
 	"docs/sites.md":      600,
 	"docs/slow-parts.md": 750,
+	"docs/spares.md":     750,
 	"docs/cache.md":      400,
 	"docs/backlogs.md":   500,
 	"docs/bill.md":       400,

@@ -110,6 +110,7 @@ func (h *leader) tick() {
 	defer h.mu.Unlock()
 	h.enrol(h.ctx)
 	h.step(core.Tick{})
+	h.yieldSpares()
 	h.announce()
 	h.speed.note(time.Now(), h.totals)
 	if space := h.core.Space(); space.Limit > 0 {
