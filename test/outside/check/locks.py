@@ -131,6 +131,20 @@ class Lockers:
             self.t.breach("locks", f"version {v.id} was acknowledged until {stamp(v.until)}, held {v.held}, and was gone at {stamp(v.gone)}")
 
 
+def every_kind_of_fault(t: Trial, over: threading.Event) -> None:
+    try:
+        for fault in (lambda: scattered(t, t.lab.tolerance), lambda: [break_site(t, t.rng.choice(t.lab.sites))]):
+            t.sleep(8)
+            with t.span("apart", site=None):
+                mends = fault()
+                t.sleep(12)
+                mend(t, mends)
+                t.heals()
+        lose(t, True, t.lab.metadata())
+    finally:
+        over.set()
+
+
 def announced(t: Trial, versions: list[Version]) -> None:
     """Every version has been read by now, so it is known which are gone."""
     def wrong() -> list[str]:
@@ -167,20 +181,7 @@ def locks(t: Trial) -> None:
     expect(t, "events", [200], "PUT", BUCKET, query={"notification": ""}, **document(RULE))
     in_place(t)
 
-    def faults() -> None:
-        try:
-            for fault in (lambda: scattered(t, t.lab.tolerance), lambda: [break_site(t, t.rng.choice(t.lab.sites))]):
-                t.sleep(8)
-                with t.span("apart", site=None):
-                    mends = fault()
-                    t.sleep(12)
-                    mend(t, mends)
-                    t.heals()
-            lose(t, True, t.lab.metadata())
-        finally:
-            lockers.stopping.set()
-
-    together(faults, *[lockers.keep] * 3, *[lockers.attack] * 4)
+    together(lambda: every_kind_of_fault(t, lockers.stopping), *[lockers.keep] * 3, *[lockers.attack] * 4)
     together(*(lambda n=n: [lockers.judge(v) for v in lockers.versions[n::16]] for n in range(16)))
     announced(t, lockers.versions)
     receiver.shutdown()
