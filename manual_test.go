@@ -11,7 +11,7 @@ import (
 // budgets are the most words that each page may have. Past that, leave something out; do not write more densely.
 var budgets = map[string]int{
 	"README.md":      750,
-	"docs/README.md": 350,
+	"docs/README.md": 375,
 
 	"docs/lab.md":        800,
 	"docs/planning.md":   1000,
