@@ -20,4 +20,6 @@ Only the last was built. The rules are in the bucket's record, which every chang
 **The bound.** Writers do not count the outbox, which would be one hot row for all of them. The job trims it, and so does `prune`, for a paused job or a webhook that has left the file. The range delete and the gap are one transaction.
 The first design trimmed by the backlogs' estimate. That extrapolates from samples, so after a burst and a quiet day it could be far too high, and drop events that there was room for. The trim counts every row, and rests 20 times as long as that took.
 
+**Times.** In a lab of 32 nodes, on four cores of a busy machine, an event after a quiet spell came 29 to 942 ms after its PUT's answer (7 tries). A backlog of 20,160 went to a receiver on the same machine in 7.5 s, which is 2,700 a second for one webhook (one run).
+
 **Left open.** A gateway works its shards in turn, so with more webhooks than gateways one that hangs delays another by 10 s or more in each round.
