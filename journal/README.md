@@ -18,6 +18,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [code-kernels](code-kernels.md) | The arithmetic runs on a Reed-Solomon library's kernels, with no SIMD of our own. |
 | [spares-code](spares-code.md) | Two spare parities extend a site's fragments without changing them, and any ten of the fourteen give the rest. |
 | [spares-keeping](spares-keeping.md) | Spare parities are a cache that polls describe. A write that needs their room evicts them itself, and making them takes about 6% of the disks. |
+| [spares-repair](spares-repair.md) | The planner decodes with spare parities, and takes only the rest from other sites. A volume that only they can bring back may be listed. |
 | [checksums](checksums.md) | Checksums are stored inside the data, so that a range is verified however it was decoded. |
 | [block-framing](block-framing.md) | Each block's MAC is stored after its checksum, so a range takes no access of its own for MACs. |
 | [chance-of-loss](chance-of-loss.md) | `regrow plan` counts the damaged volumes that meet a lost site, and states what a heal needs of the machines. |
@@ -41,6 +42,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [lifecycle](lifecycle.md) | A daily pass suggests what the rules have made due, and each delete checks that nothing has changed since. |
 | [object-lock](object-lock.md) | A lock is in its version's record and in its labels. A restore that may have lost one holds the bucket. |
 | [tags](tags.md) | Tags are amended in place, except in write-once buckets. A copy that changes only headers keeps its stripes. |
+| [events](events.md) | An event is a row in its change's own transaction. A job posts it, and a gap replaces what is dropped. |
 | [versions-in-s3](versions-in-s3.md) | Only a bucket's owner erases a version. `undelete` removes markers where that is enough, and otherwise copies through S3. |
 | [versions-checked](versions-checked.md) | The outside check judges each key as a stack of versions. Its runs are listed. |
 | [s3-tests](s3-tests.md) | Which of Ceph's s3-tests pass, and why the others are left to fail. |
