@@ -17,7 +17,7 @@ func TestNeighboursAreReadInOneCallAndAForgedOneIsLeftOut(t *testing.T) {
 		var data []byte
 		var labels []stripe.Label
 		for object := range slices.Chunk(h.object[:objects*size], size) {
-			label := stripe.Label{Framing: framing, RingKey: writersKeys().Writing()}
+			label := stripe.Label{Framing: framing, MACKey: writersKeys().Writing()}
 			run := make([]byte, label.RunSize(size))
 			label, _ = (&source{body: bytes.NewReader(object)}).whole(run, label, size)
 			data, labels = append(data, run...), append(labels, label)
