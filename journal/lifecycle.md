@@ -37,6 +37,21 @@ S3's document is kept beside the rules, because OpenTofu compares its form: a `P
 In virtual time, with sites 30 ms apart, 6,000 of 12,000 objects were gone within 3 s of the rule's acknowledgement (`TestExpiryKeepsUpWithTheTargetsWrites`). That counts no processor time, and its objects have no stripes.
 The limit of 3,000 a second for each gateway is below the goal for pruning.
 
+## With real clients
+
+Of the 48 tests of Ceph's s3-tests with `lifecycle` in their names or marks, 34 pass and 12 skip themselves for want of other storage classes. The four on `x-amz-expiration` need a day of 24 hours, and the rest `--lifecycle-day 10s`.
+
+| test | why it fails |
+|---|---|
+| `test_lifecycle_transition_set_invalid_date` | It expects 400 for a transition with a bad date, and every transition gets 501. |
+| `test_delete_marker_expiration` | It expects `x-amz-delete-marker: false`, which we do not send. |
+
+At first six more failed, because they put several conditions in a `Filter` without an `And`, which S3 refuses. Those are now taken to mean that all must hold, which is the narrowest reading. `test_lifecycle_deletemarker_expiration_with_days_tag` failed one run of two, since it leaves no time for rounding up to the next day.
+
+OpenTofu with the AWS provider 6.46 applied three rules, planned no change, and destroyed them. mc added, listed and removed four. In one run of the outside check's `lifecycle`, through faults and the loss of all metadata, 299 objects that clients saved just as they fell due all stayed, and the 64 that were left all went.
+
+An outside tester showed one loss. An object whose tag had been removed lost its record, `restore --lost-objects` brought it back with the tag in its label, and the rule erased it. A change of tags now marks its key, so such an object is set aside.
+
 ## What is left
 
 - One bucket has one walker. At the 100,000 records a second that other walks reach, resting half the time, 10 billion take over two days. Removals then come late, though at the full rate.
