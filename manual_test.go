@@ -33,6 +33,7 @@ var budgets = map[string]int{
 	"docs/lifecycle.md":  700,
 	"docs/versions.md":   775,
 	"docs/locks.md":      850,
+	"docs/events.md":     550,
 	"docs/tags.md":       325,
 
 	"docs/glossary.md":    750,

@@ -47,7 +47,8 @@ type bucketRecord struct {
 	Locking    Locking    `cbor:"30,keyasint,omitzero"`
 	EverLocked bool       `cbor:"31,keyasint,omitempty"` // some bucket of this name has had Object Lock, which the nodes never forget
 
-	Lifecycle lifecycleRef `cbor:"40,keyasint,omitzero"`
+	Lifecycle     lifecycleRef `cbor:"40,keyasint,omitzero"`
+	Notifications string       `cbor:"32,keyasint,omitempty"` // its rules for events, encoded
 
 	stored *keyValue
 }
