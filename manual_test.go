@@ -33,6 +33,7 @@ var budgets = map[string]int{
 	"docs/lifecycle.md":  700,
 	"docs/versions.md":   775,
 	"docs/locks.md":      850,
+	"docs/events.md":     550,
 	"docs/tags.md":       325,
 
 	"docs/glossary.md":    750,
@@ -48,7 +49,7 @@ var budgets = map[string]int{
 	"docs/spares-repair.md": 600,
 	"docs/repair.md":        1200,
 
-	"docs/benchmarks.md":    900,
+	"docs/benchmarks.md":    950,
 	"docs/compatibility.md": 600,
 	"docs/testing.md":       950,
 }

@@ -132,6 +132,13 @@ func (r *Reprieves) released(ref stripe.Ref) bool {
 	return begun && !s.silent
 }
 
+// harmless says that a stripe only waits for the end of its reprieve.
+func (r *Reprieves) harmless(ref stripe.Ref) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.stripes[ref].finding == protocol.Harmless
+}
+
 // examined notes a finding. A copy that is itself to be erased excuses nothing, or two stripes could go on each other's account.
 func (r *Reprieves) examined(ref stripe.Ref, found protocol.Examination) {
 	r.mu.Lock()
