@@ -20,7 +20,7 @@ const (
 
 // EvictionOrder gives each node's spares in the order in which it should drop them when it needs room. Those of whole volumes go first,
 // then those of volumes that the site can repair without them, and the rest from the back of repair's queue. In the first two
-// classes a volume's second spare goes before any first one.
+// classes those go first that leave their volumes with most. A volume with a gap may need its spares at the next attempt.
 func (s *Site) EvictionOrder() map[topology.NodeID][]volume.Slot {
 	type ranked struct {
 		slot   volume.Slot
@@ -38,10 +38,10 @@ func (s *Site) EvictionOrder() map[topology.NodeID][]volume.Slot {
 				continue
 			}
 			r := ranked{slot, whole, within}
-			if v.Missing > v.Width()-v.Code().Share() {
+			if v.Missing > v.Width()-v.Code().Share() || len(v.Gaps) > 0 {
 				r.need, r.within = forRepair, -cmp.Or(v.Queued, len(s.Volumes)+1)
 			} else if v.Missing > 0 {
-				r.need = local
+				r.need, r.within = local, v.Missing+within
 			}
 			ranks[Copy{copies[slot][best].node.ID, slot}], within = r, 0
 		}

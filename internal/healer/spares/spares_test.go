@@ -227,7 +227,7 @@ func TestSmallChangesWaitAndFruitlessVisitsGrowRare(t *testing.T) {
 }
 
 func TestTheSparesThatRepairNeedsAreEvictedLast(t *testing.T) {
-	w := newWorld(14, 7, 8, 100*slotBytes)
+	w := newWorld(14, 7, 10, 100*slotBytes)
 	var want []volume.Slot
 	add := func(i, spare, missing, queued int) {
 		v := &w.Volumes[i]
@@ -238,8 +238,11 @@ func TestTheSparesThatRepairNeedsAreEvictedLast(t *testing.T) {
 	w.set(2, Usage{Slot: want[0], Bytes: 20})
 	add(1, 1, 0, 0)
 	add(2, 0, 0, 0)
-	add(3, 1, 2, 5)
-	add(4, 0, 1, 6)
+	add(3, 1, 1, 7)
+	add(4, 1, 2, 6)
+	add(8, 0, 2, 5)
+	add(9, 1, 0, 0)
+	w.Volumes[9].Gaps = []volume.Gap{{}}
 	add(5, 0, 3, 4)
 	add(6, 1, 3, 3)
 	add(7, 1, 4, 2)
