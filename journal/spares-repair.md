@@ -20,6 +20,8 @@ A random test found one case in which a spare made a plan worse, by three fragme
 
 A junk spare shows only in a wrong result. Those stripes are tried again as a batch, without each spare and then without both. The slot is dropped only after the swap, and not if the volume has a gap: with a site gone, the rest of a bad spare may be all that can save its other stripes.
 
+A second reader found that a stripe of release 0.1.0, which has digests but no proofs, could be given forged bytes by a node that claimed a spare of it. With another site out, nothing would contradict them. Such a stripe never has an honest spare, so whatever is made from one now counts as wrong.
+
 ## What it gains
 
 Bytes between sites for each promised byte rebuilt. **The disks hold 1.87× with two spares,** so none of this beats the bound for 1.6×.

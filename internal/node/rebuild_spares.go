@@ -33,8 +33,10 @@ func (r *rebuilding) withFewerSpares(ctx context.Context, task gather.Task, made
 				fallthrough
 			case errors.Is(err, gather.ErrPostponed):
 				made[i], result.Errs[i], result.Lacks[i], result.Spares[i] = remade[at], err, outcome.Lacks[at], outcome.Spares[at]
+			case errors.Is(err, errWrongFragment) && outcome.Spares[at] == 0: // so they are not to blame
+				result.Spares[i] = 0
 			default:
-				result.Spares[i] |= outcome.Spares[at]
+				result.Spares[i], result.Lacks[i] = result.Spares[i]|outcome.Spares[at], result.Lacks[i].Union(outcome.Lacks[at])
 			}
 		}
 	}

@@ -208,6 +208,11 @@ func TestABatchTakesFromSparesWhatTheyCanGive(t *testing.T) {
 					if v.crossed != c.crossed || !slices.Equal(undone, c.undone) || r.junkSpares != c.junk || result.SilentSpares != c.silent {
 						t.Errorf("%d fragments crossed, spares %02b are junk and %02b silent, and the errors are %v", v.crossed, r.junkSpares, result.SilentSpares, result.Errs)
 					}
+					for _, i := range undone {
+						if result.Lacks[i] == v.Everywhere() {
+							t.Errorf("stripe %d is given up, although the site that is gone may have it", i)
+						}
+					}
 					for spare := range c.silent.All() {
 						if calls := v.calls[r.SpareNodes[spare]]; calls != 1 {
 							t.Errorf("silent spare %d is asked %d times", spare, calls)
@@ -223,5 +228,21 @@ func TestLossesWithinTheParitiesReadNoSpare(t *testing.T) {
 	v := newSparedVolume(t)
 	if _, result := v.rebuild(t, code.SetOf(1, 4), 0); errors.Join(result.Errs...) != nil || v.calls[firstSpareNode]+v.calls[secondSpareNode] > 0 {
 		t.Errorf("the calls are %v, and the errors %v", v.calls, result.Errs)
+	}
+}
+
+// Release 0.1.0 wrote no proofs, and a forger can match a digest. With another site out, nothing else would contradict its spare.
+func TestNoStripeWithoutProofsIsMadeFromASpare(t *testing.T) {
+	v := newSparedVolume(t)
+	old := v.entries[1].ID
+	m, err := stripe.ParseManifest(v.manifests[old])
+	if err != nil {
+		t.Fatal(err)
+	}
+	m.Proofs = nil
+	v.manifests[old] = m.Marshal()
+	_, result := v.rebuild(t, code.SetOf(1, 4, 10).Union(v.Positions(3)), 0)
+	if !errors.Is(result.Errs[1], errWrongFragment) || errors.Join(result.Errs[0], result.Errs[2], result.Errs[3]) != nil {
+		t.Errorf("the errors are %v", result.Errs)
 	}
 }
