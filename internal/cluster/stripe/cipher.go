@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
 )
 
 // An Encrypted run is sealed with AES-256-GCM under a key of its own, which HKDF makes of a Key, a random salt and the stripe's id.
@@ -133,10 +134,30 @@ func (k Key) openBlocks(id ID, offset int, framed []byte, inPlace bool) bool {
 	})
 }
 
-// UnsealRun undoes SealRun, so that the run can be sealed for another stripe. After an error its bytes are lost.
-func (k Key) UnsealRun(e Extent, data []byte) error {
-	if e.Framing == Encrypted && !k.openBlocks(e.Stripe, int(e.Offset), data[e.Offset:e.End()], true) {
+var scratchBlocks = sync.Pool{New: func() any { return new([BlockSize]byte) }}
+
+// Decrypt verifies whole blocks of an extent, from the first on, and turns them into the object's bytes where they lie. It leaves
+// those of other framings alone. After an error they are lost.
+func (k Key) Decrypt(e Extent, first int, framed []byte) error {
+	if offset, _ := e.Blocks(first, first); e.Framing == Encrypted && !k.openBlocks(e.Stripe, offset, framed, true) {
 		return ErrTag
+	}
+	return nil
+}
+
+// Feed gives the object's bytes in such blocks to a Verifier, once they are checked, and leaves them as they are.
+func (k Key) Feed(to Verifier, e Extent, first int, framed []byte) (err error) {
+	f, c, scratch := e.Framing, runCipher{key: k, id: e.Stripe}, scratchBlocks.Get().(*[BlockSize]byte)
+	defer scratchBlocks.Put(scratch)
+	offset, _ := e.Blocks(first, first)
+	for at := 0; at < len(framed); at += f.Stride() {
+		block := framed[at:f.sumAt(framed, at)]
+		if f == Encrypted {
+			if block, err = c.open(scratch[:0], block, offset+at); err != nil {
+				return err
+			}
+		}
+		_, _ = to.Write(block) // Check tells of any failure
 	}
 	return nil
 }
@@ -171,8 +192,8 @@ func (find KeyFinder) Open(e Extent, framed []byte) ([]byte, error) {
 	key, err := find.key(e.Key)
 	if err != nil {
 		return nil, err
-	} else if !key.openBlocks(e.Stripe, int(e.Offset), framed, true) {
-		return nil, ErrTag
+	} else if err := key.Decrypt(e, 0, framed); err != nil {
+		return nil, err
 	}
 	return e.Framing.Unframe(framed), nil
 }

@@ -4,9 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"errors"
-	"io"
 	"testing"
-	"testing/iotest"
 )
 
 func findTestKey(id KeyID) (Key, error) {
@@ -16,6 +14,10 @@ func findTestKey(id KeyID) (Key, error) {
 	return testKey, nil
 }
 
+type hashless struct{ bytes.Buffer }
+
+func (*hashless) Check() error { return nil }
+
 func TestAnyRangeOfAnyFramingReadsBack(t *testing.T) {
 	for f := range Framing(len(trailers)) {
 		for _, size := range []int{1, BlockSize - 1, BlockSize, BlockSize + 1, 3*BlockSize + 5} {
@@ -24,12 +26,14 @@ func TestAnyRangeOfAnyFramingReadsBack(t *testing.T) {
 			data, e := sealed(f, ID{1}, object)
 			for _, from := range []int{0, size / 2, size - 1} {
 				framed := e.Framing.Frames(data[e.Offset:], from/BlockSize, BlocksIn(size)-1)
-				if err := iotest.TestReader(testKey.Plain(e, from/BlockSize, framed, from%BlockSize), object[from:]); err != nil {
-					t.Errorf("framing %d, %d bytes from %d: %.100v", f, size, from, err)
+				var fed hashless
+				if err := testKey.Feed(&fed, e, from/BlockSize, framed); err != nil || !bytes.Equal(fed.Bytes(), object[from-from%BlockSize:]) {
+					t.Errorf("framing %d, %d bytes from %d are fed wrongly: %v", f, size, from, err)
 				}
-				whole := make([]byte, size-from) // which is decrypted with no copy
-				if _, err := io.ReadFull(testKey.Plain(e, from/BlockSize, framed, from%BlockSize), whole); err != nil || !bytes.Equal(whole, object[from:]) {
-					t.Errorf("framing %d, %d bytes from %d at once: %v", f, size, from, err)
+				framed, got := bytes.Clone(framed), make([]byte, size-from)
+				err := testKey.Decrypt(e, from/BlockSize, framed)
+				if f.ReadAt(got, framed, from%BlockSize); err != nil || !bytes.Equal(got, object[from:]) {
+					t.Errorf("framing %d, %d bytes from %d: %v", f, size, from, err)
 				}
 			}
 			if got, err := KeyFinder(findTestKey).Open(e, data[e.Offset:]); err != nil || !bytes.Equal(got, object) {
@@ -84,8 +88,7 @@ func TestATagHoldsOnlyForItsKeyItsBytesAndItsPlace(t *testing.T) {
 		}
 		offset, _ := e.Blocks(number, number)
 		Encrypted.WriteChecksums(e.Stripe, offset, block) // as a node can
-		_, err := io.ReadAll(k.Plain(e, number, block, 0))
-		return k.Vouches(e, number, block, nil) || err == nil
+		return k.Vouches(e, number, block, nil) || k.Feed(new(hashless), e, number, block) == nil || k.Decrypt(e, number, block) == nil
 	}
 	if !passes(testKey, e, 1, -1) {
 		t.Fatal("a true block fails")
@@ -110,10 +113,10 @@ func BenchmarkFramings(b *testing.B) {
 	for name, f := range map[string]Framing{"authenticated": Authenticated, "encrypted": Encrypted} {
 		const size = 1 << 20
 		data, e := sealed(f, ID{1}, make([]byte, size))
-		b.Run(name+"/read", func(b *testing.B) {
+		b.Run(name+"/verify", func(b *testing.B) {
 			b.SetBytes(size)
-			for out := make([]byte, size); b.Loop(); {
-				if _, err := testKey.Plain(e, 0, data[e.Offset:], 0).Read(out); err != nil || !testKey.Vouches(e, 0, data[e.Offset:], nil) {
+			for b.Loop() {
+				if !testKey.Vouches(e, 0, data[e.Offset:], nil) {
 					b.Fatal("it does not read back")
 				}
 			}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/keyring"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/stripeio/gather"
 )
 
 // A key that this gateway lacks says nothing about the nodes. So it is looked for before any of them is asked, and its
@@ -35,13 +36,50 @@ func (a *Archive) toDecrypt(ctx context.Context, e stripe.Extent) (stripe.Key, e
 	return a.Finder(ctx)(e.Key)
 }
 
+// readPlain is readSpan, and then decrypts the blocks. The caches keep ciphertext. Blocks that bypass them are verified by that very pass.
+func (a *Archive) readPlain(ctx context.Context, s span) (framed, memory []byte, err error) {
+	key, err := a.toDecrypt(ctx, s.Extent)
+	if err != nil {
+		return nil, nil, err
+	}
+	if s.Framing == stripe.Encrypted && a.cache == nil && a.authenticates(s.Extent) {
+		return a.readDecrypting(ctx, s, key)
+	}
+	if framed, memory, err = a.readSpan(ctx, s); err == nil && key.Decrypt(s.Extent, s.blocks().first, framed) != nil {
+		err = unreadable(s.Stripe, stripe.ErrTag)
+	}
+	return framed, memory, err
+}
+
+func (a *Archive) readDecrypting(ctx context.Context, s span, key stripe.Key) (framed, memory []byte, err error) {
+	ctx, cancel := context.WithTimeout(ctx, a.stripeLimit())
+	defer cancel()
+	v, err := a.volumeOf(ctx, s.Extent)
+	if err != nil {
+		return nil, nil, err
+	}
+	b := s.blocks()
+	offset, length := b.framed()
+	got, err := a.pastJunk(v, b.Stripe, func(d gather.Distrust) (decoded, error) {
+		got, err := a.decode(ctx, v, b.Extent, offset, length, d)
+		if err == nil {
+			err = key.Decrypt(b.Extent, b.first, got.data)
+		}
+		return got, err
+	})
+	if err != nil {
+		return nil, nil, unreadable(s.Stripe, err)
+	}
+	return got.data, got.memory, nil
+}
+
 // feed gives the object's bytes in some checked blocks to a hash.
 func (a *Archive) feed(ctx context.Context, to stripe.Verifier, b blocks, framed []byte) error {
 	key, err := a.toDecrypt(ctx, b.Extent)
 	if err != nil {
 		return err
 	}
-	return key.Plain(b.Extent, b.first, framed, 0).Feed(to)
+	return key.Feed(to, b.Extent, b.first, framed)
 }
 
 // stamp adds what the archive says in every label of an object. A label that asks for MACs alone is left so: see catalog.PartsEncrypted.
@@ -72,7 +110,7 @@ func (a *Archive) seal(in stripe.Ref, partSize int, data []byte, runs []stripe.L
 func (a *Archive) unseal(data []byte, extents []stripe.Extent) error {
 	for _, e := range extents {
 		key, _ := a.Keys().Find(e.Key) // a ring only grows
-		if err := key.UnsealRun(e, data); err != nil {
+		if err := key.Decrypt(e, 0, data[e.Offset:e.End()]); err != nil {
 			return fmt.Errorf("%w: %v", errSpoiled, err)
 		}
 	}

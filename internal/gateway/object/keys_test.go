@@ -65,6 +65,10 @@ func TestAnEncryptedStripeThatWasWrittenAgainShowsNothingAndReadsBack(t *testing
 		if err := errors.Join(h.read(a, 0, heldBytes), h.read(a, forgedAt, 40_000)); err != nil {
 			h.t.Error(err)
 		}
+		a.cache = newCache(1 << 20)
+		if err := errors.Join(h.read(a, 0, heldBytes), h.read(a, 0, heldBytes), h.read(a, forgedAt, 40_000)); err != nil {
+			h.t.Errorf("through the cache: %v", err)
+		}
 		runs, err := a.Labels(h.t.Context(), protocol.QuarantinedStripe{Ref: h.extent.Ref(), Length: uint32(len(h.fragments[0]))})
 		if err != nil || len(runs) != 1 || runs[0].Label.Key != "the object's name" || runs[0].Extent != h.extent {
 			h.t.Errorf("its labels are %+v: %v", runs, err)
