@@ -19,7 +19,7 @@ Only the last was built. Its price is that a stolen gateway can add keys, or dis
 ## The rules
 
 - A key is **ready** once gateways in three sites have said that it is on their disks. Any gateway or command that sees this sets the flag, and the flag is stored, so a restart during an outage does not fall back.
-- New data gets the newest key that is ready and trusted. Until there is one, and until `upgrade finish`, it gets the key that follows from the first S3 key. Every gateway has that on disk. **Encryption must not use it.**
+- New data gets the newest key that is ready and trusted. Until `upgrade finish` it gets the key that follows from the first S3 key, which [never encrypts](encryption.md#keys).
 - Each gateway adds that derived key to the ring as it starts. So it is remembered even if the S3 key is replaced before the upgrade is finished.
 - Gateways trade rings when they start and when theirs changes, and try again only with those that have not answered. We first meant to put a digest in the probes. That would have cost bytes between sites for ever, to notice what a start already tells.
 
