@@ -67,7 +67,12 @@ In the first encrypted run the processors waited 376 s for their host, against 2
 **A wrong guess.** That version verified the tags as blocks arrived, and decrypted them again straight into the client's buffer. We reckoned that the second pass was nearly free, since it replaced a copy.
 But it ran in the client's own goroutine, and one stream became 13% slower. Blocks are now decrypted where they are fetched, in the pass that verifies them. Only those that go through a cache take two passes, since caches keep ciphertext.
 
-MEASURED
+That change was not timed by itself.
+
+## Reading further ahead
+
+A download of many stripes had one of 16 MiB on its way while it sent another, so it waited a round trip for each. The spike read six ahead. That would let one slow client hold 220 MB, and waste 96 MB when it leaves.
+Now the window grows with what the client has taken, up to the 64 MiB that one long stripe already may hold. In virtual time, with sites 30 ms apart and links of 10 Gbit, three GETs of 400 MB made 855, 861 and 857 MB/s without this, and 1,267, 1,264 and 1,216 with it.
 
 ## Not built
 
