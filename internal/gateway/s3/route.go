@@ -78,6 +78,8 @@ var operations = []operation{
 	{"DeleteBucketTagging", "DELETE", onBucket, "tagging", false, write, (*server).deleteBucketTagging, nil},
 	{"GetObjectLockConfiguration", "GET", onBucket, "object-lock", false, read, (*server).getLockConfiguration, nil},
 	{"PutObjectLockConfiguration", "PUT", onBucket, "object-lock", false, write, (*server).putLockConfiguration, nil},
+	{"GetBucketNotificationConfiguration", "GET", onBucket, "notification", false, read, (*server).getNotification, nil},
+	{"PutBucketNotificationConfiguration", "PUT", onBucket, "notification", false, write, (*server).putNotification, nil},
 	{"GetBucketLifecycleConfiguration", "GET", onBucket, "lifecycle", false, read, (*server).getLifecycle, nil},
 	{"PutBucketLifecycleConfiguration", "PUT", onBucket, "lifecycle", false, write, (*server).putLifecycle, nil},
 	{"DeleteBucketLifecycle", "DELETE", onBucket, "lifecycle", false, write, (*server).deleteLifecycle, nil},

@@ -33,7 +33,12 @@ type suspect struct {
 
 // suspect has a stripe examined once the log has been followed up to now. By then a delete would have explained it,
 // and its readers have had their time.
+//
+// A reprieve outlasts the records that explain it. A stripe that was found harmless would then pass for a lost object.
 func (r *Reclaimer) suspect(ref stripe.Ref) {
+	if r.Reprieves.harmless(ref) {
+		return
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if len(r.suspects) < mostSuspects {
