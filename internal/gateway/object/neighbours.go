@@ -1,6 +1,7 @@
 package object
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"slices"
@@ -45,8 +46,9 @@ func (a *Archive) ReadNeighbours(ctx context.Context, runs []stripe.Extent, take
 		b := allOf(runs[i])
 		offset, size := b.framed()
 		framed := got.data[offset-start:][:size]
-		if key, unknown := a.toDecrypt(ctx, b.Extent); unknown == nil && a.vouches(b, framed, nil) {
-			take(i, key.Plain(b.Extent, 0, framed, 0))
+		key, unknown := a.toDecrypt(ctx, b.Extent)
+		if unknown == nil && (b.Framing == stripe.Encrypted || a.vouches(b, framed, nil)) && key.Decrypt(b.Extent, 0, framed) == nil {
+			take(i, bytes.NewReader(b.Framing.Unframe(framed)))
 		}
 	}
 }
