@@ -38,14 +38,18 @@ In the scale test, with 30 nodes a site under the peak load, in virtual time. Ea
 
 | | no spares | two, kept up | two, being made for all that is stored |
 |---|---|---|---|
-| read p50, ms | 40, 40 | 40, 40 | 40, 40 |
-| read p99, ms | 74, 74 | 75, 75 | 76, 76 (spread, against 74, 74) |
-| small PUT p50, ms | 438, 429 | 431, 426 | |
-| image p50, ms | 1004, 972 | 997, 948 | |
-| a rack's heal, s | 17.7, 16.5 | 15.9, 17.3 | making waits |
-| repair's bytes in its middle, % of a disk | 64.7, 63.7 | 67.6, 65.0 | |
+| read p50, ms | 40, 40, 40 | 40, 40, 40 | 40, 40 |
+| read p99, ms | 74, 74, 75 | 75, 75, 75 | 76, 76 |
+| small PUT p50, ms | 438, 429, 440 | 431, 426, 437 | not taken |
+| image p50, ms | 1004, 972, 687 | 997, 948, 719 | not taken |
+| a rack's heal, s | 17.7, 16.5, 15.9 | 15.9, 17.3, 17.7 | making waits |
+| repair's bytes in its middle, % of a disk | 64.7, 63.7, 63.9 | 67.6, 65.0, 65.3 | |
 
-The heals differ by their tails, in both directions. Those disks were nearly empty, so nothing was evicted.
+The last column has two seeds, and is spread, where p99 was 74 and 74 without spares. To repeat it, pause repair during the fill. The heals take 1.6% longer on average, over the same range.
+Seed by seed they differ by -10%, 5% and 11%, in their tails. Those disks were nearly empty, so nothing was evicted.
+
+With the disks 79% full, all spares made and no clients (`-slots 96 -fragments 9 -load none -lab '--placement pairs --node-capacity 36MB'`), a rack healed in 14.6 s against 13.9 s, which is 5.0% longer, in one run each.
+The likely cause is that each eviction syncs the folder, for a segment that stands for 18 MB there and is up to 1 GB on a real disk. That was not tested.
 
 While clients use the disks, a lane rests four to six times as long as its batch took. That was meant to give a tenth of the disks' time, and gave 6%, since a batch's reads and writes do not overlap.
 The peak's ingest needs about 4%, so it keeps up, and it was left there. Under that load 96% of the data had its spares at any moment, in an archive that grew by a tenth in those 30 s.
@@ -55,9 +59,11 @@ The peak's ingest needs about 4%, so it keeps up, and it was left there. Under t
 - **A batch of spares held repair up at its start.** It was cancelled only by a task that ran once a second, and its write then still waited behind repair, with the worker's memory.
   Heals of 19.0 and 18.9 s took 19.7 and 21.4 s (spread, seeds 1 and 2). The tick now cancels it, and the write gives up with its call.
 - **A test of a rack's loss at the very limit failed without spares too,** on disks of 16 MiB. A slot is at least 1 MiB, and the last ones fit nowhere. The test loses its rack at 72%, where the spares have filled the disks.
+- **The first order of eviction took a volume with a gap for whole,** and did not tell one loss from two. A second reading found both.
 
 ## What is left
 
 - One hostile node can claim to have every first spare. A new leader would believe it, and drop the true ones. That loses no promised fragment.
 - Ingest above about 1.5 times the peak outruns the making, until it falls.
+- A heal with clients in a site that is at its limit has not been timed, and nor has the processor time that making takes on fast disks.
 - The check for junk recomputes one stripe of a volume a day, so it finds a bad worker, and not one bad stripe. Repair finds that.
