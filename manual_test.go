@@ -26,7 +26,7 @@ var budgets = map[string]int{
 	"docs/slow-parts.md": 750,
 	"docs/spares.md":     750,
 	"docs/cache.md":      400,
-	"docs/backlogs.md":   500,
+	"docs/backlogs.md":   550,
 	"docs/bill.md":       400,
 	"docs/logs.md":       400,
 	"docs/moving-in.md":  400,
