@@ -34,6 +34,8 @@ Projected by `regrow bench project --load tidewater --placement spread --work 1T
 | two half racks | 0.353 | | 0.010 | 32.2, 31.7 |
 | a rack | 0.009 | | 0.009 | 34.2, 34.2 |
 
+In pairs, which go with spares by default, 40 at random project to 0.054, 0.077 and 0.074 on three seeds, and two half racks to 0.009.
+
 The projection does not drop spares for room. So the real roles also ran in virtual time, on 60 nodes of 64 MiB a site, 79.7% full, with 98% of the bytes covered and no clients. The test is in commit 6dc8bde5, and takes three minutes a run.
 Eight nodes died. The survivors ended 92% full, and had dropped nine tenths of their spares by then.
 
@@ -41,8 +43,11 @@ Eight nodes died. The survivors ended 92% full, and had dropped nine tenths of t
 |---|---|---|
 | eight at random, three seeds | 0.43, 0.52, 0.46 | 0.011, 0.022, 0.046 |
 | two half racks | 0.49 | 0.000 |
+| eight at random, in pairs | 0.43 | 0.030 |
 
 Eight of 60 take five fragments of a stripe less often than 40 of 300 do, so these are below the projection. They show that the spares which matter outlast the dropping. That was not run at 300 nodes.
+
+In one more such run, in pairs, a whole site was erased with all its processes, and in another site a rack of eight and one more node. Ten seconds after those were dead, all 994 objects could be read, and no stripe was recorded as lost.
 
 Without mixed plans, a stripe with five losses or more would get no help. That computes to 0.12 for 40 at random, and was not run.
 
