@@ -636,6 +636,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [settings-take-turns](bug-settings-take-turns.md) | fixed | Many changes of one bucket's setting got 503 from a sound cluster. |
 | [deletes-of-a-bucket-starve](bug-deletes-of-a-bucket-starve.md) | fixed | Deletes of one bucket starved each other. |
 | [slow-site-delays-reads-without-macs](bug-slow-site-delays-reads-without-macs.md) | fixed | A slow site delayed reads of data without usable MACs several times over. |
+| [later-lock-is-not-in-the-label](bug-later-lock-is-not-in-the-label.md) | open | A forged delete of a version that was locked later raises no warning. |
+| [new-leader-doubts-expired-locks](bug-new-leader-doubts-expired-locks.md) | open | A new leading healer warns of versions that were lawfully deleted. |
 | [copy-outlasts-all-tries](bug-copy-outlasts-all-tries.md) | open | A copy that outlasts all of a client's tries never ends. |
 | [needless-503s](bug-needless-503s.md) | fixed | A PUT or a retried copy got 503 for no good reason. |
 | [cache-fetch-needs-macs](bug-cache-fetch-needs-macs.md) | fixed | With a site out, data without usable MACs could not be fetched into the cache. |

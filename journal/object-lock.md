@@ -40,3 +40,4 @@ A locked bucket joins the nodes' list of write-once buckets, so its dead stripes
 
 - A backup that is loaded beside a whole log loses nothing, so the first test of the holds saw the extension survive.
 - Go's XML decoder skips elements that it does not know, keeps the last of two, and takes any root. `<LegalHold/>` sent to `?retention` with a bypass would have removed the retention. `readConfiguration` walks the document against the type.
+- The outside check's first run of `locks` failed, on something else: it expects a copy's ETag to be an MD5, and [a copy in place](tags.md) keeps that of an upload. The second run held, with events: 148 locked versions, 120 refused deletes, 21 faults and the loss of all metadata.

@@ -385,7 +385,7 @@ func (s *server) copyOnce(r *request, from objectName, keep kept, checksum claim
 	}
 	checksum.algorithm = cmp.Or(checksum.algorithm, was.Checksum.Algorithm)
 	// A copy that changes nothing is a request to write the bytes anew, in today's format and under today's keys.
-	sameBytes := checksum == claim{algorithm: was.Checksum.Algorithm} && !r.hasHeader("X-Amz-Server-Side-Encryption")
+	sameBytes := checksum == claim{algorithm: was.Checksum.Algorithm} && (was.Encrypted() || r.header(encryptionHeader) == "")
 	if admission.MayRestamp() && sameBytes && !p.DescribeAlike(was) {
 		return s.restamp(r, admission, p)
 	}
