@@ -31,8 +31,10 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [s3-front](s3-front.md) | We use versitygw's code for signatures and chunked bodies, behind our own table of operations. |
 | [virtual-hosts](virtual-hosts.md) | A bucket may be named in the host. A host that the cluster does not know is refused. |
 | [catalog-ceilings](catalog-ceilings.md) | Packing, freeing and pruning follow what changed, and send their writes side by side, so that thousands of writes and deletes a second leave no queue growing. |
+| [unerased-fragments](unerased-fragments.md) | What is known of ten fragments that one node kept after an outside run. The cause was not found. |
 | [attacks-on-the-new-log](attacks-on-the-new-log.md) | What an outside tester found in the log's new design, and what was not tried. |
 | [folders-of-the-metadata](folders-of-the-metadata.md) | The catalog, the map and etcd's client are packages apart from the servers, and commands fetch the topology once. |
+| [encryption](encryption.md) | Blocks and labels are sealed before they are coded, with a salt beside each block. A missing key is no damage. |
 | [key-ring](key-ring.md) | Data has keys of its own, in copies that merge on the gateways' disks. A new S3 key makes no read dearer. |
 | [grants](grants.md) | Keys can be limited to a prefix or to adding, and a public bucket is one more key. |
 | [usage](usage.md) | A bucket's usage is counted by following etcd's history, so a commit costs no more. |
@@ -789,6 +791,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [room-counts-all-of-a-large-disk](bug-room-counts-all-of-a-large-disk.md) | fixed | The status gave a site with one large disk room that it lacked. |
 | [apply-omits-machine-warnings](bug-apply-omits-machine-warnings.md) | fixed | `apply` did not repeat `plan`'s warnings about machines. |
 | [pruning-rests-with-work-left](bug-pruning-rests-with-work-left.md) | fixed | Pruning rested for ten minutes with work left. |
+| [packed-copies-stop-the-erasing](bug-packed-copies-stop-the-erasing.md) | fixed | Packing a write-once bucket raised a false alarm a day later. |
 | [deletes-outrun-pruning](bug-deletes-outrun-pruning.md) | fixed | Steady deletes could outrun pruning. |
 | [undelete-goes-by-operators-clock](bug-undelete-goes-by-operators-clock.md) | fixed | `undelete` on a machine with a wrong clock spoiled dates. |
 | [packed-write-once-called-forged](bug-packed-write-once-called-forged.md) | fixed | Without the catalog, the status called sound write-once objects forged. |

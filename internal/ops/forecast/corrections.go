@@ -21,6 +21,12 @@ const (
 	nodeSlowdown = 1.3
 	rackSlowdown = 1.04
 
+	// Bytes between sites beside a small object's own, with the log's: see journal/catalog-ceilings.md.
+	writeTalk, moveTalk, deleteTalk = 4500, 3000, 2900
+	// What one gateway packs each second, on spinning disks. The lesser holds.
+	packedObjects, packedBytes = 1000, 100e6
+
+	indexBytesPerFragment = 43
 	// coreSecondsPerByte is a node's time for each byte that repair sends and receives: 25 s for each GB rebuilt, which moves 7.25.
 	// See journal/repair-processor.md.
 	coreSecondsPerByte = 25 / 7.25e9
