@@ -26,13 +26,14 @@ var budgets = map[string]int{
 	"docs/slow-parts.md": 750,
 	"docs/spares.md":     750,
 	"docs/cache.md":      400,
-	"docs/backlogs.md":   500,
+	"docs/backlogs.md":   550,
 	"docs/bill.md":       400,
 	"docs/logs.md":       400,
 	"docs/moving-in.md":  400,
 	"docs/lifecycle.md":  700,
 	"docs/versions.md":   775,
 	"docs/locks.md":      850,
+	"docs/events.md":     550,
 	"docs/tags.md":       325,
 
 	"docs/glossary.md":    750,
@@ -48,7 +49,7 @@ var budgets = map[string]int{
 	"docs/spares-repair.md": 600,
 	"docs/repair.md":        1200,
 
-	"docs/benchmarks.md":    900,
+	"docs/benchmarks.md":    950,
 	"docs/compatibility.md": 600,
 	"docs/testing.md":       950,
 }

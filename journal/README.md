@@ -31,8 +31,10 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [s3-front](s3-front.md) | We use versitygw's code for signatures and chunked bodies, behind our own table of operations. |
 | [virtual-hosts](virtual-hosts.md) | A bucket may be named in the host. A host that the cluster does not know is refused. |
 | [catalog-ceilings](catalog-ceilings.md) | Packing, freeing and pruning follow what changed, and send their writes side by side, so that thousands of writes and deletes a second leave no queue growing. |
+| [unerased-fragments](unerased-fragments.md) | What is known of ten fragments that one node kept after an outside run. The cause was not found. |
 | [attacks-on-the-new-log](attacks-on-the-new-log.md) | What an outside tester found in the log's new design, and what was not tried. |
 | [folders-of-the-metadata](folders-of-the-metadata.md) | The catalog, the map and etcd's client are packages apart from the servers, and commands fetch the topology once. |
+| [encryption](encryption.md) | Blocks and labels are sealed before they are coded, with a salt beside each block. A missing key is no damage. |
 | [key-ring](key-ring.md) | Data has keys of its own, in copies that merge on the gateways' disks. A new S3 key makes no read dearer. |
 | [grants](grants.md) | Keys can be limited to a prefix or to adding, and a public bucket is one more key. |
 | [usage](usage.md) | A bucket's usage is counted by following etcd's history, so a commit costs no more. |
@@ -41,6 +43,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [lifecycle](lifecycle.md) | A daily pass suggests what the rules have made due, and each delete checks that nothing has changed since. |
 | [object-lock](object-lock.md) | A lock is in its version's record and in its labels. A restore that may have lost one holds the bucket. |
 | [tags](tags.md) | Tags are amended in place, except in write-once buckets. A copy that changes only headers keeps its stripes. |
+| [events](events.md) | An event is a row in its change's own transaction. A job posts it, and a gap replaces what is dropped. |
 | [versions-in-s3](versions-in-s3.md) | Only a bucket's owner erases a version. `undelete` removes markers where that is enough, and otherwise copies through S3. |
 | [versions-checked](versions-checked.md) | The outside check judges each key as a stack of versions. Its runs are listed. |
 | [s3-tests](s3-tests.md) | Which of Ceph's s3-tests pass, and why the others are left to fail. |
@@ -635,6 +638,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [settings-take-turns](bug-settings-take-turns.md) | fixed | Many changes of one bucket's setting got 503 from a sound cluster. |
 | [deletes-of-a-bucket-starve](bug-deletes-of-a-bucket-starve.md) | fixed | Deletes of one bucket starved each other. |
 | [slow-site-delays-reads-without-macs](bug-slow-site-delays-reads-without-macs.md) | fixed | A slow site delayed reads of data without usable MACs several times over. |
+| [later-lock-is-not-in-the-label](bug-later-lock-is-not-in-the-label.md) | open | A forged delete of a version that was locked later raises no warning. |
+| [new-leader-doubts-expired-locks](bug-new-leader-doubts-expired-locks.md) | open | A new leading healer warns of versions that were lawfully deleted. |
 | [copy-outlasts-all-tries](bug-copy-outlasts-all-tries.md) | open | A copy that outlasts all of a client's tries never ends. |
 | [needless-503s](bug-needless-503s.md) | fixed | A PUT or a retried copy got 503 for no good reason. |
 | [cache-fetch-needs-macs](bug-cache-fetch-needs-macs.md) | fixed | With a site out, data without usable MACs could not be fetched into the cache. |
@@ -786,6 +791,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [room-counts-all-of-a-large-disk](bug-room-counts-all-of-a-large-disk.md) | fixed | The status gave a site with one large disk room that it lacked. |
 | [apply-omits-machine-warnings](bug-apply-omits-machine-warnings.md) | fixed | `apply` did not repeat `plan`'s warnings about machines. |
 | [pruning-rests-with-work-left](bug-pruning-rests-with-work-left.md) | fixed | Pruning rested for ten minutes with work left. |
+| [packed-copies-stop-the-erasing](bug-packed-copies-stop-the-erasing.md) | fixed | Packing a write-once bucket raised a false alarm a day later. |
 | [deletes-outrun-pruning](bug-deletes-outrun-pruning.md) | fixed | Steady deletes could outrun pruning. |
 | [undelete-goes-by-operators-clock](bug-undelete-goes-by-operators-clock.md) | fixed | `undelete` on a machine with a wrong clock spoiled dates. |
 | [packed-write-once-called-forged](bug-packed-write-once-called-forged.md) | fixed | Without the catalog, the status called sound write-once objects forged. |

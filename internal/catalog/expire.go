@@ -128,7 +128,7 @@ func (c *Catalog) expiry(bucket string, e Expiry) change {
 	}
 	row := o.recordKey(bucket)
 	older := span{from: after(row), to: versionsOf(bucket, o.Key).to, limit: 1}
-	s := &replacement{c: c, bucket: bucket, key: o.Key, cond: Condition{Still: o}}
+	s := &replacement{c: c, bucket: bucket, key: o.Key, expires: true, cond: Condition{Still: o}}
 	ch := s.change(func(ctx context.Context, b bucketRecord, seen snapshot) (txn, error) {
 		own := seen.from(seenMore)
 		now, err := decodeObject(o.Key, own.first(0))

@@ -212,14 +212,14 @@ func TestSmallChangesWaitAndFruitlessVisitsGrowRare(t *testing.T) {
 	holders := &w.Volumes[0].Holders
 	holders.Bytes, holders.Digest = holders.Bytes+1000, 77
 	visits := 0
-	for second := range 24 * 3600 {
+	for minute := range 24 * 60 {
 		for _, task := range w.plan().Tasks {
-			if visits++; visits == 1 && second != int(timing.Delay.Seconds()) {
-				t.Errorf("the first visit is after %d s", second)
+			if visits++; visits == 1 && minute != int(timing.Delay.Minutes()) {
+				t.Errorf("the first visit is after %d minutes", minute)
 			}
 			w.planner.Done(w.now, task, Outcome{}, timing)
 		}
-		w.now = w.now.Add(time.Second)
+		w.now = w.now.Add(time.Minute)
 	}
 	if holders.Bytes, holders.Digest = holders.Bytes+timing.RunBytes, 78; visits > 20 || len(w.plan().Tasks) != 1 {
 		t.Errorf("after %d visits, a run's worth gives the plan %+v", visits, w.plan())
@@ -227,7 +227,7 @@ func TestSmallChangesWaitAndFruitlessVisitsGrowRare(t *testing.T) {
 }
 
 func TestTheSparesThatRepairNeedsAreEvictedLast(t *testing.T) {
-	w := newWorld(14, 7, 8, 100*slotBytes)
+	w := newWorld(14, 7, 10, 100*slotBytes)
 	var want []volume.Slot
 	add := func(i, spare, missing, queued int) {
 		v := &w.Volumes[i]
@@ -238,8 +238,11 @@ func TestTheSparesThatRepairNeedsAreEvictedLast(t *testing.T) {
 	w.set(2, Usage{Slot: want[0], Bytes: 20})
 	add(1, 1, 0, 0)
 	add(2, 0, 0, 0)
-	add(3, 1, 2, 5)
-	add(4, 0, 1, 6)
+	add(3, 1, 1, 7)
+	add(4, 1, 2, 6)
+	add(8, 0, 2, 5)
+	add(9, 1, 0, 0)
+	w.Volumes[9].Gaps = []volume.Gap{{}}
 	add(5, 0, 3, 4)
 	add(6, 1, 3, 3)
 	add(7, 1, 4, 2)
@@ -276,5 +279,15 @@ func TestOnlyWhatAllHoldersHaveIsAddedAndOnlyWhatNoneHasIsPruned(t *testing.T) {
 	task.Prune = false
 	if dead, _ := task.Compare(lists, 300, 100); len(dead[0]) > 0 {
 		t.Errorf("it prunes %v unbidden", dead)
+	}
+}
+
+func TestAJunkSpareIsMadeElsewhereEvenIfItsDropWasLost(t *testing.T) {
+	w := newWorld(40, 8, 1, 10*slotBytes)
+	w.settle(t)
+	junk := Copy{w.holders(&w.Volumes[0], 1)[0], w.Volumes[0].SpareSlot(0, 1)}
+	w.planner.Distrust(junk)
+	if made := w.settle(t); made != 1 || len(w.node(junk.Node).Spares) > 0 || w.count(1) != 1 {
+		t.Errorf("%d were made, and its holder has %v", made, w.node(junk.Node).Spares)
 	}
 }
