@@ -23,6 +23,7 @@ var seeded struct {
 	turn    guintptr // the one goroutine of the bubble that Go's scheduler may run
 	next    guintptr // the latest to be woken, which goes first, as it does in Go's own queue
 	waiting gQueue
+	spun    int // the channels that were made in this turn
 
 	// Each is kept twice, for outside the bubble and inside it, so that neither draws the other's numbers.
 	random [2]uint64
@@ -97,7 +98,7 @@ func endTurn(gp *g) {
 	if next == nil {
 		next = seeded.waiting.pop()
 	}
-	seeded.next = 0
+	seeded.next, seeded.spun = 0, 0
 	seeded.turn.set(next)
 	if next != nil {
 		runqput(getg().m.p.ptr(), next, true)
@@ -127,6 +128,16 @@ func yieldTurn(gp *g) {
 	seeded.waiting.pushBack(gp)
 	endTurn(gp)
 	schedule()
+}
+
+// yieldIfSpinning is told of each new channel, and stands in for preemption by time. gRPC tries a call again and again, without
+// waiting, until another goroutine has noted that its connection is closed. Each try makes a channel.
+func yieldIfSpinning() {
+	if gp := getg(); gp.bubble != nil && gp == seeded.turn.ptr() {
+		if seeded.spun++; seeded.spun > 100_000 {
+			Gosched()
+		}
+	}
 }
 
 // weakTarget keeps alive what a weak pointer points to. A cache of those would otherwise tell when garbage was collected.
