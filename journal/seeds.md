@@ -82,3 +82,8 @@ Of the longer tests, 65 then passed, and 25 of those were run in both places. Fo
 
 One thread hides races between goroutines that never wait, so `./test/run --soak` keeps the ordinary scheduler. A seed that failed there is tried again under the seeded one, where it gives the same placement but another order.
 Any change to the code draws other numbers. So a pass predicts CI for the same commit only, and a test that fails on one seed in 1,000 still does.
+
+## A goroutine that spins
+
+`TestADrainKeepsNoPlantedJunkThatHasTheTrueDigest` at 026db943 passed, and then used a core for 13 minutes while it stopped its cluster. gRPC tries a call again without waiting, for as long as its picker offers a connection that has closed. Go's own scheduler preempts that, but here the goroutine kept its turn, so the one that updates the picker never ran.
+A goroutine now loses its turn once it has made 100,000 channels in it, since each try makes one. That count replays, where time would not. The same commit and seed then ended in 8.5 s.
