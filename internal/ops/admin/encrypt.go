@@ -45,16 +45,23 @@ func (c *Client) Exposure(ctx context.Context, progress recovery.Progress) (*Exp
 		return nil, err
 	}
 	keys, x := ring.Keys(keyring.Entry{}), new(Exposure)
+	var protected stripe.Buckets
 	add := func(e catalog.Entry) {
 		exposed := slices.DeleteFunc(e.Writes(), func(w catalog.Write) bool { return !slices.ContainsFunc(w.Extents, keys.Exposes) })
 		x.Versions, x.Exposed = x.Versions+1, x.Exposed+int64(min(len(exposed), 1))
 		for _, w := range exposed {
 			x.Bytes, x.CrossSiteBytes = x.Bytes+w.Size(), x.CrossSiteBytes+toRewrite(file, wide, w)
+			if protected.HasAny(stripe.HashBucket(e.Bucket)) { // so the original is compared with its copy before it is erased
+				x.CrossSiteBytes += 2 * w.Size()
+			}
 		}
 	}
 	var group stripe.Group
 	var after []byte
-	err = c.WithCatalog(ctx, func(cat *catalog.Catalog) error { // which goes on where another site has stopped
+	err = c.WithCatalog(ctx, func(cat *catalog.Catalog) (err error) { // which goes on where another site has stopped
+		if protected, err = cat.WriteOnce(ctx); err != nil {
+			return err
+		}
 		for int(group) < len(file.Groups)-1 {
 			page, next, err := cat.Page(ctx, group, after, exposurePage)
 			if err != nil {

@@ -113,6 +113,15 @@ func TestOldDataIsEncryptedOnRequestWithinItsBillAndCanStillBeFound(t *testing.T
 		keyed := fixture.ClientOf(c, labtest.Bucket, load.Credentials{AccessKey: key.ID, SecretKey: key.Secret})
 		defer keyed.Close()
 		c.Must(errors.Join(keyed.Get(ctx, packed[0]), client.Get(ctx, packed[0])))
+
+		c.Must(operator.AskForEncryption(ctx, false))
+		time.Sleep(20 * time.Second)
+		distrustAllKeys(t, c)
+		usual := exposure(t, c, operator)
+		c.Run("bucket", "write-once", labtest.Bucket, "--yes")
+		if once := exposure(t, c, operator); usual.Bytes == 0 || once.CrossSiteBytes < usual.CrossSiteBytes+usual.Bytes {
+			t.Errorf("with a distrusted key the bill is %+v, and in a write-once bucket %+v", usual, once)
+		}
 	})
 }
 
