@@ -134,7 +134,13 @@ type packing struct {
 
 	mu      sync.Mutex
 	moved   int64
-	sources map[stripe.Blob]*occupied
+	sources map[sourceName]*occupied
+}
+
+// sourceName has the bucket, since an object that a restore has set aside may share a stripe with another bucket's.
+type sourceName struct {
+	bucket string
+	blob   stripe.Blob
 }
 
 // occupied is a source, and the number of its objects that have not been moved out.
@@ -144,7 +150,7 @@ type occupied struct {
 }
 
 func (p *Packer) begin(s Shard) *packing {
-	w := &packing{Packer: p, Shard: s, sources: make(map[stripe.Blob]*occupied)}
+	w := &packing{Packer: p, Shard: s, sources: make(map[sourceName]*occupied)}
 	w.packs.SetLimit(packsAtOnce)
 	return w
 }
@@ -167,7 +173,7 @@ func (w *packing) admit(q *catalog.Queued, packSize int64) source {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.sources[q.Blob] = &occupied{&row, len(q.Objects)}
+	w.sources[sourceName{q.Bucket, q.Blob}] = &occupied{&row, len(q.Objects)}
 	return from
 }
 
@@ -189,7 +195,7 @@ func (w *packing) start(ctx context.Context, batches []*batch) {
 			defer w.mu.Unlock()
 			for _, o := range moved {
 				w.moved += o.Size
-				w.sources[o.Extents[0].Stripe.Blob()].objects--
+				w.sources[sourceName{bucket, o.Extents[0].Stripe.Blob()}].objects--
 			}
 			return err
 		})
