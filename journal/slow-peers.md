@@ -26,7 +26,7 @@ So the estimate is not from real calls, except for a ledger's own commits. A sit
 
 - **A delay counts from the peer's own quickest answer,** up to 300 ms. Beside its peers alone, a site on another continent would be late for ever, and all data would be written twice.
 - **It takes two late answers, or one that is 400 ms later still.** A probe that is still waiting counts, so a cut link is late after about 0.7 s, long before it is absent at 2 s.
-- **It must exceed 80 ms and twice the median of the other sites' worst.** With 80 processes starved on four shared cores, a minute without a fault called no site late.
+- **It must exceed 80 ms and twice the median of the other sites' worst.** With a whole lab starved on four shared cores, a minute without a fault called no site late.
 - **A peer stays late for 3 s, doubled at each relapse.** That is all that flapping needs.
 
 A site's delay travels in `placement.View`. Reads and the log go round any late site. Objects do so from 0.4 s, since they must be recoded.

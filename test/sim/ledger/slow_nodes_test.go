@@ -50,7 +50,15 @@ func slowSite(c *labtest.Cluster) {
 
 // Now a change waits for others' segments too, and so does each step of one that takes several.
 func TestEveryKindOfChangeOutwaitsAVeryLateSite(t *testing.T) {
-	labtest.Simulate(t, needsEverySite, func(t *testing.T, c *labtest.Cluster) {
+	makeEveryKindOfChange(t, needsEverySite)
+}
+
+func TestEveryKindOfChangeSucceedsBesideAVeryLateFourthSite(t *testing.T) {
+	makeEveryKindOfChange(t, fixture.IdlesCheaply+" --dead-after 1h")
+}
+
+func makeEveryKindOfChange(t *testing.T, flags string) {
+	labtest.Simulate(t, flags, func(t *testing.T, c *labtest.Cluster) {
 		slowSite(c)
 		ctx := t.Context()
 		var clients sync.WaitGroup
