@@ -17,7 +17,7 @@
 **A copy onto its own key** is a replacement whose new record takes over the old one's stripes. An amendment would not do, since the date must move, and dates are ordered by the replacement's rules. The stripes are read in each try, so packing in between is not undone. `Condition.Still` now compares tags too, or the copy could undo a change of them.
 
 - The labels keep the former headers, and a search would have put those back under the key. The copy marks its key as a refusal does, so such an object is set aside.
-- A change of tags left no such mark at first. The outside tester showed a restore giving back a tag that had been taken off, and a lifecycle rule then erasing the object. It marks its key too now, and a copy for packing is refused if the tags have changed since its label was made.
+- A change of tags left no such mark at first. A simulation showed a restore giving back a tag that had been taken off, and a lifecycle rule then erasing the object. It marks its key too now, and a copy for packing is refused if the tags have changed since its label was made.
 - An object in parts keeps its ETag, where S3 gives a copy the MD5 of its bytes. That would take reading them all, and large objects are the ones that gain.
 - With versioning the bytes are still copied. Two versions would share stripes, which needs references with suffixes and vacancies that count owners.
 - A copy that changes nothing still writes the bytes, since that is how an old object gets today's format.
