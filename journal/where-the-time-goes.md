@@ -73,7 +73,41 @@ What broke first:
 
 1. **A stripe is as slow as its slowest machine.** A write needs 48 nodes and a repair all ten of a site's survivors, so with a fifth of the machines starved, nearly every one met such a machine. The peak load was too much before any loss. At 35% of it, under 1% of the requests were refused, but images still took 8 s.
 2. **With no clients, a second rack healed at only 4.5 MB/s a disk** in the 38 s that we watched, and the disks were 70% idle. On the most starved machine a disk stood still for 71% of the time while repair had its turn. The status said "the busiest disks, while others have time to spare", but named at most four nodes as slow, since their disks were well.
-3. **Writes shared hardly any syncs.** Clients' writes took 18% of a disk in seeks, against 3% in the scale test. The short slots explain 8 of those points. We suspect that the rest comes from `Rotation.Together`, which counts round each gateway's own list of writable volumes: lists that differ by one volume agree on nothing. We did not confirm it.
+3. **Writes shared hardly any syncs.** Clients' writes took 18% of a disk in seeks, against 3% in the scale test. The short slots explain 8 of those points. We suspect that the rest comes from `Rotation.Together`, which counts round each gateway's own list of writable volumes: lists that differ by one volume agree on nothing. We did not confirm it, and writes that were seconds late may simply have missed their turn.
 
 The healer took 0.9 of a core, a ledger 1.5, and a node at most 2.0 GB. No healthy node was taken for dead.
 We did not try faster disks or a higher load, since the usual ones were already too much. A third rack, under 35% of the load, died before we knew that the second had not healed, so that run says nothing about a rack.
+
+## With spares, and six slow disks
+
+The same scale test with `-spares 2 -half-speed-disks 6`, once repair could [read a spare in place of a slow helper](weak-disk.md#spares-stand-in-for-it). The disks held 1.87×, and no spare counts as rebuilt. It is one run, of 823729d3 with the main line of a few minutes later.
+
+| | even disks, no spares, as above | six at half speed, two spares |
+|---|---|---|
+| the heal took, and the limit | 17.0 s, 8.5 | 16.0 s, 8.5 |
+| MB/s for each disk: whole, middle | 14.6, 22.9 | 15.5, **22.0** |
+| half, 90% and all had begun to read | 0.3, 0.3, 0.7 | 0.3, 0.4, 0.9 |
+| had written all | 13.5, 15.4, 16.9 | 13.1, 14.8, 16.0 |
+| reads' median and p99, quiet → middle, ms | 40, 71 → 40, 79 | 40, 72 → 40, 83 |
+| the middle, %: repair's bytes, its seeks, clients, idle | 68.5, 10.4, 15.6, 4.3 | 67.0, 9.9, 15.5, 6.5 |
+| the last | a disk with more work | the slow disks, 99% busy until 15.3 s with 0.6 to 0.8 of the mean's reads, and then their targets |
+
+That run's times for the end of reading were void, since the report took the making of new spares for repair. It now leaves out what follows the heal.
+
+On real processes, `bench heal --scenario rack --disk hdd --load tidewater --data 64GiB --quiet 3s` ran in turn with `--spares 0` and `--spares 2`, on one machine of 32 cores with nothing else to do, at e9fef016 and a commit just before it.
+
+| seed | MB/s a disk: without, with | read p99, quiet → healing, ms: without; with | processor seconds for the whole run: without, with |
+|---|---|---|---|
+| 451 | 6.8, 8.4 | 151 → 446; 157 → 750 | 5,079, 5,870 |
+| 452 | 8.2, 13.8 | 118 → 388; 106 → 182 | 4,709, 4,372 |
+| 453 | 11.4, 13.7 | 106 → 133; 115 → 152 | 3,181, 3,857 |
+
+The machine's speed changed under us: the same work took 60% more processor time in the first run than in the fifth. So the last pair's fifth is the gain to believe, and it is what pairs should give. The goal of 14 is missed.
+No answer was wrong. In the first run with spares, 92 reads and 71 writes failed, and we did not keep their errors.
+
+## What stands in the way
+
+- **Seeks.** In the middle of a heal, repair's reads make 9.7 accesses a second, and their runs need about 3.3. The rest return the arm after one of the clients' 13. Longer slices would save those, but the reads' p99 is already 1.11 to 1.15 times its quiet value, for a goal of 1.1.
+- **Idle disks,** 4 to 7%. A worker's memory holds two batches, so a busy helper keeps others waiting. [More memory](order-of-jobs.md) gained 2 to 4%.
+- **Processors, in a lab.** Its load was 1.6 to 2.7 for each core, and its rate followed the machine's speed.
+- **Starved machines.** Nothing names a node whose disk is well but whose processor or network is slow, and spares replace only one helper of a batch. The rate on sound machines at full size is still unmeasured.

@@ -184,6 +184,7 @@ func TestDisksThatFailAreRebuilt(t *testing.T) {
 			for _, site := range c.Sites {
 				wave = append(wave, c.Nodes(site)[i])
 			}
+			c.SparesReady() // a node that fails a write before a read counts as read-only, and is emptied at once
 			c.Lab("fail", wave...)
 			time.Sleep(4 * time.Second)
 			if s := c.Status(); s.Healthy || labtest.Node(s, wave[0]).State != "failed" {
