@@ -72,7 +72,9 @@ That change was not timed by itself.
 ## Reading further ahead
 
 A download of many stripes had one of 16 MiB on its way while it sent another, so it waited a round trip for each. The spike read six ahead. That would let one slow client hold 220 MB, and waste 96 MB when it leaves.
-Now the window grows with what the client has taken, up to the 64 MiB that one long stripe already may hold. In virtual time, with sites 30 ms apart and links of 10 Gbit, three GETs of 400 MB made 855, 861 and 857 MB/s without this, and 1,267, 1,264 and 1,216 with it.
+We let the window grow with what the client has taken (4680f533), up to the 64 MiB that one long stripe already may hold. In virtual time, with sites 30 ms apart and links of 10 Gbit, three GETs of 400 MB made 855, 861 and 857 MB/s without this, and 1,267, 1,264 and 1,216 with it.
+
+It was taken out again. `TestAHugeObjectStreamsThroughLittleMemory` passed with it once, but on a busy machine a gateway then peaked at 282 MiB, where 256 are allowed. Each span on its way also holds its pieces, so remove those copies first.
 
 ## Not built
 
