@@ -852,3 +852,26 @@ The first whole run of the suite then failed three older tests. Their assertions
 | `TestCopiesThatASwapLeftBehindComeBackWithTheirHolders` | On all six seeds, no slot was swapped. A swap of a volume of copies that rests on one witness now waits until the ledgers have stored their log again. With 11 of 28 nodes dead, no site took writes. | Sites have nine nodes, not seven, so the swap that it is about takes place. |
 | `TestAShareLeavesASiteOnlyWithItsConsentOrTheOperators` | On seed 410901 the donor agreed. The status showed that a share had been copied meanwhile. We infer that the donor took it from a third site, and then had one to spare. | Repair is paused, which does not stop a donor's consent. It passes on six seeds, and still fails if donors always agree. |
 | `TestWhatAnArchivesUsersExpect` | It wants the log to have the error of a command that meets a dead map. `drain nowhere` now finds the topology without the map, and says that there is no such node. | It drains a node that exists, which fails for the map. |
+
+## With spare parities, encryption, locks, lifecycle rules and tokens
+
+Each change was read by a second model that had not written it, mostly without running it. They found each as strict, except where this says otherwise.
+
+| test | change |
+|---|---|
+| `TestLedgersThatWentBackReaffirmNothingThatTheyLack` | Gone with the poll that it tested. The test of a ledger whose clock stood still is unchanged, and [tokens](log-tokens.md) have a model and three tests. |
+| `TestPruningKeepsUpWithDeletesAlthoughEachWriteWaits` | It was marked as a bug. It counts rounds of 170 ms where it timed sleeps of 100 ms, for the same rate. **Weaker in two ways:** local reads are not timed, and its blobs now fit one page. |
+| `TestDisksThatFailAreRebuilt` | It failed, because a disk that was writing a spare counted as read-only, and was rightly emptied within its 4 s. It now waits for the spares before each wave. |
+| Three tests in `slow_nodes_test.go` | They run on three sites, since on four a change no longer waits for a late one. One had failed for that reason. A new test keeps the form with four. |
+| `TestStoredVolumesMoveIntoPairsAndBackInsideTheirSites`, `TestPlacementIsRefusedWhereItCannotHold`, `TestTheShapeFollowsTheExpectedLosses` | They name the former default of placement or spares. |
+| `TestNoKeyIsUsedUntilThreeSitesHaveItOnDisk` | Gateways must write with no key, where they used one derived from the root key. |
+| `TestOnlyTheStripesChange`, `TestAPackThatKeepsLosingObjectsComesDue` | They follow a new field and a new queue. |
+| The race of a copy onto its own key, and the outside check's copies of a multipart object | They ask for a checksum, so that bytes are still stored. New tests cover the copy that stores none. |
+| The lists of what is not offered, in `gateway/s3`, the boto3 script and the outside check | Tags, locks, lifecycle and `AES256` gave way to other calls that are refused. |
+| `SpoilOwnCopies`, `forgeOwnFragment` | They forge without reading plain text. |
+| The outside check's `disks` | A live stripe's spare is not astray. Bytes lost are those of promised fragments. |
+| The store's `slotOf` | It keeps to positions under 128, since the rest are spares. |
+| `TestSmallObjectsCostTheDisksLittle` | It is 30 ms stricter. The second reader did not read this one. |
+| Four tests of late sites, late ledgers and cut links | Their marks as bugs are gone. |
+
+The budgets of words for `docs/README.md` and `docs/metadata.md` grew by 50 and 100, for new pages and a new mechanism.
