@@ -7,6 +7,6 @@
 - **Cause:** rclone erases a marker before the versions under it. Each answer was right, and S3 gives the same.
 - **Fix:** docs/versions.md has a short script that erases the markers which hide objects last, and stops at the first error.
 - **Not chosen:** To refuse a marker's erasure while versions lie under it would take away S3's way to undelete.
-- **Tests:** `TestTheManualsWayToEraseOldVersionsCanBeStoppedAnywhere` in test/lab/s3 takes the script from the page, and stops it after each delete.
+- **Tests:** [Lifecycle rules](lifecycle.md) have since replaced the script. `TestRulesThatAreStoppedAnywhereBringNothingBack` stops them after each delete.
 - **Cost:** The script erases one version at a time, and needs boto3.
 - **How it was attacked:** it was [read and tried with the other fixes of versions](attacks-on-0-2-1.md#on-the-fixes).

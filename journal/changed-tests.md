@@ -860,6 +860,7 @@ Each change was read by a second model that had not written it, mostly without r
 | test | change |
 |---|---|
 | `TestLedgersThatWentBackReaffirmNothingThatTheyLack` | Gone with the poll that it tested. The test of a ledger whose clock stood still is unchanged, and [tokens](log-tokens.md) have a model and three tests. |
+| `TestTheManualsWayToEraseOldVersionsCanBeStoppedAnywhere` | Gone with the script that it ran. `TestRulesThatAreStoppedAnywhereBringNothingBack` has the same keys and demands for the rules that replace it, in eight orders, at the catalog and not through S3. |
 | `TestPruningKeepsUpWithDeletesAlthoughEachWriteWaits` | It was marked as a bug. It counts rounds of 170 ms where it timed sleeps of 100 ms, for the same rate. **Weaker in two ways:** local reads are not timed, and its blobs now fit one page. |
 | `TestDisksThatFailAreRebuilt` | It failed, because a disk that was writing a spare counted as read-only, and was rightly emptied within its 4 s. It now waits for the spares before each wave. |
 | Three tests in `slow_nodes_test.go` | They run on three sites, since on four a change no longer waits for a late one. One had failed for that reason. A new test keeps the form with four. |
@@ -874,4 +875,4 @@ Each change was read by a second model that had not written it, mostly without r
 | `TestSmallObjectsCostTheDisksLittle` | It is 30 ms stricter. The second reader did not read this one. |
 | Four tests of late sites, late ledgers and cut links | Their marks as bugs are gone. |
 
-The budgets of words for `docs/README.md` and `docs/metadata.md` grew by 50 and 100, for new pages and a new mechanism.
+Four pages' budgets of words grew by 50 or 100, for new topics, and that of `docs/security.md` shrank by 100.

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -262,5 +263,35 @@ func TestASweepMeetsEachKeyOnceAndReadsOnlyItsPrefixes(t *testing.T) {
 	w.Catalog = w.gateway(func(c *call) (*pb.TxnResponse, error) { calls.Add(1); return c.send() })
 	if found := len(w.due(l, 2*aDay)); found != len(objects)/10 || calls.Load() > 6 {
 		t.Errorf("%d are found in %d calls", found, calls.Load())
+	}
+}
+
+// A pass makes its removals all at once, so any of them may be the last that it makes.
+func TestRulesThatAreStoppedAnywhereBringNothingBack(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		w, order := startVersioned(t, 1), rand.New(rand.NewPCG(seed, 0))
+		var kept *Object
+		for _, history := range [][2]string{{"deleted", "ab-"}, {"again", "a-b--"}, {"kept", "a-bc"}} {
+			for _, step := range history[1] {
+				if step == '-' {
+					w.must(w.Delete(ctx, bucket, history[0], Condition{}))
+				} else {
+					kept = w.put(history[0], string(step))
+				}
+			}
+		}
+		l, stops := w.setRules(Rule{OldDays: 1, LoneMarkers: true}), 0
+		for due := w.due(l, 2*aDay); len(due) > 0 && stops < 20; due = w.due(l, 2*aDay) {
+			w.expire(w.Catalog, l, []Expiry{due[order.IntN(len(due))]})
+			stops++
+			page, err := w.List(ctx, bucket, Query{Limit: maxPage})
+			if w.must(err); len(page.Entries) != 1 || !page.Entries[0].sameAs(kept) {
+				t.Fatalf("after %d removals, %d objects are current, or the wrong one", stops, len(page.Entries))
+			}
+		}
+		if stops != 11 || w.spelt() != "kept" {
+			t.Errorf("%d removals leave %s", stops, w.spelt())
+		}
 	}
 }
