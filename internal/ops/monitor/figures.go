@@ -54,9 +54,10 @@ func Room(s *report.Status) string {
 	return units.Bytes(s.Room.Bytes)
 }
 
-// Spares writes a sentence on the spare parities, or nothing if there are none and none is wanted.
+// Spares writes a sentence on the spare parities, or nothing if there are none and none is wanted, or if a site may hide them.
 func Spares(s *report.Status) string {
 	switch {
+	case s.Uncounted && s.Spares.Bytes == 0:
 	case s.Spares.Wanted > 0: // rounded down, so that 100% means all
 		return fmt.Sprintf("Spare parities: ready for %.0f%% of the coded data. They take %s, which counts as free.",
 			math.Floor(100*s.Spares.ReadyShare), units.Bytes(s.Spares.Bytes))
