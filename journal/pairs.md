@@ -44,3 +44,8 @@ Spare parities remove both reasons against pairs: a volume that has lost a pair 
 It waits for `regrow upgrade finish`, as the spares do. Before that, a healer of an older release would move the slots back. A cluster file that says `spread` keeps it.
 
 In the scale test at 300 nodes, pairs rebuild 22.9 MB/s a disk in the middle of a heal ([one run](where-the-time-goes.md)). A spike had given 18.8 for spread.
+
+## A node that joins a rack
+
+With pairs as the default, `TestANodeAndARackAreAdded` failed: a third node in a rack of two stopped at just under half of the mean. It can take single slots only from its own rack, and stopped at 70% of those two, while the rack as a whole stayed at about 70% of the others.
+Nodes of one rack now even out to 90% where stripes lie in pairs. The test then passed unchanged on six seeds. The counts of moves above are from before this, and were not taken again.

@@ -12,6 +12,9 @@ import (
 const (
 	// imbalance is how much emptier than its holder a node must stay for a slot to move to it.
 	imbalance = 0.7
+	// imbalanceInPairs is that between two nodes of a rack, where stripes lie in pairs. A node then gets single slots only from its
+	// own rack, which may itself be emptier than the others, so the two tolerances multiply.
+	imbalanceInPairs = 0.9
 	// rebalancing is the share of the site's nodes that may be receiving a slot for no urgent reason.
 	rebalancing = 4
 	// mostArriving is how many such slots one node receives at a time. An empty disk would get them all.

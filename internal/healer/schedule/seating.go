@@ -93,7 +93,14 @@ func (s *seating) aimOf(holder *load) aim {
 
 // evening is how much a move evens out the nodes. Below zero it is not worth making.
 func (s *seating) evening(from, to *load) float64 {
-	return imbalance*s.left(from) - to.fill(s.v, 1)
+	return s.imbalance(from.rack == to.rack)*s.left(from) - to.fill(s.v, 1)
+}
+
+func (s *seating) imbalance(inOneRack bool) float64 {
+	if inOneRack && s.layout.Paired() {
+		return imbalanceInPairs
+	}
+	return imbalance
 }
 
 func (s *seating) move(holder int, to *load) volume.Move {
@@ -141,7 +148,7 @@ func (s *seating) bestMove() (shift, bool) {
 	var best volume.Move
 	bestAim, bestGain, bestEvening := toEvenOut, -1, 0.0
 	for rack, nodes := range s.racks {
-		if !crowded && s.cost(rack, 0) >= dearest && nodes[0].fill(s.v, 1) > imbalance*fullest {
+		if !crowded && s.cost(rack, 0) >= dearest && nodes[0].fill(s.v, 1) > s.imbalance(s.inRack[rack] > 0)*fullest {
 			continue
 		}
 		for i, holder := range s.holders {
