@@ -33,6 +33,7 @@ type Plan struct {
 	Joint bool
 
 	ends      []ends // of a read's sources, those in hand first
+	outputs   []int  // likewise: see Output
 	spareRows int
 }
 
@@ -156,7 +157,8 @@ func (c *Code) PlanRead(first, count int, s Situation) (*Plan, error) {
 		// The reader's own site tells it nothing about less than a site's worth of other fragments.
 		plan, err := c.plan(addresses, s, style{direct: remote.Len() < c.Share()})
 		if err == nil {
-			plan.ends = endsOf(plan.Finish, slices.Concat(s.Have, plan.Sources))
+			sources := slices.Concat(s.Have, plan.Sources)
+			plan.ends, plan.outputs = endsOf(plan.Finish, sources), outputsOf(plan.Finish, sources)
 		}
 		return plan, err
 	})

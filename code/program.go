@@ -53,7 +53,7 @@ func (p *Program) footprint() int {
 }
 
 // Run overwrites the rows of out and leaves those of in unchanged. All rows must have one length, which may be
-// any, and a row of out must overlap no other row. Run starts no goroutines.
+// any. A row of out must overlap no other row, but may be the very row of in that it is a copy of. Run starts no goroutines.
 func (p *Program) Run(out, in [][]byte) {
 	if len(in) != p.inputs || len(out) != p.outputs {
 		panic(fmt.Sprintf("code: a program from %d rows to %d was given %d and %d",

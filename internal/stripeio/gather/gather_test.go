@@ -44,7 +44,7 @@ func TestPiecesWithoutTheirSlackDecodeNothingElse(t *testing.T) {
 				trimmed = true
 			}
 			err = pieces.Trim(q.Slack)
-			pieces.Pad(q.Slack)
+			pieces.Pad(q.Slack, q.Into)
 			return pieces, err
 		},
 	}
