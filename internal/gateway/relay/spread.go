@@ -34,7 +34,7 @@ func (r *Relay) Spread(
 		if err != nil {
 			return nil, err
 		}
-		return r.store(ctx, q, m, fragments), nil
+		return r.store(ctx, q, m, buffer.Rows(fragments, width)), nil
 	}
 	q.Chunks = [][]byte{fragments[:len(fragments)/width*v.Code().Share()]}
 	l, lane := r.links[site], wire.Bulk
@@ -93,20 +93,18 @@ func (r *Relay) serveSpread(ctx context.Context, q *protocol.SpreadRequest) (*pr
 	if len(q.Nodes) != c.Width() || q.Len() != c.Share()*length || q.Index < 0 || q.Index >= m.Shape.Sites {
 		return nil, errors.New("a site's share does not have its manifest's shape")
 	}
-	fragments := q.Bytes()
-	if c.Share() < c.Width() {
-		fragments = buffer.Get(c.Width() * length)
-		defer buffer.Put(fragments)
-		copy(fragments, q.Bytes())
-		q.Release()
-		c.Complete(q.Index, fragments)
+	fragments := buffer.Rows(q.Bytes(), c.Share())
+	if own := c.Width() - c.Share(); own > 0 {
+		parities := q.Borrow(own * length)
+		c.CompleteApart(q.Index, q.Bytes(), parities)
+		fragments = append(fragments, buffer.Rows(parities, own)...)
 	}
 	return r.store(ctx, q, m, fragments), nil
 }
 
 // store hands each of this site's nodes its fragment. It waits for a node that is busy: the next volume would be
 // no quicker, and the stripe would cross the links again. It leaves one that is sick, beside others that are not.
-func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, m *stripe.Manifest, fragments []byte) *protocol.Spreading {
+func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, m *stripe.Manifest, fragments [][]byte) *protocol.Spreading {
 	r.usedNodes.Store(true)
 	began := time.Now()
 	var firstEnded atomic.Pointer[time.Time]
@@ -117,7 +115,7 @@ func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, m *stripe.
 	}
 	outcomes, tokens := make([]protocol.Outcome, len(q.Nodes)), make([]stripe.LogToken, len(q.Nodes))
 	var wg sync.WaitGroup
-	for i, fragment := range buffer.Rows(fragments, len(q.Nodes)) {
+	for i, fragment := range fragments {
 		wg.Go(func() {
 			slot := volume.Slot{Volume: q.Volume, Position: uint8(q.Index*len(q.Nodes) + i)}
 			write := &protocol.WriteRequest{Slot: slot, Epoch: q.Epoch, Manifest: q.Manifest, Class: q.Class, Small: m.Shape.Whole()}
