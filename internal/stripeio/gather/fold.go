@@ -207,7 +207,7 @@ func (s *Site) Fold(ctx context.Context, q *protocol.FoldRequest) (*protocol.Fol
 	holders, terms := slices.Collect(q.Holders.All()), make([]term, q.Holders.Len())
 	var wg sync.WaitGroup
 	for i, p := range holders {
-		wg.Go(func() { terms[i] = s.ask(ctx, &each, i, c.Copy(p).Helpers[0]) })
+		wg.Go(func() { terms[i] = s.ask(ctx, &each, i, c.Copy(p).Helpers[0], nil) })
 	}
 	wg.Wait()
 

@@ -48,7 +48,7 @@ func (r *run) fetchSpares(ctx context.Context, wg *sync.WaitGroup, spares code.S
 		q := &protocol.SumRequest{Batch: batch, Nodes: []topology.NodeID{r.SpareNodes[spare]}, From: r.Site, To: r.Site}
 		whole := &code.Helper{Position: code.Position(r.Volume.SpareSlot(r.Site, spare).Position), Parts: parts}
 		wg.Go(func() {
-			answer := r.Near.ask(ctx, q, 0, whole)
+			answer := r.Near.ask(ctx, q, 0, whole, nil)
 			r.mu.Lock()
 			defer r.mu.Unlock()
 			round.answers[spare] = answer
