@@ -109,8 +109,9 @@ func FuzzRun(f *testing.F) {
 
 func TestProofsFollowTheDigestsAndAreOptional(t *testing.T) {
 	local := code.Shape{Profile: "local", Sites: 4, PerSite: 4}
-	for _, shape := range []code.Shape{local, local.Copies(), {Profile: "local", Sites: 4, PerSite: 10, Word: 2}} {
-		m, fragment := &Manifest{PartSize: 1, Shape: shape}, []byte{1}
+	shapes := []code.Shape{local, local.Copies(), {Profile: "local", Sites: 4, PerSite: 10, Word: 2}}
+	for i, shape := range slices.Repeat(shapes, 2) {
+		m, fragment := &Manifest{PartSize: 1, Shape: shape, BLAKE3: i >= len(shapes)}, []byte{1}
 		m.Describe(slices.Repeat([][]byte{fragment}, shape.Sites*shape.Width()))
 		with := m.Marshal()
 		if got, err := ParseManifest(with); err != nil || !reflect.DeepEqual(got, m) || !got.Proves(5, fragment) {
@@ -123,6 +124,21 @@ func TestProofsFollowTheDigestsAndAreOptional(t *testing.T) {
 		old, err := ParseManifest(with[:len(with)-8*len(m.Proofs)])
 		if err != nil || len(old.Digests) != len(m.Digests) || !old.Proves(5, fragment) || old.Proves(5, []byte{2}) {
 			t.Errorf("as 0.1.0 wrote it, it is %+v: %v", old, err)
+		}
+	}
+}
+
+// Stored manifests depend on these.
+func TestProofsKeepTheirValues(t *testing.T) {
+	fragment := slices.Repeat([]byte("regrow"), 10_000)
+	for _, c := range []struct {
+		version byte
+		proof   Proof
+	}{{formatVersion, 0xd438777b1a971a20}, {blake3Version, 0x60e5ba0aaba63403}} {
+		m := &Manifest{ID: ID{1}, PartSize: 1, Shape: code.Shape{Profile: "rs", Sites: 3, PerSite: 3}, BLAKE3: c.version == blake3Version}
+		m.Describe(slices.Repeat([][]byte{fragment}, 9))
+		if m.Marshal()[0] != c.version || m.Proofs[2] != c.proof {
+			t.Errorf("version %d has the proof %#x", m.Marshal()[0], m.Proofs[2])
 		}
 	}
 }

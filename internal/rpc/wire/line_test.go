@@ -80,6 +80,7 @@ type keys struct {
 	cluster        *topology.Cluster
 	server, client *pki.Identity
 	made           time.Time
+	near           bool // its lines are of nearProtocol
 }
 
 func makeKeys(t testing.TB) keys {
@@ -161,8 +162,13 @@ func (k keys) shake(raw net.Conn) (*line, error) {
 	config := k.client.Client("node")
 	config.NextProtos, config.DynamicRecordSizingDisabled = []string{lineProtocol}, true
 	config.ClientSessionCache = nil // a pipe has no room for the ticket
-	conn := tls.Client(&corked{Conn: raw}, config)
-	return newLine(conn), conn.Handshake()
+	under := &corked{Conn: raw}
+	if k.near {
+		config.NextProtos, under.in = []string{nearProtocol}, newRecords(raw)
+	}
+	conn := tls.Client(under, config)
+	err := conn.Handshake()
+	return newLine(conn), err
 }
 
 func (r *rig) call(ctx context.Context, q *note) (*note, error) {
@@ -187,8 +193,13 @@ func (r *rig) works(t *testing.T) {
 }
 
 func TestEveryCallGetsItsOwnAnswerAmidCancellations(t *testing.T) {
+	callAmidCancellations(t, func(t *testing.T) keys { return makeKeys(t) })
+	callAmidCancellations(t, nearKeys)
+}
+
+func callAmidCancellations(t *testing.T, keys func(*testing.T) keys) {
 	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t, makeKeys(t), func(ctx context.Context, q *note) (*note, error) {
+		r := newRig(t, keys(t), func(ctx context.Context, q *note) (*note, error) {
 			if time.Sleep(q.Wait); q.Len()%7 == 0 {
 				return nil, errors.New(q.Text)
 			}
