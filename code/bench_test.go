@@ -158,3 +158,14 @@ func BenchmarkMargin(b *testing.B) {
 		c.Margin(lost)
 	}
 }
+
+// addParities is Encode without its copy of the data.
+func (c *Code) addParities(stripe []byte) {
+	e := c.encoder()
+	e.program.Run(c.rowsOf(stripe, e.parities), c.rowsOf(stripe, c.outer.data))
+	if c.design.parities {
+		for site, fragments := range split(stripe, len(stripe)/c.shape.Sites) {
+			c.Complete(site, fragments)
+		}
+	}
+}

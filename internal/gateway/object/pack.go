@@ -172,13 +172,18 @@ func (k *packer) storeParts(parts []*part) {
 	for _, p := range parts {
 		size += len(p.run)
 	}
-	data, runs := buffer.Get(size)[:0], make([]stripe.Label, len(parts))
-	shares := make([]bill.Share, len(parts))
+	data, runs := buffer.Get(size), make([]stripe.Label, len(parts))
+	shares, free := make([]bill.Share, len(parts)), data
+	var copies sync.WaitGroup
 	for i, p := range parts {
-		data, runs[i] = append(data, p.run...), p.label
-		shares[i] = bill.Share{Account: p.account, Weight: len(p.run)}
-		p.copied()
+		to := free[:len(p.run)]
+		runs[i], shares[i], free = p.label, bill.Share{Account: p.account, Weight: len(p.run)}, free[len(p.run):]
+		copies.Go(func() {
+			copy(to, p.run)
+			p.copied()
+		})
 	}
+	copies.Wait()
 	extents, err := k.store(bill.Shared(context.Background(), shares), parts[0].group, data, runs) // no one part's client may end it
 	buffer.Put(data)
 	k.mu.Lock()
