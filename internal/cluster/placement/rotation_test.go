@@ -32,7 +32,7 @@ func rotate(t *testing.T, kind placement.Kind, perSecond, fragmentBytes int) (tu
 		got, began := map[*volume.Volume]int{}, time.Unix(1e9, 0).Add(time.Duration(turn)*disktime.Turn)
 		for n := range perSecond * int(disktime.Turn/time.Second) {
 			at := began.Add(time.Duration(n) * time.Second / time.Duration(perSecond))
-			got[writable[gateways[random.IntN(len(gateways))].Together(c, fragmentBytes, at)%len(writable)]] += fragmentBytes
+			got[writable[gateways[random.IntN(len(gateways))].Together(c, fragmentBytes, at).Among(writable)]] += fragmentBytes
 		}
 		turns = append(turns, got)
 	}
@@ -86,5 +86,44 @@ func TestAFloodGoesToAsManyVolumesAsItNeeds(t *testing.T) {
 		if most := slices.Max(slices.Collect(maps.Values(turn))); most > disktime.TurnBytes*11/10 {
 			t.Fatalf("a volume's nodes got %d bytes in one turn", most)
 		}
+	}
+}
+
+// open makes volumes with these ids.
+func open(c *topology.Cluster, ids []int) (volumes []*volume.Volume) {
+	for _, id := range slices.Sorted(slices.Values(ids)) {
+		volumes = append(volumes, &volume.Volume{ID: volume.ID(id), Shape: c.Shape(4)})
+	}
+	return volumes
+}
+
+func TestGatewaysWhoseListsDifferStillWriteToFewVolumes(t *testing.T) {
+	c, random := simulate.Uniform("local", 4, 300, 40, 15e12, 0), rand.New(rand.NewPCG(1, 1))
+	all, active := open(c, random.Perm(50)), 0
+	for turn := range 100 {
+		got := map[*volume.Volume]bool{}
+		for range 64 {
+			stale := random.IntN(len(all))
+			list, gateway := slices.Delete(slices.Clone(all), stale, stale+random.IntN(2)), placement.Rotation{Next: random.IntN(1 << 20)}
+			got[list[gateway.Together(c, 1, time.Unix(1e9, 0).Add(time.Duration(turn)*disktime.Turn)).Among(list)]] = true
+		}
+		active += len(got)
+	}
+	if active > 300 {
+		t.Errorf("%d volumes took writes in 100 turns, where 200 is the least", active)
+	}
+}
+
+func TestVolumesWithScatteredIDsAllHaveTurns(t *testing.T) {
+	c, random := simulate.Uniform("local", 4, 300, 40, 15e12, 0), rand.New(rand.NewPCG(1, 1))
+	all, turns := open(c, random.Perm(5000)[:50]), make([]int, 50)
+	var gateway placement.Rotation
+	for turn := range 5000 {
+		for range 2 {
+			turns[gateway.Together(c, 1, time.Unix(1e9, 0).Add(time.Duration(turn)*disktime.Turn)).Among(all)]++
+		}
+	}
+	if slices.Min(turns) < 100 || slices.Max(turns) > 300 {
+		t.Errorf("volumes had from %d to %d turns, for a mean of 200", slices.Min(turns), slices.Max(turns))
 	}
 }
