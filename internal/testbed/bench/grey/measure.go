@@ -37,6 +37,8 @@ type Bench struct {
 	Clients load.Clients // one for each gateway, in the order of the sites
 	Faults  Faults
 	Crossed func() int64 // bytes between sites so far
+	// Mixes, if set, gives some multiple of another load, in place of Rate and Fill.
+	Mixes func(seed uint64, times float64) []load.Mix
 
 	images, small []load.Object
 }
@@ -111,6 +113,9 @@ func (b *Bench) split(row Row) (spared, hit load.Clients) {
 
 // mixes are 83% GETs, of which some objects get far more than others.
 func (b *Bench) mixes(seed uint64, times float64) []load.Mix {
+	if b.Mixes != nil {
+		return b.Mixes(seed, times)
+	}
 	rate := b.Rate * times / 100
 	return []load.Mix{
 		{

@@ -26,6 +26,8 @@ type Score struct {
 	Puts          Felt    `json:"puts"`
 	QuietCrossing float64 `json:"quiet_cross_site_bytes_per_second"`
 	Crossing      float64 `json:"cross_site_bytes_per_second"` // during the fault
+
+	Requests load.Record `json:"-"`
 }
 
 // Felt is the part of a Score for one kind of request.
@@ -43,7 +45,7 @@ type Felt struct {
 
 // score judges the requests around a fault that lasted from one moment to another.
 func score(row string, requests load.Record, from, to time.Time) Score {
-	return Score{Row: row, Gets: felt(requests.Only(load.Read), from, to), Puts: felt(requests.Only(load.Write), from, to)}
+	return Score{Row: row, Requests: requests, Gets: felt(requests.Only(load.Read), from, to), Puts: felt(requests.Only(load.Write), from, to)}
 }
 
 func felt(requests load.Record, from, to time.Time) Felt {
