@@ -17,7 +17,7 @@ import (
 type bucketCmd struct {
 	List         bucketListCmd         `cmd:"" log:"no" help:"List the buckets, with their usage and settings."`
 	Quota        bucketQuotaCmd        `cmd:"" help:"Limit what a bucket may hold."`
-	Public       bucketPublicCmd       `cmd:"" help:"Let anyone read a bucket's objects, with no key."`
+	Public       bucketPublicCmd       `cmd:"" help:"Let anyone read the objects in a bucket or under a prefix, with no key."`
 	Private      bucketPrivateCmd      `cmd:"" help:"End the public reading of a bucket."`
 	Versioning   bucketVersioningCmd   `cmd:"" help:"Keep what is overwritten or deleted in a bucket, or stop that."`
 	Lifecycle    bucketLifecycleCmd    `cmd:"" log:"no" help:"Show what a bucket's lifecycle rules would remove."`
@@ -64,6 +64,7 @@ type bucketInfo struct {
 	Versioning  string    `json:"versioning"`
 	ObjectLock  bool      `json:"object_lock"`
 	Held        bool      `json:"held_since_restore"`
+	publication
 }
 
 func (b bucketInfo) cells() []string {
@@ -73,6 +74,12 @@ func (b bucketInfo) cells() []string {
 	}
 	if b.Public {
 		readers = "anyone"
+		if !slices.Contains(b.Read, b.Name+"/*") {
+			readers += " in part"
+		}
+		if b.Listed != nil {
+			readers += ", with listing"
+		}
 	}
 	if b.WriteOnce {
 		changes = "forbidden"
@@ -102,10 +109,14 @@ func (c *bucketListCmd) Run(ctx context.Context) error {
 		}
 		infos := make([]bucketInfo, len(buckets))
 		for i, b := range buckets {
-			public := slices.ContainsFunc(keys, func(k *catalog.AccessKey) bool { return k.ID == catalog.PublicKey(b.Name) && !k.Unconfirmed })
+			var open publication
+			public := slices.IndexFunc(keys, func(k *catalog.AccessKey) bool { return k.ID == catalog.PublicKey(b.Name) && !k.Unconfirmed })
+			if public >= 0 {
+				open = describePublication(keys[public])
+			}
 			infos[i] = bucketInfo{
-				b.Name, b.Created, usage[b.Name].Objects, usage[b.Name].Bytes, b.Settings.Quota, public, b.WriteOnce, b.Unconfirmed,
-				versioningNames[b.Versioning], b.Locking.Enabled, b.Locking.Loss != 0,
+				b.Name, b.Created, usage[b.Name].Objects, usage[b.Name].Bytes, b.Settings.Quota, public >= 0, b.WriteOnce, b.Unconfirmed,
+				versioningNames[b.Versioning], b.Locking.Enabled, b.Locking.Loss != 0, open,
 			}
 		}
 		// Usage is exact. Scripts for earlier releases may still look for the reason why it is not.
@@ -235,49 +246,6 @@ func (c *bucketReleaseHoldsCmd) Run(ctx context.Context) error {
 		}
 		return c.print(map[string]any{"name": c.Bucket, "held_since_restore": false}, func(w io.Writer) {
 			fmt.Fprintf(w, "The restore's holds in %s have ended.\n", c.Bucket)
-		})
-	})
-}
-
-// bucketPublicCmd lets clients with no key, such as a web map, read a bucket. Buckets are private at first, since anyone who reaches a
-// gateway could read them. Use it only for data that you publish. See journal/grants.md.
-type bucketPublicCmd struct {
-	clusterFlags
-	Bucket string `arg:"" help:"The bucket's name."`
-}
-
-func (*bucketPublicCmd) Help() string {
-	return "Whoever knows an object's name can GET and HEAD it. Listing still needs a key, and a web page on another " +
-		"host also needs CORS rules (`aws s3api put-bucket-cors`).\n\n" + example("regrow bucket public basemap")
-}
-
-func (c *bucketPublicCmd) Run(ctx context.Context) error {
-	return c.withBucket(ctx, c.Bucket, func(cat *catalog.Catalog) error {
-		if err := cat.Publish(ctx, c.Bucket); err != nil {
-			return err
-		}
-		return c.print(map[string]any{"name": c.Bucket, "public": true}, func(w io.Writer) {
-			fmt.Fprintf(w, "Within a few seconds, anyone can read the objects in %s. `regrow bucket private %[1]s` ends that.\n", c.Bucket)
-		})
-	})
-}
-
-type bucketPrivateCmd struct {
-	clusterFlags
-	Bucket string `arg:"" help:"The bucket's name."`
-}
-
-func (*bucketPrivateCmd) Help() string { return example("regrow bucket private basemap") }
-
-func (c *bucketPrivateCmd) Run(ctx context.Context) error {
-	return c.withCatalog(ctx, func(cat *catalog.Catalog) error {
-		if err := cat.RevokeAccessKey(ctx, catalog.PublicKey(c.Bucket)); errors.Is(err, catalog.ErrNoSuchAccessKey) {
-			return fmt.Errorf("%s was never public; `regrow bucket list` shows the buckets that are", c.Bucket)
-		} else if err != nil {
-			return err
-		}
-		return c.print(map[string]any{"name": c.Bucket, "public": false}, func(w io.Writer) {
-			fmt.Fprintf(w, "Reading %s needs a key again, at every gateway within a few seconds.\n", c.Bucket)
 		})
 	})
 }

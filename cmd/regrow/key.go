@@ -43,14 +43,22 @@ type keyInfo struct {
 	Read        []string  `json:"read_only"`
 	Add         []string  `json:"add_only"`
 	Write       []string  `json:"read_write"`
+	Upload      []string  `json:"upload_only"`
 	Note        string    `json:"note"`
+	Expires     time.Time `json:"expires,omitzero"`
+	Expired     bool      `json:"expired"`
 	Created     time.Time `json:"created"`
 	Unconfirmed bool      `json:"unconfirmed"` // since a restore, and so it opens nothing
 }
 
-func describeKey(k *catalog.AccessKey) keyInfo {
+func describeKey(k *catalog.AccessKey, now time.Time) keyInfo {
 	info := keyInfo{
 		AccessKey: k.ID, Read: []string{}, Add: []string{}, Write: []string{}, Note: k.Note, Created: k.Created, Unconfirmed: k.Unconfirmed,
+		Upload: []string{}, Expires: k.Expires, Expired: k.Expired(now),
+	}
+	if k.Permits != nil {
+		info.Read = describePublication(k).Read
+		return info
 	}
 	for _, bucket := range slices.Sorted(maps.Keys(k.Grants)) {
 		switch k.Grants[bucket] {
@@ -60,17 +68,33 @@ func describeKey(k *catalog.AccessKey) keyInfo {
 			info.Add = append(info.Add, bucket)
 		case catalog.ReadWrite:
 			info.Write = append(info.Write, bucket)
+		case catalog.UploadOnly:
+			info.Upload = append(info.Upload, bucket)
 		}
 	}
 	return info
 }
 
+func (k keyInfo) state() string {
+	switch {
+	case k.Expired:
+		return "expired"
+	case k.Unconfirmed:
+		return "unconfirmed"
+	case !k.Expires.IsZero():
+		return "works until " + k.Expires.UTC().Format(time.RFC3339)
+	}
+	return "works"
+}
+
 type keyCreateCmd struct {
 	clusterFlags
-	Read  []string `help:"What the key may read and list; '*' for all." placeholder:"BUCKET[/PREFIX]" sep:"none"`
-	Add   []string `help:"Where it may also write new objects, but not overwrite or delete." placeholder:"BUCKET[/PREFIX]" sep:"none"`
-	Write []string `help:"Where it may do everything. With a whole bucket, that includes making and removing it." placeholder:"BUCKET[/PREFIX]" sep:"none"`
-	Note  string   `help:"Whose key it is."`
+	Read    []string       `help:"What the key may read and list; '*' for all." placeholder:"BUCKET[/PREFIX]" sep:"none"`
+	Add     []string       `help:"Where it may also write new objects, but not overwrite or delete." placeholder:"BUCKET[/PREFIX]" sep:"none"`
+	Write   []string       `help:"Where it may do everything. With a whole bucket, that includes making and removing it." placeholder:"BUCKET[/PREFIX]" sep:"none"`
+	Upload  []string       `help:"Where it may write new objects, but read and list nothing." placeholder:"BUCKET[/PREFIX]" sep:"none"`
+	Expires *time.Duration `help:"How long the key works, such as 1h or 90d. Without this, until it is revoked." placeholder:"DURATION"`
+	Note    string         `help:"Whose key it is."`
 }
 
 func (*keyCreateCmd) Help() string {
@@ -78,6 +102,7 @@ func (*keyCreateCmd) Help() string {
 		"BUCKET/ covers every object, but not the bucket itself, and so erases no version.\n\n" + example(
 		"regrow key create --read imagery --note 'tile servers'",
 		"regrow key create --add imagery/landsat/ --note 'ingest'",
+		"regrow key create --upload downlink/svalbard/ --expires 90d",
 		"regrow key create --read '*' --write incoming,scratch --json")
 }
 
@@ -94,8 +119,9 @@ func splitGrants(lists []string) (names []string, err error) {
 
 func (c *keyCreateCmd) grants() (map[string]catalog.Access, error) {
 	grants := map[string]catalog.Access{}
-	for access, lists := range map[catalog.Access][]string{catalog.ReadOnly: c.Read, catalog.AddOnly: c.Add, catalog.ReadWrite: c.Write} {
-		names, err := splitGrants(lists)
+	given := map[catalog.Access][]string{catalog.UploadOnly: c.Upload, catalog.ReadOnly: c.Read, catalog.AddOnly: c.Add, catalog.ReadWrite: c.Write}
+	for _, access := range []catalog.Access{catalog.UploadOnly, catalog.ReadOnly, catalog.AddOnly, catalog.ReadWrite} { // the widest last
+		names, err := splitGrants(given[access])
 		if err != nil {
 			return nil, err
 		}
@@ -107,13 +133,15 @@ func (c *keyCreateCmd) grants() (map[string]catalog.Access, error) {
 			case strings.HasSuffix(prefix, "*"):
 				return nil, fmt.Errorf("a prefix is not a pattern; write %s", strings.TrimRight(name, "*"))
 			}
-			if !grants[name].Allows(access) {
+			if access == catalog.ReadOnly && grants[name].Allows(catalog.AddOnly) {
+				grants[name] = catalog.AddOnly
+			} else {
 				grants[name] = access
 			}
 		}
 	}
 	if len(grants) == 0 {
-		return nil, errors.New("the key would open nothing; add --read, --add or --write BUCKET")
+		return nil, errors.New("the key would open nothing; add --read, --add, --write or --upload BUCKET")
 	}
 	return grants, nil
 }
@@ -122,6 +150,8 @@ func (c *keyCreateCmd) Run(ctx context.Context) error {
 	grants, err := c.grants()
 	if err != nil {
 		return err
+	} else if c.Expires != nil && *c.Expires <= 0 {
+		return errors.New("the key would never work; give --expires a time such as 1h, or leave it out")
 	}
 	key := catalog.NewAccessKey(c.Note, grants) // once, or a second try could leave a key that nobody knows of
 	cluster, err := admin.Connect(ctx, c.keys())
@@ -133,13 +163,19 @@ func (c *keyCreateCmd) Run(ctx context.Context) error {
 		return err
 	}
 	return cluster.WithCatalog(ctx, func(cat *catalog.Catalog) error {
+		if c.Expires != nil && stored.Expires.IsZero() { // by the cluster's clock, and the same in a second try
+			stored.Expires = cat.Now().Add(*c.Expires).Truncate(time.Millisecond)
+		}
 		if err := cat.CreateAccessKey(ctx, stored); err != nil {
 			return err
 		}
-		info := describeKey(key)
+		info := describeKey(stored, cat.Now())
 		info.SecretKey = key.Secret
 		return c.print(info, func(w io.Writer) {
 			fmt.Fprintln(w, "# Keep the secret: it is not shown again.")
+			if c.Expires != nil {
+				fmt.Fprintf(w, "# The key %s.\n", info.state())
+			}
 			fmt.Fprintf(w, "export AWS_ACCESS_KEY_ID=%s\nexport AWS_SECRET_ACCESS_KEY=%s\n", key.ID, key.Secret)
 		})
 	})
@@ -159,14 +195,13 @@ func (c *keyListCmd) Run(ctx context.Context) error {
 		}
 		infos := make([]keyInfo, len(keys))
 		for i, k := range keys {
-			infos[i] = describeKey(k)
+			infos[i] = describeKey(k, cat.Now())
 		}
 		return c.print(map[string]any{"keys": infos}, func(w io.Writer) {
-			fmt.Fprintln(w, "KEY\tSTATE\tREAD-ONLY\tADD-ONLY\tREAD-WRITE\tCREATED\tNOTE")
-			state := map[bool]string{false: "works", true: "unconfirmed"}
+			fmt.Fprintln(w, "KEY\tSTATE\tREAD-ONLY\tADD-ONLY\tREAD-WRITE\tUPLOAD-ONLY\tCREATED\tNOTE")
 			for _, k := range infos {
-				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", k.AccessKey, state[k.Unconfirmed], kong.JoinEscaped(k.Read, ','),
-					kong.JoinEscaped(k.Add, ','), kong.JoinEscaped(k.Write, ','), k.Created.Format(time.DateOnly), k.Note)
+				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", k.AccessKey, k.state(), kong.JoinEscaped(k.Read, ','),
+					kong.JoinEscaped(k.Add, ','), kong.JoinEscaped(k.Write, ','), kong.JoinEscaped(k.Upload, ','), k.Created.Format(time.DateOnly), k.Note)
 			}
 		})
 	})

@@ -1,10 +1,11 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
+	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,6 +26,11 @@ type accessRecord struct {
 
 	Unconfirmed bool   `cbor:"5,keyasint,omitempty"`
 	Sealed      []byte `cbor:"6,keyasint,omitempty"` // in the place of Secret
+
+	// These are from format 3 on.
+	Expires int64   `cbor:"7,keyasint,omitempty"`
+	Permits Permits `cbor:"8,keyasint,omitempty"`
+	Policy  string  `cbor:"9,keyasint,omitempty"`
 }
 
 func (r accessRecord) revoked() bool { return r.Secret == "" && r.Sealed == nil }
@@ -38,7 +44,14 @@ type cached[T any] struct {
 func (c cached[T]) fresh(now time.Time) bool { return now.Sub(c.read).Abs() < cacheFor }
 
 func encodeAccessKey(k *AccessKey) string {
-	return encode(accessRecord{k.Secret, k.Note, k.Created.UnixMilli(), k.Grants, k.Unconfirmed, k.Sealed})
+	r := accessRecord{
+		Secret: k.Secret, Note: k.Note, Created: k.Created.UnixMilli(), Grants: k.Grants, Unconfirmed: k.Unconfirmed, Sealed: k.Sealed,
+		Permits: k.Permits, Policy: k.Policy,
+	}
+	if !k.Expires.IsZero() {
+		r.Expires = k.Expires.UnixMilli()
+	}
+	return encode(r)
 }
 
 // decodeAccessKey returns nil for a key that is absent or revoked.
@@ -50,7 +63,14 @@ func decodeAccessKey(kv *keyValue) (*AccessKey, error) {
 	if err != nil || r.revoked() {
 		return nil, err
 	}
-	return &AccessKey{string(kv.Key[len(accessSpace):]), r.Secret, r.Note, fromMillis(r.Created), r.Grants, r.Unconfirmed, r.Sealed}, nil
+	k := &AccessKey{
+		ID: string(kv.Key[len(accessSpace):]), Secret: r.Secret, Note: r.Note, Created: fromMillis(r.Created), Grants: r.Grants,
+		Unconfirmed: r.Unconfirmed, Sealed: r.Sealed, Permits: r.Permits, Policy: r.Policy,
+	}
+	if r.Expires != 0 {
+		k.Expires = fromMillis(r.Expires)
+	}
+	return k, nil
 }
 
 // NewAccessKey draws a random id and secret.
@@ -60,78 +80,20 @@ func NewAccessKey(note string, grants map[string]Access) *AccessKey {
 
 // CreateAccessKey stores a new key. Doing it twice makes one key, and is no error.
 func (c *Catalog) CreateAccessKey(ctx context.Context, k *AccessKey) error {
+	if err := k.checkGrants(); err != nil {
+		return err
+	}
+	if !k.Expires.IsZero() || slices.Contains(slices.Collect(maps.Values(k.Grants)), UploadOnly) {
+		if err := c.Upgraded(); err != nil {
+			return err
+		}
+	}
 	c.date(&k.Created)
 	_, err := c.home().write(ctx, txn{
 		when: []clientv3.Cmp{unchanged(accessSpace+k.ID, nil)},
 		then: []clientv3.Op{clientv3.OpPut(accessSpace+k.ID, encodeAccessKey(k))},
 	})
 	return err
-}
-
-// PublicKey is the id of the access key that stands for everybody in a public bucket. Being a key, it is revoked,
-// cached, saved and restored as the others are. Nobody is told its secret.
-func PublicKey(bucket string) string { return "public/" + bucket }
-
-// Publish gives a bucket its PublicKey, until that is revoked or the bucket is deleted.
-func (c *Catalog) Publish(ctx context.Context, bucket string) error {
-	ctx, cancel := c.bound(ctx)
-	defer cancel()
-	k := NewAccessKey("anyone, with no signature", map[string]Access{bucket: ReadOnly})
-	k.ID = PublicKey(bucket)
-	defer c.accessKeys.Remove(k.ID)
-	for key := accessSpace + k.ID; ; {
-		b, err := c.readBucket(ctx, bucket)
-		if err != nil {
-			return err
-		}
-		k.Created = fromMillis(b.Created) // by which a read or a restore tells whose it is
-		seen, err := c.home().read(ctx, linearizable, one(key))
-		if err != nil {
-			return err
-		}
-		r, err := c.home().write(ctx, txn{
-			when: []clientv3.Cmp{unchanged(key, seen.first(0)), unchanged(bucketSpace+bucket, b.stored)},
-			then: []clientv3.Op{clientv3.OpPut(key, encodeAccessKey(k)), touch(bucketSpace + bucket)}, // which stops a late delete of it
-
-			otherwise: []clientv3.Op{c.openBucketRound(bucket)},
-		})
-		if err != nil || r.Succeeded {
-			return err
-		}
-	}
-}
-
-// Public is AccessKey for a bucket's PublicKey. Anyone can make a gateway ask, so a refusal is cached, and crosses no link
-// while this site's member is known to be up to date.
-func (c *Catalog) Public(ctx context.Context, bucket string) (*AccessKey, error) {
-	id, now := PublicKey(bucket), c.now()
-	if known, _ := c.accessKeys.Get(id); !known.fresh(now) {
-		seen, err := c.home().readRecent(ctx, one(accessSpace+id))
-		if err != nil {
-			return nil, err
-		}
-		if k, _ := decodeAccessKey(seen.first(0)); k == nil || k.Unconfirmed {
-			c.accessKeys.Add(id, cached[*AccessKey]{nil, now})
-		}
-	}
-	return c.AccessKey(ctx, id)
-}
-
-type anyoneKey struct{}
-
-// AsAnyone gives the context for reads that k, a bucket's PublicKey, allows. They give ErrNotPublic in a later bucket of that name.
-func AsAnyone(ctx context.Context, k *AccessKey) context.Context {
-	return context.WithValue(ctx, anyoneKey{}, k)
-}
-
-// checkReader ties a public key, which was read earlier and from a cache, to the bucket that a read has found.
-func (c *Catalog) checkReader(ctx context.Context, bucket string, b bucketRecord) error {
-	k, anonymous := ctx.Value(anyoneKey{}).(*AccessKey)
-	if !anonymous || b.Created <= k.Created.UnixMilli() {
-		return nil
-	}
-	c.forgetBucket(bucket)
-	return ErrNotPublic
 }
 
 // forgetBucket drops what is cached of a bucket that has been deleted.
@@ -148,28 +110,37 @@ func (c *Catalog) revocation(id string) []clientv3.Op {
 
 // RevokeAccessKey ends a key. Every gateway refuses it within a few seconds. Doing it twice is no error.
 func (c *Catalog) RevokeAccessKey(ctx context.Context, id string) error {
+	existed, err := c.revoke(ctx, id)
+	if err == nil && !existed {
+		return ErrNoSuchAccessKey
+	}
+	return err
+}
+
+func (c *Catalog) revoke(ctx context.Context, id string) (existed bool, _ error) {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	defer c.accessKeys.Remove(id)
 	for key := accessSpace + id; ; {
 		seen, err := c.home().read(ctx, linearizable, one(key))
 		if err != nil {
-			return err
+			return false, err
 		}
-		t, outcome := txn{when: []clientv3.Cmp{unchanged(key, seen.first(0))}, then: c.revocation(id)}, error(nil)
+		existed = seen.first(0) != nil
+		t := txn{when: []clientv3.Cmp{unchanged(key, seen.first(0))}, then: c.revocation(id), wanted: wantedIn(ctx), author: authorIn(ctx)}
 		bucket, public := strings.CutPrefix(id, PublicKey(""))
-		if !public && seen.first(0) == nil {
-			return ErrNoSuchAccessKey
+		if !public && !existed {
+			return false, nil
 		} else if !public { // first, so that a key which is listed no more has no change left that could land
 			end := []clientv3.Op{clientv3.OpPut(endedSpace+id, "")}
 			if err := c.eachGroup(func(g *group) error { return g.writeAll(ctx, end) }); err != nil {
-				return err
+				return true, err
 			}
-		} else if seen.first(0) == nil {
-			t.then, outcome = []clientv3.Op{touch(bucketSpace + bucket)}, ErrNoSuchAccessKey // which stops a Publish that is on its way
+		} else if !existed {
+			t.then = []clientv3.Op{touch(bucketSpace + bucket)} // which stops a Publish that is on its way
 		}
 		if r, err := c.home().write(ctx, t); err != nil || r.Succeeded {
-			return cmp.Or(err, outcome)
+			return existed, err
 		}
 	}
 }
@@ -199,9 +170,18 @@ func (c *Catalog) ConfirmAccessKey(ctx context.Context, id string) error {
 	}
 }
 
-// AccessKey finds a key, from a short-lived cache or this site's member. The result is shared.
+// AccessKey finds a key that works. The result is shared.
+func (c *Catalog) AccessKey(ctx context.Context, id string) (*AccessKey, error) {
+	k, err := c.findAccessKey(ctx, id)
+	if err == nil && k.Expired(c.now()) {
+		return nil, fmt.Errorf("%w: it expired at %s", ErrNoSuchAccessKey, k.Expires.UTC().Format(time.RFC3339))
+	}
+	return k, err
+}
+
+// findAccessKey asks a short-lived cache, or this site's member.
 // The member counts only if it has a leader and is known to be up to date, so it cannot keep a revoked key alive.
-func (c *Catalog) AccessKey(ctx context.Context, id string) (k *AccessKey, err error) {
+func (c *Catalog) findAccessKey(ctx context.Context, id string) (k *AccessKey, err error) {
 	now := c.now()
 	if known, _ := c.accessKeys.Get(id); known.fresh(now) && known.value == nil {
 		return nil, ErrNoSuchAccessKey

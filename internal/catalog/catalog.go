@@ -138,6 +138,12 @@ func (c *Catalog) WithFormat(of func() release.Format) *Catalog {
 	return &limited
 }
 
+// Now is the time by which the catalog dates things.
+func (c *Catalog) Now() time.Time { return c.now() }
+
+// Upgraded is ErrUpgrading while a gateway may run that knows only an earlier format.
+func (c *Catalog) Upgraded() error { return c.requireThirdFormat() }
+
 // Group is the group that must own the stripes of this key, and of its multipart uploads.
 func (c *Catalog) Group(bucket, key string) stripe.Group {
 	return stripe.Group(xxh3.HashString(name(bucket, key)) % uint64(len(c.groups)))

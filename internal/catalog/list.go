@@ -66,6 +66,8 @@ func list[T any](
 	}
 	if err := first.Wait(); err != nil {
 		return nil, err
+	} else if err := c.checkReader(ctx, bucket, b); err != nil {
+		return nil, err
 	}
 	shown := func(r row) bool { return !r.hidden && strings.HasPrefix(r.key, q.Prefix) }
 	scan.entry = func(kv *keyValue) span {

@@ -179,8 +179,8 @@ func TestWhatIsNotOfferedIsRefused(t *testing.T) {
 		{"PUT", "/k?uploadId=1&partNumber=1", "X-Amz-Object-Lock-Mode", "COMPLIANCE"},
 		{"PUT", "/k", "X-Amz-Bucket-Object-Lock-Enabled", "true"},
 		{"POST", "/k?tagging"}, {"DELETE", "/k?retention"}, {"PUT", "/k?acl"}, {"PUT", "/k?partNumber=1"},
-		{"DELETE", "?versioning"}, {"POST", "?lifecycle"}, {"PUT", "?encryption"}, {"PUT", "?policy"},
-		{"DELETE", "?policy"}, {"DELETE", "/k?legal-hold"}, {"DELETE", "?object-lock"}, {"PUT", "/k?versionId=null"},
+		{"DELETE", "?versioning"}, {"POST", "?lifecycle"}, {"PUT", "?encryption"}, {"PUT", "?replication"},
+		{"DELETE", "?replication"}, {"DELETE", "/k?legal-hold"}, {"DELETE", "?object-lock"}, {"PUT", "/k?versionId=null"},
 		{"GET", "/k?torrent"}, {"GET", "?website"}, {"POST", ""}, {"POST", "/k?restore"}, {"PATCH", "/k"},
 	} {
 		f.rejects(strings.Join(c, " "), "NotImplemented", f.send(f.request(c[0], c[1], nil, c[2:]...)))

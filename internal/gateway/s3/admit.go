@@ -73,13 +73,16 @@ func (r *request) sizing(choose chooser) chooser {
 	}
 }
 
-// putPromptly is putObject, given up if it becomes overdue in overload. That is like a client that has gone: a commit
+func (s *server) putPromptly(r *request) error  { return promptly(r, s.putObject) }
+func (s *server) postPromptly(r *request) error { return promptly(r, s.postObject) }
+
+// promptly gives a write up if it becomes overdue in overload. That is like a client that has gone: a commit
 // that has begun goes on, and gives the answer.
-func (s *server) putPromptly(r *request) error {
+func promptly(r *request, write func(*request) error) error {
 	ctx, watch, cancel := r.ticket.Watch(r.ctx, writeGrace)
 	defer cancel()
 	r.ctx = ctx
-	err := s.putObject(r)
+	err := write(r)
 	gaveUp := watch.Stop()
 	if gaveUp && err != nil && !inDoubt(err) && translate(err).StatusCode() >= http.StatusInternalServerError {
 		return admission.ErrOverloaded

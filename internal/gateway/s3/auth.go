@@ -3,7 +3,6 @@ package s3
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
@@ -11,7 +10,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -21,56 +19,22 @@ import (
 	"github.com/versity/versitygw/s3api/middlewares"
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/regrow-archive/regrow/internal/catalog"
-	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 
-const maxClockSkew = 15 * time.Minute
+const (
+	maxClockSkew = 15 * time.Minute
+	compactTime  = "20060102T150405Z"
+	tokenHeader  = "x-amz-security-token"
+)
 
 var emptyHash = fmt.Sprintf("%x", sha256.Sum256(nil))
 
-// signatures are versitygw's checks, in the four forms that it has them.
-type signatures map[signatureForm]fiber.Handler
-
-type signatureForm struct{ presigned, body bool }
-
-func newSignatures(ctx context.Context, o Options) signatures {
-	root := middlewares.RootUserConfig{Access: o.RootAccess, Secret: o.RootSecret}
-	keys := secrets{ctx: ctx, options: &o}
-	s := signatures{}
-	for _, body := range []bool{false, true} {
-		s[signatureForm{false, body}] = middlewares.VerifyV4Signature(root, keys, o.Region, body, true, false)
-		s[signatureForm{true, body}] = middlewares.VerifyPresignedV4Signature(root, keys, o.Region, body)
-	}
-	return s
+func (r *request) signed() bool {
+	return r.header("Authorization") != "" || r.presigned() || r.form != nil
 }
-
-// secrets lets versitygw look up access keys. Checking a signature needs none of the interface's other methods.
-type secrets struct {
-	auth.IAMService
-	ctx     context.Context
-	options *Options
-}
-
-func (s secrets) GetUserAccount(id string) (auth.Account, error) {
-	key, err := s.options.Catalog.AccessKey(s.options.forReading(s.ctx), id)
-	if errors.Is(err, catalog.ErrNoSuchAccessKey) {
-		return auth.Account{}, auth.ErrNoSuchUser
-	} else if err != nil {
-		return auth.Account{}, err
-	}
-	var find stripe.KeyFinder
-	if s.options.Keys != nil {
-		find = s.options.Keys(s.ctx)
-	}
-	secret, err := key.OpenSecret(find)
-	return auth.Account{Access: key.ID, Secret: secret}, err
-}
-
-var rootKey = &catalog.AccessKey{Grants: map[string]catalog.Access{catalog.AnyBucket: catalog.ReadWrite}}
-
-func (r *request) signed() bool { return r.header("Authorization") != "" || r.presigned() }
 
 // presigned does not go by Expires or Signature alone, which a CDN's own signed links have too.
 func (r *request) presigned() bool {
@@ -81,45 +45,42 @@ func (r *request) presigned() bool {
 func (s *server) authenticate(r *request) (err error) {
 	switch {
 	case r.http.IsPost() && len(r.http.Request.Header.MultipartFormBoundary()) > 0 && !r.signed():
-		return notImplemented("uploads from HTML forms")
+		return s.authenticateForm(r)
 	case !r.signed():
 		return s.asAnyone(r)
 	case strings.HasPrefix(r.header("Authorization"), "AWS "):
 		return s3err.GetAPIError(s3err.ErrUnsupportedAuthorizationMechanism)
 	}
-	length := int64(r.http.Request.Header.ContentLength())
-	form := signatureForm{presigned: r.presigned(), body: r.hasBody()}
+	presigned, hasBody := r.presigned(), r.hasBody()
 	payloadHash := r.header("X-Amz-Content-Sha256")
 	framed := utils.IsStreamingPayload(payloadHash)
 	trailed := framed && strings.HasSuffix(payloadHash, "-TRAILER")
-	if form.presigned && framed {
+	if presigned && framed {
 		return notImplemented("chunked uploads to presigned URLs")
 	}
-	if form.body {
-		r.body.wire = &wire{
-			stream: r.stream, conn: r.http.Conn(), pace: pace{timeout: s.timeout},
-			left: length, framed: framed, seats: s.stallSeats,
-		}
+	if hasBody {
+		r.body.wire = s.wireOf(r, framed, s.stallSeats)
 		var sent io.Reader = r.body.wire
 		if trailed {
 			sent = &trailerReader{wire: r.body.wire}
 		}
 		utils.ContextKeyBodyReader.Set(r.fiber, sent)
 	}
-	check := s.signatures[form]
-	if form.presigned && payloadHash != "" && !utils.IsSpecialPayload(payloadHash) {
-		check = orWithPayload(check, payloadHash)
+	var signer credential
+	if r.hasQuery("AWSAccessKeyId") {
+		signer, err = s.checkLinkV2(r)
+	} else {
+		signer, err = s.checkV4(r, payloadHash)
 	}
-	if err := r.checkSignature(check); err != nil {
+	if err != nil {
 		return err
 	}
 	// Or the names that it lists would be set apart from the other headers, where most checks do not look.
 	r.http.Request.Header.Del(fasthttp.HeaderTrailer)
-	// Only now: what a client that failed gave as its key's id may be its secret.
-	r.who = utils.ContextKeyAccount.Get(r.fiber).(auth.Account).Access
-	if form.presigned {
+	r.actAs(signer) // only now: what a client that failed gave as its key's id may be its secret
+	if presigned {
 		// versitygw would honour a URL from now until a week after any date.
-		if signed, _ := time.Parse("20060102T150405Z", r.query("X-Amz-Date")); time.Until(signed) > maxClockSkew {
+		if signed, _ := time.Parse(compactTime, r.query("X-Amz-Date")); time.Until(signed) > maxClockSkew {
 			return refusal(http.StatusForbidden, "AccessDenied", "The URL is not valid yet.")
 		}
 		r.adoptQueryHeaders()
@@ -130,19 +91,74 @@ func (s *server) authenticate(r *request) (err error) {
 		}
 		r.http.Request.Header.Del("X-Amz-Trailer") // the checksum has come as a header, and is checked as one
 	}
-	if form.body {
-		if err := r.openBody(form.presigned, payloadHash); err != nil {
-			return err
-		}
+	if hasBody {
+		return r.openBody(presigned, payloadHash)
 	} else if payloadHash != "" && !utils.IsSpecialPayload(payloadHash) && payloadHash != emptyHash {
 		return s3err.GetContentSHA256MismatchErr(payloadHash, emptyHash) // versitygw has checked that unless it is presigned
 	}
-	if r.who != s.RootAccess {
-		r.caller, err = s.Catalog.AccessKey(s.ctx, r.who)
-		return err
-	}
-	r.caller = rootKey
 	return nil
+}
+
+func (s *server) wireOf(r *request, framed bool, seats *semaphore.Weighted) *wire {
+	return &wire{
+		stream: r.stream, conn: r.http.Conn(), pace: pace{timeout: s.timeout},
+		left: int64(r.http.Request.Header.ContentLength()), framed: framed, seats: seats,
+	}
+}
+
+// openUnsigned is for a body that must be read before its sender is known. A stranger gets none of the slow uploads' seats.
+func (s *server) openUnsigned(r *request) error {
+	w := s.wireOf(r, false, semaphore.NewWeighted(0))
+	if w.left <= 0 {
+		return s3err.GetAPIError(s3err.ErrMissingContentLength)
+	}
+	r.body = payload{wire: w, decoder: w, size: w.left}
+	return nil
+}
+
+// checkV4 has versitygw check a signature of version 4, in the headers or the query.
+func (s *server) checkV4(r *request, payloadHash string) (credential, error) {
+	root := middlewares.RootUserConfig{Access: s.RootAccess, Secret: s.RootSecret}
+	keys := &signingKeys{server: s, found: s.rootCredential()} // versitygw asks for any other
+	check := middlewares.VerifyV4Signature(root, keys, s.Region, r.hasBody(), true, false)
+	if r.presigned() {
+		check = middlewares.VerifyPresignedV4Signature(root, keys, s.Region, r.hasBody())
+		if payloadHash != "" && !utils.IsSpecialPayload(payloadHash) {
+			check = orWithPayload(check, payloadHash)
+		}
+	}
+	if err := r.checkSignature(check); err != nil {
+		return credential{}, err
+	} else if verified, _ := utils.ContextKeyAccount.Get(r.fiber).(auth.Account); verified.Access != keys.found.id { // it passes a URL that it does not take for presigned
+		return credential{}, errAccessDenied
+	}
+	return keys.found, nil
+}
+
+// signingKeys lets versitygw look up credentials, and keeps those of one request. Checking a signature needs none of
+// the interface's other methods.
+type signingKeys struct {
+	auth.IAMService
+	server *server
+	found  credential
+}
+
+func (k *signingKeys) DeriveSigningKey(id, token, date, region, service string) (_ []byte, _ auth.Account, err error) {
+	k.found, err = k.server.findCredential(id, token)
+	return signV4(k.found.secret, date, region, service, terminator), auth.Account{Access: id, Secret: k.found.secret}, err
+}
+
+const terminator = "aws4_request"
+
+// signV4 gives the signing key of a scope, or with a text after that its signature.
+func signV4(secret string, steps ...string) []byte {
+	sum := []byte("AWS4" + secret)
+	for _, step := range steps {
+		mac := hmac.New(sha256.New, sum)
+		mac.Write([]byte(step))
+		sum = mac.Sum(nil)
+	}
+	return sum
 }
 
 // checkSignature allows for both ways of signing a tab in a header: most SDKs sign it as a space, and some as it is.
@@ -178,12 +194,7 @@ func orWithPayload(check fiber.Handler, payloadHash string) fiber.Handler {
 		}
 		text := withLast(tried.StringToSign, fmt.Sprintf("%x", sha256.Sum256([]byte(withLast(tried.CanonicalRequest, payloadHash)))))
 		scope := strings.Split(text, "\n")[2]
-		sum := []byte("AWS4" + utils.ContextKeyAccount.Get(view).(auth.Account).Secret)
-		for _, step := range append(strings.Split(scope, "/"), text) {
-			mac := hmac.New(sha256.New, sum)
-			mac.Write([]byte(step))
-			sum = mac.Sum(nil)
-		}
+		sum := signV4(utils.ContextKeyAccount.Get(view).(auth.Account).Secret, append(strings.Split(scope, "/"), text)...)
 		if !hmac.Equal(hex.AppendEncode(nil, sum), []byte(tried.SignatureProvided)) {
 			return err
 		}
@@ -196,42 +207,16 @@ func orWithPayload(check fiber.Handler, payloadHash string) fiber.Handler {
 
 // asAnyone gives an unsigned request its bucket's public key, if that has one.
 func (s *server) asAnyone(r *request) (err error) {
-	if r.key == "" || r.hasBody() || !r.http.IsGet() && !r.http.IsHead() || !ValidBucketName(r.bucket) {
+	if r.hasBody() || !r.http.IsGet() && !r.http.IsHead() || !ValidBucketName(r.bucket) {
 		return errAccessDenied
 	}
 	r.caller, err = s.Catalog.Public(r.ctx, r.bucket)
 	if errors.Is(err, catalog.ErrNoSuchAccessKey) {
 		return errAccessDenied
 	} else if err == nil {
-		r.who, r.ctx = r.caller.ID, catalog.AsAnyone(r.ctx, r.caller)
+		r.who, r.permits, r.ctx = r.caller.ID, r.caller.PublicPermits(), catalog.AsAnyone(r.ctx, r.caller)
 	}
 	return err
-}
-
-// allowed checks the caller's grants. What a request names outside its URL is for its operation to check: the
-// source of a copy, the keys of a batch, and the object or upload that it would replace.
-func (r *request) allowed(op *operation) bool {
-	switch {
-	case !r.signed() && (op.selector != "" || r.overrides()): // or a link could make a web page of any object
-		return false
-	case op.target == onObject:
-		return r.may(op.needs, r.key)
-	case slices.Contains(op.params, "prefix"):
-		return r.may(op.needs, r.query("prefix"))
-	case op.needs == read || op.selector == "delete":
-		return r.caller.AllowsSome(r.bucket, op.needs)
-	}
-	return r.caller.OnBucket(r.bucket, op.needs)
-}
-
-func (r *request) may(needed catalog.Access, key string) bool {
-	return r.caller.Access(r.bucket, key).Allows(needed)
-}
-
-// overrides says whether the request chooses headers of its answer.
-func (r *request) overrides() bool {
-	headers := contentHeaders(new(catalog.Headers))
-	return slices.ContainsFunc(headers[:], func(h contentHeader) bool { return r.hasQuery(h.override) })
 }
 
 // openBody takes over the decoder that the signature's check left behind.

@@ -126,7 +126,7 @@ type payload struct {
 	size    int64
 	got     int64
 	err     error
-	atEnd   func() // is told of io.EOF
+	atEnd   func() // is told of io.EOF; nil before the signature is checked
 }
 
 func (b *payload) Read(p []byte) (n int, err error) {
@@ -138,7 +138,7 @@ func (b *payload) Read(p []byte) (n int, err error) {
 			n, err = 0, s3err.GetAPIError(s3err.ErrIncompleteBody)
 		}
 		b.err = err
-		if err == io.EOF {
+		if err == io.EOF && b.atEnd != nil {
 			b.atEnd()
 		}
 	}()

@@ -56,6 +56,7 @@ type checked struct {
 	source    io.Reader
 	md5       sideHash
 	crc       catalog.CRC
+	size      int64 // so far
 	wantMD5   []byte
 	algorithm string
 	checksum  func() string // valid after io.EOF
@@ -79,8 +80,10 @@ func newChecked(source io.Reader, c claim) (*checked, error) {
 }
 
 // checkedBody is the request's body, which must match its Content-MD5 and the claim.
-func (r *request) checkedBody(c claim) (*checked, error) {
-	k, err := newChecked(&r.body, c)
+func (r *request) checkedBody(c claim) (*checked, error) { return r.checked(&r.body, c) }
+
+func (r *request) checked(body io.Reader, c claim) (*checked, error) {
+	k, err := newChecked(body, c)
 	if err != nil {
 		return nil, err
 	}
@@ -101,6 +104,7 @@ func (k *checked) Read(p []byte) (n int, _ error) {
 	}
 	n, k.err = k.source.Read(p)
 	k.md5.write(p[:n])
+	k.size += int64(n)
 	k.crc = k.crc.With(p[:n])
 	if k.err == io.EOF && k.wantMD5 != nil {
 		if got := k.md5.sum(); !bytes.Equal(got, k.wantMD5) {

@@ -97,6 +97,8 @@ func (r *request) condition() (catalog.Condition, error) {
 		c.IfNot = tag
 	}
 	switch {
+	case (p.match != "" || c.IfNot != "") && !r.mayRead(objectName{r.bucket, r.key, ""}): // or it could try ETags until one fits
+		return c, errAccessDenied
 	case p.modifiedSince != "" || p.unmodifiedSince != "":
 		return c, notImplemented("changes on condition of a date")
 	case strings.Contains(p.match+p.noneMatch, ","):

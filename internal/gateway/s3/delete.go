@@ -17,7 +17,7 @@ func (s *server) deleteObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	condition.BypassGovernance = r.bypassesGovernance()
+	condition.BypassGovernance = r.bypassesGovernance(r.key)
 	done, err := s.deleteKey(r, r.named(), condition)
 	if err != nil {
 		return err
@@ -110,7 +110,7 @@ func (d deletion) check(r *request) error {
 	switch {
 	case d.Key == "":
 		return invalidArgument("The key is empty.")
-	case !r.may(write, d.Key):
+	case !r.may(write, d.Key) || !r.permitsOn("s3:DeleteObject", objectName{r.bucket, d.Key, d.version()}):
 		return errAccessDenied
 	case d.Size != "" || d.LastModifiedTime != "":
 		return notImplemented("deletes on condition of a size or a date")
@@ -203,9 +203,9 @@ func refusalOfBatch(outcomes []error) (gone error) {
 func (s *server) deleteAll(r *request, keys []deletion) ([]catalog.Deletion, []error) {
 	done, errs := make([]catalog.Deletion, len(keys)), make([]error, len(keys))
 	var down atomic.Bool
-	bypass := r.bypassesGovernance()
+	bypass := make([]bool, len(keys))
 	for i, d := range keys {
-		errs[i] = d.check(r)
+		errs[i], bypass[i] = d.check(r), r.bypassesGovernance(d.Key)
 	}
 	s.Catalog.InBulk(len(keys), func(i int) {
 		if errs[i] != nil {
@@ -213,7 +213,7 @@ func (s *server) deleteAll(r *request, keys []deletion) ([]catalog.Deletion, []e
 		}
 		errs[i] = catalog.ErrUnavailable
 		if !down.Load() {
-			condition := catalog.Condition{IfMatch: keys[i].ifMatch(), BypassGovernance: bypass}
+			condition := catalog.Condition{IfMatch: keys[i].ifMatch(), BypassGovernance: bypass[i]}
 			done[i], errs[i] = s.deleteKey(r, objectName{r.bucket, keys[i].Key, keys[i].version()}, condition)
 		}
 		if unanswered(errs[i]) {

@@ -18,6 +18,7 @@ import (
 
 var (
 	errAccessDenied = s3err.GetAPIError(s3err.ErrAccessDenied)
+	errSignature    = s3err.GetAPIError(s3err.ErrSignatureDoesNotMatch)
 	errMalformedXML = s3err.GetAPIError(s3err.ErrMalformedXML)
 	errNotModified  = s3err.GetAPIError(s3err.ErrNotModified)
 	errNoMatch      = s3err.GetPreconditionFailedErr(s3err.ConditionIfMatch)

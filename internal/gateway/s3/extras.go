@@ -39,12 +39,13 @@ var ownHeaders = map[string][]string{
 	"transition-default-minimum-object-size": {"PutBucketLifecycleConfiguration"},
 }
 
-var beginVersions = []string{"PutObject", "CopyObject", "CreateMultipartUpload"}
+var beginVersions = []string{"PutObject", "CopyObject", "CreateMultipartUpload", "PostObject"}
 
 // idleHeaders ask for nothing, or with the values listed for what is so anyway.
 var idleHeaders = map[string][]string{
 	"user-agent": nil, "api-version": nil, "te": nil, "mfa": nil, "request-payer": nil,
 	"bypass-governance-retention": nil, "skip-destination-validation": nil, // which only allow something
+	"security-token": nil, "confirm-remove-self-bucket-access": nil, // the first is part of the signature, and no policy locks a key out
 	"cf-id": nil, "request-id": nil, "id-2": nil, "source-account": nil, "source-arn": nil, // which proxies add
 
 	"acl":                          {"private", "bucket-owner-read", "bucket-owner-full-control"},

@@ -110,6 +110,9 @@ func fetchPage[T any](s *server, r *request, limitParam string, q catalog.Query,
 	if err != nil {
 		return p, err
 	}
+	if !r.signed() && len(found.Entries)+len(found.Prefixes) > 0 && !r.permitsListing(catalog.ListBucket) { // it may learn only that a folder is absent
+		return p, errAccessDenied
+	}
 	h.Prefix, h.Delimiter, h.IsTruncated = h.encode(q.Prefix), h.encode(q.Delimiter), found.Truncated
 	for _, prefix := range found.Prefixes {
 		h.CommonPrefixes = append(h.CommonPrefixes, commonPrefix{h.encode(prefix)})

@@ -104,8 +104,9 @@ func (r *request) describeProperties(o *catalog.Object) {
 }
 
 // bypassesGovernance is true only for the bucket's owner. As in S3, others may ask, and are refused if a retention is in the way.
-func (r *request) bypassesGovernance() bool {
-	return strings.EqualFold(r.header("X-Amz-Bypass-Governance-Retention"), "true") && r.ownsBucket()
+func (r *request) bypassesGovernance(key string) bool {
+	return strings.EqualFold(r.header("X-Amz-Bypass-Governance-Retention"), "true") && r.ownsBucket() &&
+		r.permitsOn("s3:BypassGovernanceRetention", objectName{r.bucket, key, ""})
 }
 
 func (s *server) getRetention(r *request) error {
@@ -128,7 +129,7 @@ func (s *server) putRetention(r *request) error {
 		return err
 	}
 	return s.amend(r, 0, func(n catalog.Name) (*catalog.Object, error) {
-		return s.Catalog.SetRetention(r.commit, n, next, r.bypassesGovernance())
+		return s.Catalog.SetRetention(r.commit, n, next, r.bypassesGovernance(r.key))
 	})
 }
 

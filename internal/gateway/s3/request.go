@@ -51,8 +51,10 @@ type request struct {
 
 	op          string
 	bucket, key string
-	caller      *catalog.AccessKey
-	stream      io.Reader // under body
+	caller      *catalog.AccessKey // the parent, if the credentials are temporary
+	permits     catalog.Permits    // which narrow its grants
+	form        *form              // once its signature has been checked
+	stream      io.Reader          // under body
 	body        payload
 	ticket      *admission.Ticket
 	releaseXML  func() // nil unless it holds memory for its parsed body
@@ -168,6 +170,9 @@ func (s *server) answer(r *request) (err error) {
 	}
 	r.finishCORS = sync.OnceFunc(finishCORS)
 	defer r.finishCORS()
+	if r.forSTS() {
+		return s.serveSTS(r)
+	}
 	if err := s.authenticate(r); err != nil {
 		return err
 	}
@@ -182,9 +187,9 @@ func (s *server) answer(r *request) (err error) {
 		if err := checkNames(r.bucket, r.key); err != nil {
 			return err
 		}
-		if !r.allowed(op) {
-			return errAccessDenied
-		}
+	}
+	if !r.allowed(op) {
+		return errAccessDenied
 	}
 	defer r.conn.stopWatching()
 	r.commit = catalog.WhileWanted(catalog.MadeWith(s.ctx, r.caller.ID), func() error { return s.stillWanted(r) })
@@ -194,7 +199,7 @@ func (s *server) answer(r *request) (err error) {
 		}
 		r.conn.watch()
 	}
-	if !r.hasBody() {
+	if !r.hasBody() || r.body.complete() {
 		r.body.atEnd()
 	}
 	if err := s.enter(r, op); err != nil {

@@ -61,6 +61,7 @@ var operations = []operation{
 	{"CopyObject", "PUT", onObject, "", true, add, (*server).copyObject, nil},
 	{"CreateMultipartUpload", "POST", onObject, "uploads", false, add, (*server).createUpload, nil},
 	{"CompleteMultipartUpload", "POST", onObject, "uploadId", false, add, (*server).completeUpload, nil},
+	{"PostObject", "POST", onObject, "", false, add, (*server).postPromptly, nil},
 	{"AbortMultipartUpload", "DELETE", onObject, "uploadId", false, add, (*server).abortUpload, nil},
 	{"DeleteObject", "DELETE", onObject, "", false, write, (*server).deleteObject, []string{"versionId"}},
 
@@ -70,6 +71,9 @@ var operations = []operation{
 	{"GetBucketCors", "GET", onBucket, "cors", false, read, (*server).getCORS, nil},
 	{"PutBucketCors", "PUT", onBucket, "cors", false, write, (*server).putCORS, nil},
 	{"DeleteBucketCors", "DELETE", onBucket, "cors", false, write, (*server).deleteCORS, nil},
+	{"GetBucketPolicy", "GET", onBucket, "policy", false, read, (*server).getPolicy, nil},
+	{"PutBucketPolicy", "PUT", onBucket, "policy", false, write, (*server).putPolicy, nil},
+	{"DeleteBucketPolicy", "DELETE", onBucket, "policy", false, write, (*server).deletePolicy, nil},
 	{"GetBucketEncryption", "GET", onBucket, "encryption", false, read, (*server).getEncryption, nil},
 	{"PutBucketEncryption", "PUT", onBucket, "encryption", false, write, (*server).putEncryption, nil},
 	{"DeleteBucketEncryption", "DELETE", onBucket, "encryption", false, write, (*server).deleteEncryption, nil},

@@ -116,9 +116,8 @@ const (
 
 type server struct {
 	Options
-	ctx                context.Context // outlives Serve's, until requests have drained
-	fiber              *fiber.App      // only lends versitygw its view of a request
-	signatures         signatures
+	ctx                context.Context     // outlives Serve's, until requests have drained
+	fiber              *fiber.App          // only lends versitygw its view of a request
 	slowSeats          *semaphore.Weighted // for downloads
 	stallSeats         *semaphore.Weighted // for uploads
 	slowAnswers        *semaphore.Weighted // in bytes
@@ -149,7 +148,6 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 		Options:     o,
 		ctx:         work,
 		fiber:       fiber.New(fiber.Config{Immutable: true}),
-		signatures:  newSignatures(work, o),
 		slowSeats:   semaphore.NewWeighted(int64(o.SlowDownloads)),
 		stallSeats:  semaphore.NewWeighted(int64(o.SlowUploads)),
 		slowAnswers: semaphore.NewWeighted(int64(o.SlowAnswers)),

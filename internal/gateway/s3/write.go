@@ -25,6 +25,7 @@ import (
 const (
 	maxWriteBytes    = 5 << 30 // of one PUT, copy or part
 	maxMetadataBytes = 2 << 10 // of user metadata, and as much again of content headers
+	unknownSize      = -1
 )
 
 // stored is bytes that are durable, and that the catalog does not know yet.
@@ -61,6 +62,9 @@ func (s *server) write(ctx context.Context, label stripe.Label, body *checked, s
 	writing, done := context.WithCancel(ctx)
 	w, err := s.Archive.Write(writing, s.Catalog.Group(label.Bucket, label.Key), label, body, size)
 	sum, checksum := body.finish()
+	if size == unknownSize {
+		size = body.size
+	}
 	var written int64
 	for _, e := range w.Extents {
 		written += int64(e.Length)
@@ -207,16 +211,19 @@ func (s *server) putObject(r *request) error {
 		return err
 	}
 	o, err := s.storeObject(r, asked, admission, s.contentOf(r.ctx, body, r.body.size))
-	if err != nil {
-		return err
+	if err == nil {
+		s.describeWritten(r, o)
 	}
+	return err
+}
+
+func (s *server) describeWritten(r *request, o *catalog.Object) {
 	r.set("ETag", quoted(o.ETag()))
 	r.set(versionHeader, writtenVersion(o.VersionID))
 	r.setEncrypted(o.Encrypted())
 	s.describeExpiration(r, o)
 	r.setChecksum(o.Checksum, 0)
 	r.set("x-amz-checksum-type", checksumType(o.Checksum))
-	return nil
 }
 
 type contentHeader struct {
@@ -291,7 +298,7 @@ func (r *request) source() (objectName, error) {
 		return objectName{}, s3err.GetAPIError(s3err.ErrNonEmptyRequestBody)
 	}
 	r.copied = bucket + "/" + key
-	if !r.caller.Access(bucket, key).Allows(read) {
+	if !r.mayRead(objectName{bucket, key, version}) {
 		return objectName{}, errAccessDenied
 	}
 	return objectName{bucket, key, version}, checkVersion(version)

@@ -33,15 +33,11 @@ func (s *server) readXML(r *request, into any, checksum claim) error {
 	}
 	defer body.finish()
 	size := int(r.body.size)
-	release, err := s.xmlText.Take(r.ctx, admission.Need{Bytes: size + bytes.MinRead})
+	text, release, err := s.readWhole(r, body)
 	if err != nil {
 		return err
 	}
 	defer release()
-	text := bytes.NewBuffer(make([]byte, 0, size+bytes.MinRead)) // which never has to grow
-	if _, err := text.ReadFrom(body); err != nil {
-		return err
-	}
 	marks := bytes.Count(text.Bytes(), []byte("<")) + bytes.Count(text.Bytes(), []byte("="))
 	if marks > maxXMLMarks {
 		return errMalformedXML
@@ -57,6 +53,20 @@ func (s *server) readXML(r *request, into any, checksum claim) error {
 		return into.decode(document)
 	}
 	return decodeXML(document, into)
+}
+
+// readWhole waits for memory, and reads the request's body, or a part of it.
+func (s *server) readWhole(r *request, body io.Reader) (_ *bytes.Buffer, release func(), err error) {
+	room := int(r.body.size) + bytes.MinRead // with which the buffer never has to grow
+	if release, err = s.xmlText.Take(r.ctx, admission.Need{Bytes: room}); err != nil {
+		return nil, nil, err
+	}
+	text := bytes.NewBuffer(make([]byte, 0, room))
+	if _, err := text.ReadFrom(body); err != nil {
+		release()
+		return nil, nil, err
+	}
+	return text, release, nil
 }
 
 // decodeXML reads UTF-8. A document in plain ASCII means the same whichever encoding it declares.

@@ -35,8 +35,10 @@ def not_offered(t):
     expect(t, "limits", [400, 404, 501], "DELETE", MAIN, "kept", query={"versionId": "abc"})
     expect(t, "limits", [200], "PUT", "empty")
     for method in ("PUT", "DELETE"):
-        for query in ("policy", "website", "replication"):
+        for query in ("publicAccessBlock", "website", "replication"):
             expect(t, "limits", [501], method, "empty", query={query: ""})
+    expect(t, "limits", [400], "PUT", "empty", query={"policy": ""}, body=b"{}")
+    expect(t, "limits", [204], "DELETE", "empty", query={"policy": ""})
     expect(t, "limits", [400], "PUT", "empty", query={"encryption": ""}, body=b"<x/>")
     expect(t, "limits", [204], "DELETE", "empty", query={"encryption": ""})
     expect(t, "limits", [200], "HEAD", "empty")
