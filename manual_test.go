@@ -30,6 +30,7 @@ var budgets = map[string]int{
 	"docs/bill.md":       400,
 	"docs/logs.md":       400,
 	"docs/moving-in.md":  400,
+	"docs/access.md":     750,
 	"docs/lifecycle.md":  700,
 	"docs/versions.md":   775,
 	"docs/locks.md":      850,

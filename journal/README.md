@@ -38,6 +38,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [encryption](encryption.md) | Blocks and labels are sealed before they are coded, with a salt beside each block. A missing key is no damage. |
 | [key-ring](key-ring.md) | Data has keys of its own, in copies that merge on the gateways' disks. A new S3 key makes no read dearer. |
 | [grants](grants.md) | Keys can be limited to a prefix or to adding, and a public bucket is one more key. |
+| [giving-access](giving-access.md) | A policy can only take away from a key, and temporary credentials are not stored. |
 | [usage](usage.md) | A bucket's usage is counted by following etcd's history, so a commit costs no more. |
 | [versions](versions.md) | A key has all its versions in one range, and a copy of the newest serves plain reads and listings. |
 | [two-doors](two-doors.md) | One function removes a version, and one amends its record in place. |

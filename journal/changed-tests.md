@@ -876,3 +876,9 @@ Each change was read by a second model that had not written it, mostly without r
 | Four tests of late sites, late ledgers and cut links | Their marks as bugs are gone. |
 
 Four pages' budgets of words grew by 50 or 100, for new topics, and that of `docs/security.md` shrank by 100.
+
+## With bucket policies
+
+| test | change |
+|---|---|
+| The lists of what is not offered, in `gateway/s3` and the outside check | `?policy` gave way to other calls that are refused. The outside check wants 400 for an empty policy. |
