@@ -22,6 +22,7 @@ type change struct {
 	extents []stripe.Extent // newly written, if any
 	reads   []span
 	guess   *snapshot // if set, stands in for the first read
+	since   int64     // the first read sees at least this revision
 	record  string    // the key that it writes or deletes. Needed with extents or release
 
 	// release, if set, logs the stripes of a version of the record. The transaction does that for the version that
@@ -99,6 +100,8 @@ func (c *Catalog) apply(ctx context.Context, ch change) error {
 		if err == nil && r.Succeeded {
 			ch.releaseSurprise(ctx, r, seen)
 			return nil
+		} else if err == nil && t.instead != nil && r.Responses[0].GetResponseTxn().Succeeded {
+			return nil
 		} else if err == nil {
 			seen = snapshotOf(r, linearizable).from(own)
 		}
@@ -155,6 +158,9 @@ func (ch *change) lookBack(ctx context.Context, receipt *keyValue) error {
 	if err != nil {
 		return err
 	}
+	if ch.wrote(receipt) && seen.first(0).GetModRevision() != at { // it was absorbed, and replaced nothing
+		return nil
+	}
 	if len(ch.extents) > 0 && !slices.Contains(ch.sent, string(seen.first(0).GetValue())) {
 		return errRecordedByAnother
 	}
@@ -208,7 +214,7 @@ func (ch *change) firstGuess(ctx context.Context) (snapshot, error) {
 		readCursorIn(ctx).restart(ch.guess.position)
 		return *ch.guess, nil
 	}
-	return ch.group.read(ctx, local, ch.spans()...)
+	return ch.group.readSince(access.Unarchived(ctx), ch.since, ch.spans()...)
 }
 
 // errReread says that the state was put right, and should be read again.
@@ -297,13 +303,18 @@ func (c *Catalog) prepare(ctx context.Context, ch *change, seen snapshot) (txn, 
 		t.otherwise = []clientv3.Op{clientv3.OpTxn(ch.firstTime(), t.otherwise, nil)}
 	}
 	floors := passFloors(seen.all(seenFloor), ch.blob)
-	t.when = append(append(t.when, floors.when...),
+	allowed := append(floors.when,
 		unchanged(ch.receipt, nil),
 		unchanged(blobKey(markSpace, ch.blob), seen.first(seenTombstone)),
 		unchanged(copySpace+ch.bucket, seen.first(seenBucket)))
 	receipt := ch.owner
 	receipt.Committed = len(ch.extents) > 0 && c.clusterFormat() >= release.ThirdFormat
-	t.then = slices.Concat(t.then, ch.putReceipt(encode(receipt)), floors.then, c.occupy(ch.owner.Bucket, ch.extents, t.then))
+	done := append(ch.putReceipt(encode(receipt)), floors.then...)
+	t.when = append(t.when, allowed...)
+	t.then = slices.Concat(t.then, done, c.occupy(ch.owner.Bucket, ch.extents, t.then))
+	if other := t.instead; other != nil {
+		t.otherwise = []clientv3.Op{clientv3.OpTxn(append(other.when, allowed...), append(other.then, done...), t.otherwise)}
+	}
 	return t, err
 }
 

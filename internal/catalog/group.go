@@ -118,6 +118,7 @@ func (s snapshot) from(i int) snapshot {
 type txn struct {
 	when            []clientv3.Cmp
 	then, otherwise []clientv3.Op
+	instead         *txn         // optional, for apply: another way for the change to succeed, if this one does not
 	via             clientv3.KV  // optional; in place of the group's
 	wanted          func() error // optional; no copy is sent after it has given an error
 	author          string       // optional; it does not apply once this access key has been revoked

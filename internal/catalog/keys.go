@@ -43,6 +43,7 @@ const (
 	goneSpace    = groupSpace + "gone"
 	crowdedSpace = groupSpace + "crowded"
 	roundSpace   = groupSpace + "turn"
+	blindSpace   = groupSpace + "blind"
 	endedSpace   = groupSpace + "ended"
 
 	renewalSuffix = "h"
@@ -121,6 +122,9 @@ func crowdedCellOf(bucket, key string) string {
 
 // roundOf is shared by the keys that share a cell, since each of those makes the others' tries fail.
 func roundOf(bucket, key string) string { return roundSpace + cellOf(bucket, key)[len(cellSpace):] }
+
+// blindCellOf names the last of its keys that a racing PUT has overwritten without a condition.
+func blindCellOf(bucket, key string) string { return blindSpace + cellOf(bucket, key)[len(cellSpace):] }
 
 func partKey(upload string, number int) string {
 	return string(binary.BigEndian.AppendUint16([]byte(partSpace+upload), uint16(number)))

@@ -103,12 +103,22 @@ func (c *Catalog) Upload(ctx context.Context, bucket, key, id string) (u *Upload
 
 // Parts lists up to limit parts with numbers above after, linearizably. limit may be MaxParts.
 func (c *Catalog) Parts(ctx context.Context, u *Upload, after, limit int) (parts []Part, more bool, err error) {
+	return c.parts(ctx, linearizable, u, after, limit)
+}
+
+// PeekParts guesses all of an upload's parts, without crossing a link. Complete checks the guess.
+func (c *Catalog) PeekParts(ctx context.Context, u *Upload) []Part {
+	parts, _, _ := c.parts(ctx, local, u, 0, MaxParts)
+	return parts
+}
+
+func (c *Catalog) parts(ctx context.Context, how consistency, u *Upload, after, limit int) (parts []Part, more bool, err error) {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	keys := u.parts()
 	limit = min(max(limit, 0), MaxParts)
 	keys.from, keys.limit = partKey(u.ID, min(max(after, 0), MaxParts)+1), limit+1
-	seen, b, err := c.readInBucket(ctx, linearizable, u.Bucket, u.Key, one(u.key()), keys)
+	seen, b, err := c.readInBucket(ctx, how, u.Bucket, u.Key, one(u.key()), keys)
 	if err != nil {
 		return nil, false, err
 	}

@@ -52,6 +52,7 @@ type Admission struct {
 	guess   *snapshot
 	drawnID string
 	locking Locking
+	began   <-chan int64 // on a hot key; see beginning
 }
 
 // Commit is the catalog's, for the key that was admitted and extents that are new. If that key was absent, it
@@ -73,10 +74,11 @@ func (a *Admission) foresee(v Versioning) {
 }
 
 // Admit says whether Commit would be refused now, so that a doomed body need not be stored.
-// Saying yes crosses no link and promises nothing; a refusal is linearizable.
+// Saying yes waits for no link and promises nothing; a refusal is linearizable.
 func (c *Catalog) Admit(ctx context.Context, bucket, key string, cond Condition) (*Admission, error) {
 	a := &Admission{Condition: cond, c: c, bucket: bucket}
-	return a, c.confirmRefusal(ctx, func(ctx context.Context, how consistency) error {
+	var hot bool
+	err := c.confirmRefusal(ctx, func(ctx context.Context, how consistency) error {
 		seen, b, err := c.readInBucket(ctx, how, bucket, key, replacementReads(bucket, key)...)
 		if err != nil {
 			return err
@@ -91,8 +93,13 @@ func (c *Catalog) Admit(ctx context.Context, bucket, key string, cond Condition)
 			a.guess = &snapshot{revision: seen.revision, position: seen.position, how: local, spans: append(make([]*etcdserverpb.ResponseOp, seenOwn), seen.spans[:seenMore]...)}
 			a.guess.spans[seenBucket] = seen.spans[seenMore]
 		}
+		hot = old != nil && c.now().Sub(old.Modified) < hotFor && c.absorbs(b, cond)
 		return cmp.Or(cond.check(b, old), c.Room(bucket, key))
 	})
+	if err == nil && hot {
+		a.began = c.groupOf(bucket, key).beginning(ctx)
+	}
+	return a, err
 }
 
 // Allows refuses properties that the commit would refuse. Like Admit it asks a quorum before it says no.
@@ -157,10 +164,14 @@ func (c *Catalog) commit(ctx context.Context, o *Object, a *Admission) error {
 		if life != 0 && life != b.Created { // a restore would go by its labels, and take it for deleted
 			return txn{}, fmt.Errorf("%w: its bucket was deleted and made again meanwhile", ErrAbandoned)
 		}
-		return s.to(ctx, o, b, seen)
+		t, err := s.to(ctx, o, b, seen)
+		return s.orAbsorbed(t, o, b, seen), err
 	})
 	ch.owner, ch.extents = reference{Bucket: bucket, Key: o.Key}, slices.Concat(o.Extents, o.Trace)
-	ch.guess = a.guess
+	if a.began != nil {
+		s.began = <-a.began
+	}
+	ch.guess, ch.since = a.guess, s.began
 	return c.apply(ctx, ch)
 }
 

@@ -139,6 +139,12 @@ func (e *entrant) keepTo(t txn, row string, round *keyValue) txn {
 	return t
 }
 
+// endRoundUnlessMember is keepTo for a change that needs no turn, and so does not care which round there is.
+func (e *entrant) endRoundUnlessMember(row string) clientv3.Op {
+	member := clientv3.Compare(clientv3.CreateRevision(row), ">", e.began)
+	return clientv3.OpTxn([]clientv3.Cmp{member}, nil, []clientv3.Op{clientv3.OpDelete(row)})
+}
+
 func sameRound(row string, round *keyValue) clientv3.Cmp {
 	return clientv3.Compare(clientv3.CreateRevision(row), "=", round.GetCreateRevision())
 }

@@ -11,6 +11,9 @@ import (
 // MaxParts is the highest part number of a multipart upload.
 const MaxParts = 10000
 
+// MinPartBytes is the least size of every part but the last.
+const MinPartBytes = 5 << 20
+
 // Bucket is a namespace of keys.
 type Bucket struct {
 	Name      string

@@ -21,6 +21,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/base/buffer"
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/base/random"
+	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/keyring"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
@@ -143,7 +144,7 @@ func New(c Config) *Archive {
 	}
 	a.packer = &packer{
 		longest: func() int { return longestRun(c.Cluster()) }, free: m.Packs, packs: make(map[string]*pack),
-		store: a.storeRuns,
+		least: catalog.MinPartBytes, store: a.storeRuns,
 	}
 	a.company = &company{
 		longest: a.PackSize, lines: make(map[lineKey]*line),

@@ -30,6 +30,7 @@ var errNoRoomToPack = errors.New("the memory for packing parts is taken")
 // packer packs the parts that come to one gateway. It never waits for memory: a part that finds none is refused.
 type packer struct {
 	longest func() int // bytes of parts in one stripe. It follows the code, which can change at any time
+	least   int        // bytes of a part that another can follow
 	store   func(_ context.Context, group stripe.Group, data []byte, runs []stripe.Label) ([]stripe.Extent, error)
 
 	mu    sync.Mutex
@@ -138,7 +139,7 @@ func (k *packer) schedule(upload string, p *pack) {
 	case len(p.parts) > 0 && len(p.announced) > 0:
 		p.timer.Reset(time.Until(p.due))
 	case len(p.parts) > 0:
-		p.timer.Reset(min(p.linger(), time.Until(p.due)))
+		p.timer.Reset(min(p.linger(k.least), time.Until(p.due)))
 	case len(p.announced) > 0:
 		p.timer.Reset(announcedFor)
 	case k.packs[upload] == p:
@@ -149,8 +150,11 @@ func (k *packer) schedule(upload string, p *pack) {
 
 // linger is long for an upload that has just begun or sends its parts side by side, until the short part that ends it.
 // A client that works through many files starts each part only when another has ended.
-func (p *pack) linger() time.Duration {
+func (p *pack) linger(least int) time.Duration {
 	first := p.parts[0].label
+	if first.Part == 1 && int(first.Length) < least { // it is the whole object
+		return 0
+	}
 	ended := slices.ContainsFunc(p.parts, func(other *part) bool { return other.label.Length != first.Length })
 	if !ended && (len(p.parts) > 1 || first.Part == 1) {
 		return longLinger

@@ -54,7 +54,8 @@ func TestWhenAPackLeaves(t *testing.T) {
 		story func(*packing)
 		want  []string
 	}{
-		"a lone part": {func(p *packing) { p.announce(2); p.arrive(2) }, []string{fmt.Sprint(shortLinger, " [2]")}},
+		"a lone part":                           {func(p *packing) { p.announce(2); p.arrive(2) }, []string{fmt.Sprint(shortLinger, " [2]")}},
+		"a first part too short to be followed": {func(p *packing) { p.least = 11; p.announce(1); p.arrive(1) }, []string{"0s [1]"}},
 		"the others are announced late": {func(p *packing) {
 			p.arrive(1)
 			time.Sleep(100 * time.Millisecond)

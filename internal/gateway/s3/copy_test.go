@@ -6,6 +6,8 @@ import (
 	"io"
 	"net/http"
 	"testing"
+
+	"github.com/regrow-archive/regrow/internal/catalog"
 )
 
 // A copy of a key onto itself is how clients change an object's metadata. Whether it counts as coming before or after
@@ -108,8 +110,8 @@ func TestAWholeObjectWithOtherBytesIsNeitherReadNorCopied(t *testing.T) {
 	f.want(200, "PUT", "/small", random(10))
 	f.want(200, "PUT", "/large", random(3*pieceBytes))
 	u := f.createUpload("parts", "", "")
-	u.put(2, random(minPartBytes))
-	u.put(5, random(minPartBytes+1))
+	u.put(2, random(catalog.MinPartBytes))
+	u.put(5, random(catalog.MinPartBytes+1))
 	u.put(6, nil)
 	f.must(second(u.complete()))
 	part := "/copy?partNumber=1&uploadId=" + f.createUpload("copy", "", "").id

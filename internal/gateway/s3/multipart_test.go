@@ -61,8 +61,8 @@ func (u *testUpload) complete(change ...func(*sdk.CompleteMultipartUploadInput))
 
 func TestMultipart(t *testing.T) {
 	f := start(t)
-	original, first, last := random(6<<20), random(minPartBytes), random(10)
-	middle := original[3 : minPartBytes+4]
+	original, first, last := random(6<<20), random(catalog.MinPartBytes), random(10)
+	middle := original[3 : catalog.MinPartBytes+4]
 	f.want(200, "PUT", "/original", original)
 	u := f.createUpload("k", "", "")
 	u.put(1, []byte("replaced"))
@@ -71,7 +71,7 @@ func TestMultipart(t *testing.T) {
 	u.put(1, first)
 	copied, err := f.UploadPartCopy(t.Context(), &sdk.UploadPartCopyInput{
 		Bucket: new(bucket), Key: &u.key, UploadId: &u.id, PartNumber: new(int32(4)),
-		CopySource: new(bucket + "/original"), CopySourceRange: new(fmt.Sprint("bytes=3-", minPartBytes+3)),
+		CopySource: new(bucket + "/original"), CopySourceRange: new(fmt.Sprint("bytes=3-", catalog.MinPartBytes+3)),
 	})
 	f.must(err)
 	u.parts = append(u.parts, types.CompletedPart{PartNumber: new(int32(4)), ETag: copied.CopyPartResult.ETag})
@@ -116,7 +116,7 @@ func TestABadCompletionLeavesTheUploadAlone(t *testing.T) {
 	f := start(t)
 	f.want(200, "PUT", "/k", []byte("old"))
 	u := f.createUpload("k", "", "")
-	u.put(1, random(minPartBytes))
+	u.put(1, random(catalog.MinPartBytes))
 	u.put(2, []byte("small"))
 	u.put(3, []byte("small"))
 	f.refused("EntityTooSmall", second(u.complete()))
@@ -139,7 +139,7 @@ func TestABadCompletionLeavesTheUploadAlone(t *testing.T) {
 
 func TestMultipartChecksums(t *testing.T) {
 	f := start(t)
-	first, last := random(minPartBytes), random(10)
+	first, last := random(catalog.MinPartBytes), random(10)
 	a, b := sha256.Sum256(first), sha256.Sum256(last)
 	ofSums := sha256.Sum256(slices.Concat(a[:], b[:]))
 	crc := binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(slices.Concat(first, last)))
@@ -187,8 +187,8 @@ func TestAChecksumThatWouldNeverBeVerifiedBeginsNoUpload(t *testing.T) {
 func TestAttributesAndReadsNumberThePartsAlike(t *testing.T) {
 	f := start(t)
 	u := f.createUpload("k", "", "")
-	u.put(2, random(minPartBytes))
-	u.put(3, random(minPartBytes+1))
+	u.put(2, random(catalog.MinPartBytes))
+	u.put(3, random(catalog.MinPartBytes+1))
 	u.put(7, random(10))
 	f.must(second(u.complete()))
 
