@@ -876,3 +876,9 @@ Each change was read by a second model that had not written it, mostly without r
 | Four tests of late sites, late ledgers and cut links | Their marks as bugs are gone. |
 
 Four pages' budgets of words grew by 50 or 100, for new topics, and that of `docs/security.md` shrank by 100.
+
+## With hot keys, temporary keys, imports and the peak through failures
+
+| test | change, and its second reading |
+|---|---|
+| `TestATryThatFollowsALostRaceUndoesNoLaterChange` | Where a PUT loses twice, the second rival has `If-Match: *`. A blind one now [absorbs](hot-keys.md) it, and leaves no third try to hold back. `TestATryThatWasGivenUpDoesNotLandOnAnAbsorbedPut` covers the new path. |

@@ -46,6 +46,7 @@ func (s *replacement) orAbsorbed(t txn, o *Object, b bucketRecord, seen snapshot
 	}
 	cell, own := blindCellOf(s.bucket, s.key), name(s.bucket, s.key)
 	t.then = append(t.then, clientv3.OpPut(cell, own))
+	release := s.c.giveUp(s.c.groupOf(s.bucket, s.key), s.bucket, slices.Concat(o.Extents, o.Trace))
 	t.instead = &txn{
 		when: []clientv3.Cmp{
 			clientv3.Compare(clientv3.Value(cell), "=", own),
@@ -54,7 +55,7 @@ func (s *replacement) orAbsorbed(t txn, o *Object, b bucketRecord, seen snapshot
 		},
 		// A try that was given up before this PUT began must not land on it. The winner stops those that need the record
 		// unchanged, and the round's end those that overtake.
-		then: slices.Concat(s.releaseVersion(o), []clientv3.Op{s.endRoundUnlessMember(roundOf(s.bucket, s.key))}),
+		then: append(release, s.endRoundUnlessMember(roundOf(s.bucket, s.key))),
 	}
 	return t
 }

@@ -84,12 +84,14 @@ func TestATryThatFollowsALostRaceUndoesNoLaterChange(t *testing.T) {
 				asked, giveUp := context.WithCancel(ctx)
 				defer giveUp()
 				var held *call
+				rival := "put"
 				slow := w.gateway(func(sent *call) (*pb.TxnResponse, error) {
 					switch {
 					case !sent.writes():
 					case c.lost > 0:
 						c.lost--
-						w.must(w.hotChanges()["put"](ctx, w.Catalog))
+						w.must(w.hotChanges()[rival](ctx, w.Catalog))
+						rival = "replace" // a second blind PUT would absorb the change, and leave no try to hold back
 					default:
 						held = sent
 						giveUp()

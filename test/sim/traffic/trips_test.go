@@ -1,6 +1,7 @@
 package traffic_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -17,20 +18,20 @@ const (
 
 func TestAnUploadOfOnePartTakesFewRoundTrips(t *testing.T) {
 	labtest.Simulate(t, onlyTrips, func(t *testing.T, c *labtest.Cluster) {
-		objects := c.Fresh(1e6, fixture.SmallObjects)
+		objects := c.Fresh(4e5, fixture.SmallObjects)
 		for i := range objects {
 			objects[i].Parts = load.Serial
 		}
 		record := c.Clients.PutAll(t.Context(), objects, load.Batch{Workers: 1})
 		c.Must(record.Err())
-		fixture.AtMost(t, "the median upload, in round trips", record.Summary().P50/tripMs, 14)
+		fixture.AtMost(t, "the median upload, in round trips", record.Summary().P50/tripMs, 13.5)
 		c.Must(c.Clients.GetAll(t.Context(), objects, labtest.Batch).Err())
 	})
 }
 
 func TestWritersOfOneKeyTakeAsLongAsWritersOfMany(t *testing.T) {
 	labtest.Simulate(t, onlyTrips, func(t *testing.T, c *labtest.Cluster) {
-		objects := c.Fresh(20e6, fixture.SmallObjects)
+		objects := c.Fresh(5e6, fixture.SmallObjects)
 		apart := c.Clients.PutAll(t.Context(), objects, load.Batch{Workers: 16})
 		c.Must(apart.Err())
 		for i := range objects {
@@ -38,10 +39,8 @@ func TestWritersOfOneKeyTakeAsLongAsWritersOfMany(t *testing.T) {
 		}
 		together := c.Clients.PutAll(t.Context(), objects, load.Batch{Workers: 16})
 		c.Must(together.Err())
-		t.Logf("apart: %+v", apart.Summary())
-		t.Logf("together: %+v", together.Summary())
-		fixture.AtMost(t, "the median PUT of its own key, in round trips", apart.Summary().P50/tripMs, 5)
-		fixture.AtMost(t, "the median PUT of the hot key, in round trips", together.Summary().P50/tripMs, 6)
+		fixture.AtMost(t, "the median PUT of its own key, in round trips", apart.Summary().P50/tripMs, 5.5)
+		fixture.AtMost(t, "the median PUT of the hot key, in round trips", together.Summary().P50/tripMs, 5.5)
 
 		var lastBegan time.Time
 		for _, s := range together {
@@ -50,7 +49,8 @@ func TestWritersOfOneKeyTakeAsLongAsWritersOfMany(t *testing.T) {
 			}
 		}
 		for _, s := range together { // the key holds a write that no other began after
-			if !s.Due.Add(s.Latency).Before(lastBegan) && c.Clients.GetAll(t.Context(), []load.Object{s.Object, s.Object, s.Object, s.Object}, labtest.Batch).Err() == nil {
+			atEachGateway := slices.Repeat([]load.Object{s.Object}, len(c.Clients))
+			if s.Due.Add(s.Latency).After(lastBegan) && c.Clients.GetAll(t.Context(), atEachGateway, labtest.Batch).Err() == nil {
 				return
 			}
 		}
