@@ -882,3 +882,8 @@ Four pages' budgets of words grew by 50 or 100, for new topics, and that of `doc
 | test | change |
 |---|---|
 | The lists of what is not offered, in `gateway/s3` and the outside check | `?policy` gave way to other calls that are refused. The outside check wants 400 for an empty policy. |
+## With hot keys, temporary keys, imports and the peak through failures
+
+| test | change, and its second reading |
+|---|---|
+| `TestATryThatFollowsALostRaceUndoesNoLaterChange` | Where a PUT loses twice, the second rival has `If-Match: *`. A blind one now [absorbs](hot-keys.md) it, and leaves no third try to hold back. `TestATryThatWasGivenUpDoesNotLandOnAnAbsorbedPut` covers the new path. |
