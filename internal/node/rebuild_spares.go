@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -10,14 +11,15 @@ import (
 )
 
 // withFewerSpares makes the stripes again that came out wrong from spare parities. Those have no digests, so only this shows that
-// one is junk. It does without each in turn, and then without all. Junk is seldom in one stripe alone, so they stay a batch.
+// one is junk. It tries again under TLS, then does without each in turn, and then without all.
+// Junk is seldom in one stripe alone, so they stay a batch.
 // A stripe stays wrong unless it comes out right or is postponed, since a helper may be at fault, and the spares be needed.
 func (r *rebuilding) withFewerSpares(ctx context.Context, task gather.Task, made [][]store.Fragment, result *gather.Result) {
-	for without := code.SpareSet(1); without < 1<<len(task.SpareNodes); without++ {
+	for without := code.SpareSet(0); without < 1<<len(task.SpareNodes); without++ {
 		again, wrong := task, []int(nil)
 		again.SpareNodes, again.Batch.Cuts, again.Out = task.SpareNodes.Without(without|result.SilentSpares), nil, nil
 		for i, err := range result.Errs {
-			if errors.Is(err, errWrongFragment) && result.Spares[i]&without != 0 && without&^task.SpareNodes.Set() == 0 {
+			if errors.Is(err, errWrongFragment) && result.Spares[i]&cmp.Or(without, result.Spares[i]) != 0 && without&^task.SpareNodes.Set() == 0 {
 				wrong, again.Batch.Cuts, again.Out = append(wrong, i), append(again.Batch.Cuts, task.Batch.Cuts[i]), append(again.Out, task.Out[i])
 			}
 		}

@@ -96,7 +96,7 @@ func (n *node) prepareSpares(q *protocol.SparesRequest) (*sparing, error) {
 	if q.Volume.Index(n.Self.Site) < 0 || len(want) == 0 || want[0] < s.code.Width() || slices.Max(q.Helpers) >= s.code.Width() {
 		return nil, errors.New("spares are made from this site's own fragments")
 	}
-	s.batch = protocol.Batch{Class: pace.Recode, Volume: q.Volume.ID, Parts: s.code.Parts(), Manifests: true}
+	s.batch = protocol.Batch{Class: pace.Recode, Volume: q.Volume.ID, Parts: s.code.Parts(), Manifests: true, Bare: !q.Check}
 	for _, e := range q.Stripes {
 		partSize := e.Length / uint32(s.code.Parts())
 		if partSize*uint32(s.code.Parts()) != e.Length {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/regrow-archive/regrow/internal/cluster/keyring"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
@@ -59,9 +60,8 @@ func (a *Archive) readDecrypting(ctx context.Context, s span, key stripe.Key) (f
 		return nil, nil, err
 	}
 	b := s.blocks()
-	offset, length := b.framed()
 	got, err := a.pastJunk(v, b.Stripe, func(d gather.Distrust) (decoded, error) {
-		got, err := a.decode(ctx, v, b.Extent, offset, length, d)
+		got, err := a.decodeBlocks(ctx, v, b, d)
 		if err == nil {
 			err = key.Decrypt(b.Extent, b.first, got.data)
 		}
@@ -87,6 +87,12 @@ func (a *Archive) stamp(label stripe.Label) (stripe.Label, error) {
 	keys := a.Keys()
 	label.Cluster, label.Framing, label.MACKey = a.Map.Snapshot().Cluster(), cmp.Or(label.Framing, keys.Framing()), keys.Writing()
 	return label, keys.Refusal()
+}
+
+func isEncrypted(l stripe.Label) bool { return l.Framing == stripe.Encrypted }
+
+func allEncrypted(runs []stripe.Label) bool {
+	return !slices.ContainsFunc(runs, func(l stripe.Label) bool { return !isEncrypted(l) })
 }
 
 // seal writes the labels and trailers of a stripe's runs, and encrypts those that are to be. It does that in place, since a

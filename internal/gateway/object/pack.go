@@ -103,7 +103,7 @@ func (k *packer) add(in *part) error {
 		return err
 	}
 	length, longest := int(in.label.Length), k.longest()
-	if p.length+length > longest {
+	if p.length+length > longest || len(p.parts) > 0 && p.parts[0].label.Framing != in.label.Framing {
 		k.send(p)
 	}
 	if len(p.parts) == 0 {

@@ -58,7 +58,7 @@ func (a *Archive) copiesUpTo() int64 {
 func (a *Archive) writeInCompany(
 	ctx context.Context, group stripe.Group, label stripe.Label, in *source, size int,
 ) ([]stripe.Extent, error) {
-	key := lineKey{group, label.Bucket, placement.Copies}
+	key := lineKey{group: group, bucket: label.Bucket, kind: placement.Copies}
 	if int64(size) > a.copiesUpTo() {
 		key.kind = placement.Coded
 		if _, err := a.choose(ctx, key.kind, nil); err != nil {
@@ -75,6 +75,7 @@ func (a *Archive) writeInCompany(
 		return nil, err
 	}
 	defer run.Free()
+	key.framing = run.label.Framing
 	defer admission.JoinWrites(ctx)()
 	if err := admission.AwaitDisks(ctx, key.kind == placement.Coded); err != nil {
 		return nil, err

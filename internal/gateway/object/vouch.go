@@ -128,8 +128,8 @@ func (a *Archive) byMadeMACs(made []byte) method {
 // byVouching goes by MACs that take no read of their own.
 func (a *Archive) byVouching(vouches func(_ blocks, framed []byte) bool) method {
 	return func(ctx context.Context, v *volume.Volume, b blocks, d gather.Distrust) (decoded, error) {
-		offset, length := b.framed()
-		got, err := a.decode(ctx, v, b.Extent, offset, length, d)
+		offset, _ := b.framed()
+		got, err := a.decodeBlocks(ctx, v, b, d)
 		if err == nil && !vouches(b, got.data) {
 			err = cmp.Or(b.Framing.Check(b.Stripe, offset, got.data), errWrongMAC) // a MAC covers the checksum, which only tells why it fails
 		}

@@ -21,9 +21,13 @@ import (
 //
 // The key is for this payload alone, and the nonce is a segment's number. So the network can no more read, change, reorder or
 // cut the segments unnoticed than it can TLS's records.
+//
+// A payload that is Bare has bareBit in its length, and no key. It follows as it is.
 const (
+	bareBit          = 1 << 31
 	leastSealed      = 16 << 10
 	segmentSize      = 192 << 10
+	bareStep         = 2 << 20 // bytes that a receiver must take within stallLimit
 	keySize, tagSize = 16, 16
 )
 
@@ -71,6 +75,22 @@ func (l *line) sendSealed(front []byte, m encoded) error {
 	})
 }
 
+// sendBare is sendSealed without the cipher.
+func (l *line) sendBare(front []byte, m encoded) error {
+	front = append(binary.BigEndian.AppendUint32(front, uint32(m.size-len(m.chunks[0]))|bareBit), m.chunks[0]...)
+	return l.under.together(func() error {
+		l.SetWriteDeadline(time.Now().Add(stallLimit))
+		_, err := l.Write(front)
+		for _, chunk := range m.chunks[1:] {
+			for ; len(chunk) > 0 && err == nil; chunk = chunk[min(len(chunk), bareStep):] {
+				l.SetWriteDeadline(time.Now().Add(stallLimit))
+				err = l.under.writeNow(chunk[:min(len(chunk), bareStep)])
+			}
+		}
+		return err
+	})
+}
+
 // cutFront takes n bytes off some chunks. If they lie in several, it joins them in scratch.
 func cutFront(chunks [][]byte, n int, scratch []byte) (front []byte, rest [][]byte) {
 	if len(chunks[0]) >= n {
@@ -94,11 +114,15 @@ func (l *line) message(size int64) (io.Reader, error) {
 	if _, err := io.ReadFull(l, length[:]); err != nil {
 		return nil, err
 	}
-	sealed := int64(binary.BigEndian.Uint32(length[:]))
-	if sealed == 0 {
+	stated := binary.BigEndian.Uint32(length[:])
+	sealed := int64(stated &^ bareBit)
+	switch {
+	case sealed == 0:
 		return l, nil
-	} else if sealed > size {
+	case sealed > size:
 		return nil, errImpossibleSize
+	case stated&bareBit != 0:
+		return io.MultiReader(io.LimitReader(l, size-sealed), io.LimitReader(l.under.in.from, sealed)), nil
 	}
 	o := &opener{from: l.under.in.from, size: int(sealed)}
 	_, err := io.ReadFull(l, o.key[:])
