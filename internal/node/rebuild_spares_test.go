@@ -30,6 +30,8 @@ const (
 	junk
 	refusing // the whole call
 	hanging  // likewise
+	tampered // on its way, if it goes bare
+	neverBare
 )
 
 // In sparedVolume, the node of position p has the id p+1, and the first site's spares are on these.
@@ -51,6 +53,8 @@ type sparedVolume struct {
 	mu      sync.Mutex
 	crossed int // fragments' worth, beside the odd byte that fetches a fingerprint
 	calls   map[topology.NodeID]int
+
+	tamperings int
 }
 
 func newSparedVolume(t *testing.T) *sparedVolume {
@@ -113,6 +117,13 @@ func (v *sparedVolume) help(ctx context.Context, node topology.NodeID, q *protoc
 		case mishap == missed, mishap == junk && q.Batch.Check:
 			pieces.Lacks = append(pieces.Lacks, protocol.Lack{Cut: i, Position: h.Position})
 			continue
+		case mishap == neverBare && q.Batch.Bare:
+			panic("another site's gateway is given bare pieces for a repair")
+		case mishap == tampered && q.Batch.Bare:
+			v.mu.Lock()
+			v.tamperings++
+			v.mu.Unlock()
+			fragment = bytes.Repeat([]byte{7}, len(fragment))
 		case mishap == junk:
 			fragment = slices.Clone(fragment)
 			fragment[len(fragment)/2]++

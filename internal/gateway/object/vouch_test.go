@@ -52,6 +52,8 @@ type held struct {
 	calls     atomic.Int64
 	disputes  atomic.Int64
 	takes     func(code.Position) time.Duration // if it is not nil
+	tampers   bool                              // the network does, with pieces that go bare
+	bare      atomic.Int64
 }
 
 const writersSecret, heldBytes = "the writer's", 20*stripe.BlockSize + 5
@@ -174,6 +176,10 @@ func (h *held) help(ctx context.Context, _ topology.NodeID, q *protocol.HelpRequ
 	if helper.Combine != nil {
 		pieces.Chunks[0] = make([]byte, helper.Rows()*int(cut.Length))
 		helper.Combine.Run(buffer.Rows(pieces.Chunks[0], helper.Rows()), rows)
+	}
+	if q.Batch.Bare && h.tampers {
+		h.bare.Add(1)
+		pieces.Chunks[0][pieces.Len()/2]++
 	}
 	return pieces, nil
 }

@@ -25,9 +25,11 @@ func TestAPayloadOfAnySizeAndShapeArrivesWhole(t *testing.T) {
 		for _, size := range []int{0, leastSealed - 1, leastSealed, segmentSize - 1, segmentSize, segmentSize + 1, 2 * segmentSize, len(data)} {
 			for _, chunk := range []int{999, segmentSize, segmentSize + 7, len(data)} {
 				q := &note{Payload: Payload{Chunks: slices.AppendSeq([][]byte{nil}, slices.Chunk(data[:size], chunk))}}
-				a, err := r.call(t.Context(), q)
-				if err != nil || !bytes.Equal(a.Bytes(), data[:size]) || q.Len() != size {
-					t.Fatalf("%d bytes in chunks of %d: %v", size, chunk, err)
+				for _, q.Bare = range []bool{false, true} {
+					a, err := r.call(t.Context(), q)
+					if err != nil || !bytes.Equal(a.Bytes(), data[:size]) || q.Len() != size {
+						t.Fatalf("%d bytes in chunks of %d, bare %v: %v", size, chunk, q.Bare, err)
+					}
 				}
 			}
 		}
@@ -86,6 +88,23 @@ func TestTheNetworkSeesNothingOfAPayloadAndNoneTwice(t *testing.T) {
 			t.Errorf("the text is on the wire, or 4 equal segments made %d different ones", len(segments))
 		}
 	})
+}
+
+func TestABarePayloadGoesAsItIsOnlyInsideASite(t *testing.T) {
+	for _, near := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			k, seen := makeKeys(t), []byte(nil)
+			k.near = near
+			r, q := newRig(t, k, echoes), noteOf("ciphertext", 2*bareStep+1)
+			r.dialThrough(func(_ int, b []byte) { seen = append(seen, b...) }, func(int, []byte) {})
+			q.Bare, q.Text = true, "its head"
+			a, err := r.call(t.Context(), q)
+			must(t, err)
+			if !bytes.Equal(a.Bytes(), q.Bytes()) || bytes.HasSuffix(seen, q.Bytes()) != near || bytes.Contains(seen, []byte(q.Text)) {
+				t.Errorf("near %v: it came back wrong, or the wrong part was in the clear", near)
+			}
+		})
+	}
 }
 
 func TestAChangedPayloadFailsItsCall(t *testing.T) {
