@@ -4,6 +4,25 @@ Each entry records one decision: the problem, the options that were weighed, wha
 
 An entry's figures are those of the commit at which it was written. Today's figures are in [docs/performance.md](../docs/performance.md), and the project's terms are in the [glossary](../docs/glossary.md).
 
+## Where to begin
+
+These twelve decisions shape the rest. In this order they take about two hours.
+
+1. [Why `local` is the default code](choosing-the-default.md): a disk or a rack is rebuilt inside its own site, at 1.6 times the data's size.
+2. [How the codes are built](code-construction.md), so that every profile runs through one path.
+3. [One protocol for all repair](repair-protocol.md): seal, list, rebuild, swap.
+4. [How repair reads a spinning disk](streaming.md), which decides how long a rack takes to heal.
+5. [Spare parities](spares-code.md) in the room that is kept free anyway, and [how repair uses them](spares-repair.md).
+6. [Why the catalog left etcd](ledger.md) for a full copy in each site.
+7. [One history of the catalog's log](generations.md), and why [absence is no proof](absence-is-no-proof.md). The worst losses came from getting these wrong.
+8. [Small objects begin as copies, and are packed later](packing.md).
+9. [Nothing is erased without a grace period](grace-period.md), unless the catalog has recorded it as dead.
+10. [Encryption comes before coding](encryption.md), so that nodes and repair need no key.
+11. [One estimate of each peer's delay](slow-peers.md) sends work round slow parts.
+12. [Whole clusters are tested in virtual time](virtual-time.md), and [a seed replays a run](seeds.md).
+
+[Where the time goes](where-the-time-goes.md) shows how far a heal is from the hardware's limit. The tables below list every entry, and the [bugs](#bugs) come last.
+
 ## The codes
 
 | entry | decision |
@@ -449,6 +468,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [backup-reopens-completed-upload](bug-backup-reopens-completed-upload.md) | fixed | An upload that was completed during a backup was loaded both as an object and as open. |
 | [search-takes-a-live-reference](bug-search-takes-a-live-reference.md) | fixed | `restore --lost-objects` could have a live object erased. |
 | [lost-records-stay-lost](bug-lost-records-stay-lost.md) | fixed | On ledgers, an object whose record was lost or forged is named, but nothing brings it back. |
+| [sequencer-goes-back](bug-sequencer-goes-back.md) | fixed | When one backup was loaded twice, later events of a key got lower sequencers than earlier ones. |
 
 ## With a stolen key or certificate
 

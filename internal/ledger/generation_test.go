@@ -144,7 +144,7 @@ func (v *vault) loadBackup(from *machine) {
 	at, err := v.survey().Succeed(ctx, lineage.Token{Era: 1 << 40})
 	must(v.t, err)
 	at.Members = consensus.Members{Index: at.Index, Voters: config.Voters}
-	must(v.t, l.store.Leap(at))
+	must(v.t, l.store.Leap(at, 0))
 	must(v.t, config.Archive.Checkpoint(ctx, l.store, config.FS, "scratch", func(context.Context, consensus.Position) error { return nil }))
 	must(v.t, l.Close())
 	from.config.FS = vfs.NewCrashableMem()

@@ -168,7 +168,7 @@ func (w *world) backup(seed uint64, token lineage.Token) *world {
 	survey, err := other.Remains(w.t.Context())
 	must(w.t, err)
 	at, err := survey.Succeed(w.t.Context(), token)
-	must(w.t, errors.Join(err, other.store.Leap(at)))
+	must(w.t, errors.Join(err, other.store.Leap(at, 0)))
 	other.entries, other.digests = make([]consensus.Entry, at.Index+1), make([]uint64, at.Index+1)
 	other.entries[at.Index].Position, other.trimmed = at.Position, at.Index
 	return other

@@ -107,7 +107,7 @@ func TestACheckpointThatAcceptsALossOutranksWhatTurnsUpLater(t *testing.T) {
 	if _, err := w.Survey(t.Context()); !Lost(err) {
 		t.Fatalf("before the loss is accepted, a survey gives %v", err)
 	}
-	must(t, errors.Join(w.store.Leap(consensus.Prefix{Position: survey.UntaggedSuccessor(time.Time{}, lineage.Token{})}), w.checkpoint()))
+	must(t, errors.Join(w.store.Leap(consensus.Prefix{Position: survey.UntaggedSuccessor(time.Time{}, lineage.Token{})}, 0), w.checkpoint()))
 	w.Add(late)
 	must(t, w.restore())
 	w.SetErased(&stripe.Erasure{ID: 2})

@@ -157,7 +157,7 @@ func (c Cluster) Leap(ctx context.Context, survey *archive.Survey, store *kv.Sto
 		return err
 	}
 	at.Members = consensus.Members{Index: at.Index, Voters: nodes.Voters(c.File)}
-	return store.Leap(at, append(deletes, commands...)...)
+	return store.Leap(at, int64(history.Head.Reached()), append(deletes, commands...)...)
 }
 
 // heldBack gives the commands of catalog.HoldBack.
