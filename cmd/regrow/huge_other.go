@@ -1,5 +1,5 @@
 //go:build !linux
 
-package buffer
+package main
 
 func wantHugePages([]byte) {}
