@@ -110,6 +110,9 @@ func (h *leader) swap(ctx context.Context, q core.Swap) error {
 		if err := h.Catalog.ExtendLog(ctx); err != nil {
 			return fmt.Errorf("%w: %w", core.ErrBlind, err)
 		}
+		if err := h.doubtLog(ctx); err != nil {
+			return err
+		}
 	}
 	err := h.change(ctx, q.Volume, func(v *volume.Volume) (*volume.Volume, error) { return v.Swap(h.site, q.Listed, q.Findings) })
 	if err == nil {
@@ -125,6 +128,9 @@ func (h *leader) settle(ctx context.Context, q core.Settle) core.Settled {
 		spared[s.ID] = true
 	}
 	buried, err := h.reclaim.Settle(ctx, q.Volume, slices.DeleteFunc(slices.Clone(q.Stripes), func(id stripe.ID) bool { return spared[id] }))
+	if err == nil {
+		err = h.doubtLogWithout(ctx, buried)
+	}
 	if err != nil || len(spared) == 0 {
 		return core.Settled{Call: q.Call, Err: err, Dead: buried}
 	}

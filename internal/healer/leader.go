@@ -55,6 +55,7 @@ type leader struct {
 	growth   progress.Growth
 
 	targets targets
+	doubt   logDoubt
 	spares  spareKeeper
 }
 
@@ -63,7 +64,7 @@ func newLeader(ctx context.Context, c Config, term *clustermap.Term, client *wir
 		Config: c, ctx: ctx, site: c.Self.Site, term: term, client: client, orders: orders, list: listing.OverWire(client, wire.Control),
 		now: now, began: time.Now(), wake: make(chan struct{}, 1), recording: make(chan struct{}, 1),
 		core: core.New(c.Self.Site, tuning(c.Cluster().Steps)), calls: make(map[core.Call]context.CancelFunc), polled: make(map[string]*polled),
-		totals: c.Map.Snapshot().Totals[c.Self.Site],
+		totals: c.Map.Snapshot().Totals[c.Self.Site], doubt: logDoubt{saving: make(chan struct{}, 1)},
 	}
 }
 
@@ -78,8 +79,10 @@ func tuning(steps topology.Steps) core.Tuning {
 func (h *leader) lead(ctx context.Context) {
 	defer h.tasks.Wait()
 	keepWaits := h.waitsKeeper()
-	_ = keepWaits(ctx) // before the first tick can begin a rebuild. If it fails, the task tries again and says so
+	_ = keepWaits(ctx)      // before the first tick can begin a rebuild. If it fails, the task tries again and says so
+	_ = h.inheritDoubt(ctx) // likewise, before the site can pass for healthy
 	h.repeat(ctx, time.Second, "hand on the waits for sites and racks", keepWaits)
+	h.repeat(ctx, time.Second, "have the ledgers' log mended", h.mendLog)
 	h.repeat(ctx, 100*time.Millisecond, "open volumes", h.opener())
 	h.repeat(ctx, time.Second, "mark full volumes", h.markFull)
 	h.repeat(ctx, 2*time.Second, "record the totals", h.recordTotals)

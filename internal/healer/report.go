@@ -43,6 +43,7 @@ func (h *leader) report(ctx context.Context, q *protocol.StatusRequest) (*protoc
 	h.reportRepair(&r.Repair, q.Detail)
 	h.reportOperator(r)
 	h.reportStandstill(r)
+	r.Problems = append(r.Problems, h.doubt.problems(r.Site.Name)...)
 	if site := h.spareSite(); site != nil {
 		r.Site.Spares = site.Coverage()
 	}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	checkpointFolder = "checkpoint"
 )
 
+var errMending = errors.New("the log in the archive is being stored again, or lacks a checkpoint")
+
 // tidying is how this ledger has fared in keeping the archive whole and short.
 type tidying struct {
 	anchor     uint64 // of the archive at the start. A ledger that can store no segment learns of nothing later
@@ -26,6 +29,8 @@ type tidying struct {
 	checkpoint atomic.Pointer[failure] // the last one's, while another is due
 	grown      atomic.Int64            // about how many bytes the archive has gained since the last round began
 	askers     askers
+	due        signal                 // a checkpoint is
+	round      chan struct{}          // taken while one runs
 	bequeathed atomic.Pointer[uint64] // its stable entry, when a bequest was last completed
 }
 
@@ -49,7 +54,7 @@ func (t *tidying) rests() bool {
 	return failed != nil && time.Since(failed.at) < checkpointRest
 }
 
-func (l *Ledger) tidy(ctx context.Context, checkpointDue signal) error {
+func (l *Ledger) tidy(ctx context.Context) error {
 	var tidied uint64
 	var lastErr error
 	stuck := false // its last round has failed, and no checkpoint would help
@@ -82,11 +87,11 @@ func (l *Ledger) tidy(ctx context.Context, checkpointDue signal) error {
 		if err != nil {
 			return err
 		}
-		due, err := l.config.Archive.Tidy(ctx, l.log, safe, size)
+		due, err := l.tidyOnce(ctx, safe, size)
 		err = cmp.Or(err, l.config.Archive.Undeleted())
 		// After an outage several ledgers tidy once, and only one should go on to store a checkpoint.
 		if due && !stuck && !l.tidying.rests() {
-			checkpointDue.raise()
+			l.tidying.due.raise()
 		} else if !due {
 			l.tidying.checkpoint.Store(nil)
 		}
@@ -108,11 +113,42 @@ func (l *Ledger) tidy(ctx context.Context, checkpointDue signal) error {
 	return nil
 }
 
-func (l *Ledger) storeCheckpoints(ctx context.Context, due signal) error {
+func (l *Ledger) tidyOnce(ctx context.Context, safe, storeBytes uint64) (checkpointDue bool, _ error) {
+	select {
+	case l.tidying.round <- struct{}{}:
+		defer func() { <-l.tidying.round }()
+		return l.config.Archive.Tidy(ctx, l.log, safe, storeBytes)
+	case <-ctx.Done():
+		return false, ctx.Err()
+	}
+}
+
+// MendArchive tidies now, whichever ledger's job that is. It fails unless it has found the log whole, so a caller asks until then.
+func (l *Ledger) MendArchive(ctx context.Context) error {
+	archived, _ := l.Archiving()
+	safe := max(archived.Index, l.tidying.anchor)
+	if !closed(l.ready) || !l.Connected() || safe == 0 {
+		return ErrNotReady
+	}
+	size, err := l.store.DiskBytes()
+	if err != nil {
+		return err
+	}
+	due, err := l.tidyOnce(ctx, safe, size)
+	if !due {
+		return err
+	}
+	if !l.tidying.rests() {
+		l.tidying.due.raise()
+	}
+	return cmp.Or(err, errMending)
+}
+
+func (l *Ledger) storeCheckpoints(ctx context.Context) error {
 	safe := func(ctx context.Context, at consensus.Position) error { return l.awaitArchived(ctx, at.Index) }
 	for {
 		select {
-		case <-due:
+		case <-l.tidying.due:
 		case <-ctx.Done():
 			return nil
 		}
@@ -129,7 +165,7 @@ func (l *Ledger) storeCheckpoints(ctx context.Context, due signal) error {
 			l.config.Log.Warn("cannot store a checkpoint of the catalog in the archive", "error", err)
 		}
 		select {
-		case <-due: // which was for want of this one
+		case <-l.tidying.due: // which was for want of this one
 		default:
 		}
 	}

@@ -17,3 +17,15 @@ func AsTrial(ctx context.Context) context.Context {
 func IsTrial(ctx context.Context) bool {
 	return len(metadata.ValueFromIncomingContext(ctx, trialHeader)) > 0
 }
+
+const mendHeader = "regrow-mend"
+
+// AsMending has a ledger tidy its log on the nodes, and fail a read unless that was whole. Ledgers know it from release.ThirdFormat on.
+func AsMending(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(Unarchived(ctx), mendHeader, "")
+}
+
+// IsMending says that a caller has used AsMending.
+func IsMending(ctx context.Context) bool {
+	return len(metadata.ValueFromIncomingContext(ctx, mendHeader)) > 0
+}

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
@@ -39,12 +38,10 @@ func TestSparesOutlastASiteARackAndANode(t *testing.T) {
 	for name, test := range map[string]struct {
 		flags  string
 		atOnce bool // the erased processes start again before anything is dead
-		// A coded log loses its end, which a ledger stores again when it next compares the nodes' files with its own.
-		logMends time.Duration
 	}{
 		"that stay away":         {},
 		"that start again empty": {atOnce: true},
-		"with a coded log":       {flags: " --copies-up-to 0 --pack-up-to 0", logMends: 65 * time.Second},
+		"with a coded log":       {flags: " --copies-up-to 0 --pack-up-to 0"}, // which loses its end, until a ledger has stored that again
 	} {
 		t.Run(name, func(t *testing.T) {
 			labtest.Simulate(t, sparedSites+test.flags, func(t *testing.T, c *labtest.Cluster) {
@@ -71,7 +68,6 @@ func TestSparesOutlastASiteARackAndANode(t *testing.T) {
 				})
 				c.Verify(c.Clients)
 
-				time.Sleep(test.logMends)
 				ledgers := labtest.Names(c.Processes("ledger", ""))
 				c.Lab("destroy", ledgers...)
 				c.Lab("start", ledgers...)
