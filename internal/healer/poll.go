@@ -109,7 +109,7 @@ func (h *leader) pollNode(ctx context.Context, w *polled) {
 		w.node = *state
 		e.Answered, e.Stalled, e.Failed, e.Recovering = true, state.Stalled, state.Failed, state.Recovering
 		e.Boot, e.Room, e.Disk, e.Damage = state.Boot, state.Room, state.Disk, state.Damage
-		e.Used, e.Rebuilding = state.Used, state.Rebuilding
+		e.Used, e.Rebuilding, e.Kept, e.KeptBytes = state.Used, state.Rebuilding, state.Kept, state.KeptBytes
 		e.Seeks, e.Access, e.Took = state.Seeks, state.DiskLatency, e.Took+state.DiskLatency // a client waits for both
 		e.Rate, e.Clients = state.StreamRate, float64(w.disk.Clients)
 		e.Slots, e.Spares = usages(state.Slots), usages(state.Spares)

@@ -24,7 +24,7 @@ func (r *rebuilding) withFewerSpares(ctx context.Context, task gather.Task, made
 		if len(wrong) == 0 {
 			continue
 		}
-		remade, outcome := r.attempt(ctx, again, nil)
+		remade, outcome := r.attempt(ctx, again)
 		result.Asked, result.SilentSpares = result.Asked.Union(outcome.Asked), result.SilentSpares|outcome.SilentSpares
 		for at, i := range wrong {
 			switch err := outcome.Errs[at]; {

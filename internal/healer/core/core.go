@@ -6,6 +6,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer/schedule"
@@ -31,7 +32,8 @@ type Core struct {
 	lastMark   uint64
 	sizes      map[volume.ID]size
 	spares     map[slotKey][]spareCopy
-	slotBytes  int64 // at which a volume has had its share
+	keepers    map[stripe.ID]*node // see kept.go
+	slotBytes  int64               // at which a volume has had its share
 
 	// What it is doing.
 	jobs      map[volume.ID]*job
@@ -88,6 +90,7 @@ func New(site topology.SiteID, tuning Tuning) *Core {
 		site: site, tuning: tuning,
 		unverified: make(map[volume.ID][]mark), jobs: make(map[volume.ID]*job), calls: make(map[Call]*call),
 		salvages: make(map[volume.ID][]*salvage), sizes: make(map[volume.ID]size), spares: make(map[slotKey][]spareCopy),
+		keepers: make(map[stripe.ID]*node),
 	}
 }
 

@@ -51,6 +51,8 @@ type NodePolled struct {
 	Spares     []Usage              // the slots of spare parities, which are not among those
 	Damage     map[volume.ID]uint64 // changes whenever the node finds another bad fragment; see Core.Mended
 	Rebuilding map[volume.ID]int    // the batches that it is the worker of
+	Kept       []stripe.ID          // what it has made as one, and could not deliver
+	KeptBytes  int64
 }
 
 // Usage is what a node has in one slot.

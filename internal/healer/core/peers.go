@@ -9,6 +9,7 @@ import (
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
@@ -27,6 +28,9 @@ type node struct {
 	clients float64
 	slots   map[slotKey]Usage
 	spares  []Usage
+
+	kept      []stripe.ID
+	keptBytes int64
 
 	verified health.Boot                 // the last boot whose slots were all compared with their peers'
 	marks    int                         // its unverified slots
@@ -115,6 +119,7 @@ func (e NodePolled) applyTo(c *Core) {
 		n.beside -= s.Bytes
 	}
 	c.noteBatches(n, e.Rebuilding)
+	c.noteKept(n, e.Kept, e.KeptBytes)
 	c.noteSlots(n, e.Slots)
 	c.noteSpares(n, e.Spares)
 	if e.Boot != n.boot {

@@ -86,7 +86,13 @@ type NodeState struct {
 
 	// Rebuilding counts the batches that it is the worker of.
 	Rebuilding map[volume.ID]int `cbor:",omitempty"`
+	// Kept are the stripes whose fragments it has made from other sites' pieces, and could not deliver. From release.ThirdFormat on.
+	Kept      []stripe.ID `cbor:",omitempty"`
+	KeptBytes int64       `cbor:",omitzero"`
 }
+
+// MaxKept bounds NodeState.Kept.
+const MaxKept = 2 * MaxCuts
 
 // Tame takes a figure that no node can have measured for unknown. It would spoil every sum that it went into, and JSON has no NaN.
 func (s *NodeState) Tame() {
@@ -98,7 +104,7 @@ func (s *NodeState) Tame() {
 	if !(s.StreamRate >= 1 && s.StreamRate <= fastestDisk) {
 		s.StreamRate = 0
 	}
-	s.Cause = report.Plain(s.Cause)
+	s.Cause, s.Kept = report.Plain(s.Cause), s.Kept[:min(len(s.Kept), MaxKept)]
 }
 
 // Data is Slots without the verdicts: what clients have stored.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -27,7 +26,6 @@ func rebuildSite(t *testing.T, meanwhile func(*labtest.Cluster)) {
 }
 
 func TestASitesRebuildKeepsToItsPlanUnderANewLeader(t *testing.T) {
-	bug.Known(t, "new_leader_pays_twice")
 	rebuildSite(t, func(c *labtest.Cluster) { fixture.ReplaceLeader(c, "a") })
 }
 
