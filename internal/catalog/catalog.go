@@ -33,6 +33,7 @@
 //	M                    the operators' settings of the cluster map (group 0)
 //	N second time        some key was changed under a date in this second. Each change removes the earlier seconds
 //	N turn hash          the round that the writers of a hot key are in, or in which an upload is being ended
+//	N blind hash         the name of a hot key that a PUT has overwritten without a condition
 //	N deleted hash       a cell: the date of the last delete of any key with this hash of two bytes
 //	N refused hash       a cell for the aborts, and for the writes that were stored and then refused
 //	N gone hash          a key's own mark: the date of its last delete, abort or refusal
@@ -137,6 +138,12 @@ func (c *Catalog) WithFormat(of func() release.Format) *Catalog {
 	limited.clusterFormat = of
 	return &limited
 }
+
+// Now is the time by which the catalog dates things.
+func (c *Catalog) Now() time.Time { return c.now() }
+
+// Upgraded is ErrUpgrading while a gateway may run that knows only an earlier format.
+func (c *Catalog) Upgraded() error { return c.requireThirdFormat() }
 
 // Group is the group that must own the stripes of this key, and of its multipart uploads.
 func (c *Catalog) Group(bucket, key string) stripe.Group {
