@@ -15,6 +15,9 @@
 A gateway that dies takes with it what it has been sent. Bytes that are on a link then are paid for, and nobody has them, so no design makes a death free. Enough deaths pass any bound for each byte rebuilt.
 `TestGatewaysThatDieEverySecondNeedNoAllowance` shows that, and is marked as expected to fail. What can hold is an allowance for each death: a second of one link's budget in a site's rebuild, which the test above checks.
 
+We thought that most of that test's excess might be the gateways' own start, which is not repair's. It is half. On one seed the meter read 2.58 against a bound of 2.11, and 2.41 without what the same 30 restarts cost with nothing to repair.
+The status counted 2.10 in pieces. So a death costs about 60 kB there, of which a third is pieces that were counted. Waiting until the gateways have stopped dying would keep the bound, but would leave a site unrebuilt for as long as one gateway crashes in a loop. We chose the rebuild.
+
 A relay keeps sums in 0.4% of its memory, and a step is 0.1 s of a link's budget. By arithmetic, the steps under way no longer fit at budgets of some tens of MB/s. A helper's outage can then still cost two sums for each batch under way.
 
 ## One schedule of helpers that die

@@ -63,7 +63,7 @@ The peak's ingest needs about 4%, so it keeps up, and it was left there. Under t
 
 ## What is left
 
-- One hostile node can claim to have every first spare. A new leader would believe it, and drop the true ones. That loses no promised fragment.
+- A hostile node can claim spares that it lacks. A new leader would believe it, and drop the true ones. That loses no promised fragment. A poll that claims more than the node's capacity now counts for no spare, which leaves it 4% of the first spares of a full site of 300, as an empty node may honestly have. A bound by its share of the nodes would have refused such a node.
 - Ingest above about 1.5 times the peak outruns the making, until it falls.
 - A heal with clients in a site that is at its limit has not been timed, and nor has the processor time that making takes on fast disks.
 - The check for junk recomputes one stripe of a volume a day, so it finds a bad worker, and not one bad stripe. Repair finds that.

@@ -79,4 +79,15 @@ With a site out and three lost in another, the holders that answer cannot decode
 ## The catalog's log
 
 Its newest segments are whole copies by default, and outlast the same faults. With `copies_up_to: 0` they are coded and have no spares yet, so the nodes' log gets a hole. A first test erased all ledgers eight seconds after the repair, and they rightly refused to open.
-A ledger stores the missing part again at its next comparison, within a minute, and the test now waits for that. The status is healthy during that minute. A checkpoint or a merged segment that has no spares yet is in the same position.
+A checkpoint or a merged segment that has no spares yet is in the same position.
+
+At first a ledger stored the missing part again at its next comparison, and the status said healthy meanwhile. That took a minute, and by reading up to an hour in an idle cluster. The cause was that repair gives up such a file without recording a gap, since most are of writes that failed.
+
+| option | why not, or why |
+|---|---|
+| Record a gap, as for any stripe | Not built. It would be tried again for up to four hours after the ledger had replaced the file. |
+| The swap waits until the log is whole | Not built. A ledger believes no list while a volume's holders are silent, so each could wait for the other. |
+| The status compares the log itself | Not built. Each call would list every node's files. |
+| **The healer records its doubt, and has a ledger tidy at once** | The status has the error `log-unchecked` from before the swap until a round has found the log whole. A new leader inherits the doubt. |
+
+`TestSparesOutlastASiteARackAndANode` now erases the ledgers as soon as the status is healthy, where it waited 65 s.

@@ -99,7 +99,7 @@ func (h *leader) pollNode(ctx context.Context, w *polled) {
 	h.lock()
 	defer h.mu.Unlock()
 	if h.noteOutcome(w, err) {
-		state.Tame()
+		state.Tame(w.Capacity)
 		was, is := w.node.DiskTime, state.DiskTime
 		elapsed := h.noteAnswer(w, asked, e.Took, state.Meter)
 		w.disk = w.disk.After(elapsed, is.Clients-was.Clients, is.Repair-was.Repair, is.Upkeep-was.Upkeep)
@@ -111,7 +111,7 @@ func (h *leader) pollNode(ctx context.Context, w *polled) {
 		e.Boot, e.Room, e.Disk, e.Damage = state.Boot, state.Room, state.Disk, state.Damage
 		e.Used, e.Rebuilding, e.Kept, e.KeptBytes = state.Used, state.Rebuilding, state.Kept, state.KeptBytes
 		e.Seeks, e.Access, e.Took = state.Seeks, state.DiskLatency, e.Took+state.DiskLatency // a client waits for both
-		e.Rate, e.Clients = state.StreamRate, float64(w.disk.Clients)
+		e.Rate, e.Clients, e.Owed = state.StreamRate, float64(w.disk.Clients), state.Owed
 		e.Slots, e.Spares = usages(state.Slots), usages(state.Spares)
 	}
 	h.step(e)

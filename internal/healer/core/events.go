@@ -52,6 +52,7 @@ type NodePolled struct {
 	Damage     map[volume.ID]uint64 // changes whenever the node finds another bad fragment; see Core.Mended
 	Rebuilding map[volume.ID]int    // the batches that it is the worker of
 	Kept       []stripe.ID          // what it has made as one, and could not deliver
+	Owed       int64                // the bytes that it has been asked to read for repair, and has not yet sent
 	KeptBytes  int64
 }
 

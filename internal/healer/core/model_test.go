@@ -59,6 +59,7 @@ type modelNode struct {
 	isolated      bool // it reaches no helper
 	junk          bool // in its spares
 	full          bool // its disk has no room at all
+	owed          int64
 	slots         map[volume.Slot]map[byte]bool
 	damage        map[volume.ID]uint64
 	batches       map[volume.ID]int // that it says it has, if not those that were sent to it
@@ -184,6 +185,7 @@ func (m *model) poll() {
 		maps.DeleteFunc(n.damage, func(v volume.ID, count uint64) bool { return mended[v] == count })
 		e := core.NodePolled{Node: p.ID, Observation: n.Observation, Boot: n.boot, Room: 1 << 39, Damage: maps.Clone(n.damage)}
 		e.ReadOnly, e.Seeks, e.Rebuilding = n.broken, n.seeks, m.batchesOf(p.ID)
+		e.Owed = n.owed
 		if n.full {
 			e.Room = 0
 		}

@@ -29,6 +29,8 @@ type node struct {
 	slots   map[slotKey]Usage
 	spares  []Usage
 
+	owed, askedSince int64 // see backlog
+
 	kept      []stripe.ID
 	keptBytes int64
 
@@ -119,6 +121,7 @@ func (e NodePolled) applyTo(c *Core) {
 		n.beside -= s.Bytes
 	}
 	c.noteBatches(n, e.Rebuilding)
+	n.owed, n.askedSince = min(max(e.Owed, 0), c.diskQueue()*2), 0
 	c.noteKept(n, e.Kept, e.KeptBytes)
 	c.noteSlots(n, e.Slots)
 	c.noteSpares(n, e.Spares)

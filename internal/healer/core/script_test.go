@@ -131,6 +131,8 @@ func (m *model) do(t *testing.T, verb string, args []string) {
 		each(func(n *modelNode) { n.seeks = true })
 	case "slow":
 		each(func(n *modelNode) { n.Took = time.Second })
+	case "lag": // it has yet to send all that it was asked for
+		each(func(n *modelNode) { n.owed = 1 << 40 })
 	case "stall":
 		each(func(n *modelNode) { n.Stalled = health.AnswerLimit })
 	case "deafen", "hear":

@@ -86,6 +86,8 @@ type NodeState struct {
 
 	// Rebuilding counts the batches that it is the worker of.
 	Rebuilding map[volume.ID]int `cbor:",omitempty"`
+	// Owed is the bytes of whole fragments that it has been asked to read for repair, and has not yet sent. From release.ThirdFormat on.
+	Owed int64 `cbor:",omitzero"`
 	// Kept are the stripes whose fragments it has made from other sites' pieces, and could not deliver. From release.ThirdFormat on.
 	Kept      []stripe.ID `cbor:",omitempty"`
 	KeptBytes int64       `cbor:",omitzero"`
@@ -95,7 +97,15 @@ type NodeState struct {
 const MaxKept = 2 * MaxCuts
 
 // Tame takes a figure that no node can have measured for unknown. It would spoil every sum that it went into, and JSON has no NaN.
-func (s *NodeState) Tame() {
+// So it does with more spares than the node's capacity holds: nothing else records those, and the fullest copy of each is believed.
+func (s *NodeState) Tame(capacity int64) {
+	for _, u := range s.Spares {
+		if u.Bytes < 0 || u.Bytes > capacity {
+			s.Spares = nil
+			break
+		}
+		capacity -= u.Bytes
+	}
 	const fastestDisk = 1e12
 	if !(s.Processors >= 0) {
 		s.Processors = 0

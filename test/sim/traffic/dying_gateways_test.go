@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -62,25 +63,19 @@ func TestAGatewaysDeathCostsAtMostASecondOfALink(t *testing.T) {
 	}
 }
 
-// A gateway that starts shakes hands with every other site, whether or not there is a repair. That is measured first, and is all that is taken off.
 func TestGatewaysThatDieEverySecondNeedNoAllowance(t *testing.T) {
+	bug.Known(t, "interrupted_repair_pays_twice")
 	labtest.Simulate(t, smallSites, func(t *testing.T, c *labtest.Cluster) {
 		c.Fill(12e6, load.Sizes{Large: 1e6})
 		fixture.SetBudget(c, 100e3)
-		restart := func() {
+		keepsPromise5(t, c, 0, func() {
+			fixture.SwapDisks(t, c, c.Nodes("a")...)
 			for i := range 30 {
 				time.Sleep(time.Second)
 				gateway := c.Processes("gateway", c.Sites[i%4])[i/4%2].Name
 				c.Lab("kill", gateway)
 				c.Lab("start", gateway)
 			}
-			c.Healed()
-		}
-		starts := c.Gauge().Measure(restart)
-		c.Note("with nothing to repair, the restarts cost %.0f B", starts)
-		keepsPromise5(t, c, starts, func() {
-			fixture.SwapDisks(t, c, c.Nodes("a")...)
-			restart()
 		})
 	})
 }
