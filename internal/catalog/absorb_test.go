@@ -3,7 +3,6 @@ package catalog
 import (
 	"context"
 	"fmt"
-	"reflect"
 	"slices"
 	"testing"
 
@@ -37,6 +36,14 @@ func (w *world) racing(rival func(), deliver func(*call) (*pb.TxnResponse, error
 	return c, writes
 }
 
+// outrun writes the key twice. Only the second has seen anything from after a PUT began that is under way.
+func (w *world) outrun(winner *Object) (before *Object) {
+	before = w.object(key, "before", 1)
+	w.must(putHot(ctx, w.Catalog, before, Condition{}))
+	w.must(putHot(ctx, w.Catalog, winner, Condition{}))
+	return before
+}
+
 func (w *world) wantCurrent(o *Object) {
 	w.t.Helper()
 	got, err := w.Lookup(ctx, bucket, key)
@@ -52,7 +59,8 @@ func TestAPutThatLosesToABlindOneIsAbsorbed(t *testing.T) {
 	for _, answerLost := range []bool{false, true} {
 		w := newWorld(t, etcd, 1)
 		winner, loser := w.object(key, "winner", 1), w.object(key, "loser", 2)
-		slow, writes := w.racing(func() { w.must(putHot(ctx, w.Catalog, winner, Condition{})) }, func(sent *call) (*pb.TxnResponse, error) {
+		var before *Object
+		slow, writes := w.racing(func() { before = w.outrun(winner) }, func(sent *call) (*pb.TxnResponse, error) {
 			if r, err := sent.send(); !answerLost {
 				return r, err
 			}
@@ -64,23 +72,24 @@ func TestAPutThatLosesToABlindOneIsAbsorbed(t *testing.T) {
 		if !answerLost && *writes != 1 {
 			t.Errorf("it took %d writes", *writes)
 		}
-		garbage := ids(first.Extents, loser.Extents)
+		garbage := ids(first.Extents, before.Extents, loser.Extents)
 		if !slices.Equal(w.released(), garbage) {
-			t.Errorf("released %v, want the first's and the loser's: %v", w.released(), garbage)
+			t.Errorf("released %v, want all but the winner's: %v", w.released(), garbage)
 		}
-		w.wantDead(w.Catalog, ids(first.Extents, loser.Extents, winner.Extents), garbage)
+		w.wantDead(w.Catalog, ids(first.Extents, before.Extents, loser.Extents, winner.Extents), garbage)
 	}
 }
 
 func TestAPutIsAbsorbedOnlyIfNobodyCouldTell(t *testing.T) {
 	t.Parallel()
 	etcd := ledgertest.Start(t)
-	blindPut := func(w *world, _ *Object) { w.must(putHot(ctx, w.Catalog, w.object(key, "rival", 1), Condition{})) }
+	blindPut := func(w *world, _ *Object) { w.outrun(w.object(key, "rival", 1)) }
 	for name, c := range map[string]struct {
 		prepare func(*world)
 		rival   func(w *world, first *Object)
 	}{
 		"the winner needed the first version": {rival: func(w *world, first *Object) {
+			w.put("another", "so that the winner has seen something new")
 			w.must(putHot(ctx, w.Catalog, w.object(key, "rival", 1), Condition{IfMatch: first.ETag()}))
 		}},
 		"the winner deleted the key": {rival: func(w *world, _ *Object) { w.must(w.Delete(ctx, bucket, key, Condition{})) }},
@@ -123,7 +132,7 @@ func TestAPutIsNotAbsorbedByAWriteThatItsLedgerHadYetToHearOf(t *testing.T) {
 	w.put(key, "first")
 	behind := w.lagging()
 	behind.now = w.now
-	w.must(putHot(ctx, w.Catalog, w.object(key, "second", 1), Condition{}))
+	w.outrun(w.object(key, "second", 1))
 	third := w.object(key, "third", 1)
 	w.must(putHot(ctx, behind, third, Condition{}))
 	w.wantCurrent(third)
@@ -133,51 +142,82 @@ func TestAPutIsNotAbsorbedIntoABucketThatHasBecomeWriteOnce(t *testing.T) {
 	t.Parallel()
 	w := start(t, 1)
 	slow, _ := w.racing(func() {
-		w.must(putHot(ctx, w.Catalog, w.object(key, "winner", 1), Condition{}))
+		w.outrun(w.object(key, "winner", 1))
 		w.must(w.SetWriteOnce(ctx, bucket))
 	}, (*call).send)
 	w.put(key, "first")
 	w.want(putHot(ctx, slow, w.object(key, "loser", 1), Condition{}), ErrWriteOnce)
 }
 
-// A try that may overtake is given up. A later PUT is absorbed by a member of that try's round, which therefore does not end it.
-func TestATryThatWasGivenUpDoesNotLandOnAnAbsorbedPut(t *testing.T) {
+func TestAPutThatWasGivenUpAbsorbsNoLaterOne(t *testing.T) {
 	t.Parallel()
 	w := start(t, 1)
-	u := w.upload(key)
-	shareClock(w.Catalog)
-	w.put(key, "first")
-	member, err := w.Admit(ctx, bucket, key, Condition{})
-	w.must(err)
-	began := make(chan int64, 1)
-	began <- <-member.began
-	member.began = began
-
 	asked, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	var held *call
-	var tries int
-	late := w.gateway(func(sent *call) (*pb.TxnResponse, error) {
-		if !sent.writes() {
-			return sent.send()
-		} else if tries++; tries == 1 {
-			w.put(key, "rival")
-			return sent.send()
-		}
+	gone, _ := w.racing(giveUp, func(sent *call) (*pb.TxnResponse, error) {
 		held = sent
-		giveUp()
 		return nil, errLost
 	})
-	late.now = w.now
-	w.want(late.Commit(asked, bucket, w.object(key, "late", 1), Condition{}), ErrUnknown)
+	w.put(key, "first")
+	w.want(putHot(asked, gone, w.object(key, "given up", 1), Condition{}), ErrUnknown)
+	later, _ := w.racing(func() {
+		if r, err := held.send(); err != nil || !succeeded(r) {
+			t.Errorf("the try that was given up should land first: %v", err)
+		}
+	}, (*call).send)
+	own := w.object(key, "acknowledged", 1)
+	w.must(putHot(ctx, later, own, Condition{}))
+	w.wantCurrent(own)
+}
 
-	winner, now := w.object(key, "winner", 1), w.now
-	slow, _ := w.racing(func() { w.must(member.Commit(ctx, winner)) }, (*call).send)
-	w.now, slow.now = now, now
-	w.must(putHot(ctx, slow, w.object(key, "absorbed", 1), Condition{}))
-	w.wantCurrent(winner)
-	want := w.visible(u)
-	if _, err := held.send(); err != nil || !reflect.DeepEqual(w.visible(u), want) {
-		t.Errorf("it has landed on the later change: %v", err)
+// A try that may overtake is given up. A later PUT then loses to a member of that try's round, which leaves the round open.
+func TestATryThatWasGivenUpUndoesNoPutThatLostToItsRound(t *testing.T) {
+	t.Parallel()
+	for _, landsFirst := range []bool{false, true} {
+		w := start(t, 1)
+		shareClock(w.Catalog)
+		w.put(key, "first")
+		member, err := w.Admit(ctx, bucket, key, Condition{})
+		w.must(err)
+		began := make(chan int64, 1)
+		began <- <-member.began
+		member.began = began
+
+		asked, giveUp := context.WithCancel(ctx)
+		defer giveUp()
+		var held *call
+		var tries int
+		late := w.gateway(func(sent *call) (*pb.TxnResponse, error) {
+			if !sent.writes() {
+				return sent.send()
+			} else if tries++; tries == 1 {
+				w.put(key, "rival")
+				return sent.send()
+			}
+			held = sent
+			giveUp()
+			return nil, errLost
+		})
+		late.now = w.now
+		w.want(late.Delete(asked, bucket, key, Condition{}), ErrUnknown)
+
+		land := func() {
+			_, err := held.send()
+			w.must(err)
+		}
+		now := w.now
+		slow, _ := w.racing(func() {
+			w.put("another", "so that the member has seen something new")
+			w.must(member.Commit(ctx, w.object(key, "member", 1)))
+			if landsFirst {
+				land()
+			}
+		}, (*call).send)
+		w.now, slow.now = now, now
+		own := w.object(key, "acknowledged", 1)
+		w.must(putHot(ctx, slow, own, Condition{}))
+		land()
+		w.wantCurrent(own)
 	}
 }

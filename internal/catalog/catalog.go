@@ -33,7 +33,7 @@
 //	M                    the operators' settings of the cluster map (group 0)
 //	N second time        some key was changed under a date in this second. Each change removes the earlier seconds
 //	N turn hash          the round that the writers of a hot key are in, or in which an upload is being ended
-//	N blind hash         the name of a hot key that a PUT has overwritten without a condition
+//	N blind hash         a hot key that a PUT has overwritten without a condition, and the revision which that had seen
 //	N deleted hash       a cell: the date of the last delete of any key with this hash of two bytes
 //	N refused hash       a cell for the aborts, and for the writes that were stored and then refused
 //	N gone hash          a key's own mark: the date of its last delete, abort or refusal

@@ -94,8 +94,8 @@ func (e *entrant) await(ctx context.Context, g *group, clock func() time.Time, s
 	return errReread
 }
 
-// inRound makes a try keep to the rules above. A change that may not overtake is mostly refused after a lost race, so only its
-// later tries open a round.
+// inRound makes a try keep to the rules above. A change that may not overtake is mostly refused after a lost race, and one that may be
+// absorbed mostly needs no turn. So only their later tries open a round.
 func (s *replacement) inRound(t txn, b bucketRecord, seen snapshot) (txn, error) {
 	mayOvertake := s.mayOvertake(b, b.Versioning != Enabled)
 	if !mayOvertake && s.tries == mostStrictTries {
@@ -105,7 +105,7 @@ func (s *replacement) inRound(t txn, b bucketRecord, seen snapshot) (txn, error)
 	if s.cond.IfMatch == "*" { // which is all that it asks of a version that it overtakes
 		t.when = append(t.when, clientv3.Compare(clientv3.ModRevision(objectKey(s.bucket, s.key)), ">", 0))
 	}
-	if mayOvertake || s.tries > 0 {
+	if mayOvertake && !s.absorbable(b) || s.tries > 0 {
 		t.otherwise = []clientv3.Op{s.openRound(roundOf(s.bucket, s.key), s.c.now())}
 	}
 	s.tries++
@@ -137,12 +137,6 @@ func (e *entrant) keepTo(t txn, row string, round *keyValue) txn {
 		t.then = append(t.then, clientv3.OpDelete(row))
 	}
 	return t
-}
-
-// endRoundUnlessMember is keepTo for a change that needs no turn, and so does not care which round there is.
-func (e *entrant) endRoundUnlessMember(row string) clientv3.Op {
-	member := clientv3.Compare(clientv3.CreateRevision(row), ">", e.began)
-	return clientv3.OpTxn([]clientv3.Cmp{member}, nil, []clientv3.Op{clientv3.OpDelete(row)})
 }
 
 func sameRound(row string, round *keyValue) clientv3.Cmp {
