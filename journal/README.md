@@ -86,7 +86,7 @@ These twelve decisions shape the rest. In this order they take about two hours.
 | [overload](overload.md) | A gateway refuses excess requests at once, and admits as many as can finish in their usual time. |
 | [slow-peers](slow-peers.md) | One estimate of each peer's delay, from probes that need no disk, sends reads, writes and the log round late sites, gateways and ledgers. |
 | [recoding](recoding.md) | What was written on three sites during an outage is copied to four, one write at a time. |
-| [hot-keys](hot-keys.md) | A PUT that loses a race to another plain PUT counts as made just before it, and needs no second try. |
+| [hot-keys](hot-keys.md) | A PUT that loses a race to another plain PUT counts as made just before it, if that was still wanted. So none needs a third try. |
 
 ## Repair
 

@@ -886,5 +886,5 @@ Four pages' budgets of words grew by 50 or 100, for new topics, and that of `doc
 
 | test | change, and its second reading |
 |---|---|
-| `TestATryThatFollowsALostRaceUndoesNoLaterChange` | Where a PUT loses twice, the second rival has `If-Match: *`. A blind one now [absorbs](hot-keys.md) it, and leaves no third try to hold back. `TestATryThatWasGivenUpDoesNotLandOnAnAbsorbedPut` covers the new path. |
+| `TestATryThatFollowsALostRaceUndoesNoLaterChange` | Where a PUT loses twice, the second rival has `If-Match: *`. A blind one now [absorbs](hot-keys.md) it, and leaves no third try to hold back. `TestATryThatWasGivenUpUndoesNoPutThatLostToItsRound` covers the new path. |
 | `TestSparesOutlastASiteARackAndANode`, `TestASitesRebuildKeepsToItsPlanUnderANewLeader` | Stricter: the first no longer waits 65 s before it erases the ledgers, and the second has lost its mark. |

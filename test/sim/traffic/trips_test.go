@@ -41,7 +41,6 @@ func TestWritersOfOneKeyTakeTwoTriesAtMost(t *testing.T) {
 		c.Must(together.Err())
 		fixture.AtMost(t, "the median PUT of its own key, in round trips", apart.Summary().P50/tripMs, 5.5)
 		fixture.AtMost(t, "the median PUT of the hot key, in round trips", together.Summary().P50/tripMs, 9.5)
-		t.Logf("%+v", together.Summary())
 
 		var lastBegan time.Time
 		for _, s := range together {
