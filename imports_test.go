@@ -47,7 +47,7 @@ var layers = []struct {
 	{edge, "etcd/fence node/queue node/witness ledger/lsm"},
 	{edge, "ledger/kv"},
 	{edge, "base/atomicfile rpc/route rpc/failover ops/web node/store catalog ops/metrics ledger/wal"},
-	{edge, "rpc/pki meta/disk ops/explain ops/undelete logbook gateway/checksum ledger/etcdapi ledger/archive"},
+	{edge, "rpc/pki meta/disk ops/explain ops/importer ops/undelete logbook gateway/checksum ledger/etcdapi ledger/archive"},
 	{edge, "ledger rpc/wire etcd/etcdport gateway/s3 ops/console"},
 	{edge, "rpc/protocol etcd/etcdclient meta"},
 	{edge, "control/billing control/clock control/ringkeeper control/edition stripeio/gather stripeio/listing stripeio/census clustermap"},

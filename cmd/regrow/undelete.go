@@ -46,10 +46,15 @@ func (c *undeleteCmd) job(now time.Time) (*undelete.Job, error) {
 		return nil, fmt.Errorf("%q names no bucket; write it as BUCKET or BUCKET/PREFIX", c.Within)
 	case strings.HasSuffix(j.Prefix, "*"):
 		return nil, fmt.Errorf("a prefix is not a pattern; write %s", shellWord(strings.TrimRight(c.Within, "*")))
-	case c.Endpoint != "" && !strings.HasPrefix(c.Endpoint, "https://") && !strings.HasPrefix(c.Endpoint, "http://"):
-		return nil, fmt.Errorf("--endpoint: %q is no URL; write it like https://s3.example.org", c.Endpoint)
 	}
-	return j, nil
+	return j, checkEndpoint(c.Endpoint)
+}
+
+func checkEndpoint(url string) error {
+	if url != "" && !strings.HasPrefix(url, "https://") && !strings.HasPrefix(url, "http://") {
+		return fmt.Errorf("--endpoint: %q is no URL; write it like https://s3.example.org", url)
+	}
+	return nil
 }
 
 func (c *undeleteCmd) Run(ctx context.Context) error {

@@ -15,7 +15,7 @@ type Properties struct {
 
 // DescribeAlike says that a version has these headers and tags.
 func (p Properties) DescribeAlike(o *Object) bool {
-	return encode(p.Headers) == encode(o.Headers) && slices.Equal(p.Tags, o.Tags)
+	return encode(p.Headers) == encode(o.Headers.Own()) && slices.Equal(p.Tags, o.Tags)
 }
 
 // Meta is what a stripe's label says of its version, so that a restore can bring that back, and a gateway can tell whether it may be

@@ -22,8 +22,10 @@ const clocksDiffer = 10 * time.Second
 // check says whether a key whose version is old (nil if absent) may be replaced or deleted.
 func (cond Condition) check(b bucketRecord, old *Object) error {
 	switch {
-	case cond.Basis != Basis{} && b.Versioning != Enabled:
+	case cond.Basis != Basis{} && b.Versioning != Enabled, cond.Import != Import{} && b.Versioning == Suspended:
 		return ErrNotEnabled
+	case b.Versioning == Unversioned && !cond.Import.follows(old):
+		return ErrPrecondition
 	case cond.Still != nil && (old == nil || !old.sameAs(cond.Still) || !slices.Equal(old.Tags, cond.Still.Tags)):
 		return ErrReplaced
 	case old == nil && cond.IfMatch != "":

@@ -37,6 +37,9 @@ type Headers struct {
 	CacheControl       string            `cbor:"5,keyasint,omitempty"`
 	Expires            string            `cbor:"6,keyasint,omitempty"`
 	User               map[string]string `cbor:"7,keyasint,omitempty"`
+
+	// Imported is here since it goes wherever the headers do: into the upload, the label and the record.
+	Imported Imported `cbor:"8,keyasint,omitzero"`
 }
 
 // Checksum is an S3 checksum, kept as given. The zero value means none.
@@ -106,14 +109,17 @@ type Condition struct {
 	IfMatch  string // an ETag without quotes, or "*" for any; ErrNoSuchKey if the key is absent
 	AddOnly  bool   // the writer may replace nothing; ErrAddOnly if the key exists
 	// Still is a version that the writer has read, and that the key must still have; else ErrReplaced. It may have been recoded.
-	Still *Object
-	Basis Basis
+	Still  *Object
+	Basis  Basis
+	Import Import // unless it is zero, ErrPrecondition if the key has changed since its last step
 	// BypassGovernance lets a delete remove a version that is retained in that mode.
 	BypassGovernance bool
 }
 
 // Matches says that the change needs something to be there, so that a restore must not take a free key for its own.
-func (cond Condition) Matches() bool { return cond.IfMatch != "" || cond.Basis != Basis{} }
+func (cond Condition) Matches() bool {
+	return cond.IfMatch != "" || cond.Basis != Basis{} || cond.Import.After != 0
+}
 
 // TagCondition is the part of a Condition that an upload can keep.
 type TagCondition struct {

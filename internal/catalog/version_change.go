@@ -100,7 +100,7 @@ func (s *replacement) addVersion(ctx context.Context, next *Object, b bucketReco
 	}
 	old, err := decodeObject(s.key, h.current)
 	if err == nil {
-		err = s.cond.check(b, old)
+		err = cmp.Or(s.cond.check(b, old), s.checkImport(h))
 	}
 	if err != nil {
 		return t, err
@@ -110,7 +110,7 @@ func (s *replacement) addVersion(ctx context.Context, next *Object, b bucketReco
 		return t, err
 	}
 	if next == nil {
-		next = &Object{Key: s.key, DeleteMarker: true}
+		next = &Object{Key: s.key, DeleteMarker: true, Headers: Headers{Imported: s.cond.Import.Imported}}
 	}
 	id, fresh := s.chooseID(next, b)
 	inRound := s.tries > 0 && seen.first(seenRound) != nil
@@ -160,7 +160,7 @@ func (s *replacement) addVersion(ctx context.Context, next *Object, b bucketReco
 // cover keeps a key's newest version under the next. Its record moves to v if it is only under o.
 func (s *replacement) cover(o, next *Object) []clientv3.Op {
 	// It may be current again one day, when nothing else recalls the version with which it shared its second.
-	shared := next.secondShared && !o.secondShared && o.Modified.Unix() == next.Modified.Unix()
+	shared := next.secondShared && !o.secondShared && o.Date().Unix() == next.Date().Unix()
 	o.secondShared = o.secondShared || shared
 	switch {
 	case o.rank == 0:

@@ -44,7 +44,7 @@ func (c *Catalog) ListVersions(ctx context.Context, bucket string, q Query) (*Pa
 func dateInOrder(versions []*Object) {
 	var older *Object
 	for _, o := range slices.Backward(versions) {
-		o.Listed = o.Modified
+		o.Listed = o.Date()
 		if older != nil && older.Key == o.Key && older.Listed.Unix() == o.Listed.Unix() && !older.Listed.Before(o.Listed) {
 			step := time.Millisecond
 			if older.Listed.Add(step).Unix() != o.Listed.Unix() { // a version must keep the second that a HEAD gives
@@ -67,7 +67,7 @@ func (c *Catalog) olderOfSameSecond(ctx context.Context, bucket string, o *Objec
 			return older, err
 		}
 		for _, kv := range seen.all(0) {
-			if last, _ = decodeObject(o.Key, kv); last == nil || last.Modified.Unix() != o.Modified.Unix() {
+			if last, _ = decodeObject(o.Key, kv); last == nil || last.Date().Unix() != o.Date().Unix() {
 				return older, nil
 			}
 			older = append(older, last)

@@ -32,7 +32,7 @@ func (r *request) preconditions(prefix string) preconditions {
 func (p preconditions) check(o *catalog.Object, version string) error {
 	changedSince, byID := o.ChangedSince, writtenVersion(version) != ""
 	if byID { // which has never named another
-		changedSince = o.Modified.Truncate(time.Second).After
+		changedSince = o.Date().Truncate(time.Second).After
 	}
 	if p.match != "" {
 		if !listsTag(p.match, o.ETag()) {
@@ -87,7 +87,7 @@ func listsTag(list, etag string) bool {
 func unquoted(etag string) string { return strings.Trim(etag, `" `) }
 
 // condition reads the conditional headers of a write or a delete, which the catalog checks as it commits.
-func (r *request) condition() (catalog.Condition, error) {
+func (s *server) condition(r *request) (_ catalog.Condition, err error) {
 	p := r.preconditions("")
 	c := catalog.Condition{IfMatch: unquoted(p.match), AddOnly: !r.may(write, r.key)}
 	c.Basis = catalog.Basis{Newest: r.header(catalog.NewestHeader), Kept: r.header(catalog.KeptHeader)}
@@ -105,8 +105,13 @@ func (r *request) condition() (catalog.Condition, error) {
 		return c, notImplemented("changes on condition of a list of tags")
 	case r.hasHeader("If-Match") && c.IfMatch == "":
 		return c, errNoMatch // no object has an empty tag
+	case !r.hasHeader(catalog.ImportHeader):
+		return c, nil
+	case r.caller != rootKey || r.permits != nil: // or any writer could backdate an object
+		return c, errAccessDenied
 	}
-	return c, nil
+	c.Import, err = catalog.ParseImport(r.header(catalog.ImportHeader))
+	return c, cmp.Or(s.Catalog.Upgraded(), err)
 }
 
 // longestTag is more than any ETag has.

@@ -13,7 +13,7 @@ import (
 const maxBatch = 1000
 
 func (s *server) deleteObject(r *request) error {
-	condition, err := r.condition()
+	condition, err := s.condition(r)
 	if err != nil {
 		return err
 	}

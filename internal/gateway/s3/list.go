@@ -134,7 +134,7 @@ type objectEntry struct {
 
 func newObjectEntry(key keyText, o *catalog.Object, owner *owner) objectEntry {
 	return objectEntry{
-		Key: key, LastModified: xmlTime(o.Modified), ETag: quoted(o.ETag()),
+		Key: key, LastModified: xmlTime(o.Date()), ETag: quoted(o.ETag()),
 		ChecksumAlgorithm: o.Checksum.Algorithm, ChecksumType: checksumType(o.Checksum),
 		Size: o.Size, StorageClass: storageClass, Owner: owner,
 	}

@@ -218,7 +218,7 @@ func (s *server) headObject(r *request) error {
 
 func (r *request) identify(o *catalog.Object) {
 	r.set("ETag", quoted(o.ETag()))
-	r.set("Last-Modified", o.Modified.UTC().Format(http.TimeFormat))
+	r.set("Last-Modified", o.Date().UTC().Format(http.TimeFormat))
 	if r.signed() { // others cannot read by it
 		r.set(versionHeader, o.VersionID)
 	}

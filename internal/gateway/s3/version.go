@@ -138,7 +138,7 @@ func (r *request) missing(err error) error {
 		return err
 	}
 	r.set("Allow", http.MethodDelete)
-	r.set("Last-Modified", deleted.Marker.Modified.UTC().Format(http.TimeFormat))
+	r.set("Last-Modified", deleted.Marker.Date().UTC().Format(http.TimeFormat))
 	return refusal(http.StatusMethodNotAllowed, "MethodNotAllowed", "That version is a delete marker.")
 }
 

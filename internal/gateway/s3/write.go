@@ -184,10 +184,11 @@ func (s *server) admit(r *request) (p catalog.Properties, a *catalog.Admission, 
 	} else if p.Lock, err = r.headerLock(); err != nil {
 		return p, nil, err
 	}
-	c, err := r.condition()
+	c, err := s.condition(r)
 	if err != nil {
 		return p, nil, err
 	}
+	p.Imported = c.Import.Imported
 	if a, err = s.Catalog.Admit(r.ctx, r.bucket, r.key, c); err != nil {
 		return p, nil, err
 	}
@@ -385,7 +386,7 @@ func (s *server) copyOnce(r *request, from objectName, keep kept, checksum claim
 	was := original.object
 	admission.IsCopy = true
 	if keep.headers {
-		p.Headers = was.Headers
+		p.Headers = was.Headers.Own()
 	}
 	if keep.tags {
 		p.Tags = was.Tags

@@ -86,5 +86,5 @@ func (h *history) needsCopy() bool {
 // alike holds for a version and its copy, so that a second run finds nothing to do.
 func alike(a, b *catalog.Object) bool {
 	sameCRC := a.CRC == b.CRC || a.CRC == 0 || b.CRC == 0 // the first release kept none
-	return sameCRC && a.ETag() == b.ETag() && a.Size == b.Size && reflect.DeepEqual(a.Headers, b.Headers) && slices.Equal(a.Tags, b.Tags)
+	return sameCRC && a.ETag() == b.ETag() && a.Size == b.Size && reflect.DeepEqual(a.Headers.Own(), b.Headers.Own()) && slices.Equal(a.Tags, b.Tags)
 }

@@ -1,0 +1,30 @@
+# Importing a bucket
+
+**Problem.** Moving in with rclone lost dates, multipart ETags, tags, checksums and old versions. Its check could prove a multipart object only by reading the source again.
+
+## The old date
+
+| option | |
+|---|---|
+| Set `Modified` | Restores, `undelete`, recoding and the order of racing writes go by it. A lifecycle rule would erase a bucket as it arrived, and a default retention would be over before it began. |
+| User metadata, as rclone does | Only rclone would see it. |
+| **A field of its own, which is only shown** | It lies in the headers, so the upload, the label, packing and a restore carry it with no code of theirs. A copy drops it. |
+
+Conditional reads go by the date that is shown. The record already said until when a key may have shown a later date, so an import after a delete gives no false 304. Only the first key may set the field, since it backdates an object.
+
+## Where a run goes on
+
+A file of progress can be lost, or be of another bucket's life. So each copy has a hash of its original's id, ETag and date, and versions are copied oldest first: the newest one here says how far its key has come.
+The two listings are walked side by side, so a key that is done costs no call. A source that lists in another order costs one for each key that is out of place.
+
+That listing may be hours old when a key's turn comes. `If-Match` would not do as the guard: a client may write the same bytes with other headers, and a delete marker has no ETag. So each change names the hash that it must follow, and the commit checks it. The same check makes a lost answer, and two runs at once, harmless.
+
+## Proof
+
+A whole object goes with its ETag as `Content-MD5`, so the gateway refuses other bytes. A multipart one is cut where `HEAD ?partNumber` says, and is completed only if its parts' MD5s give the ETag. The command itself hashes nothing and keeps no object in memory. Guessing a part's size where the source does not tell it was not built.
+
+The source is read without the SDK's client. That gives versions and delete markers in two lists, and S3's dates have whole seconds, so their order would be lost.
+
+## Left open
+
+A large object that is broken off begins again. Tags and locks that change later leave no trace in a listing, so a second run misses them. Keys that the source has lost are named and not deleted.
