@@ -9,6 +9,7 @@ import (
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
@@ -27,6 +28,11 @@ type node struct {
 	clients float64
 	slots   map[slotKey]Usage
 	spares  []Usage
+
+	owed, askedSince int64 // see backlog
+
+	kept      []stripe.ID
+	keptBytes int64
 
 	verified health.Boot                 // the last boot whose slots were all compared with their peers'
 	marks    int                         // its unverified slots
@@ -115,6 +121,8 @@ func (e NodePolled) applyTo(c *Core) {
 		n.beside -= s.Bytes
 	}
 	c.noteBatches(n, e.Rebuilding)
+	n.owed, n.askedSince = min(max(e.Owed, 0), c.diskQueue()*2), 0
+	c.noteKept(n, e.Kept, e.KeptBytes)
 	c.noteSlots(n, e.Slots)
 	c.noteSpares(n, e.Spares)
 	if e.Boot != n.boot {
