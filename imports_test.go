@@ -43,7 +43,7 @@ var layers = []struct {
 	{pure, "healer/schedule healer/spares healer/progress ops/forecast ops/monitor"},
 	{pure, "healer/core ops/change"},
 
-	{edge, "base/detach base/diskerr etcd/access etcd/ledgerapi gateway/diskcache gateway/underway"},
+	{edge, "base/detach base/diskerr node/drive etcd/access etcd/ledgerapi gateway/diskcache gateway/underway"},
 	{edge, "etcd/fence node/queue node/witness ledger/lsm"},
 	{edge, "ledger/kv"},
 	{edge, "base/atomicfile rpc/route rpc/failover ops/web node/store catalog ops/metrics ledger/wal"},

@@ -36,7 +36,7 @@ func TestThePackageHasThisReleaseAndUnitsThatSystemdAccepts(t *testing.T) {
 	}
 
 	units, _ := filepath.Glob(root + "/usr/lib/systemd/system/*.service")
-	if len(units) != 6 {
+	if len(units) != 7 {
 		t.Fatalf("it has the units %v", units)
 	}
 	output(t, "sh", "-c", "cp -r /usr/lib/systemd/system/*.target "+root+"/usr/lib/systemd/system")

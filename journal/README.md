@@ -59,6 +59,7 @@ These twelve decisions shape the rest. In this order they take about two hours.
 | [grants](grants.md) | Keys can be limited to a prefix or to adding, and a public bucket is one more key. |
 | [giving-access](giving-access.md) | A policy can only take away from a key, and temporary credentials are not stored. |
 | [import](import.md) | An imported version carries its old date and names its original, and goes only on top of the one before it. |
+| [dense-machines](dense-machines.md) | One command runs a process for each disk, and processes fetch certificates for the keys that they have. |
 | [usage](usage.md) | A bucket's usage is counted by following etcd's history, so a commit costs no more. |
 | [versions](versions.md) | A key has all its versions in one range, and a copy of the newest serves plain reads and listings. |
 | [two-doors](two-doors.md) | One function removes a version, and one amends its record in place. |

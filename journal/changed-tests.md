@@ -888,3 +888,5 @@ Four pages' budgets of words grew by 50 or 100, for new topics, and that of `doc
 |---|---|
 | `TestATryThatFollowsALostRaceUndoesNoLaterChange` | Where a PUT loses twice, the second rival has `If-Match: *`. A blind one now [absorbs](hot-keys.md) it, and leaves no third try to hold back. `TestATryThatWasGivenUpDoesNotLandOnAnAbsorbedPut` covers the new path. |
 | `TestSparesOutlastASiteARackAndANode`, `TestASitesRebuildKeepsToItsPlanUnderANewLeader` | Stricter: the first no longer waits 65 s before it erases the ledgers, and the second has lost its mark. |
+| `TestThePackageHasThisReleaseAndUnitsThatSystemdAccepts` | It wants seven units, with `regrow-nodes`. |
+| `TestTheCallsOfEachReleaseAreUnderstood` | A check-in's answer now embeds the edition that it was. Its example is filled as before, and is still compared with the recordings. |

@@ -5,9 +5,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/ops/admin"
+	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
@@ -25,8 +29,8 @@ type certsRenewCmd struct {
 }
 
 func (*certsRenewCmd) Help() string {
-	return "Run it where pki/authority is kept, then copy each pki/identity/NAME to its machine. Running processes " +
-		"use a new certificate from their next connection on. Those that your own authority signed are left alone.\n\n" +
+	return "Run it where pki/authority is kept. Processes keep their keys, fetch the new certificates from their healers, and use them from " +
+		"their next connection on. The console's must be copied by hand. Those that your own authority signed are left alone.\n\n" +
 		example("regrow certs renew --cluster tidewater/cluster.yaml",
 			"regrow certs renew --cluster tidewater/cluster.yaml --within 2160h")
 }
@@ -55,12 +59,37 @@ func (c *certsRenewCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.print(map[string]any{"issued": issued}, func(w io.Writer) {
+	waiting, err := c.offer(ctx)
+	if err != nil {
+		return err
+	}
+	return c.print(map[string]any{"issued": issued, "waiting": append([]string{}, waiting...)}, func(w io.Writer) {
 		if len(issued) == 0 {
 			fmt.Fprintln(w, "Every process has a certificate, and none is due.")
-			return
+		} else {
+			fmt.Fprintf(w, "Issued %d certificates, good until %s.\n", len(issued), issued[0].Expires.Format(time.DateOnly))
 		}
-		fmt.Fprintf(w, "Issued %d certificates, good until %s. Copy each pki/identity/NAME to its machine.\n",
-			len(issued), issued[0].Expires.Format(time.DateOnly))
+		switch {
+		case cluster.Edition.ClusterFormat() < release.ThirdFormat:
+			fmt.Fprintln(w, "Until `regrow upgrade finish`, processes cannot fetch them. Copy each new pki/identity/NAME to its machine.")
+		case len(waiting) > 0:
+			fmt.Fprintf(w, "%d have not taken theirs: %s. One that is down will when it starts, unless its own has run out. "+
+				"For any other, read its log, or copy its pki/identity/NAME to its machine.\n", len(waiting), report.Some(waiting))
+		default:
+			fmt.Fprintln(w, "All processes have taken theirs.")
+		}
+		if slices.ContainsFunc(issued, func(i pki.Issued) bool { return i.Name == string(topology.Console) }) {
+			fmt.Fprintln(w, "Copy pki/identity/console to the console's machine.")
+		}
 	})
+}
+
+// offer names the processes that lack their certificates.
+func (c *certsRenewCmd) offer(ctx context.Context) ([]string, error) {
+	client, err := admin.OpenOffline(c.keys())
+	if err != nil {
+		return nil, fmt.Errorf("the certificates are issued, but cannot be sent: %w", err)
+	}
+	defer client.Close()
+	return client.OfferCertificates(ctx), nil
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/control/edition"
+	"github.com/regrow-archive/regrow/internal/node/drive"
 	"github.com/regrow-archive/regrow/internal/ops/metrics"
 	"github.com/regrow-archive/regrow/internal/ops/web"
 	"github.com/regrow-archive/regrow/internal/role"
@@ -89,10 +90,14 @@ func (f roleFlags) run(ctx context.Context, want topology.Role) error {
 }
 
 func (f roleFlags) open(ctx context.Context, want topology.Role) (*role.Process, error) {
-	return role.Open(ctx, role.Config{
+	c := role.Config{
 		PKI: f.PKI, Name: f.Name, Role: want, Dir: f.Dir, Listen: f.listen, Log: f.logger(),
 		ProcessorUse: metrics.ProcessorUse(),
-	})
+	}
+	if want == topology.Node {
+		c.Drive = drive.Under(f.Dir)
+	}
+	return role.Open(ctx, c)
 }
 
 // serve gives the whole program to one process.

@@ -6,15 +6,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
 
-type nodeCmd struct{ roleFlags }
-
-func (*nodeCmd) Help() string {
-	return "An empty folder is formatted. After every start, the node's slots are compared with their peers'.\n\n" +
-		example("regrow node --name a-node001 --dir /srv/regrow/a-node001")
-}
-
-func (c *nodeCmd) Run(ctx context.Context) error { return c.run(ctx, topology.Node) }
-
 type gatewayCmd struct{ roleFlags }
 
 func (*gatewayCmd) Help() string {

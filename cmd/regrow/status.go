@@ -102,6 +102,7 @@ func (c *statusCmd) show(sample monitor.Sample) error {
 		printBacklogs(w, s.Backlogs)
 		printRunning(w, s)
 		printRacks(w, s.Sites)
+		printDrives(w, s.Sites)
 		printMargins(w, s)
 		printRepairs(w, s)
 		printLinks(w, sample.Flows, c.Watch)
@@ -198,6 +199,26 @@ func printRacks(w io.Writer, sites []report.Site) {
 			}
 			row(w, site.Name, rack.Name, monitor.Census(states), units.Bytes(used), strings.Join(unwell, ", "))
 		}
+	}
+}
+
+// printDrives is for whoever has to pull one. The JSON has those of all nodes.
+func printDrives(w io.Writer, sites []report.Site) {
+	var unwell []report.Node
+	for _, site := range sites {
+		for _, n := range site.Nodes {
+			if n.State != "up" && n.Drive.Device != "" {
+				unwell = append(unwell, n)
+			}
+		}
+	}
+	if len(unwell) == 0 {
+		return
+	}
+	fmt.Fprintln(w, "\nDisks of the nodes that are not simply up")
+	row(w, "node", "state", "device", "serial number")
+	for _, n := range unwell {
+		row(w, n.Name, n.State, n.Drive.Device, n.Drive.Serial)
 	}
 }
 

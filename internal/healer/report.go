@@ -164,6 +164,9 @@ func (h *leader) reportProcesses(r *protocol.SiteReport, asked time.Time, detail
 			Used: w.node.Used, Capacity: p.Capacity, DiskBytes: w.meter.Totals.DiskBytes,
 		}
 		r.Site.States[n.State]++
+		if detail && h.Desk != nil {
+			n.Drive = h.Desk.Drive(p.Name)
+		}
 		if detail {
 			r.Site.Nodes = append(r.Site.Nodes, n)
 		}

@@ -21,6 +21,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/base/random"
 	"github.com/regrow-archive/regrow/internal/catalog"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/clustermap"
@@ -53,6 +54,7 @@ type Config struct {
 	Wall         clock.Wall                          // nil is the machine's
 	Inventory    func(node.Inventory) node.Inventory // for a node of a full-size lab
 	ProcessorUse func() float32                      // for a node; nil if they take no time
+	Drive        report.Drive                        // for a node
 	Seed         random.Seed                         // zero, unless it is simulated
 	Unencrypted  bool                                // for a gateway: see ringkeeper.Config
 	Log          *slog.Logger
@@ -103,7 +105,7 @@ func Open(ctx context.Context, c Config) (*Process, error) {
 		cluster.Meter = p.counter
 		go p.counter.Run(ctx, p.Identity)
 	}
-	go func() { p.left <- held.Follow(ctx, cluster, p.Self, p.Identity) }()
+	go func() { p.left <- held.Follow(ctx, cluster, p.Self, p.Identity, c.Drive) }()
 	return p, nil
 }
 
@@ -206,6 +208,9 @@ func (p *Process) node(ctx context.Context) error {
 	l, err := p.Listen(p.Self.Addr)
 	if err != nil {
 		return err
+	}
+	if p.Drive != (report.Drive{}) {
+		p.Log.Info("using a disk", "device", p.Drive.Device, "serial", p.Drive.Serial)
 	}
 	return node.Run(ctx, l, node.Config{
 		Cluster: p.Cluster, Self: p.Self, Identity: p.Identity, Dir: p.Dir, FS: p.FS, Log: p.Log, SetHealth: p.Metrics.SetHealth,

@@ -18,7 +18,7 @@ func Expiring(whose string, expires, now time.Time) []Problem {
 	}
 	p := Problem{
 		Kind: Certificate, Severity: Warning, Subject: whose,
-		Action: "Run `regrow certs renew` where the authority is kept, and copy each pki/identity/NAME to its machine. " +
+		Action: "Run `regrow certs renew` where the authority is kept, and copy pki/identity/NAME to the machine of any process that it names. " +
 			"If your own authority signed it, renew it there. Running processes pick it up.",
 	}
 	verb := "runs"

@@ -272,8 +272,22 @@ type Node struct {
 	Used      int64  `json:"used_bytes"`
 	Capacity  int64  `json:"capacity_bytes"`
 	DiskBytes int64  `json:"repair_disk_bytes"` // since the node started
+	Drive     Drive  `json:"drive,omitzero" cbor:",omitzero"`
 
 	health.Node
+}
+
+// Drive is the disk under a node's folder, as it was when the node started.
+type Drive struct {
+	Device string `json:"device"`
+	Serial string `json:"serial"` // empty if the machine does not tell
+}
+
+func (d Drive) String() string {
+	if d.Serial == "" {
+		return d.Device
+	}
+	return d.Device + ", serial " + d.Serial
 }
 
 // Answers says that the node answers when it is called. The zero value stands for one that nobody reports on, and does not.

@@ -32,12 +32,9 @@ var ErrRemoved = errors.New("the process has been taken out of the topology")
 
 // Follow keeps a process checked in with all its site's healers, until ctx ends or the process is removed.
 // It began with the topology started.
-func (h *Holder) Follow(ctx context.Context, started *topology.Cluster, self *topology.Process, id *pki.Identity) error {
+func (h *Holder) Follow(ctx context.Context, started *topology.Cluster, self *topology.Process, id *pki.Identity, drive report.Drive) error {
 	client := wire.NewClient(h.Cluster, self.Site, id)
 	defer client.Close()
-	certificates := func(q *protocol.CheckInRequest) {
-		q.Expires, q.RefusedCertificate = unservedNotAfter(h.Cluster(), self, id), id.Refused()
-	}
 	var callers sync.WaitGroup
 	defer callers.Wait()
 	ctx, stop := context.WithCancel(ctx)
@@ -57,7 +54,7 @@ func (h *Holder) Follow(ctx context.Context, started *topology.Cluster, self *to
 		if now.cluster.Process(self.Name) == nil {
 			return fmt.Errorf("%w, by version %d; disable its unit", ErrRemoved, e.Version)
 		}
-		q := protocol.CheckInRequest{Edition: e.EditionID, Runs: running(e)}
+		q := protocol.CheckInRequest{Edition: e.EditionID, Runs: running(e), Drive: drive}
 		q.Runs.Restart = strings.Join(topology.Pending(started, now.cluster, self), ", ")
 		calls, end := context.WithCancel(ctx)
 		for _, healer := range now.cluster.Sites[self.Site].Healers {
@@ -67,7 +64,7 @@ func (h *Holder) Follow(ctx context.Context, started *topology.Cluster, self *to
 				}
 			}
 			callers.Go(func() {
-				pace.Every(calls, retryAfter, func() { h.checkIn(calls, client, healer, q, certificates, outcome) })
+				pace.Every(calls, retryAfter, func() { h.checkIn(calls, client, healer, self, id, q, outcome) })
 			})
 		}
 		select {
@@ -96,11 +93,11 @@ func unservedNotAfter(c *topology.Cluster, self *topology.Process, id *pki.Ident
 }
 
 // checkIn makes one call after another, until one fails or brings an edition.
-func (h *Holder) checkIn(ctx context.Context, client *wire.Client, healer *topology.Process, q protocol.CheckInRequest,
-	certificates func(*protocol.CheckInRequest), outcome func(error),
+func (h *Holder) checkIn(ctx context.Context, client *wire.Client, healer, self *topology.Process, id *pki.Identity,
+	q protocol.CheckInRequest, outcome func(error),
 ) {
 	for {
-		certificates(&q)
+		q.Expires, q.RefusedCertificate = unservedNotAfter(h.Cluster(), self, id), id.Refused()
 		limited, cancel := context.WithTimeout(ctx, callLimit)
 		later, err := protocol.CheckIn.Call(limited, client, wire.Control, healer, &q)
 		cancel()
@@ -108,8 +105,10 @@ func (h *Holder) checkIn(ctx context.Context, client *wire.Client, healer *topol
 		if err != nil {
 			return
 		} else if later.Version != 0 {
-			_ = h.Consider(*later)
+			_ = h.Consider(later.Edition)
 			return
+		} else if later.Renewal != nil {
+			q.Renewal = h.takeRenewal(id, later.Renewal)
 		}
 	}
 }
@@ -118,19 +117,25 @@ func (h *Holder) checkIn(ctx context.Context, client *wire.Client, healer *topol
 type Desk struct {
 	held *Holder
 
-	mu    sync.Mutex
-	heard map[string]*visit // by caller, who is in the topology
+	mu       sync.Mutex
+	heard    map[string]*visit       // by caller, who is in the topology
+	drives   map[string]report.Drive // they outlast the visits, since they are wanted once a node is dead
+	renewals map[string]renewal
+	offered  chan struct{} // is closed when those change
 }
 
 type visit struct {
 	report.Runs
 	expires int64
 	refused bool // a certificate
+	renewal protocol.RenewalSeen
 	at      time.Time
 }
 
 // NewDesk returns a desk that has heard from nobody.
-func NewDesk(held *Holder) *Desk { return &Desk{held: held, heard: make(map[string]*visit)} }
+func NewDesk(held *Holder) *Desk {
+	return &Desk{held: held, heard: map[string]*visit{}, drives: map[string]report.Drive{}, renewals: map[string]renewal{}, offered: make(chan struct{})}
+}
 
 // Serve adds the desk's calls to a server. They are held no longer than open lasts.
 func (d *Desk) Serve(open context.Context, s *wire.Server) {
@@ -139,18 +144,22 @@ func (d *Desk) Serve(open context.Context, s *wire.Server) {
 		err := d.held.Take(*e)
 		return d.held.Cluster().Edition.IfAfter(e.EditionID), err
 	})
-	protocol.CheckIn.Handle(s, func(ctx context.Context, q *protocol.CheckInRequest) (*topology.Edition, error) {
-		if len(q.Runs.Version)+len(q.Runs.Commit)+len(q.Runs.Restart) > mostSaid {
+	protocol.OfferRenewals.Handle(s, d.offer)
+	protocol.CheckIn.Handle(s, func(ctx context.Context, q *protocol.CheckInRequest) (*protocol.CheckedIn, error) {
+		if len(q.Runs.Version)+len(q.Runs.Commit)+len(q.Runs.Restart)+len(q.Drive.Device)+len(q.Drive.Serial) > mostSaid {
 			return nil, errors.New("a check-in is too long")
 		}
-		caller, v := wire.Caller(ctx), &visit{q.Runs.Plain(), q.Expires, q.RefusedCertificate, time.Now()}
+		caller, v := wire.Caller(ctx), &visit{q.Runs.Plain(), q.Expires, q.RefusedCertificate, q.Renewal, time.Now()}
 		d.mu.Lock()
 		if d.runs(caller).Topology <= v.Topology { // calls can overtake each other
 			d.heard[caller] = v
+			d.drives[caller] = report.Drive{Device: report.Plain(q.Drive.Device), Serial: report.Plain(q.Drive.Serial)}
 		}
 		d.mu.Unlock()
-		if now := d.held.current.Load(); !now.cluster.Edition.After(q.Edition) {
+		unseen, offered := d.unseen(caller, q.Renewal)
+		if now := d.held.current.Load(); unseen == nil && !now.cluster.Edition.After(q.Edition) {
 			select {
+			case <-offered: // its next call finds out whether that is for it
 			case <-now.replaced:
 			case <-time.After(holdFor):
 			case <-open.Done():
@@ -161,8 +170,15 @@ func (d *Desk) Serve(open context.Context, s *wire.Server) {
 				maps.DeleteFunc(d.heard, func(_ string, last *visit) bool { return last == v })
 			}
 		}
-		return d.held.Cluster().Edition.IfAfter(q.Edition), nil
+		return &protocol.CheckedIn{Edition: *d.held.Cluster().Edition.IfAfter(q.Edition), Renewal: unseen}, nil
 	})
+}
+
+// Drive is the one that a node has last named.
+func (d *Desk) Drive(node string) report.Drive {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.drives[node]
 }
 
 // runs needs the mutex.

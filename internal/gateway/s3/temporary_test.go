@@ -184,6 +184,7 @@ func TestAssumeRoleRefusesWhatItWouldNotDo(t *testing.T) {
 		{"ValidationError", "DurationSeconds", "1h"},
 		{"MalformedPolicyDocument", "Policy", ""},
 		{"MalformedPolicyDocument", "Policy", `{"Statement": []}`},
+		{"MalformedPolicyDocument", "Policy", strings.Replace(allowing("", "ListBucket B a"), `"a"`, "[]", 1)}, // which would be stored as no condition
 		{"PackedPolicyTooLarge", "Policy", allowing("", "GetObject B/"+strings.Repeat("a", maxSessionPolicyBytes))},
 	} {
 		if _, code := f.assume(root, c[1:]...); code != c[0] {

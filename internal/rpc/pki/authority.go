@@ -38,7 +38,11 @@ type authority struct {
 
 // createAuthority writes the key first, so an authority whose certificate exists is whole.
 func (f Folder) createAuthority(cluster string, p purpose) error {
-	key, keyPEM, err := newKey(p)
+	key, err := newKey(p)
+	if err != nil {
+		return err
+	}
+	secret, err := keyPEM(key)
 	if err != nil {
 		return err
 	}
@@ -53,7 +57,7 @@ func (f Folder) createAuthority(cluster string, p purpose) error {
 	if err != nil {
 		return err
 	}
-	if err := write(f.signer(p), keyPEM, secretMode); err != nil {
+	if err := write(f.signer(p), secret, secretMode); err != nil {
 		return err
 	}
 	return write(f.trust(p), certificatePEM(der), publicMode)
@@ -67,31 +71,43 @@ func (f Folder) loadAuthority(p purpose) (*authority, error) {
 	return &authority{purpose: p, cert: pair.Leaf, key: pair.PrivateKey.(crypto.Signer)}, nil
 }
 
-// issue writes a new key, and a certificate for it, to one file.
+// issue writes a key and a certificate for it to one file. It keeps the key if it has certified that for this subject before,
+// so that the process needs only the certificate.
 func (a *authority) issue(path string, template *x509.Certificate) error {
-	key, keyPEM, err := newKey(a.purpose)
-	if err != nil {
+	var key crypto.Signer
+	old, err := tls.LoadX509KeyPair(path, path)
+	if err == nil && old.Leaf.CheckSignatureFrom(a.cert) == nil && old.Leaf.Subject.String() == template.Subject.String() {
+		key = old.PrivateKey.(crypto.Signer)
+	} else if key, err = newKey(a.purpose); err != nil {
 		return err
 	}
 	der, err := x509.CreateCertificate(rand.Reader, template, a.cert, key.Public(), a.key)
 	if err != nil {
 		return err
 	}
-	return write(path, append(certificatePEM(der), keyPEM...), secretMode)
+	return writePair(path, der, key)
+}
+
+func writePair(path string, certificate []byte, key crypto.Signer) error {
+	text, err := keyPEM(key)
+	if err != nil {
+		return err
+	}
+	return write(path, append(certificatePEM(certificate), text...), secretMode)
 }
 
 // newKey makes an Ed25519 key, the smallest on the wire, except for S3: browsers do not take those.
-func newKey(p purpose) (key crypto.Signer, keyPEM []byte, err error) {
+func newKey(p purpose) (crypto.Signer, error) {
 	if p == forS3 {
-		key, err = ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	} else {
-		_, key, err = ed25519.GenerateKey(rand.Reader)
+		return ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	}
-	if err != nil {
-		return nil, nil, err
-	}
+	_, key, err := ed25519.GenerateKey(rand.Reader)
+	return key, err
+}
+
+func keyPEM(key crypto.Signer) ([]byte, error) {
 	der, err := x509.MarshalPKCS8PrivateKey(key)
-	return key, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), err
+	return pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), err
 }
 
 func certificatePEM(der []byte) []byte {

@@ -31,6 +31,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -81,6 +82,7 @@ type Identity struct {
 	etcd, s3     *KeyPair // nil if it has none
 	noEtcd, noS3 error    // why not
 	sessions     tls.ClientSessionCache
+	taking       sync.Mutex // a renewal
 }
 
 // Load reads the identity of the named process, or of operators or the console if the name is "admin" or "console".
@@ -141,7 +143,7 @@ func (id *Identity) checkRenewal(p purpose) check {
 
 // issued says that a certificate names one of this cluster's authorities as its issuer.
 func (id *Identity) issued(c *x509.Certificate) bool {
-	return slices.ContainsFunc([]purpose{forCluster, forEtcd, forS3}, func(p purpose) bool {
+	return slices.ContainsFunc(purposes, func(p purpose) bool {
 		return c.Issuer.CommonName == id.cluster+" "+string(p)
 	})
 }

@@ -32,17 +32,17 @@ type Issued struct {
 // processes and for operators. It replaces no key that works, and writes nothing if an authority has lost its
 // certificate. Without https, gateways serve plain HTTP.
 func Init(f Folder, c *topology.Cluster, https bool) ([]Issued, error) {
-	purposes := []purpose{forCluster, forEtcd}
+	wanted := []purpose{forCluster, forEtcd}
 	if https {
-		purposes = append(purposes, forS3)
+		wanted = append(wanted, forS3)
 	}
-	for _, p := range purposes {
+	for _, p := range wanted {
 		if missing(f.trust(p)) && !missing(f.signer(p)) {
 			return nil, fmt.Errorf("%s is there, but %s is not; copy pki/trust from any machine of the cluster, "+
 				"or remove that key if no cluster has ever used it", f.signer(p), f.trust(p))
 		}
 	}
-	for _, p := range purposes {
+	for _, p := range wanted {
 		if missing(f.trust(p)) {
 			if err := f.createAuthority(c.Name, p); err != nil {
 				return nil, err
@@ -59,11 +59,11 @@ func Init(f Folder, c *topology.Cluster, https bool) ([]Issued, error) {
 	return issued, err
 }
 
-// Renew issues, each with a new key, the certificates that are missing, that no longer fit their process's
+// Renew issues the certificates that are missing, that no longer fit their process's
 // role or hosts, or that expire within the window. It leaves alone those that the user's own authority signed.
 func Renew(f Folder, c *topology.Cluster, window time.Duration) ([]Issued, error) {
 	var authorities []*authority
-	for _, p := range []purpose{forCluster, forEtcd, forS3} {
+	for _, p := range purposes {
 		if p != forCluster && missing(f.signer(p)) {
 			continue // plain HTTP, or the user's own etcd authority
 		}

@@ -99,6 +99,7 @@ var doors = []door{
 	opensFor(Strays, healer, farHealer),
 	opensFor(CheckIn, node, gateway, healer, member, ledger),
 	opensFor(Trade, admin, console),
+	opensFor(OfferRenewals, admin),
 	opensFor(PutFile, ledger, admin),
 	opensFor(GetFile, ledger, admin),
 	opensFor(ListFiles, ledger, admin),

@@ -20,6 +20,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/logbook"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
 
@@ -116,10 +117,12 @@ var (
 	// Strays is answered by a leader, with its site's nodes that have a slot of another site's share of a volume.
 	Strays = endpoint[volume.ID, []Holder]("strays", healer, farHealer)
 
-	// CheckIn is answered with a later edition as soon as there is one, or with none after a while.
-	CheckIn = endpoint[CheckInRequest, topology.Edition]("check-in", node, gateway, healer, member, ledger)
+	// CheckIn is answered with a later edition or a renewal as soon as there is one, or with neither after a while.
+	CheckIn = endpoint[CheckInRequest, CheckedIn]("check-in", node, gateway, healer, member, ledger)
 	// Trade gives the healer an edition, and is answered at once with a later one, or with none.
 	Trade = endpoint[topology.Edition, topology.Edition]("trade", admin, console)
+	// OfferRenewals leaves processes' certificates for their check-ins, and names those that have taken theirs. From release.ThirdFormat on.
+	OfferRenewals = endpoint[map[string]pki.Renewal, []string]("offer-renewals", admin)
 )
 
 // Latest is answered by every process but an etcd member, with a later edition or with none.
@@ -137,6 +140,21 @@ type CheckInRequest struct {
 	Runs               report.Runs
 	Expires            int64 `cbor:",omitempty"` // in Unix seconds: the certificate that it shows at none of its own ports, if that runs out soon
 	RefusedCertificate bool  `cbor:",omitempty"` // one of its files holds a certificate that it cannot use
+
+	Renewal RenewalSeen  `cbor:",omitzero"`
+	Drive   report.Drive `cbor:",omitzero"` // a node's
+}
+
+// RenewalSeen is about the last renewal that a healer has given a process.
+type RenewalSeen struct {
+	Mark  uint64 `cbor:"1,keyasint"`
+	Taken bool   `cbor:"2,keyasint"`
+}
+
+// CheckedIn is what a process lacks.
+type CheckedIn struct {
+	topology.Edition
+	Renewal pki.Renewal `cbor:",omitempty"`
 }
 
 // SpendRequest asks for bytes of the budget of the link to a site. It is answered when they may be sent.

@@ -50,7 +50,9 @@ func fill(v reflect.Value, path string) {
 		v.SetMapIndex(key, value)
 	case t.Kind() == reflect.Struct:
 		for f, field := range v.Fields() {
-			if f.IsExported() && f.Tag.Get("cbor") != "-" {
+			if f.Anonymous && t == reflect.TypeFor[CheckedIn]() { // which was the whole message when it was recorded
+				fill(field, path)
+			} else if f.IsExported() && f.Tag.Get("cbor") != "-" {
 				fill(field, path+"."+f.Name)
 			}
 		}
