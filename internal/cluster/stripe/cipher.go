@@ -111,15 +111,15 @@ func (k Key) encryptRun(id ID, data []byte, offset int, l Label) int {
 	return first
 }
 
-// openBlocks decrypts the blocks that lay at offset in a stripe, if they match their checksums and tags. It keeps the result
-// only if inPlace is set.
+// openBlocks decrypts the blocks that lay at offset in a stripe, if they match their tags. It keeps the result only if inPlace is set.
+// Otherwise they are kept as they are, so their checksums must match too.
 func (k Key) openBlocks(id ID, offset int, framed []byte, inPlace bool) bool {
 	const f = Encrypted
 	return inParallel(f.count(framed), len(framed), func(from, to int) bool {
 		c, scratch := runCipher{key: k, id: id}, scratchBlocks.Get().(*[BlockSize]byte)
 		defer scratchBlocks.Put(scratch)
 		for at := from * f.Stride(); at < to*f.Stride(); at += f.Stride() {
-			if !f.matches(id, offset, framed, at) {
+			if f.blockEnd(framed, at) <= at || !inPlace && !f.matches(id, offset, framed, at) {
 				return false
 			}
 			dst := scratch[:0]
