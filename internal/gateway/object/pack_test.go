@@ -14,7 +14,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 
-const shortPart = 20
+const shortPart, encryptedPart = 20, 21
 
 // packing has room for stripes of 80 bytes and for 200 in all. Parts have 10.
 type packing struct {
@@ -40,6 +40,8 @@ func (p *packing) arrive(numbers ...int) {
 			in := &part{label: stripe.Label{Upload: "upload", Part: n, Length: 10}, run: fmt.Appendf(nil, "%10d", n), copied: func() {}}
 			if n == shortPart {
 				in.label.Length = 5
+			} else if n == encryptedPart {
+				in.label.Framing = stripe.Encrypted
 			}
 			if e, err := p.join(in); err != nil || int(e[0].Offset) != n {
 				p.t.Errorf("part %d got %+v, %v", n, e, err)
@@ -75,6 +77,7 @@ func TestWhenAPackLeaves(t *testing.T) {
 			time.Sleep(packWait/2 - longLinger)
 			p.arrive(10)
 		}, []string{"0s [1 2 3 4 5 6 7 8]", "500ms [9 10]"}},
+		"encryption begins": {func(p *packing) { p.arrive(2, encryptedPart) }, []string{"0s [2]", fmt.Sprint(shortLinger, " [21]")}},
 		"a part fails": {func(p *packing) {
 			p.announce(1, 2)
 			p.arrive(1)

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -39,13 +40,15 @@ func BenchmarkFetch(b *testing.B) {
 	fetch := wire.Endpoint[int, piece]{Name: "fetch", Callers: []topology.Role{topology.Node}}
 	server, client, data := wire.NewServer(cluster, 0), wire.NewClient(cluster, 0, id), make([]byte, 2<<20)
 	defer client.Close()
+	var bare atomic.Bool
 	fetch.Handle(server, func(_ context.Context, size *int) (*piece, error) {
-		return &piece{wire.Payload{Chunks: [][]byte{data[:*size]}}}, nil
+		return &piece{wire.Payload{Chunks: [][]byte{data[:*size]}, Bare: bare.Load()}}, nil
 	})
 	go server.Serve(b.Context(), l, id, slog.New(slog.DiscardHandler))
 
-	for _, size := range []int{1 << 10, 64 << 10, len(data)} {
-		b.Run(fmt.Sprint(size>>10, "KiB"), func(b *testing.B) {
+	for i, size := range []int{1 << 10, 64 << 10, len(data), 64 << 10, len(data)} {
+		bare.Store(i >= 3)
+		b.Run(fmt.Sprint(size>>10, "KiB,bare=", bare.Load()), func(b *testing.B) {
 			b.SetBytes(int64(size))
 			before := processorTime()
 			b.RunParallel(func(pb *testing.PB) {

@@ -2,6 +2,7 @@ package s3_test
 
 import (
 	"io"
+	"math"
 	"net/http"
 	"testing"
 	"time"
@@ -43,5 +44,25 @@ func TestNothingIsReadAheadForAClientThatOnlyLooks(t *testing.T) {
 		})
 		fixture.AtMost(t, "stripes that crossed between sites", crossed/part, 1)
 		c.Must(client.Get(t.Context(), o))
+	})
+}
+
+func TestAsMuchIsReadAheadAsAClientHasTakenUpToThreeStripes(t *testing.T) {
+	labtest.Simulate(t, "--nodes-per-site 12 --racks-per-site 6 --gateways-per-site 1", func(t *testing.T, c *labtest.Cluster) {
+		const part = 8 << 20
+		o, client := load.Object{Key: "stripes", Size: 9 * part, Parts: load.Serial}, c.Clients[0]
+		c.Must(client.Put(t.Context(), o))
+		for taken, ahead := range map[int64]float64{1: 1, 4: 3} {
+			crossed := c.Gauge().Measure(func() {
+				answer, err := client.Do(t.Context(), load.Request{Method: http.MethodGet, Key: o.Key})
+				c.Must(err)
+				defer answer.Body.Close()
+				c.Must(o.Verify(io.LimitReader(answer.Body, taken*part+1), 0, taken*part+1))
+				time.Sleep(time.Second)
+			})
+			if fetched := math.Round(crossed / (part * 2 / 3)); fetched != float64(taken)+1+ahead {
+				t.Errorf("%v stripes were fetched for a client that has begun its stripe %d", fetched, taken+1)
+			}
+		}
 	})
 }
