@@ -31,7 +31,7 @@ func (c *Catalog) Account(ctx context.Context, at Accounting) (next Accounting, 
 		at = Accounting{}
 	}
 	ctx, g := withReadCursor(ctx), c.groups[at.Group]
-	seen, err := g.read(ctx, local, one(exactSinceKey), one(accountedKey), one(marksSinceKey))
+	seen, err := g.read(ctx, local, one(exactSinceKey), one(accountedKey), one(marksSinceKey), lostPeriods)
 	if err != nil {
 		return at, nil, false, err
 	}
@@ -64,7 +64,7 @@ func (c *Catalog) Account(ctx context.Context, at Accounting) (next Accounting, 
 	if err := g.writeAtOnce(ctx, ops); err != nil {
 		return at, nil, false, err
 	}
-	short, err = g.shortOfOwners(ctx, at.Began, claims, seen.first(2))
+	short, err = g.shortOfOwners(ctx, at.Began, claims, lostVacancies{seen.all(3), seen.first(2)})
 	at.After, at.Sweeping = last, last == nil
 	return at, short, false, err
 }

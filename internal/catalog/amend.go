@@ -78,8 +78,9 @@ func (c *Catalog) amend(
 		var b bucketRecord
 		ch := c.amendment(n.Bucket, o, []span{one(current)}, func(now *Object, _ snapshot) ([]clientv3.Op, error) {
 			amended = now
+			locked := now.Lock
 			if err := edit(b, now); err != nil || event == "" {
-				return slices.Clip(also), err
+				return slices.Concat(also, now.lockedWrite().grow(locked, now.Lock)), err
 			}
 			ops, err := c.announce(ctx, b, eventOf(event, n.Bucket, b.shown(new(*now))))
 			return append(ops, also...), err

@@ -23,6 +23,8 @@
 //	q bucket blob        the queue of stripes that packing has yet to look at
 //	t bucket blob        the queue of packs that have left that one, and have lost objects since
 //	l blob               the log of released stripes, by time
+//	K blob offset date   a lock that a version was given after it was written
+//	X date blob offset   the same by its date, unless it is a hold
 //	e target 0 blob      an event that waits for its webhook
 //	E target             a gap: some of its events were dropped
 //	b bucket             this group's copy of the bucket's record
@@ -42,6 +44,7 @@
 //	N ended id           an access key that was revoked, and whose changes no longer apply
 //	N separated          every object that was set aside has references of its own
 //	N marks              the date since which the cells have every mark, if some were lost
+//	N lost date          the stripes from then until the date in the value may lack vacancies
 //	h lease              a Hold
 //	g                    the stamp: which group of how many this is
 //

@@ -41,6 +41,11 @@ func Followed(
 					deletes = append(deletes, row.Key)
 				}
 			}
+			for _, left := range listed {
+				if left.Sharers > 1 && !slices.Contains(e.Extents(), left) {
+					puts = append(puts, firstRow(vacancyKey(left), encode(vacancy{Since: at.UnixMilli(), Length: left.Length})))
+				}
+			}
 			puts = append(puts, e.QueueRows(at)...)
 		}
 	}

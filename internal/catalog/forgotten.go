@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"errors"
 	"iter"
 	"maps"
 	"slices"
@@ -18,7 +19,17 @@ const forgottenVersions = 1 << 32
 // write-once, extended a lock, deleted an object, or buried a write that is still under way. So keys and buckets wait to be confirmed, marks count
 // only from now, and a floor refuses all earlier writes. rows gives those that the group has under a prefix.
 func HoldBack(rows func(prefix string) ([]*mvccpb.KeyValue, error), now time.Time) (puts []*mvccpb.KeyValue, _ error) {
-	puts = append(puts, firstRow(timeKey(floorSpace, now), ""), firstRow(marksSinceKey, timeKey("", now)))
+	periods, errPeriods := rows(lostSpace)
+	marks, errMarks := rows(marksSinceKey)
+	seconds, errSeconds := rows(secondSpace)
+	if err := errors.Join(errPeriods, errMarks, errSeconds); err != nil {
+		return nil, err
+	}
+	lost := lostVacancies{periods: periods}
+	if len(marks) > 0 {
+		lost.marksSince = marks[0]
+	}
+	puts = append(lost.andNow(seconds, now), firstRow(timeKey(floorSpace, now), ""), firstRow(marksSinceKey, timeKey("", now)))
 	heldBucket := func(row *keyValue) (string, error) { return heldBucket(row, now) }
 	for space, restricted := range map[string]func(*keyValue) (string, error){accessSpace: heldKey, bucketSpace: heldBucket, copySpace: heldBucket} {
 		all, err := rows(space)

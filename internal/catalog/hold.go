@@ -83,6 +83,29 @@ func (h *Hold) stands() clientv3.Cmp {
 // SettleToErase is Settle for a caller that goes on to erase. It fails during a Hold, and sees all that an earlier one has revived.
 // It also gives the stripes that are not alive, and may not be buried yet.
 func (c *Catalog) SettleToErase(ctx context.Context, ids []stripe.ID, spareRenewedAfter time.Time) (dead, spared []stripe.ID, _ error) {
+	since, err := c.unheld(ctx, ids)
+	if err != nil {
+		return nil, nil, err
+	}
+	return c.settleSince(ctx, since, ids, spareRenewedAfter)
+}
+
+// SettleAgainToErase is SettleToErase for stripes that were buried long ago. If a floor has taken a tombstone's place, it writes no other.
+func (c *Catalog) SettleAgainToErase(ctx context.Context, ids []stripe.ID, spareRenewedAfter time.Time) (dead, spared []stripe.ID, _ error) {
+	since, err := c.unheld(ctx, ids)
+	if err != nil {
+		return nil, nil, err
+	}
+	dead, open, err := c.appraiseSince(ctx, since, ids)
+	if err != nil {
+		return nil, nil, err
+	}
+	buried, spared, err := c.settleSince(ctx, since, open, spareRenewedAfter)
+	return append(dead, buried...), spared, err
+}
+
+// unheld gives a revision of each of the stripes' groups at which it had no Hold.
+func (c *Catalog) unheld(ctx context.Context, ids []stripe.ID) ([]int64, error) {
 	asked, since := make(map[stripe.Group]bool), make([]int64, len(c.groups))
 	for _, id := range ids {
 		asked[id.Blob().Group()] = true
@@ -98,10 +121,7 @@ func (c *Catalog) SettleToErase(ctx context.Context, ids []stripe.ID, spareRenew
 		since[g.id] = seen.revision
 		return err
 	})
-	if err != nil {
-		return nil, nil, err
-	}
-	return c.settleSince(ctx, since, ids, spareRenewedAfter)
+	return since, err
 }
 
 // EverReleased gives those of a group's stripes that its log names, in any entry that was made before the call.

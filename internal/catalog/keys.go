@@ -34,7 +34,9 @@ const (
 	holdSpace    = "h"
 	stampKey     = "g"
 
-	lifecycleSpace = "L"
+	lifecycleSpace  = "L"
+	laterLockSpace  = "K"
+	lockExpirySpace = "X"
 
 	groupSpace   = "N" // what a group records of itself, and of no one bucket or object
 	secondSpace  = groupSpace + "second"
@@ -44,6 +46,7 @@ const (
 	crowdedSpace = groupSpace + "crowded"
 	roundSpace   = groupSpace + "turn"
 	endedSpace   = groupSpace + "ended"
+	lostSpace    = groupSpace + "lost"
 
 	renewalSuffix = "h"
 	receiptSuffix = "r"

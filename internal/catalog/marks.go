@@ -128,7 +128,18 @@ func (f *Found) committedBy(ref *keyValue) bool {
 
 // DistrustMarks records that some marks may have been lost before now.
 func (c *Catalog) DistrustMarks(ctx context.Context) error {
-	return c.eachGroup(func(g *group) error { return g.writeAll(ctx, []clientv3.Op{c.markCell(marksSinceKey)}) })
+	return c.eachGroup(func(g *group) error {
+		seen, err := g.read(ctx, linearizable, lostPeriods, one(marksSinceKey), under(secondSpace))
+		if err != nil {
+			return err
+		}
+		now := c.now()
+		ops := []clientv3.Op{raiseDate(marksSinceKey, timeKey("", now))}
+		for _, row := range (lostVacancies{seen.all(0), seen.first(1)}).andNow(seen.all(2), now) {
+			ops = append(ops, raiseDate(string(row.Key), string(row.Value)))
+		}
+		return g.writeAll(ctx, ops)
+	})
 }
 
 // LostChangesSince says that a group may lack changes that were acknowledged after a time.

@@ -34,7 +34,7 @@ func (c *Catalog) WithReclaimAfter(wait time.Duration) *Catalog {
 	return &patient
 }
 
-// Prune ends abandoned uploads, trims the log, and forgets old tombstones, renewals and receipts.
+// Prune ends abandoned uploads, trims the log, and forgets old tombstones, renewals, receipts and locks.
 // Any number of gateways may call it at any time.
 func (c *Catalog) Prune(ctx context.Context) error { return c.prune(ctx, prunePages) }
 
@@ -52,7 +52,7 @@ func (c *Catalog) prune(ctx context.Context, pages int) error {
 		trimLog := func(ctx context.Context, now time.Time) (bool, error) {
 			return g.trimLog(ctx, now.Add(-c.reclaimAfter))
 		}
-		for _, prune := range []func(context.Context, time.Time) (bool, error){trimLog, g.raiseFloor} {
+		for _, prune := range []func(context.Context, time.Time) (bool, error){trimLog, g.raiseFloor, g.forgetLaterLocks} {
 			for page, more := 0, true; more; page++ {
 				if page == pages {
 					unfinished.Store(true)

@@ -84,6 +84,17 @@ func (b *backlog[T]) take() (items []T) {
 // The zero value is the start.
 type Cursor []stripe.Blob
 
+// Back gives the place that much earlier.
+func (c Cursor) Back(by time.Duration) Cursor {
+	earlier := make(Cursor, len(c))
+	for i, b := range c {
+		if b.Time().UnixMilli() > by.Milliseconds() {
+			earlier[i] = stripe.MakeBlob(b.Group(), b.Time().Add(-by), 0)
+		}
+	}
+	return earlier
+}
+
 // Released reads on in the log, up to the entries made at the time before, without crossing a link.
 // It stops at about limit stripes, but never splits an entry. The log is only a hint: it may name a
 // live stripe, and an entry from a slow clock may land behind the cursor.

@@ -111,11 +111,13 @@ func (h *Hold) Follow(ctx context.Context, e Entry, old Write, copied []stripe.E
 
 func (c *Catalog) relocation(bucket string, o *Object, old Write, copied []stripe.Extent) change {
 	inPart := o.paged() && old.Part != TracePart
-	var part []span
+	var more []span
 	if inPart {
-		part = []span{one(partKey(o.Upload, old.Part))}
+		more = []span{one(partKey(o.Upload, old.Part))}
+	} else if o.Upload == "" && o.Lock != (Lock{}) {
+		more = []span{o.lockedWrite().rows()}
 	}
-	ch := c.amendment(bucket, o, part, func(now *Object, seen snapshot) ([]clientv3.Op, error) {
+	ch := c.amendment(bucket, o, more, func(now *Object, seen snapshot) ([]clientv3.Op, error) {
 		e := Entry{Object: now}
 		if inPart && seen.first(0) != nil {
 			p, err := decodePart(seen.first(0))
@@ -128,6 +130,13 @@ func (c *Catalog) relocation(bucket string, o *Object, old Write, copied []strip
 			return nil, ErrPrecondition
 		}
 		ops := c.giveUp(c.groupOf(bucket, o.Key), bucket, old.Extents)
+		if o.Upload == "" { // its locks go by its write, and the copy's label has only the one that it had when it was read
+			longest := now.Lock
+			if len(more) > 0 {
+				longest = longest.With(longestIn(seen.all(0)))
+			}
+			ops = append(ops, now.lockedWrite().grow(o.Lock, longest)...)
+		}
 		for _, p := range e.Parts {
 			ops = append(ops, clientv3.OpPut(partKey(o.Upload, p.Number), encodePart(&p)))
 		}
@@ -138,7 +147,7 @@ func (c *Catalog) relocation(bucket string, o *Object, old Write, copied []strip
 		ch.owner.Version = o.VersionID
 	}
 	if inPart {
-		ch.owner.Upload, ch.owner.Part, ch.record = o.Upload, uint16(old.Part), part[0].from
+		ch.owner.Upload, ch.owner.Part, ch.record = o.Upload, uint16(old.Part), more[0].from
 	}
 	return ch
 }

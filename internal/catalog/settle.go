@@ -78,9 +78,13 @@ func (c *Catalog) settleSince(
 // Appraise says what Settle would find, and changes nothing. dead are the stripes that a tombstone or a floor already keeps
 // from being committed. open are those that nothing owns now, but that only a burial would keep so. The rest are alive.
 func (c *Catalog) Appraise(ctx context.Context, ids []stripe.ID) (dead, open []stripe.ID, _ error) {
+	return c.appraiseSince(ctx, make([]int64, len(c.groups)), ids)
+}
+
+func (c *Catalog) appraiseSince(ctx context.Context, since []int64, ids []stripe.ID) (dead, open []stripe.ID, _ error) {
 	var mu sync.Mutex
 	ownerless, err := c.eachBatch(ctx, ids, blobsPerCall, func(ctx context.Context, g *group, b batch) error {
-		histories, _, err := g.histories(ctx, 0, b)
+		histories, _, err := g.histories(ctx, since[g.id], b)
 		unburied := func(h *history) bool {
 			_, doomed := h.judge(b.asked[h.blob], time.Time{})
 			return len(doomed) > 0

@@ -40,7 +40,7 @@ func (c *Catalog) unaccounted(ctx context.Context, ids []stripe.ID) (short []str
 				claims = append(claims, &h.claims[i])
 			}
 		}
-		runs, err := g.shortOfOwners(ctx, revision, claims, nil)
+		runs, err := g.shortOfOwners(ctx, revision, claims, lostVacancies{})
 		mu.Lock()
 		defer mu.Unlock()
 		for _, e := range runs {
@@ -53,9 +53,9 @@ func (c *Catalog) unaccounted(ctx context.Context, ids []stripe.ID) (short []str
 	return short, err
 }
 
-// shortOfOwners gives a live run of each stripe that is unaccounted, by all the claims on its blob. If vacancies were lost at
-// some date, only a reference without an owner counts against a stripe from before that.
-func (g *group) shortOfOwners(ctx context.Context, since int64, claims []*claim, lossDate *keyValue) (short []stripe.Extent, _ error) {
+// shortOfOwners gives a live run of each stripe that is unaccounted, by all the claims on its blob. If it may have lost vacancies,
+// only a reference without an owner counts against it.
+func (g *group) shortOfOwners(ctx context.Context, since int64, claims []*claim, lost lostVacancies) (short []stripe.Extent, _ error) {
 	var shared []stripe.Extent
 	accounted, ownerless := make(map[stripe.ID]map[string]bool), make(map[stripe.Blob]bool)
 	for _, c := range claims {
@@ -73,7 +73,7 @@ func (g *group) shortOfOwners(ctx context.Context, since int64, claims []*claim,
 	}
 	for _, e := range shared {
 		runs, b := accounted[e.Stripe], e.Stripe.Blob()
-		if len(runs) >= int(e.Sharers) || !ownerless[b] && markedSince(lossDate, b.Time()) {
+		if len(runs) >= int(e.Sharers) || !ownerless[b] && lost.concern(b.Time()) {
 			continue
 		}
 		seen, err := g.readSince(ctx, since, vacanciesIn(e.Stripe))
@@ -120,7 +120,7 @@ func (c *Catalog) LostAmong(ctx context.Context, runs []Run) (lost []Run, _ erro
 // lostIn reads the vacancies with the references, since a commit trades the one for the other. It reads them again after the
 // owners, since a delete trades a record for one.
 func (g *group) lostIn(ctx context.Context, id stripe.ID, runs []Run) ([]Run, error) {
-	seen, err := g.read(ctx, local, under(blobKey(refSpace, id.Blob())), vacanciesIn(id), one(marksSinceKey))
+	seen, err := g.read(ctx, local, under(blobKey(refSpace, id.Blob())), vacanciesIn(id), one(marksSinceKey), lostPeriods)
 	if err != nil {
 		return nil, err
 	}
@@ -138,7 +138,7 @@ func (g *group) lostIn(ctx context.Context, id stripe.ID, runs []Run) ([]Run, er
 	if len(accounted) == 0 {
 		return nil, nil
 	}
-	allVacancies := !markedSince(seen.first(2), id.Blob().Time())
+	allVacancies := !lostVacancies{seen.all(3), seen.first(2)}.concern(id.Blob().Time())
 	without := func(vacancies []*keyValue) []Run {
 		for _, kv := range vacancies {
 			accounted[string(kv.Key)] = true

@@ -210,21 +210,31 @@ func objectKeys(names []Name) []string {
 }
 
 // eachLatest does the same for any keys. Only the first read needs a quorum.
-func (g *group) eachLatest(ctx context.Context, keys []string, visit func(index int, _ *keyValue, revision int64) error) (err error) {
+func (g *group) eachLatest(ctx context.Context, keys []string, visit func(index int, _ *keyValue, revision int64) error) error {
+	spans := make([]span, len(keys))
+	for i, key := range keys {
+		spans[i] = one(key)
+	}
+	return g.eachLatestSpan(ctx, spans, func(i int, rows []*keyValue, revision int64) error {
+		if len(rows) == 0 {
+			return visit(i, nil, revision)
+		}
+		return visit(i, rows[0], revision)
+	})
+}
+
+// eachLatestSpan is eachLatest for short ranges.
+func (g *group) eachLatestSpan(ctx context.Context, spans []span, visit func(index int, _ []*keyValue, revision int64) error) (err error) {
 	var seen snapshot
 	done := 0
-	for some := range slices.Chunk(keys, maxOps-maxGuards) {
-		var spans []span
-		for _, key := range some {
-			spans = append(spans, one(key))
-		}
+	for some := range slices.Chunk(spans, maxOps-maxGuards) {
 		if seen.revision == 0 {
-			seen, err = g.read(ctx, linearizable, spans...)
+			seen, err = g.read(ctx, linearizable, some...)
 		} else {
-			seen, err = g.readSince(ctx, seen.revision, spans...)
+			seen, err = g.readSince(ctx, seen.revision, some...)
 		}
 		for i := 0; i < len(some) && err == nil; i++ {
-			err = visit(done+i, seen.first(i), seen.revision)
+			err = visit(done+i, seen.all(i), seen.revision)
 		}
 		if err != nil {
 			return err

@@ -68,7 +68,7 @@ func (a Accountant) runsBeside(ctx context.Context, extents []stripe.Extent) (ru
 		labels, _ := a.Labels(ctx, protocol.QuarantinedStripe{Ref: e.Ref(), Length: e.PartSize * uint32(v.Code().Parts())})
 		overdue := a.Now().Sub(e.Stripe.Blob().Time()) > a.Cluster().Timing.AbandonAfter
 		for _, l := range labels {
-			if r := run(l); r.ends() {
+			if r := (run{Labelled: l}); r.ends() {
 				runs = append(runs, catalog.Run{Name: r.name(), Extent: r.Extent, Packed: r.Label.Origin != nil, Overdue: overdue})
 			}
 		}

@@ -77,25 +77,31 @@ const (
 )
 
 // compare finds a run harmless if its key has its bytes, in stripes that cannot go unnoticed in their turn.
-func (d *duplicates) compare(ctx context.Context, p pair) (outcome, error) {
+func (d *duplicates) compare(ctx context.Context, p pair, seen *digests) (outcome, error) {
 	extents, offsets := p.extents(), p.offsets()
 	length, digest := int64(p.Extent.Length), digestOfBytes
 	if p.Label.Part == catalog.TracePart {
 		length, digest = catalog.Write{Extents: extents}.Size(), digestInTrace
 	}
 	if len(offsets) == 0 {
-		found, _ := d.vet(ctx, p, 0, 1)
+		found, _ := d.vet(ctx, p, 0, 1, seen)
 		return max(found, differs), nil
 	}
-	doomed, err := d.read(ctx, []stripe.Extent{p.Extent}, 0, int64(p.Extent.Length), digest)
+	read := func(extents []stripe.Extent, offset, length int64) (string, error) {
+		if r, known := seen.of(extents[0]); known && offset == 0 && length == int64(r.Extent.Length) && p.Label.Part != catalog.TracePart {
+			return string(r.SHA256[:]), nil
+		}
+		return d.read(ctx, extents, offset, length, digest)
+	}
+	doomed, err := read([]stripe.Extent{p.Extent}, 0, int64(p.Extent.Length))
 	if err != nil {
 		return differs, err
 	}
 	for _, offset := range offsets {
-		if found, err := d.vet(ctx, p, offset, length); found != harmless {
+		if found, err := d.vet(ctx, p, offset, length, seen); found != harmless {
 			return found, err
 		}
-		if present, err := d.read(ctx, extents, offset, length, digest); err != nil {
+		if present, err := read(extents, offset, length); err != nil {
 			return differs, err
 		} else if present == doomed {
 			return harmless, nil
@@ -134,7 +140,7 @@ func digestInTrace(r io.Reader) (string, error) {
 
 // vet checks that the nodes have a range of the present writes as what the record takes it for. Otherwise a thief could point
 // the key at a true copy that gets no reprieve or no warning, wait until the original is gone, and release the copy.
-func (d *duplicates) vet(ctx context.Context, p pair, offset, length int64) (outcome, error) {
+func (d *duplicates) vet(ctx context.Context, p pair, offset, length int64, seen *digests) (outcome, error) {
 	var at int64
 	for _, w := range p.present {
 		want := stripe.Label{Bucket: p.Label.Bucket, Key: p.Label.Key, Part: w.Part}
@@ -144,7 +150,7 @@ func (d *duplicates) vet(ctx context.Context, p pair, offset, length int64) (out
 		for i, e := range w.Extents {
 			want.Last = i == len(w.Extents)-1
 			if at < offset+length && at+int64(e.Length) > offset {
-				if found, err := d.vetExtent(ctx, e, want, p.lock()); found != harmless {
+				if found, err := d.vetExtent(ctx, e, want, p.lock(), seen); found != harmless {
 					return found, err
 				}
 			}
@@ -154,25 +160,53 @@ func (d *duplicates) vet(ctx context.Context, p pair, offset, length int64) (out
 	return harmless, nil
 }
 
-func (d *duplicates) vetExtent(ctx context.Context, e stripe.Extent, want stripe.Label, lock catalog.Lock) (outcome, error) {
+func (d *duplicates) vetExtent(ctx context.Context, e stripe.Extent, want stripe.Label, lock catalog.Lock, seen *digests) (outcome, error) {
 	v := d.checker.Map.Snapshot().Volumes[e.Volume]
 	if v == nil {
 		return differs, stripe.ErrUnreadable
 	}
-	s := protocol.QuarantinedStripe{Ref: stripe.Ref{ID: e.Stripe, Volume: v.ID}, Length: e.PartSize * uint32(v.Code().Parts())}
-	runs, err := d.archive.Labels(ctx, s, e.Offset)
+	found, known := seen.of(e)
+	runs, err := []stripe.Labelled{found.Labelled}, error(nil)
+	if !known {
+		runs, err = d.archive.Labels(ctx, protocol.QuarantinedStripe{Ref: e.Ref(), Length: e.PartSize * uint32(v.Code().Parts())}, e.Offset)
+	}
 	i := slices.IndexFunc(runs, func(r stripe.Labelled) bool { return r.Extent.Offset == e.Offset && r.Extent.Length == e.Length })
 	if i < 0 && err != nil {
 		return differs, err
 	} else if i < 0 || !samePlace(runs[i].Label, want) {
 		return forged, nil
-	} else if lock.Binds(d.now()) && !run(runs[i]).lock().Outlasts(lock) {
-		return differs, nil
 	}
-	if !v.Code().Decodable(d.unprotected(ctx, v, e.Stripe, want.Bucket)) {
+	if copied := (run{Labelled: runs[i]}); lock.Binds(d.now()) && !copied.lock().Outlasts(lock) {
+		locked, err := d.checker.withLaterLocks(ctx, []run{copied})
+		if err != nil || !locked[0].lock().Outlasts(lock) {
+			return differs, err
+		}
+	}
+	if !d.isProtected(ctx, v, protection{e.Ref(), want.Bucket}) {
 		return differs, errUnprotected
 	}
 	return harmless, nil
+}
+
+// protection is that of a stripe, for being of a bucket.
+type protection struct {
+	stripe.Ref
+	bucket string
+}
+
+// isProtected asks a pack's nodes once for all its objects.
+func (d *duplicates) isProtected(ctx context.Context, v *volume.Volume, p protection) bool {
+	is, _, _ := d.vetting.Do(fmt.Sprint(p.ID, p.Volume, p.bucket), func() (any, error) {
+		if at, known := d.protected.Get(p); known && d.now().Sub(at) < d.checker.believedFor() {
+			return true, nil
+		}
+		is := v.Code().Decodable(d.unprotected(ctx, v, p.ID, p.bucket))
+		if is {
+			d.protected.Add(p, d.now())
+		}
+		return is, nil
+	})
+	return is.(bool)
 }
 
 // samePlace says whether two labels are of the same place in the same key, in whichever write or upload.

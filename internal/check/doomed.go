@@ -12,7 +12,6 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/singleflight"
 
 	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
@@ -42,7 +41,9 @@ type Doomed struct {
 	read    *lru.Cache[protocol.QuarantinedStripe, reading] // not by the stripe alone, since a wrong length makes it unreadable
 
 	duplicates *duplicates
-	examining  singleflight.Group // since every site asks about the same stripes
+
+	mu     sync.Mutex // to claim stripes in recent
+	recent *lru.Cache[examined, *verdict]
 }
 
 type reading struct {
@@ -65,7 +66,10 @@ func (f failure) retryDue(now time.Time) bool {
 	return !f.failed.IsZero() && now.Sub(f.failed) >= rereadAfter
 }
 
-type run stripe.Labelled
+type run struct {
+	stripe.Labelled
+	later catalog.Lock // see withLaterLocks
+}
 
 func (r run) name() catalog.Name { return catalog.Name{Bucket: r.Label.Bucket, Key: r.Label.Key} }
 
@@ -82,8 +86,11 @@ func (r run) ends() bool {
 func NewDoomed(c *Checker, labels func(context.Context, protocol.QuarantinedStripe, ...uint32) ([]stripe.Labelled, error), background Archive) *Doomed {
 	read, _ := lru.New[protocol.QuarantinedStripe, reading](labelsKept) // fails only for a size below 1
 	found, _ := lru.New[stripe.Extent, comparison](comparisonsKept)
-	return &Doomed{checker: c, now: time.Now, labels: labels, read: read, duplicates: &duplicates{
-		checker: c, archive: background, now: time.Now, found: found, wake: make(chan chan struct{}), waiting: make(map[list][]pair),
+	recent, _ := lru.New[examined, *verdict](verdictsKept)
+	protected, _ := lru.New[protection, time.Time](labelsKept)
+	return &Doomed{checker: c, now: time.Now, labels: labels, read: read, recent: recent, duplicates: &duplicates{
+		checker: c, archive: background, now: time.Now, found: found, protected: protected,
+		wake: make(chan chan struct{}), waiting: make(map[list][]pair),
 	}}
 }
 
@@ -204,10 +211,14 @@ func (d *Doomed) unexplained(ctx context.Context, from list, runs []run) (odd, d
 		first := int(d.now().Unix()/60) * mostNamed % len(runs)
 		runs = slices.Concat(runs[first:], runs[:first])[:mostNamed]
 	}
+	bound, err := d.checker.withLaterLocks(ctx, runs)
 	if !from.suspected { // if one of those is wanted after all, an examination makes it a suspect
-		runs, _ = d.splitLapsed(ctx, runs)
+		bound, _ = d.splitLapsed(ctx, bound)
 	}
-	odd, differing, replaced, err := d.byTheirKeys(ctx, runs)
+	var replaced []pair
+	if err == nil {
+		odd, differing, replaced, err = d.byTheirKeys(ctx, bound)
+	}
 	if err != nil && from.suspected {
 		return runs, nil // an examination has found fault with each
 	} else if err != nil {
@@ -320,7 +331,7 @@ func (d *Doomed) readOnce(ctx context.Context, s protocol.QuarantinedStripe) rea
 	}
 	for _, l := range labels {
 		l.Label.Meta = slimMeta(l.Label)
-		r.runs = append(r.runs, run(l))
+		r.runs = append(r.runs, run{Labelled: l})
 	}
 	if ctx.Err() == nil {
 		d.read.Add(s, r)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/bill"
@@ -30,17 +31,20 @@ var errUnprotected = errors.New("too few nodes say that the stripe is of its key
 // Archive reads stripes.
 type Archive interface {
 	Labels(context.Context, protocol.QuarantinedStripe, ...uint32) ([]stripe.Labelled, error)
+	Digests(context.Context, protocol.QuarantinedStripe, ...uint32) (_ []stripe.Digested, all bool)
 	Read(ctx context.Context, extents []stripe.Extent, offset, length int64) (io.ReadCloser, error)
 }
 
 // duplicates finds out, in the background, which doomed runs hold only what their keys still have. It reads both from
 // the nodes, since a thief can forge any record, hash or label that says so.
 type duplicates struct {
-	checker *Checker
-	archive Archive
-	now     func() time.Time
-	found   *lru.Cache[stripe.Extent, comparison]
-	wake    chan chan struct{} // what is sent is closed when nothing waits any more
+	checker   *Checker
+	archive   Archive
+	now       func() time.Time
+	found     *lru.Cache[stripe.Extent, comparison]
+	protected *lru.Cache[protection, time.Time] // when that was last seen
+	vetting   singleflight.Group
+	wake      chan chan struct{} // what is sent is closed when nothing waits any more
 
 	mu      sync.Mutex
 	waiting map[list][]pair
@@ -83,8 +87,13 @@ func (d *duplicates) judge(ctx context.Context, from list, pairs []pair) (stolen
 }
 
 func (d *duplicates) settled(p pair) bool {
+	_, settled := d.lastOf(p)
+	return settled
+}
+
+func (d *duplicates) lastOf(p pair) (_ comparison, settled bool) {
 	c, known := d.found.Get(p.Extent)
-	return known && c.with == p.record && !c.retryDue(d.now())
+	return c, known && c.with == p.record && !c.retryDue(d.now())
 }
 
 // begin wakes the worker, and gives it a moment. One that is busy already may be so for hours.
@@ -133,10 +142,12 @@ func (d *duplicates) oneOfEachSite() (round []pair) {
 	return round
 }
 
-func (d *duplicates) settle(ctx context.Context, p pair) {
+func (d *duplicates) settle(ctx context.Context, p pair) { d.settleWith(ctx, p, new(digests)) }
+
+func (d *duplicates) settleWith(ctx context.Context, p pair, seen *digests) comparison {
 	limited, cancel := context.WithTimeout(bill.To(ctx, bill.Account{Cause: bill.Checks}), compareLimit)
 	defer cancel()
-	found, err := d.compare(limited, p)
+	found, err := d.compare(limited, p, seen)
 	last, _ := d.found.Get(p.Extent)
 	c := comparison{with: p.record}
 	switch {
@@ -151,4 +162,5 @@ func (d *duplicates) settle(ctx context.Context, p pair) {
 	if ctx.Err() == nil {
 		d.found.Add(p.Extent, c)
 	}
+	return c
 }

@@ -43,6 +43,10 @@ func (s shelf) Labels(_ context.Context, q protocol.QuarantinedStripe, _ ...uint
 	return []stripe.Labelled{s[q.Ref.ID].Labelled}, nil
 }
 
+func (s shelf) Digests(context.Context, protocol.QuarantinedStripe, ...uint32) ([]stripe.Digested, bool) {
+	return nil, false
+}
+
 func (s shelf) Read(_ context.Context, extents []stripe.Extent, offset, length int64) (io.ReadCloser, error) {
 	var all strings.Builder
 	for _, e := range extents {
@@ -130,7 +134,7 @@ func TestAnAbortedPartIsLookedForWhereItsBytesBelong(t *testing.T) {
 		"in other parts": {write(1, 20), write(2, 5), write(catalog.TracePart, 99)},
 	} {
 		for i, size := range []uint32{10, 10, 5} {
-			r := run{Label: stripe.Label{Part: i + 1, Last: true}, Extent: stripe.Extent{Length: size}}
+			r := run{Labelled: stripe.Labelled{Label: stripe.Label{Part: i + 1, Last: true}, Extent: stripe.Extent{Length: size}}}
 			if got := pairOf(r, catalog.Stored{Writes: writes}, recordHash{}).offsets(); !slices.Contains(got, int64(10*i)) {
 				t.Errorf("in the object sent again %s, part %d is looked for at %v", name, i+1, got)
 			}

@@ -3,7 +3,6 @@ package check
 import (
 	"context"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -12,7 +11,8 @@ import (
 )
 
 // The nodes protect a bucket with Object Lock as if it were write-once, but its versions may be deleted once their locks have ended.
-// Any record of that could be forged, so a run is let go on its label's word: the lock that its version had when it was written.
+// Any record of that could be forged, so a run is let go on the word of its label, which has the lock that its version had when it was
+// written, and of the rows that keep any later one from a thief.
 
 // metaOf is empty if it cannot be read.
 func metaOf(l stripe.Label) catalog.Meta {
@@ -30,7 +30,23 @@ func slimMeta(l stripe.Label) []byte {
 	return m.Encode()
 }
 
-func (r run) lock() catalog.Lock { return metaOf(r.Label).LockAt(r.Extent.Stripe.Blob().Time()) }
+func (r run) lock() catalog.Lock {
+	return metaOf(r.Label).LockAt(r.Extent.Stripe.Blob().Time()).With(r.later)
+}
+
+// withLaterLocks gives the runs with those that their labels lack.
+func (c *Checker) withLaterLocks(ctx context.Context, runs []run) ([]run, error) {
+	labelled := make([]stripe.Labelled, len(runs))
+	for i, r := range runs {
+		labelled[i] = r.Labelled
+	}
+	locks, err := c.Catalog.LaterLocks(ctx, labelled)
+	all := make([]run, len(locks))
+	for i, l := range locks {
+		all[i] = run{labelled[i], l}
+	}
+	return all, err
+}
 
 // version is the run's name, with its version's id if the label has one.
 func (r run) version() catalog.Name {
@@ -39,7 +55,7 @@ func (r run) version() catalog.Name {
 	return n
 }
 
-// splitLapsed sets apart the runs of buckets with Object Lock whose labels show no lock in force.
+// splitLapsed sets apart the runs of buckets with Object Lock that have no lock in force.
 func (d *Doomed) splitLapsed(ctx context.Context, runs []run) (bound, lapsed []run) {
 	onlyLocked := make(map[string]bool)
 	for _, r := range runs {
@@ -58,31 +74,37 @@ func (d *Doomed) splitLapsed(ctx context.Context, runs []run) (bound, lapsed []r
 
 // stillUsed gives those of the runs whose stripes some version of their key lists, as after a forged release.
 func (d *Doomed) stillUsed(ctx context.Context, runs []run) (used []run, _ error) {
-	var mu sync.Mutex
+	var versions []catalog.Name
+	for _, r := range runs {
+		if n := r.version(); n.Version != "" {
+			versions = append(versions, n)
+		}
+	}
+	found, err := d.checker.Catalog.Current(ctx, versions)
+	if err != nil {
+		return nil, err
+	}
+	listed := make([]bool, len(runs))
 	var lookups errgroup.Group
 	lookups.SetLimit(labelsAtOnce)
-	for _, r := range runs {
+	for i, r := range runs {
+		if n := r.version(); n.Version != "" {
+			listed[i] = uses(found[n], r.Extent.Stripe)
+			continue
+		}
 		lookups.Go(func() error {
-			listed, err := d.listed(ctx, r)
-			if listed {
-				mu.Lock()
-				defer mu.Unlock()
-				used = append(used, r)
-			}
+			all, err := d.checker.Catalog.Owners(ctx, r.name(), nil)
+			listed[i] = slices.ContainsFunc(all, func(e catalog.Entry) bool { return uses(catalog.Stored{Writes: e.Writes()}, r.Extent.Stripe) })
 			return err
 		})
 	}
-	err := lookups.Wait()
-	return used, err
-}
-
-func (d *Doomed) listed(ctx context.Context, r run) (bool, error) {
-	if n := r.version(); n.Version != "" {
-		found, err := d.checker.Catalog.Current(ctx, []catalog.Name{n})
-		return uses(found[n], r.Extent.Stripe), err
+	err = lookups.Wait()
+	for i, r := range runs {
+		if listed[i] {
+			used = append(used, r)
+		}
 	}
-	all, err := d.checker.Catalog.Owners(ctx, r.name(), nil)
-	return slices.ContainsFunc(all, func(e catalog.Entry) bool { return uses(catalog.Stored{Writes: e.Writes()}, r.Extent.Stripe) }), err
+	return used, err
 }
 
 func bucketsOf(runs []run) stripe.Buckets {

@@ -162,7 +162,7 @@ func New(c Config) *Gateway {
 	protocol.Pack.HandleApart(g.server, m.Packs, g.archive.ServePack) // the packer has made room for each
 	protocol.Wanted.Handle(g.server, g.serveWanted)
 	protocol.Examine.Handle(g.server, g.doomed.Examine)
-	protocol.ExamineReleased.Handle(g.server, g.doomed.ExamineReleased)
+	protocol.ExamineAll.Handle(g.server, g.doomed.ExamineAll)
 	protocol.MergeRing.Handle(g.server, c.Ring.Serve)
 	protocol.Status.Handle(g.server, g.status)
 	protocol.Reach.Handle(g.server, g.serveReach)

@@ -43,12 +43,20 @@ func (a *Archive) ReadNeighbours(ctx context.Context, runs []stripe.Extent, take
 	got, err := a.decode(ctx, v, runs[0], start, length, gather.Distrust{})
 	defer buffer.Put(got.memory)
 	for i := 0; i < len(runs) && err == nil; i++ {
-		b := allOf(runs[i])
-		offset, size := b.framed()
-		framed := got.data[offset-start:][:size]
-		key, unknown := a.toDecrypt(ctx, b.Extent)
-		if unknown == nil && (b.Framing == stripe.Encrypted || a.vouches(b, framed, nil)) && key.Decrypt(b.Extent, 0, framed) == nil {
-			take(i, bytes.NewReader(b.Framing.Unframe(framed)))
+		if plain, ok := a.opened(ctx, runs[i], got.data, start); ok {
+			take(i, bytes.NewReader(plain))
 		}
 	}
+}
+
+// opened gives a run's bytes if its MACs match. data is of its stripe, from start on, and is decrypted in place.
+func (a *Archive) opened(ctx context.Context, run stripe.Extent, data []byte, start int) (plain []byte, ok bool) {
+	b := allOf(run)
+	offset, size := b.framed()
+	framed := data[offset-start:][:size]
+	key, unknown := a.toDecrypt(ctx, b.Extent)
+	if unknown == nil && (b.Framing == stripe.Encrypted || a.vouches(b, framed, nil)) && key.Decrypt(b.Extent, 0, framed) == nil {
+		return b.Framing.Unframe(framed), true
+	}
+	return nil, false
 }

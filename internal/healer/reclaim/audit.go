@@ -134,12 +134,19 @@ func (a *auditor) run(ctx context.Context, sampled func(stripe.Blob) bool) (n in
 	a.mu.Unlock()
 	a.freeVerdicts(ctx, refs)
 	unclaimed, err := a.Catalog.Unclaimed(ctx, idsOf(refs))
+	if err != nil {
+		return n, through, err
+	}
 	slices.SortFunc(unclaimed, stripe.ID.Compare)
+	var claimed []stripe.Ref
 	for _, ref := range refs {
 		if _, found := slices.BinarySearchFunc(unclaimed, ref.ID, stripe.ID.Compare); found {
 			a.suspect(ref)
+		} else {
+			claimed = append(claimed, ref)
 		}
 	}
+	_, err = a.stillDead(ctx, a.Reprieves.among(claimed)) // a restore may have given them owners
 	return n, through, err
 }
 

@@ -253,7 +253,7 @@ func (r *Reclaimer) compareBytes(ctx context.Context, s sighting, ids []stripe.I
 		for id, want := range strays {
 			if got, has := holders[id]; !has || got != want {
 				ref := stripe.Ref{ID: id, Volume: s.Slot.Volume}
-				r.Reprieves.begin(protocol.QuarantinedStripe{Ref: ref, Length: owners[id].Length}, bySilence)
+				_ = r.Reprieves.begin(protocol.QuarantinedStripe{Ref: ref, Length: owners[id].Length}, bySilence) // or by the next comparison
 				found.lacks, found.replaced = true, found.replaced || has
 			}
 		}

@@ -1,12 +1,15 @@
 package reclaim
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
@@ -20,9 +23,13 @@ import (
 // one, and reports those that are not harmless in a list of their own.
 
 const (
-	examinedAtOnce = 8
+	examinedAtOnce = 32 // batches
 	examineLimit   = 20 * time.Minute
 	examiningSites = 2 // since the thief may have a gateway
+
+	// A batch has stripes that were written within one window, since most of those have gone into the same pack.
+	batchWindow = 10 * time.Second
+	batchBytes  = 8 << 20 // of one fragment of each
 
 	roundsPerGrace, longestRest = 64, time.Minute
 	// A suspect becomes harmless if its client sends the same bytes again.
@@ -31,18 +38,23 @@ const (
 
 type examiner struct {
 	*Reclaimer
-	ask             func(context.Context, *topology.Process, *protocol.QuarantinedStripe) (*protocol.Examination, error)
+	ask             func(context.Context, *topology.Process, *protocol.ExamineRequest) ([]protocol.Examination, error)
 	rested, retried time.Time
 }
 
 func (r *Reclaimer) newExaminer() *examiner {
-	ask := func(ctx context.Context, gateway *topology.Process, s *protocol.QuarantinedStripe) (*protocol.Examination, error) {
+	ask := func(ctx context.Context, gateway *topology.Process, q *protocol.ExamineRequest) ([]protocol.Examination, error) {
 		ctx, cancel := context.WithTimeout(ctx, examineLimit)
 		defer cancel()
-		if r.Reprieves.released(s.Ref) && r.Cluster().Edition.ClusterFormat() >= release.ThirdFormat {
-			return protocol.ExamineReleased.Call(ctx, r.Client, wire.Control, gateway, s)
+		if r.Cluster().Edition.ClusterFormat() < release.ThirdFormat {
+			found, err := protocol.Examine.Call(ctx, r.Client, wire.Control, gateway, &q.Stripes[0])
+			return []protocol.Examination{*cmp.Or(found, new(protocol.Examination))}, err
 		}
-		return protocol.Examine.Call(ctx, r.Client, wire.Control, gateway, s)
+		found, err := protocol.ExamineAll.Call(ctx, r.Client, wire.Control, gateway, q)
+		if err != nil {
+			return nil, err
+		}
+		return *found, nil
 	}
 	return &examiner{Reclaimer: r, ask: ask}
 }
@@ -54,35 +66,60 @@ func (e *examiner) round(ctx context.Context) error {
 		return nil
 	}
 	defer func() { e.rested = time.Now() }()
-	upTo := protocol.Unexamined
+	upTo, most := protocol.Unexamined, protocol.MostExamined
 	if time.Since(e.retried) >= grace/retrialsPerGrace {
 		upTo, e.retried = protocol.Unexplained, time.Now()
+	}
+	if e.Cluster().Edition.ClusterFormat() < release.ThirdFormat {
+		most = 1
 	}
 	var all errgroup.Group
 	all.SetLimit(examinedAtOnce)
 	failed := new(sync.Map)
-	for _, s := range e.Reprieves.toExamine(upTo) {
-		all.Go(func() error {
-			found, err := e.examine(ctx, s, failed)
-			e.Reprieves.examined(s.Ref, found)
-			return err
-		})
+	for _, released := range []bool{true, false} {
+		for _, batch := range batches(e.Reprieves.toExamine(upTo, released), most) {
+			all.Go(func() error {
+				found, err := e.examine(ctx, protocol.ExamineRequest{Stripes: batch, Released: released}, failed)
+				for ref, f := range found {
+					e.Reprieves.examined(ref, f)
+				}
+				return err
+			})
+		}
 	}
 	return all.Wait()
 }
 
-// examine gives the graver of two sites' findings. Every healer begins with the same gateways, so that those read a stripe only once.
-// failed has the times at which gateways last failed. Those are left alone for a while, or a silent site would hold up every stripe.
-func (e *examiner) examine(ctx context.Context, s protocol.QuarantinedStripe, failed *sync.Map) (protocol.Examination, error) {
-	var all protocol.Examination
+func windowOf(s protocol.QuarantinedStripe) uint64 {
+	return uint64(s.Ref.ID.Blob().Time().UnixMilli() / batchWindow.Milliseconds())
+}
+
+func batches(stripes []protocol.QuarantinedStripe, most int) (all [][]protocol.QuarantinedStripe) {
+	for len(stripes) > 0 {
+		n := 1
+		for size := int64(stripes[0].Length); n < min(most, len(stripes)) && windowOf(stripes[n]) == windowOf(stripes[0]); n++ {
+			if size += int64(stripes[n].Length); size > batchBytes {
+				break
+			}
+		}
+		all, stripes = append(all, stripes[:n]), stripes[n:]
+	}
+	return all
+}
+
+// examine gives the graver of two sites' findings, for the stripes that have two. Every healer begins with the same gateways, so that
+// those read a stripe only once. failed has the times at which gateways last failed. Those are left alone for a while, or a silent site
+// would hold up every stripe.
+func (e *examiner) examine(ctx context.Context, q protocol.ExamineRequest, failed *sync.Map) (map[stripe.Ref]protocol.Examination, error) {
+	all, answers := make(map[stripe.Ref]protocol.Examination), make(map[stripe.Ref]int)
 	var failures error
-	sites, pick, answers := e.Cluster().LiveSites(), s.Ref.ID.Hash(), 0
-	for _, site := range rotated(sites, pick) {
+	pick := xxh3.Hash(binary.BigEndian.AppendUint64(nil, windowOf(q.Stripes[0])))
+	for _, site := range rotated(e.Cluster().LiveSites(), pick) {
 		for _, gateway := range rotated(site.Gateways, pick>>32) {
 			if at, has := failed.Load(gateway.Name); has && time.Since(at.(time.Time)) < examineLimit {
 				continue
 			}
-			found, err := e.ask(ctx, gateway, &s)
+			findings, err := e.ask(ctx, gateway, &q)
 			if err != nil {
 				failures = errors.Join(failures, err)
 				if !errors.As(err, new(*wire.RemoteError)) {
@@ -90,20 +127,28 @@ func (e *examiner) examine(ctx context.Context, s protocol.QuarantinedStripe, fa
 				}
 				continue
 			}
-			if writeOnce, _ := e.writeOnceBuckets(); slices.ContainsFunc(found.Lapsed, writeOnce.Has) {
-				found.Finding = protocol.Unexplained
-			}
-			if found.Finding != protocol.Unexamined {
-				all.Finding, all.Copies = max(all.Finding, min(found.Finding, protocol.Unexplained)), append(all.Copies, found.Copies...)
-				answers++
+			writeOnce, _ := e.writeOnceBuckets()
+			for i, found := range findings[:min(len(findings), len(q.Stripes))] {
+				if slices.ContainsFunc(found.Lapsed, writeOnce.Has) {
+					found.Finding = protocol.Unexplained
+				}
+				if ref := q.Stripes[i].Ref; found.Finding != protocol.Unexamined {
+					graver := max(all[ref].Finding, min(found.Finding, protocol.Unexplained))
+					all[ref] = protocol.Examination{Finding: graver, Copies: append(all[ref].Copies, found.Copies...)}
+					answers[ref]++
+				}
 			}
 			break
 		}
-		if answers == examiningSites {
+		q.Stripes = slices.DeleteFunc(slices.Clone(q.Stripes), func(s protocol.QuarantinedStripe) bool { return answers[s.Ref] == examiningSites })
+		if len(q.Stripes) == 0 {
 			return all, nil
 		}
 	}
-	return protocol.Examination{}, failures
+	for _, s := range q.Stripes {
+		delete(all, s.Ref)
+	}
+	return all, failures
 }
 
 func rotated[T any](all []T, by uint64) []T {
@@ -111,11 +156,12 @@ func rotated[T any](all []T, by uint64) []T {
 	return slices.Concat(all[first:], all[:first])
 }
 
-// toExamine gives those that are not harmless, and no worse than this. They are in the same order in every site.
-func (r *Reprieves) toExamine(upTo protocol.Finding) (some []protocol.QuarantinedStripe) {
+// toExamine gives those that are not harmless, and no worse than this, with or without more against them than silence.
+// They are in the same order in every site.
+func (r *Reprieves) toExamine(upTo protocol.Finding, released bool) (some []protocol.QuarantinedStripe) {
 	r.mu.Lock()
-	for ref := range r.uncleared {
-		if s := r.stripes[ref]; s.finding <= upTo {
+	for ref, s := range r.shelf.uncleared {
+		if s.finding <= upTo && s.silent != released {
 			some = append(some, protocol.QuarantinedStripe{Ref: ref, Length: s.length})
 		}
 	}
@@ -124,19 +170,12 @@ func (r *Reprieves) toExamine(upTo protocol.Finding) (some []protocol.Quarantine
 	return some
 }
 
-// released says that there is more against a stripe than silence.
-func (r *Reprieves) released(ref stripe.Ref) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	s, begun := r.stripes[ref]
-	return begun && !s.silent
-}
-
 // harmless says that a stripe only waits for the end of its reprieve.
 func (r *Reprieves) harmless(ref stripe.Ref) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.stripes[ref].finding == protocol.Harmless
+	s, _ := r.shelf.get(ref)
+	return s.finding == protocol.Harmless
 }
 
 // examined notes a finding. A copy that is itself to be erased excuses nothing, or two stripes could go on each other's account.
@@ -144,11 +183,11 @@ func (r *Reprieves) examined(ref stripe.Ref, found protocol.Examination) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	reprieved := func(ref stripe.Ref) bool {
-		_, begun := r.stripes[ref]
+		_, begun := r.shelf.get(ref)
 		return begun
 	}
 	void := found.Finding == protocol.Unexamined || found.Finding == protocol.Harmless && slices.ContainsFunc(found.Copies, reprieved)
-	if s := r.stripes[ref]; reprieved(ref) && !void {
+	if s, begun := r.shelf.get(ref); begun && !void && s.finding != found.Finding {
 		r.newSuspects = r.newSuspects || found.Finding > max(s.finding, protocol.Harmless)
 		s.finding = found.Finding
 		r.set(ref, s)
@@ -176,7 +215,7 @@ func (r *Reprieves) show(last []protocol.QuarantinedStripe, anew bool) (next []p
 	defer r.mu.Unlock()
 	listed, count := make(map[stripe.Ref]bool), make(map[protocol.Finding]int)
 	add := func(ref stripe.Ref) {
-		s := r.stripes[ref]
+		s := r.shelf.uncleared[ref]
 		if s.finding <= protocol.Harmless || listed[ref] || count[s.finding] == protocol.MostQuarantinedReported/2 {
 			return
 		}
@@ -184,7 +223,7 @@ func (r *Reprieves) show(last []protocol.QuarantinedStripe, anew bool) (next []p
 		next = append(next, protocol.QuarantinedStripe{Ref: ref, Length: s.length})
 		if !s.shown {
 			s.since, s.shown = r.led, true
-			r.stripes[ref] = s
+			r.set(ref, s)
 		}
 	}
 	if !anew {
@@ -197,8 +236,8 @@ func (r *Reprieves) show(last []protocol.QuarantinedStripe, anew bool) (next []p
 	}
 	r.newSuspects = false
 	for _, shown := range []bool{false, true} {
-		for ref := range r.uncleared {
-			if r.stripes[ref].shown == shown {
+		for ref, s := range r.shelf.uncleared {
+			if s.shown == shown {
 				add(ref)
 			}
 		}

@@ -88,18 +88,20 @@ func TestNoOneSitesGatewaysClearAStripe(t *testing.T) {
 			c.Sites = append(c.Sites, &topology.Site{ID: site, Gateways: gateways})
 		}
 		e := &examiner{Reclaimer: &Reclaimer{Config: Config{Cluster: func() *topology.Cluster { return c }, Reprieves: new(Reprieves)}}}
-		e.ask = func(_ context.Context, gateway *topology.Process, _ *protocol.QuarantinedStripe) (*protocol.Examination, error) {
+		e.ask = func(_ context.Context, gateway *topology.Process, q *protocol.ExamineRequest) ([]protocol.Examination, error) {
 			if says[gateway.Site] == silent {
 				return nil, errAway
 			}
-			return &protocol.Examination{Finding: says[gateway.Site]}, nil
+			return slices.Repeat([]protocol.Examination{{Finding: says[gateway.Site]}}, len(q.Stripes)), nil
 		}
-		for range 50 {
-			reprieveOne(e.Reprieves, protocol.Examination{})
+		var all []stripe.Ref
+		for i := range 50 { // each begins with another site
+			all = append(all, stripe.Ref{ID: stripe.NewBlob(0, time.UnixMilli(1).Add(time.Duration(i)*batchWindow)).Stripe(0), Volume: 1})
+			e.Reprieves.begin(protocol.QuarantinedStripe{Ref: all[i]}, byRecord)
 		}
 		_ = e.round(t.Context())
-		for _, s := range e.Reprieves.stripes {
-			if s.finding != want {
+		for _, ref := range all {
+			if s, begun := e.Reprieves.shelf.get(ref); !begun || s.finding != want {
 				t.Fatalf("the sites say %v, and the finding is %v", says, s.finding)
 			}
 		}
@@ -124,7 +126,8 @@ func TestSilenceErasesOnlyHarmlessStripesUntilAnOperatorAgrees(t *testing.T) {
 		t.Fatal(err)
 	}
 
-	r, _ = OpenReprieves(dir, "test")
+	r, _ = restarted(r, dir, "test")
+	defer r.Close()
 	if !isDue(r, harmless) || !isDue(r, released) || isDue(r, part) || isDue(r, object) || r.awaitingOperator() != 2 {
 		t.Errorf("after a restart, %d wait for an operator, or the wrong ones are due", r.awaitingOperator())
 	}

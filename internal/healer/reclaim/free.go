@@ -37,12 +37,18 @@ type follower struct {
 	*Reclaimer
 	ahead  catalog.Cursor // of the saved one, after such a page
 	missed time.Time
+	begun  bool
 }
 
 func (f *follower) follow(ctx context.Context) error {
 	wait := f.Cluster().Timing.ReclaimAfter
 	if f.missed.IsZero() || time.Since(f.missed) > max(wait, leastRewind) {
 		f.ahead, f.missed = f.saved().Log, time.Time{}
+	}
+	if protected, known := f.writeOnceBuckets(); known && !f.begun {
+		if f.begun = true; len(protected) > 0 {
+			f.ahead = f.ahead.Back(uncopied)
+		}
 	}
 	// The end is fixed here. While clients keep overwriting, a round that chased the present would never reach it.
 	through, before := time.Now().Add(-wait), f.Clock.Now().Add(-wait)
@@ -58,6 +64,7 @@ func (f *follower) follow(ctx context.Context) error {
 		if len(missed) > 0 && f.missed.IsZero() {
 			f.missed = time.Now()
 		}
+		f.Reprieves.sync() // before the cursor passes their evidence
 		done := slices.Equal(next, f.ahead)
 		f.ahead = next
 		f.mu.Lock()
@@ -194,7 +201,7 @@ func (r *Reclaimer) eraseOnce(
 	for _, ref := range refs {
 		homes[ref.ID] = append(homes[ref.ID], ref.Volume)
 	}
-	dead, spared, err := r.settle(ctx, slices.Collect(maps.Keys(homes)), spareRenewedAfter)
+	dead, spared, err := r.settle(ctx, slices.Collect(maps.Keys(homes)), spareRenewedAfter, why)
 	if err != nil {
 		return nil, err
 	}
@@ -233,9 +240,12 @@ func (r *Reclaimer) eraseOnce(
 }
 
 // settle is the catalog's, on the word of a catalog that is not behind the nodes.
-func (r *Reclaimer) settle(ctx context.Context, ids []stripe.ID, spareRenewedAfter time.Time) (dead, spared []stripe.ID, _ error) {
-	confirm := r.Begin()
-	dead, spared, err := r.Catalog.SettleToErase(ctx, ids, spareRenewedAfter)
+func (r *Reclaimer) settle(ctx context.Context, ids []stripe.ID, spareRenewedAfter time.Time, why evidence) (dead, spared []stripe.ID, _ error) {
+	confirm, settle := r.Begin(), r.Catalog.SettleToErase
+	if why == byReprieve {
+		settle = r.Catalog.SettleAgainToErase
+	}
+	dead, spared, err := settle(ctx, ids, spareRenewedAfter)
 	if err == nil && len(dead) > 0 {
 		err = confirm(ctx)
 	}

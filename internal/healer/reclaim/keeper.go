@@ -141,7 +141,7 @@ func (k *keeper) freedElsewhere(ctx context.Context, id volume.ID, stripes []qua
 	return freed
 }
 
-// review lets go of quarantined stripes that a restore has given an owner, or that are gone, a few at a time.
+// review lets go of quarantined stripes that a restore has given an owner, that are gone, or that another healer has explained, a few at a time.
 func (k *keeper) review(ctx context.Context) error {
 	if len(k.unreviewed) == 0 {
 		k.unreviewed = k.stripesSince(math.MaxInt64, mostInSite, k.mostAnswerFor)
@@ -154,7 +154,7 @@ func (k *keeper) review(ctx context.Context) error {
 		return err
 	}
 	k.forget(slices.DeleteFunc(refs, func(ref stripe.Ref) bool {
-		return slices.ContainsFunc(found[ref.Volume], func(s quarantinedStripe) bool { return s.ID == ref.ID })
+		return !k.Reprieves.harmless(ref) && slices.ContainsFunc(found[ref.Volume], func(s quarantinedStripe) bool { return s.ID == ref.ID })
 	}))
 	return nil
 }

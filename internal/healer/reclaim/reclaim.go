@@ -199,7 +199,7 @@ func (r *Reclaimer) Run(ctx context.Context) {
 	if r.Clock.Await(ctx) == nil {
 		repeat(tick, "look after write-once stripes", r.endReprieves)
 		repeat(2*tick, "have write-once stripes examined", r.newExaminer().round)
-		repeat(2*tick, "save the reprieves", func(context.Context) error { return r.Reprieves.save(r.Cluster().Timing.Grace) })
+		repeat(tick, "erase the write-once stripes that were found harmless", r.eraseHarmless)
 		repeat(2*tick, "free released stripes", (&follower{Reclaimer: r}).follow)
 		repeat(tick/2, "free the attempts that full nodes refused", r.freeFailed)
 		repeat(tick, "audit", (&auditor{Reclaimer: r}).audit)

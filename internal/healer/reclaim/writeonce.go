@@ -19,151 +19,10 @@ import (
 )
 
 const (
-	mostReprieved = 2 << 20     // about 200 MB. Any more are left alone, and found again by a later audit
-	ownersAtOnce  = 256         // each may be a seek
-	sampleEvery   = time.Minute // a status reads the labels of each new sample
-	ownersLimit   = 30 * time.Second
+	ownersAtOnce = 256         // each may be a seek
+	sampleEvery  = time.Minute // a status reads the labels of each new sample
+	ownersLimit  = 30 * time.Second
 )
-
-// Reprieves are the stripes of write-once buckets that the metadata calls dead. Each is erased only once gateways have examined it,
-// and this healer has led the site for the grace period. They are kept in its memory and its own folder, because
-// nobody else can write there. The zero value has none, and saves nothing.
-type Reprieves struct {
-	path, cluster string
-
-	mu          sync.Mutex
-	led         time.Duration
-	stripes     map[stripe.Ref]reprieve
-	uncleared   map[stripe.Ref]bool // those that have not been found harmless
-	writeOnce   stripe.Buckets      // that this healer has ever known of
-	newSuspects bool                // have been found since the report's list was last filled
-	savedAt     time.Duration
-	outdated    bool // the file says something that is no longer so
-}
-
-// evidence is the reason to take a stripe for dead.
-type evidence uint8
-
-const (
-	bySilence  evidence = iota // nothing refers to it, as when its record was lost
-	byRecord                   // the log has released it, or its writer has given it up
-	byOperator                 // nothing refers to it, and an operator has said that it is not wanted
-)
-
-type reprieve struct {
-	since   time.Duration
-	length  uint32
-	finding protocol.Finding
-	shown   bool // as a suspect, in a report. Its time began again then
-	silent  bool // there is no evidence but silence, so time alone erases it only if it is harmless
-}
-
-func (s reprieve) awaitsOperator() bool { return s.silent && s.finding > protocol.Harmless }
-
-func (r *Reprieves) begin(s protocol.QuarantinedStripe, why evidence) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if _, begun := r.stripes[s.Ref]; !begun && len(r.stripes) < mostReprieved {
-		r.set(s.Ref, reprieve{since: r.led, length: s.Length, silent: why == bySilence})
-	}
-}
-
-// explain notes the evidence for a reprieve that has begun.
-func (r *Reprieves) explain(ref stripe.Ref, why evidence) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if s := r.stripes[ref]; s.silent && why != bySilence {
-		s.silent = false
-		r.stripes[ref], r.outdated = s, true
-	}
-}
-
-// awaitingOperator counts the stripes that no time will erase.
-func (r *Reprieves) awaitingOperator() (n int) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for ref := range r.uncleared {
-		if r.stripes[ref].awaitsOperator() {
-			n++
-		}
-	}
-	return n
-}
-
-// accept is an operator's word that those may go. Each still has a grace period with a warning.
-func (r *Reprieves) accept() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for ref := range r.uncleared {
-		if s := r.stripes[ref]; s.awaitsOperator() {
-			s.silent = false
-			r.stripes[ref], r.outdated = s, true
-		}
-	}
-}
-
-// set needs the lock.
-func (r *Reprieves) set(ref stripe.Ref, s reprieve) {
-	if r.stripes == nil {
-		r.stripes, r.uncleared = make(map[stripe.Ref]reprieve), make(map[stripe.Ref]bool)
-	}
-	r.stripes[ref], r.uncleared[ref] = s, true
-	if s.finding == protocol.Harmless {
-		delete(r.uncleared, ref)
-	}
-}
-
-func (r *Reprieves) state(ref stripe.Ref, grace time.Duration) (begun, over bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	s, begun := r.stripes[ref]
-	return begun, (s.finding == protocol.Harmless || s.shown && !s.silent) && r.led-s.since >= grace
-}
-
-func (r *Reprieves) end(ref stripe.Ref) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	delete(r.stripes, ref)
-	delete(r.uncleared, ref)
-	r.outdated = r.outdated || len(r.stripes) == 0
-}
-
-// revoke ends the reprieve of a stripe that is alive again. After a restart the time that it has had must not count.
-func (r *Reprieves) revoke(ref stripe.Ref) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	delete(r.stripes, ref)
-	delete(r.uncleared, ref)
-	r.outdated = true
-}
-
-// remember adds write-once buckets, and gives all.
-func (r *Reprieves) remember(buckets stripe.Buckets) stripe.Buckets {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	all := r.writeOnce.With(buckets...)
-	r.writeOnce, r.outdated = all, r.outdated || !slices.Equal(all, r.writeOnce)
-	return all
-}
-
-func (r *Reprieves) pass(d time.Duration) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.led += d
-}
-
-// some gives up to limit of them, other ones each time, and how many there are.
-func (r *Reprieves) some(limit int) (some []protocol.QuarantinedStripe, all int) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for ref, s := range r.stripes {
-		if len(some) == limit {
-			break
-		}
-		some = append(some, protocol.QuarantinedStripe{Ref: ref, Length: s.length})
-	}
-	return some, len(r.stripes)
-}
 
 // learner keeps the set of buckets that were ever write-once, with the site's nodes.
 type learner struct {
@@ -318,7 +177,7 @@ func (r *Reclaimer) unreprieved(ctx context.Context, at place, dead []stripe.ID,
 	owners, err := r.owners(ctx, at, unsorted, ownersLimit)
 	for id, o := range owners {
 		if writeOnce.HasAny(o.Buckets...) {
-			r.Reprieves.begin(protocol.QuarantinedStripe{Ref: stripe.Ref{ID: id, Volume: at.slot.Volume}, Length: o.Length}, why)
+			err = cmp.Or(err, r.Reprieves.begin(protocol.QuarantinedStripe{Ref: stripe.Ref{ID: id, Volume: at.slot.Volume}, Length: o.Length}, why))
 		} else {
 			free = append(free, id)
 		}
@@ -326,7 +185,7 @@ func (r *Reclaimer) unreprieved(ctx context.Context, at place, dead []stripe.ID,
 	return free, err
 }
 
-// endReprieves goes through some. It lets go of those that are alive again, and erases those whose time is over.
+// endReprieves goes through some, in rotation, and keeps the report's lists.
 func (r *Reclaimer) endReprieves(ctx context.Context) error {
 	r.Reprieves.pass(tick)
 	r.showSuspects()
@@ -341,23 +200,64 @@ func (r *Reclaimer) endReprieves(ctx context.Context) error {
 	for i, s := range some {
 		refs[i] = s.Ref
 	}
-	notAlive, err := r.Catalog.Fates(ctx, idsOf(refs), r.abandoned())
-	if err != nil {
-		return err
-	}
-	var due []stripe.Ref
-	for _, ref := range refs {
-		if _, dead := notAlive[ref.ID]; !dead {
-			r.Reprieves.revoke(ref)
-		} else if _, over := r.Reprieves.state(ref, r.Cluster().Timing.Grace); over {
-			due = append(due, ref)
+	_, err := r.endAmong(ctx, refs)
+	return err
+}
+
+// eraseHarmless works through the queue, so that its work follows what was released a grace period ago.
+func (r *Reclaimer) eraseHarmless(ctx context.Context) error {
+	for more := true; more && ctx.Err() == nil; {
+		var due []stripe.Ref
+		due, more = r.Reprieves.nextDue(r.Cluster().Timing.Grace, perRound)
+		left, err := r.endAmong(ctx, due)
+		if err != nil {
+			return err
 		}
+		for _, ref := range left {
+			r.Reprieves.postpone(ref)
+		}
+		more = more && (len(left) < len(due) || len(due) == 0)
 	}
-	missed, err := r.erase(ctx, due, r.abandoned(), bySilence)
+	return nil
+}
+
+// endAmong lets go of those reprieved stripes that are alive again, and erases those whose time is over. It gives those
+// that most of their nodes have missed.
+func (r *Reclaimer) endAmong(ctx context.Context, refs []stripe.Ref) (left []stripe.Ref, _ error) {
+	dead, err := r.stillDead(ctx, refs)
+	if err != nil {
+		return nil, err
+	}
+	due := slices.DeleteFunc(dead, func(ref stripe.Ref) bool {
+		_, over := r.Reprieves.state(ref, r.Cluster().Timing.Grace)
+		return !over
+	})
+	missed, err := r.erase(ctx, due, r.abandoned(), byReprieve)
+	if err != nil {
+		return nil, err
+	}
 	for _, ref := range due {
-		if err == nil && !slices.Contains(missed, ref.Volume) {
+		if slices.Contains(missed, ref.Volume) {
+			left = append(left, ref)
+		} else {
 			r.Reprieves.end(ref)
 		}
 	}
-	return err
+	return left, nil
+}
+
+// stillDead ends the reprieves of the others.
+func (r *Reclaimer) stillDead(ctx context.Context, refs []stripe.Ref) (dead []stripe.Ref, _ error) {
+	notAlive, err := r.Catalog.Fates(ctx, idsOf(refs), r.abandoned())
+	if err != nil {
+		return nil, err
+	}
+	for _, ref := range refs {
+		if _, is := notAlive[ref.ID]; is {
+			dead = append(dead, ref)
+		} else {
+			r.Reprieves.end(ref)
+		}
+	}
+	return dead, nil
 }

@@ -191,6 +191,14 @@ func TestAReprieveEndsWhenItsStripeIsAliveAgainButNotWhenErasingFails(t *testing
 	}
 }
 
+// restarted saves nothing first.
+func restarted(r *Reprieves, dir, cluster string) (*Reprieves, error) {
+	if err := r.shelf.close(); err != nil {
+		return r, err
+	}
+	return OpenReprieves(dir, cluster)
+}
+
 func TestReprievesOutliveARestartUnlessTheyWereRevokedOrTheFileIsBad(t *testing.T) {
 	const grace = time.Hour
 	dir, stays, revived := t.TempDir(), stripe.Ref{ID: kept, Volume: 7}, stripe.Ref{ID: ordinary, Volume: 7}
@@ -202,12 +210,12 @@ func TestReprievesOutliveARestartUnlessTheyWereRevokedOrTheFileIsBad(t *testing.
 	r.remember(stripe.Buckets{5})
 	r.pass(grace - time.Second)
 	err := r.save(grace)
-	r.revoke(revived)
+	r.end(revived)
 	if err = errors.Join(err, r.save(grace)); err != nil {
 		t.Fatal(err)
 	}
 
-	r, err = OpenReprieves(dir, "test")
+	r, err = restarted(r, dir, "test")
 	left, _ := r.some(2)
 	if _, over := r.state(stays, grace); err != nil || over || !slices.Equal(left, []protocol.QuarantinedStripe{{Ref: stays, Length: 64}}) {
 		t.Fatalf("after a restart there are %v, and over is %t: %v", left, over, err)
@@ -217,14 +225,14 @@ func TestReprievesOutliveARestartUnlessTheyWereRevokedOrTheFileIsBad(t *testing.
 		t.Error("the time that it had had, or the buckets, were forgotten")
 	}
 
-	if r, err = OpenReprieves(dir, "another"); err == nil || len(r.stripes) > 0 {
-		t.Errorf("another cluster takes %v: %v", r.stripes, err)
+	if r, err = restarted(r, dir, "another"); err == nil || r.shelf.Reprieves > 0 {
+		t.Errorf("another cluster takes %v: %v", r.shelf.Reprieves, err)
 	}
 	if err := os.Truncate(filepath.Join(dir, reprievesFile), 20); err != nil {
 		t.Fatal(err)
 	}
-	if r, err = OpenReprieves(dir, "test"); err == nil || len(r.stripes) > 0 {
-		t.Errorf("a torn file gives %v: %v", r.stripes, err)
+	if r, err = restarted(r, dir, "test"); err == nil || r.shelf.Reprieves > 0 {
+		t.Errorf("a torn file gives %v: %v", r.shelf.Reprieves, err)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -59,8 +60,10 @@ func (s *server) admit(ctx context.Context, caller *topology.Process, request an
 	_, fromPeer := request.(*peerMessage)
 	switch {
 	case fromPeer != (caller.Role == topology.Ledger):
-	case fromPeer, caller.Role == topology.Gateway, caller.Role == topology.Admin:
+	case fromPeer, caller.Role == topology.Admin:
 		return nil
+	case caller.Role == topology.Gateway:
+		return admitGateway(request, time.Now())
 	case caller.Role == topology.Healer:
 		return s.admitHealer(ctx, caller, request)
 	}

@@ -66,28 +66,28 @@ var (
 
 // What a gateway answers.
 var (
-	Spread          = endpoint[SpreadRequest, Spreading]("spread", gateway)
-	Sum             = endpoint[SumRequest, Pieces]("sum", gateway, node, admin)
-	BriefSum        = endpoint[BriefRequest, Pieces]("brief-sum", gateway)
-	Hints           = endpoint[Span, []byte]("hints", gateway).For(bill.Repair) // answers with a short hash of each stripe's id
-	Fold            = endpoint[FoldRequest, Folds]("fold", gateway, node).For(bill.Repair)
-	Spend           = endpoint[SpendRequest, wire.Empty]("spend", gateway)
-	Missed          = endpoint[wire.Empty, []string]("missed", gateway)         // answers with those gateways of the caller's site that fail its probes
-	Unanswering     = endpoint[[]topology.NodeID, bool]("unanswering", gateway) // whether none of these nodes answers the gateway
-	Blocks          = endpoint[BlocksRequest, Framed]("blocks", gateway)
-	Announce        = endpoint[Announcement, wire.Empty]("announce", gateway)
-	Pack            = endpoint[PackRequest, Packed]("pack", gateway)
-	Compare         = endpoint[CompareRequest, CompareAnswer]("compare", healer, farHealer).For(bill.Repair)
-	Probe           = endpoint[wire.Empty, placement.View]("probe", gateway, healer, farHealer)
-	Inspect         = endpoint[InspectRequest, Inspection]("inspect", gateway, admin, healer, farHealer).For(bill.Checks)
-	Examine         = endpoint[QuarantinedStripe, Examination]("examine", healer, farHealer).For(bill.Checks)
-	ExamineReleased = endpoint[QuarantinedStripe, Examination]("examine-released", healer, farHealer).For(bill.Checks)
-	Time            = endpoint[wire.Empty, int64]("time", gateway, healer, farHealer, admin) // by its own clock, in Unix milliseconds
-	PollGateway     = endpoint[GatewayPoll, GatewayState]("poll-gateway", healer)
-	LogCommand      = endpoint[logbook.Entry, wire.Empty]("log-command", admin)
-	SearchLog       = endpoint[logbook.Query, logbook.Found]("search-log", admin)
-	MergeRing       = endpoint[keyring.Ring, MergedRing]("merge-ring", gateway, admin)
-	Status          = endpoint[StatusRequest, report.Status]("status", admin, console)
+	Spread      = endpoint[SpreadRequest, Spreading]("spread", gateway)
+	Sum         = endpoint[SumRequest, Pieces]("sum", gateway, node, admin)
+	BriefSum    = endpoint[BriefRequest, Pieces]("brief-sum", gateway)
+	Hints       = endpoint[Span, []byte]("hints", gateway).For(bill.Repair) // answers with a short hash of each stripe's id
+	Fold        = endpoint[FoldRequest, Folds]("fold", gateway, node).For(bill.Repair)
+	Spend       = endpoint[SpendRequest, wire.Empty]("spend", gateway)
+	Missed      = endpoint[wire.Empty, []string]("missed", gateway)         // answers with those gateways of the caller's site that fail its probes
+	Unanswering = endpoint[[]topology.NodeID, bool]("unanswering", gateway) // whether none of these nodes answers the gateway
+	Blocks      = endpoint[BlocksRequest, Framed]("blocks", gateway)
+	Announce    = endpoint[Announcement, wire.Empty]("announce", gateway)
+	Pack        = endpoint[PackRequest, Packed]("pack", gateway)
+	Compare     = endpoint[CompareRequest, CompareAnswer]("compare", healer, farHealer).For(bill.Repair)
+	Probe       = endpoint[wire.Empty, placement.View]("probe", gateway, healer, farHealer)
+	Inspect     = endpoint[InspectRequest, Inspection]("inspect", gateway, admin, healer, farHealer).For(bill.Checks)
+	Examine     = endpoint[QuarantinedStripe, Examination]("examine", healer, farHealer).For(bill.Checks)
+	ExamineAll  = endpoint[ExamineRequest, []Examination]("examine-all", healer, farHealer).For(bill.Checks)
+	Time        = endpoint[wire.Empty, int64]("time", gateway, healer, farHealer, admin) // by its own clock, in Unix milliseconds
+	PollGateway = endpoint[GatewayPoll, GatewayState]("poll-gateway", healer)
+	LogCommand  = endpoint[logbook.Entry, wire.Empty]("log-command", admin)
+	SearchLog   = endpoint[logbook.Query, logbook.Found]("search-log", admin)
+	MergeRing   = endpoint[keyring.Ring, MergedRing]("merge-ring", gateway, admin)
+	Status      = endpoint[StatusRequest, report.Status]("status", admin, console)
 
 	// For a gateway that puts the status together. Reach waits so long for the sites that have failed their last probes.
 	// SiteStatusOf passes SiteStatus and Reach on to a site that the caller does not reach.
