@@ -89,7 +89,6 @@ func TestTheLargestObject(t *testing.T) {
 
 func TestOnlyIdleUploadsExpire(t *testing.T) {
 	t.Parallel()
-	const day = 24 * time.Hour
 	w := start(t, 2)
 	idle, busy := w.upload("idle"), w.upload("busy")
 	lost, kept := w.part(idle, 1, 2), w.part(busy, 1, 2)

@@ -98,7 +98,6 @@ func TestOneSlowWriteDoesNotKeepEveryonesRecordsForAWeek(t *testing.T) {
 
 func TestAWriteThatTheFloorHasPassed(t *testing.T) {
 	t.Parallel()
-	const day = 24 * time.Hour
 	prune := func(w *world, at time.Duration, renewed ...*Object) {
 		for _, o := range renewed {
 			w.must(w.later(at).Renew(ctx, o.Extents[0].Stripe.Blob()))
@@ -200,7 +199,6 @@ func TestPruningSparesPartsThatWereWrittenWhileItLooked(t *testing.T) {
 // It may have been completed among the changes that were lost, and a search needs its parts.
 func TestAnUploadIsNotIdleBeforeALoss(t *testing.T) {
 	t.Parallel()
-	const day = 24 * time.Hour
 	w := start(t, 1)
 	part := ids(w.part(w.upload(key), 1, 2).Extents)
 	w.must(w.later(6 * day).DistrustMarks(ctx))

@@ -31,9 +31,6 @@ type Examination struct {
 	Lapsed stripe.Buckets `cbor:"3,keyasint,omitzero"`
 }
 
-// Reprieves is asked of a site's healer by the others there, whether it leads or not.
-var Reprieves = endpoint[ReprievesRequest, ReprievesPage]("reprieves", healer)
-
 // ReprievesRequest asks what has changed since an earlier page's Through.
 type ReprievesRequest struct {
 	After  uint64 `cbor:"1,keyasint,omitzero"`

@@ -108,7 +108,8 @@ var (
 	CensusOf   = endpoint[topology.NodeID, Holdings]("census-of", gateway, healer, farHealer) // one of its site's nodes
 
 	// Kept is answered by a leader, with those of the stripes that its site has in most positions, on whichever nodes.
-	Kept = endpoint[KeptRequest, []stripe.ID]("kept", healer, farHealer)
+	Kept      = endpoint[KeptRequest, []stripe.ID]("kept", healer, farHealer)
+	Reprieves = endpoint[ReprievesRequest, ReprievesPage]("reprieves", healer) // which a standby answers too
 	// VouchOf has a leader put a Vouch to one of its site's nodes. No gateway passes it on, since a stolen one could answer for junk.
 	VouchOf = endpoint[VouchOfRequest, map[stripe.ID]Fingerprint]("vouch-of", healer, farHealer)
 	// Sizes is answered by a leader, with the bytes in one slot of each of its volumes in which the given site has no share.
