@@ -160,6 +160,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 |---|---|
 | [certificates](certificates.md) | Nodes obey only their own site's healer, and the console's certificate can only read the status. |
 | [orders](orders.md) | A node stores fragments on another only under the healer's order, and a read can do without a whole site. |
+| [reprieves-at-scale](reprieves-at-scale.md) | Reprieves are kept on the healers' disks, copied between them, and examined a pack at a time. |
 | [write-once](write-once.md) | A site waits out the grace period before it erases write-once data, whatever the metadata says. |
 | [transport](transport.md) | Data moves over plain TLS connections with one call at a time, in place of HTTP/1.1. |
 | [tls-handshakes](tls-handshakes.md) | Servers keep TLS sessions themselves, because stateless tickets cost more bytes than they saved. |
@@ -441,7 +442,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [removed-gateway-leaves-no-gap](bug-removed-gateway-leaves-no-gap.md) | fixed | A search of the access log did not say that a removed gateway's entries are missing. |
 | [lost-object-in-a-pack-is-unnamed](bug-lost-object-in-a-pack-is-unnamed.md) | fixed | The status named a lost object only once no other was left in its stripe. |
 | [unpacked-lost-object-is-unnamed](bug-unpacked-lost-object-is-unnamed.md) | fixed | The status does not name an unpacked object that lost its record and its reference. |
-| [loss-after-a-backup-is-unnamed](bug-loss-after-a-backup-is-unnamed.md) | open | The status may not name a lost small object from before a backup. |
+| [loss-after-a-backup-is-unnamed](bug-loss-after-a-backup-is-unnamed.md) | fixed | The status may not name a lost small object from before a backup. |
 | [backup-loses-packed-objects](bug-backup-loses-packed-objects.md) | fixed | After `migrate FILE`, objects that were packed since the backup could not be read. |
 | [migrate-takes-foreign-backup](bug-migrate-takes-foreign-backup.md) | fixed | `migrate FILE` loaded the backup of an earlier cluster of the same name. |
 | [backup-is-not-loaded-over-a-broken-log](bug-backup-is-not-loaded-over-a-broken-log.md) | fixed | If the nodes had only the end of the log, `migrate FILE` loaded nothing, and the catalog stayed closed. |
@@ -640,8 +641,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [settings-take-turns](bug-settings-take-turns.md) | fixed | Many changes of one bucket's setting got 503 from a sound cluster. |
 | [deletes-of-a-bucket-starve](bug-deletes-of-a-bucket-starve.md) | fixed | Deletes of one bucket starved each other. |
 | [slow-site-delays-reads-without-macs](bug-slow-site-delays-reads-without-macs.md) | fixed | A slow site delayed reads of data without usable MACs several times over. |
-| [later-lock-is-not-in-the-label](bug-later-lock-is-not-in-the-label.md) | open | A forged delete of a version that was locked later raises no warning. |
-| [new-leader-doubts-expired-locks](bug-new-leader-doubts-expired-locks.md) | open | A new leading healer warns of versions that were lawfully deleted. |
+| [later-lock-is-not-in-the-label](bug-later-lock-is-not-in-the-label.md) | fixed | A forged delete of a version that was locked later raises no warning. |
+| [new-leader-doubts-expired-locks](bug-new-leader-doubts-expired-locks.md) | fixed | A new leading healer warns of versions that were lawfully deleted. |
 | [copy-outlasts-all-tries](bug-copy-outlasts-all-tries.md) | open | A copy that outlasts all of a client's tries never ends. |
 | [needless-503s](bug-needless-503s.md) | fixed | A PUT or a retried copy got 503 for no good reason. |
 | [cache-fetch-needs-macs](bug-cache-fetch-needs-macs.md) | fixed | With a site out, data without usable MACs could not be fetched into the cache. |

@@ -28,13 +28,13 @@ An accepted loss or a backup may lack an extension or a hold.
 A locked bucket joins the nodes' list of write-once buckets, so its dead stripes get reprieves. But there every delete is a theft, and here most are lawful.
 
 - **The label has the lock,** or the bucket's term, since the version's date is not known when the label is written. A gateway that examines a stripe lets a run go if that lock has ended.
-- **Only if a record has released the stripe.** Otherwise a bug that loses the record of a version with an extended lock would erase it unasked. The healer knows which evidence it has, and asks `ExamineReleased` or `Examine`. The price: a new leader knows no evidence, so what its predecessor had reprieved waits for an operator.
+- **Only if a record has released the stripe.** Otherwise a bug that loses the record of a version with an extended lock would erase it unasked. The healer knows which evidence it has, and says so when it asks. A new leader has [copied that](reprieves-at-scale.md#a-new-leader).
 - **The list tells locked from write-once,** by the complement of the hash. With one kind of entry, a thief could rewrite a write-once bucket's record as a locked one's, and its labels, which show no lock, would all pass for expired (`TestAWriteOnceBucketCannotBePassedOffAsALockedOne`).
 - **The label has the version's id.** The examination compared a dead copy with its key's current object, so packing an old version would have raised a warning. Choosing among the versions by date and size was ambiguous for quick overwrites. A copy that a retry resumes adopts the id in its labels.
 - **A copy excuses an original only if its label's lock is as long.** Otherwise a thief could move a version to a copy with no lock, and delete that in silence a week later.
 - **2,000 names at most.** S3's clients can now add to that list, and at 4,096 it stands for all buckets.
 
-**Left open.** A label lacks later extensions and holds, so a forged delete of such a version has the grace period but no warning. Storing a small labelled stripe with each extension would close that. It costs 12 disk writes for each, and backup programs extend every object again and again. It was not built.
+**A label lacks later extensions and holds.** Those have [rows that no gateway can delete](bug-later-lock-is-not-in-the-label.md).
 
 ## Wrong guesses
 
