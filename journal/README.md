@@ -31,7 +31,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [s3-front](s3-front.md) | We use versitygw's code for signatures and chunked bodies, behind our own table of operations. |
 | [virtual-hosts](virtual-hosts.md) | A bucket may be named in the host. A host that the cluster does not know is refused. |
 | [catalog-ceilings](catalog-ceilings.md) | Packing, freeing and pruning follow what changed, and send their writes side by side, so that thousands of writes and deletes a second leave no queue growing. |
-| [unerased-fragments](unerased-fragments.md) | What is known of ten fragments that one node kept after an outside run. The cause was not found. |
+| [unerased-fragments](unerased-fragments.md) | One node kept ten fragments after an outside run, because a restore had left their volume out of the map. |
 | [attacks-on-the-new-log](attacks-on-the-new-log.md) | What an outside tester found in the log's new design, and what was not tried. |
 | [attacks-on-0-3-0](attacks-on-0-3-0.md) | What an outside tester found in encryption, locks, lifecycle rules and spare parities, and what was not tried. |
 | [folders-of-the-metadata](folders-of-the-metadata.md) | The catalog, the map and etcd's client are packages apart from the servers, and commands fetch the topology once. |

@@ -55,5 +55,5 @@ An outside tester showed one loss. An object whose tag had been removed lost its
 ## What is left
 
 - One bucket has one walker. At the 100,000 records a second that other walks reach, resting half the time, 10 billion take over two days. Removals then come late, though at the full rate.
-- The status has no backlog for what is due, only the time of each bucket's last pass.
+- The status's backlog counts the buckets whose pass is due, and not their objects. To count those takes the same walk as to remove them.
 - A shard's record in the cluster map stays after its bucket's rules have gone.

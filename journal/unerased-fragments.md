@@ -1,6 +1,6 @@
 # Garbage that stayed after an outside run
 
-The outside check's scenario `undone`, with seed 696369, twice ended with garbage on the nodes, on an overloaded machine. **The cause is not known.** Nothing was lost, and no answer was wrong.
+The outside check's scenario `undone`, with seed 696369, twice ended with garbage on the nodes, on an overloaded machine. The cause is [at the end](#the-cause). Nothing was lost, and no answer was wrong.
 
 It was run twice more at 94dd63a5, on four cores that had other work. The first run failed, and the second held.
 
@@ -14,4 +14,13 @@ That node was never killed, slowed or called absent. Earlier fragments in the sa
 
 So either the slot was a former holder's, which the audit leaves alone and nothing dropped, or its index no longer had the records. An empty file is removed, which speaks against the second. The lab was gone before the map and the index could be read.
 
-To tell them apart, keep the lab when `disks` fails. Compare that volume's nodes in the map with the node that has the file, and list the slot.
+## The cause
+
+Both guesses were wrong. The scenario loses the cluster map just before that restore. A restore leaves out a volume that only one site shows, since a node could have made it up.
+Recoding had just emptied this volume, and one slow node had missed the last frees, which the next audit would have made good. After the restore no audit listed the volume, and the search for strays passed over any slot whose volume the map lacks, as the map may be behind. So nothing was logged.
+
+That was found by reading, and fits all that the run left. The run itself was not repeated. `TestWhatOneNodeKeptOfAVolumeThatARestoreLeftOutIsErased` builds the same state.
+
+**The fix.** The map is not behind if it has given out a later id. Such a slot now goes into quarantine, and the status counts it. After the grace period its stripes are erased like any that nothing refers to, so a live or write-once one stays. If several of the site's nodes have the volume, it waits for `regrow reclaim resume`, since it may be of lost objects that the status cannot name.
+
+Keeping such a volume in the restored map was the other way. But then one node could fill the map.

@@ -40,7 +40,10 @@ func (r *Rule) selects(o *Object) bool {
 // Day is how long one lasts for the rules. It is 24 hours, except in a lab.
 type Day time.Duration
 
-func (d Day) millis() int64 { return max(cmp.Or(time.Duration(d), 24*time.Hour).Milliseconds(), 1) }
+// Length is never zero.
+func (d Day) Length() time.Duration { return cmp.Or(time.Duration(d), 24*time.Hour) }
+
+func (d Day) millis() int64 { return max(d.Length().Milliseconds(), 1) }
 
 // Of numbers the day of a time. As in S3, days begin at midnight in UTC.
 func (d Day) Of(t time.Time) int64 { return t.UnixMilli() / d.millis() }

@@ -10,6 +10,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/check"
 	"github.com/regrow-archive/regrow/internal/cluster/bill"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/clustermap"
 	"github.com/regrow-archive/regrow/internal/etcd/access"
 	"github.com/regrow-archive/regrow/internal/gateway/certwatch"
@@ -62,7 +63,8 @@ func (g *Gateway) newJobs(background *object.Archive) *jobs.Runner {
 }
 
 func (g *Gateway) backlogs() backlog.Counter {
-	return backlog.Counter{Cluster: g.Cluster, Catalog: g.S3.Catalog, Map: g.Groups[0].Client, Now: g.clock.Now}
+	shards := func(ctx context.Context, job string) ([]report.Shard, error) { return g.jobs.Shards(ctx, job) } // which is yet to be set
+	return backlog.Counter{Cluster: g.Cluster, Catalog: g.S3.Catalog, Map: g.Groups[0].Client, Now: g.clock.Now, Shards: shards}
 }
 
 // settled says that the map is there, with the operators' pauses and budgets.

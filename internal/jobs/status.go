@@ -2,6 +2,7 @@ package jobs
 
 import (
 	"context"
+	"slices"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/clustermap"
@@ -28,17 +29,26 @@ func (r *Runner) Report(ctx context.Context, status *report.Status) error {
 		} else if paused {
 			status.Add(report.JobIsPaused(j.Name))
 		}
-		line := report.BackgroundJob{Name: j.Name, Paused: paused, Shards: []report.Shard{}}
-		for _, s := range j.Shards() {
-			var saved state
-			if err := r.Records.Read(ctx, stateKey(j.Name, s.Name), &saved); err != nil {
-				return err
-			}
-			line.Shards = append(line.Shards, report.Shard{
-				Name: s.Name, Owner: r.owner(s), Done: saved.Done, Finished: saved.Finished, Failure: saved.Failure, FailedAt: saved.FailedAt,
-			})
+		shards, err := r.Shards(ctx, j.Name)
+		if err != nil {
+			return err
 		}
-		status.Jobs = append(status.Jobs, line)
+		status.Jobs = append(status.Jobs, report.BackgroundJob{Name: j.Name, Paused: paused, Shards: shards})
 	}
 	return nil
+}
+
+// Shards gives one job's, as their owners last saved them.
+func (r *Runner) Shards(ctx context.Context, job string) ([]report.Shard, error) {
+	shards := []report.Shard{}
+	for _, s := range r.Jobs[slices.IndexFunc(r.Jobs, func(j Job) bool { return j.Name == job })].Shards() {
+		var saved state
+		if err := r.Records.Read(ctx, stateKey(job, s.Name), &saved); err != nil {
+			return nil, err
+		}
+		shards = append(shards, report.Shard{
+			Name: s.Name, Owner: r.owner(s), Done: saved.Done, Finished: saved.Finished, Failure: saved.Failure, FailedAt: saved.FailedAt,
+		})
+	}
+	return shards, nil
 }

@@ -105,7 +105,7 @@ func (r *Reclaimer) appraisePage(ctx context.Context, s appraised) error {
 	page := r.list.OfSlot(s.slot).Take(ctx, listing.Query{
 		After: s.after, Limit: perRound / listsAtOnce, Holders: []protocol.Holder{{Node: s.node}}, Needed: code.SetOf(0),
 	})
-	if v == nil || page.Reached.Empty() {
+	if page.Reached.Empty() {
 		return errors.New("a quarantined slot cannot be listed")
 	}
 	stripes := slices.DeleteFunc(entriesOf(page.Stripes), func(e stripe.Entry) bool { return e.ID.Reserved() })
@@ -114,8 +114,10 @@ func (r *Reclaimer) appraisePage(ctx context.Context, s appraised) error {
 		return err
 	}
 	stripes = slices.DeleteFunc(stripes, func(e stripe.Entry) bool { return fates[e.ID] == catalog.Alive })
-	_, freed := r.hearOthers(ctx, v, stripes)
-	stripes = slices.DeleteFunc(stripes, func(e stripe.Entry) bool { return freed[e.ID] })
+	if v != nil {
+		_, freed := r.hearOthers(ctx, v, stripes)
+		stripes = slices.DeleteFunc(stripes, func(e stripe.Entry) bool { return freed[e.ID] })
+	}
 	now, wait := r.Clock.Now(), r.Cluster().Timing.ReclaimAfter
 	soonFreed, err := r.Catalog.ReleasedAmong(ctx, entryIDs(stripes), now.Add(-wait-lateEntries), now.Add(lateEntries))
 	if err != nil {

@@ -26,7 +26,7 @@ func (r *Reclaimer) Departed(id volume.ID) (all []protocol.Holder) {
 	if v == nil {
 		return nil
 	}
-	for _, at := range r.places(v) {
+	for _, at := range r.places(v.ID) {
 		if p := code.Position(at.slot.Position); !v.Positions(r.Self.Site).Has(p) {
 			all = append(all, protocol.Holder{Position: p, Node: at.node})
 		}

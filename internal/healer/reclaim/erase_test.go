@@ -177,7 +177,8 @@ func TestASlotIsDroppedOnlyWhenItIsSurelyNeedless(t *testing.T) {
 		if c.behind {
 			confirm = behind()
 		}
-		err := k.drop(t.Context(), k.droppable(k.findStrays(), c.due), confirm)
+		strays, _ := k.findStrays()
+		err := k.drop(t.Context(), k.droppable(strays, c.due), confirm)
 		if dropped := len(k.Strays(node.ID)) > 0; dropped != c.dropped || (err != nil) != c.behind {
 			t.Errorf("if %s, dropped is %t: %v", name, dropped, err)
 		}

@@ -224,6 +224,8 @@ func (r *Reclaimer) eraseOnce(
 				mu.Lock()
 				defer mu.Unlock()
 				outcomes[id] = outcome
+			} else if r.leftOut(id) {
+				r.freeUnmapped(ctx, id, stripes, before, why)
 			}
 			return nil
 		})

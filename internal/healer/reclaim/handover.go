@@ -92,7 +92,7 @@ func (r *Reclaimer) copies(ctx context.Context, v *volume.Volume, stripes []stri
 	for _, h := range r.answering(v, v.Nodes) { // whose last polls may be from before a copy
 		places[place{h.Node, v.Slot(h.Position)}] = true
 	}
-	for _, at := range r.places(v) {
+	for _, at := range r.places(v.ID) {
 		places[at] = true
 	}
 	copies := make(map[stripe.Entry][]place, len(stripes))

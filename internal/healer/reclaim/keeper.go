@@ -61,10 +61,11 @@ type keeper struct {
 	*quarantine
 	last       progress     // as saved. Grace periods end by this, so a leader that was deposed ends none
 	unreviewed []stripe.Ref // while the status warns
+	unmappedAt time.Time    // when eraseUnmapped last had work
 }
 
 func (k *keeper) round(ctx context.Context) error {
-	strays := k.findStrays()
+	strays, unmapped := k.findStrays()
 	k.forgetMissed()
 	k.forgetMovedAway(k.Map.Snapshot().Volumes, k.Self.Site, strays)
 	errs := []error{k.examine(ctx, k.ripeSuspects()), k.appraise(ctx)}
@@ -83,7 +84,7 @@ func (k *keeper) round(ctx context.Context) error {
 	case k.needless <- k.droppable(strays, due):
 	default: // the last ones are still being compared, which can take hours
 	}
-	return errors.Join(append(errs, k.expire(ctx, due))...)
+	return errors.Join(append(errs, k.expire(ctx, due), k.eraseUnmapped(ctx, unmapped, due))...)
 }
 
 // examine frees the suspects that are left over from a delete or a second attempt, and quarantines the others.
@@ -205,7 +206,7 @@ func (r *Reclaimer) find(ctx context.Context, id volume.ID, ids []stripe.ID, fat
 		q := listing.Query{Volume: id, After: before(ids[0]), Limit: firstPage + len(ids)}
 		list, places := r.survey(v, &q)
 		page, ours := list.Take(ctx, q), v.Positions(r.Self.Site)
-		hasStrays := slices.ContainsFunc(r.places(v), func(at place) bool { return !at.heldIn(v) })
+		hasStrays := slices.ContainsFunc(r.places(v.ID), func(at place) bool { return !at.heldIn(v) })
 		var doubtful []listing.Stripe
 		onlyStrays := make(map[stripe.ID]bool)
 		for _, s := range page.Stripes {

@@ -19,10 +19,10 @@ import (
 // which only its own leader has.
 
 // places are the slots of a volume that the site's answering nodes have, whether the map gives them those or not.
-func (r *Reclaimer) places(v *volume.Volume) (all []place) {
+func (r *Reclaimer) places(id volume.ID) (all []place) {
 	for _, n := range r.Cluster().Sites[r.Self.Site].Nodes {
 		for _, u := range r.Site.Slots(n.ID) {
-			if u.Slot.Volume == v.ID && int(u.Slot.Position) < code.MaxFragments && r.Site.Answers(n.ID) {
+			if u.Slot.Volume == id && int(u.Slot.Position) < code.MaxFragments && r.Site.Answers(n.ID) {
 				all = append(all, place{n.ID, u.Slot})
 			}
 		}
@@ -43,7 +43,7 @@ func (r *Reclaimer) survey(v *volume.Volume, q *listing.Query) (listing.List, ma
 	var positions code.Set
 	var strays []place
 	nodes := make(map[topology.NodeID]bool)
-	for _, at := range r.places(v) {
+	for _, at := range r.places(v.ID) {
 		p := code.Position(at.slot.Position)
 		if q.Needed.Has(p) && v.Nodes[p] != at.node && !slices.Contains(strays, at) && len(v.Nodes)+len(strays) < code.MaxFragments {
 			positions, nodes[at.node], strays = positions.With(p), true, append(strays, at)

@@ -31,7 +31,7 @@ type sighting struct {
 
 // findStrays goes through what the nodes have. It puts the strays that no swap explains into quarantine, and
 // counts the site's stripes.
-func (k *keeper) findStrays() (all []sighting) {
+func (k *keeper) findStrays() (all []sighting, unmapped []stray) {
 	c, volumes := k.Cluster(), k.Map.Snapshot().Volumes
 	var unexplained []stray
 	var stripes, verdicts float64
@@ -46,7 +46,9 @@ func (k *keeper) findStrays() (all []sighting) {
 		for _, s := range k.Site.Slots(n.ID) {
 			v, p := volumes[s.Slot.Volume], code.Position(s.Slot.Position)
 			switch {
-			case v == nil: // the map may be behind
+			case v == nil && heard[n.ID] && s.Stripes > 0 && k.leftOut(s.Slot.Volume):
+				unmapped = append(unmapped, stray{n.ID, s})
+			case v == nil:
 			case int(p) < len(v.Nodes) && (v.Nodes[p] == n.ID || v.Destined(k.Self.Site)[p] == n.ID):
 				stripes += float64(s.Stripes) / float64(v.Width())
 			case heard[n.ID]:
@@ -59,7 +61,7 @@ func (k *keeper) findStrays() (all []sighting) {
 		}
 	}
 	known := func(n topology.NodeID) bool { return heard[n] || c.Node(n) == nil }
-	for _, s := range k.setSlots(unexplained, known, k.saved().Served) {
+	for _, s := range k.setSlots(slices.Concat(unexplained, unmapped), known, k.saved().Served) {
 		k.Log.Warn("quarantining a slot that nothing refers to", "node", c.Node(s.node).Name, "volume", s.Slot.Volume,
 			"position", s.Slot.Position, "stripes", s.Stripes, "grace", c.Timing.Grace)
 	}
@@ -67,7 +69,7 @@ func (k *keeper) findStrays() (all []sighting) {
 	defer k.mu.Unlock()
 	k.stripes = int64(math.Ceil(stripes))
 	k.verdicts = int64(verdicts)
-	return all
+	return all, unmapped
 }
 
 // droppable gives the strays that are explained, or have been in quarantine since due or earlier.

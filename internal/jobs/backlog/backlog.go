@@ -19,7 +19,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/jobs"
 )
 
-const recordKey = "jobs/backlogs"
+const recordKey, lifecycleJob = "jobs/backlogs", "lifecycle"
 
 // stage is one kind of waiting work.
 type stage struct {
@@ -37,6 +37,7 @@ var stages = []stage{
 	{"free", "deletes and moves whose space a site has yet to free", "See whether each site has a leading healer, and most of its nodes. That healer's log says what stops it.", "", Counter.unfreed},
 	{"prune", "old records in the catalog", "See whether `regrow status` shows the job prune as paused or failing, and whether a restore is running.", "prune", Counter.unpruned},
 	{"events", "events for webhooks", "See whether `regrow status` shows the job events as paused or failing, and whether the cluster file still names each bucket's webhook.", "", Counter.undelivered},
+	{lifecycleJob, "buckets whose lifecycle rules have yet to be carried out today", "See whether `regrow status` shows the job lifecycle as paused or failing. If not, narrow the rules' prefixes, or spread the objects over more buckets.", lifecycleJob, Counter.unexpired},
 }
 
 // Counter is the job, and its part of the status.
@@ -45,6 +46,7 @@ type Counter struct {
 	Catalog *catalog.Catalog
 	Map     clientv3.KV
 	Now     func() time.Time // the cluster's
+	Shards  func(_ context.Context, job string) ([]report.Shard, error)
 }
 
 // Rate counts several times between two of packing's passes, but leaves the ledger alone for most of the time.
@@ -105,6 +107,18 @@ func (c Counter) undelivered(ctx context.Context) (int64, time.Time, error) {
 	return n, oldest, err
 }
 
+// unexpired counts buckets, since to count the objects that are due takes the very walk that removes them.
+func (c Counter) unexpired(ctx context.Context) (n int64, _ time.Time, _ error) {
+	day := catalog.Day(c.Cluster().Timing.LifecycleDay)
+	shards, err := c.Shards(ctx, lifecycleJob)
+	for _, s := range shards {
+		if day.Of(time.UnixMilli(s.Finished)) < day.Of(c.Now()) {
+			n++
+		}
+	}
+	return n, time.Time{}, err
+}
+
 // unfreed is that of the site which is furthest behind, by the place in the log that its leading healer last saved.
 func (c Counter) unfreed(ctx context.Context) (most int64, since time.Time, _ error) {
 	wait := c.Cluster().Timing.ReclaimAfter
@@ -130,7 +144,11 @@ func (c Counter) Report(ctx context.Context, s *report.Status) error {
 		return err
 	}
 	for _, stage := range stages {
-		s.AddBacklog(historyOf(all, stage.name).judge(cleared(s.ShardsOf(stage.job)), c.Now(), c.Cluster().Timing.PackAfter), stage.rows, stage.action)
+		usual := c.Cluster().Timing.PackAfter
+		if stage.job == lifecycleJob {
+			usual = catalog.Day(c.Cluster().Timing.LifecycleDay).Length()
+		}
+		s.AddBacklog(historyOf(all, stage.name).judge(cleared(s.ShardsOf(stage.job)), c.Now(), usual), stage.rows, stage.action)
 	}
 	return nil
 }

@@ -11,7 +11,7 @@ import (
 
 const (
 	keptCounts = 60
-	// lateAfter is several of any job's rests. Packing's are a quarter of pack_after, which comes on top.
+	// lateAfter is several of any job's rests. What is usual for the job comes on top.
 	lateAfter = time.Hour
 )
 
@@ -48,13 +48,13 @@ func (h history) with(count int64, since, now time.Time) history {
 	return h
 }
 
-// judge takes the time at which the backlog's job last came to the end of it.
-func (h history) judge(cleared, now time.Time, packAfter time.Duration) report.Backlog {
+// judge takes the time at which the backlog's job last came to the end of it, and how long that may usually take.
+func (h history) judge(cleared, now time.Time, usual time.Duration) report.Backlog {
 	b := report.Backlog{Name: h.Name, Trend: h.trend()}
 	if h.Since != 0 {
 		oldest := max(now.Sub(time.UnixMilli(max(h.Since, cleared.UnixMilli()))), 0)
 		b.Waiting, b.OldestSeconds = h.Counts[len(h.Counts)-1], oldest.Round(time.Second).Seconds()
-		b.Late = oldest > lateAfter+packAfter && b.Trend != report.Shrinking
+		b.Late = oldest > lateAfter+usual && b.Trend != report.Shrinking
 	}
 	return b
 }

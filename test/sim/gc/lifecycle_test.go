@@ -2,6 +2,7 @@ package gc_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -32,6 +33,23 @@ func TestRulesAreCarriedOutWhileTheirOwnersSiteIsCutOff(t *testing.T) {
 		}
 		wantExpired(t, c, "tmp/")
 		c.Verify(c.Clients)
+	})
+}
+
+func TestTheStatusShowsABucketWhoseRulesAreBehind(t *testing.T) {
+	labtest.Simulate(t, fixture.IdlesCheaply+" --lifecycle-day 1m --pack-after 20s", func(t *testing.T, c *labtest.Cluster) {
+		awaitBacklog := func(buckets int64, seconds float64) {
+			c.Await(fmt.Sprint("a backlog of ", buckets), func(s *report.Status) bool {
+				return slices.ContainsFunc(s.Backlogs, func(b report.Backlog) bool {
+					return b.Name == "lifecycle" && b.Waiting == buckets && b.OldestSeconds >= seconds
+				})
+			})
+		}
+		c.Run("jobs", "pause", "lifecycle")
+		fixture.ExpireAfterADay(t, c, "tmp/", "Enabled")
+		awaitBacklog(1, 5)
+		c.Run("jobs", "resume", "lifecycle")
+		awaitBacklog(0, 0)
 	})
 }
 

@@ -244,3 +244,33 @@ func TestSteadyOverwritesHideNoOrphan(t *testing.T) {
 		}
 	})
 }
+
+// The volume's other nodes have freed all that it had, so the restore takes it for one node's invention.
+func TestWhatOneNodeKeptOfAVolumeThatARestoreLeftOutIsErased(t *testing.T) {
+	labtest.Simulate(t, fixture.TinySites+" --reclaim-after 1s --abandon-after 4s --audit-every 1m --grace-period 20s", func(t *testing.T, c *labtest.Cluster) {
+		o := load.Object{Key: "deleted", Size: 2e6}
+		c.Must(c.Clients[0].Put(t.Context(), o))
+		c.Stored = []load.Object{o}
+		dead := fixture.StoredStripes(t, c)[0]
+		c.Stored = nil
+		_, file := fixture.Stolen(c, "admin")
+		late := file.Node(c.Map().Volumes[dead.Volume].Nodes[0])
+		c.Lab("kill", late.Name)
+		c.Must(c.Clients[0].Delete(t.Context(), o.Key))
+		time.Sleep(4 * time.Second)
+		fixture.EraseMembers(c, "map")
+		c.Lab("start", late.Name)
+		fixture.RestoreMetadata(c)
+		quarantined := func(n int64) func(*report.Status) bool {
+			return func(s *report.Status) bool { return s.Sites[late.Site].Unreferenced.Stripes == n }
+		}
+		if c.Map().Volumes[dead.Volume] != nil {
+			t.Fatal("the restore has kept the volume")
+		}
+		c.Await("its fragment is in quarantine", quarantined(1))
+		found := time.Now()
+		if s := c.Await("it is erased", quarantined(0)); len(s.Problems) > 0 || time.Since(found) < 15*time.Second {
+			t.Errorf("that took %v, and the problems are %+v", time.Since(found), s.Problems)
+		}
+	})
+}
