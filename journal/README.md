@@ -642,6 +642,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [settings-take-turns](bug-settings-take-turns.md) | fixed | Many changes of one bucket's setting got 503 from a sound cluster. |
 | [deletes-of-a-bucket-starve](bug-deletes-of-a-bucket-starve.md) | fixed | Deletes of one bucket starved each other. |
 | [slow-site-delays-reads-without-macs](bug-slow-site-delays-reads-without-macs.md) | fixed | A slow site delayed reads of data without usable MACs several times over. |
+| [second-load-repeats-revisions](bug-second-load-repeats-revisions.md) | fixed | An event's sequencer went back when a backup was loaded a second time. |
 | [later-lock-is-not-in-the-label](bug-later-lock-is-not-in-the-label.md) | fixed | A forged delete of a version that was locked later raises no warning. |
 | [new-leader-doubts-expired-locks](bug-new-leader-doubts-expired-locks.md) | fixed | A new leading healer warns of versions that were lawfully deleted. |
 | [copy-outlasts-all-tries](bug-copy-outlasts-all-tries.md) | open | A copy that outlasts all of a client's tries never ends. |

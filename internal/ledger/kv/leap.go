@@ -14,7 +14,11 @@ func (s *Store) Leap(to consensus.Prefix, commands ...Command) error {
 	}
 	defer s.release(v)
 	b := &batch{state: v.state, base: v, written: newTree(), leases: v.leases}
-	b.Applied, b.Revision = to, b.Revision+leapRevisions
+	b.Revision += leapRevisions
+	if to.Epoch > b.Applied.Epoch { // an earlier leap may have begun from this same store, but to an earlier epoch
+		b.Revision = max(b.Revision, int64(to.Epoch&^consensus.FirstGeneration)/2)
+	}
+	b.Applied = to
 	for _, c := range commands {
 		if err := b.apply(c).Err; err != nil {
 			return err

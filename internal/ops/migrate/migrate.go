@@ -175,17 +175,18 @@ func addLedgers(ctx context.Context, client *admin.Client, change admin.Change) 
 
 func move(ctx context.Context, c *topology.Cluster, from source, save func(_ *kv.Store, scratch string) error, o Options, report *Report) (err error) {
 	began, fs := time.Now(), vfs.Default
-	if err := errors.Join(fs.RemoveAll(o.Dir), fs.MkdirAll(o.Dir, 0o700)); err != nil {
+	dir, remove, err := scratchIn(o.Dir)
+	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, fs.RemoveAll(o.Dir)) }()
-	store, err := storeOf(ctx, c, from, fs.PathJoin(o.Dir, "store"), o.Progress, report)
+	defer func() { err = errors.Join(err, remove()) }()
+	store, err := storeOf(ctx, c, from, fs.PathJoin(dir, "store"), o.Progress, report)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, store.Close()) }()
 	o.Progress("storing the first checkpoint", 0, 0)
-	err = save(store, fs.PathJoin(o.Dir, "checkpoint"))
+	err = save(store, fs.PathJoin(dir, "checkpoint"))
 	report.Seconds = time.Since(began).Seconds()
 	size, sizeErr := store.DiskBytes()
 	report.Bytes = size
