@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
-	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -42,13 +41,14 @@ func TestPackedCopiesOfWriteOnceObjectsAreExaminedInBulk(t *testing.T) {
 		before := accesses(64.0 / 1200)
 		c.Await("a reprieve", func(s *report.Status) bool { return s.Sites[0].Unreferenced.WriteOnce > 0 })
 		began := time.Now()
-		s := c.Await("no copies", func(s *report.Status) bool { return s.CopiedBytes <= size*stripe.Crowd })
+		s := c.Await("no copies", func(s *report.Status) bool { return s.CopiedBytes == 0 })
 		took, each := time.Since(began), float64(accesses(0)-before)/float64(n)
-		c.Note("%d objects in %d stripes took %v, and %.1f accesses each. They take %.2f times their size", n, stripes, took, each, float64(s.Sites[0].Used*4)/float64(n*size))
+		c.Note("%d objects in %d stripes took %v, and %.1f accesses each.", n, stripes, took, each)
+		fixture.AtMost(t, "bytes held for each stored", float64(s.FragmentBytes)/float64(n*size), 1.9)
 		if len(s.Problems) > 0 {
 			t.Errorf("the problems are %+v", s.Problems)
 		}
-		fixture.AtMost(t, "disk accesses to examine and erase an object's copies", each, 1000)
+		fixture.AtMost(t, "disk accesses to examine and erase an object's copies", each, 10)
 		c.Verify(c.Clients)
 	})
 }
