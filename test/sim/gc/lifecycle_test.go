@@ -45,10 +45,13 @@ func TestTheStatusShowsABucketWhoseRulesAreBehind(t *testing.T) {
 				})
 			})
 		}
-		c.Run("jobs", "pause", "lifecycle")
+		operator, err := c.Admin()
+		c.Must(err)
+		defer operator.Close()
+		c.Must(operator.PauseJob(t.Context(), "lifecycle", true))
 		fixture.ExpireAfterADay(t, c, "tmp/", "Enabled")
 		awaitBacklog(1, 5)
-		c.Run("jobs", "resume", "lifecycle")
+		c.Must(operator.PauseJob(t.Context(), "lifecycle", false))
 		awaitBacklog(0, 0)
 	})
 }
