@@ -75,7 +75,9 @@ func TestVersionsThatWereLockedLaterArePackedAndExpireWithNoWarningUnderNewLeade
 			c.Lab("kill", labtest.Site(c.Status(), site).Healer)
 		}
 		changed := time.Now()
-		awaitQuietly(t, c, "they are erased", func(s *report.Status) bool { return reprieves(0)(s) && s.StoredBytes == 0 && time.Since(changed) > time.Minute })
+		awaitQuietly(t, c, "they are erased", func(s *report.Status) bool {
+			return reprieves(0)(s) && s.StoredBytes == 0 && time.Since(changed) > time.Minute
+		})
 		if took := time.Since(changed); took < 100*time.Second {
 			t.Errorf("the new leaders erased them after %v", took)
 		}
