@@ -1,13 +1,17 @@
 """Scenarios in which a client gives up, takes something back, or works beside `undelete`. Their buckets are not the judge's."""
 
+import os
+import signal
+import threading
 import time
 
 import s3
 from clients import together
 from edges import expect
+from lab import ProvesNothing
 from scenarios import scenario
 from stacks import ENABLED, SUSPENDED
-from trial import SERVICE, wait
+from trial import SERVICE, Trial, wait
 from versioned import configuration, document
 
 
@@ -106,3 +110,39 @@ def regrets(t):
     t.clients.cycling = t.clients.large = False
     for step in (details, beside_undelete, late_settings):
         step(t)
+
+
+@scenario(eager=False)
+def givenup(t: Trial) -> None:
+    """A client gives up a PUT while the members that order the log stall, and sends a newer one. That must stay."""
+    lab, bucket, met = t.lab, "givenup", 0
+    expect(t, "order", [200], "PUT", bucket)
+    members = set(lab.catalog()) - set(lab.names("ledger"))
+    pids = [p["pid"] for p in lab.ask("lab", "ps")["processes"] if p["name"] in members]
+
+    def tell(number: int) -> None:
+        for pid in pids:
+            os.kill(pid, number)
+
+    def send(gateway: object, method: str, key: str, **options: object) -> tuple:
+        return t.clients.send("odd", gateway, method, bucket, key, **options)
+
+    with t.span("apart", site=None):
+        for key in map(str, range(32)):
+            gateway = t.rng.choice(lab.gateways)
+            send(gateway, "PUT", key, body=b"first")
+            tell(signal.SIGSTOP)
+            resume = threading.Timer(1.05, tell, [signal.SIGCONT])
+            resume.start()
+            abandoned = send(gateway, "PUT", key, body=b"given up", patience=.45)[0]
+            time.sleep(.1)  # for the close to reach the gateway
+            newer = send(gateway, "PUT", key, body=b"newer")[0]
+            resume.join()
+            t.sleep(1.5)
+            read, _, body = send(gateway, "GET", key)
+            if (abandoned["status"], newer["status"], read["status"]) == (0, 200, 200):
+                met += 1
+                if body != b"newer":
+                    t.breach("order", f"{key} holds {body!r}, though a later PUT was acknowledged")
+    if met < 8:
+        raise ProvesNothing(f"only {met} PUTs were given up before one that was acknowledged")
