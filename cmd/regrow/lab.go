@@ -29,6 +29,7 @@ type labCmd struct {
 	Pause   labPauseCmd   `cmd:"" help:"Freeze processes."`
 	Resume  labResumeCmd  `cmd:"" help:"Wake paused processes and disks that hang or fail."`
 	Slow    labSlowCmd    `cmd:"" help:"Delay each request to processes."`
+	Narrow  labNarrowCmd  `cmd:"" help:"Limit the bytes a second that processes take and give."`
 	Cut     labCutCmd     `cmd:"" help:"Silently drop the traffic of a site or a link."`
 	Join    labJoinCmd    `cmd:"" help:"Undo a cut."`
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/testbed/lab"
 )
 
@@ -75,6 +76,19 @@ func (*labSlowCmd) Help() string {
 
 func (c *labSlowCmd) Run() error {
 	return c.change(func(l *lab.Lab) ([]lab.Process, error) { return l.Slow(c.By, c.Names...) })
+}
+
+type labNarrowCmd struct {
+	labTargets
+	Rate units.Speed `help:"The most that each of their ports takes, and gives; 0 ends it." required:"" placeholder:"1MB/s"`
+}
+
+func (*labNarrowCmd) Help() string {
+	return example("regrow lab narrow b-node007 --rate 1MB/s --dir /tmp/lab")
+}
+
+func (c *labNarrowCmd) Run() error {
+	return c.change(func(l *lab.Lab) ([]lab.Process, error) { return l.Narrow(int64(c.Rate), c.Names...) })
 }
 
 // labLinkFlags names all the links of a site, or one of them.

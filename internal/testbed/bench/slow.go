@@ -60,6 +60,10 @@ func (f labFaults) Slow(by time.Duration, names ...string) error {
 	return failureOf(f.lab.Slow(by, names...))
 }
 
+func (f labFaults) Narrow(rate int64, names ...string) error {
+	return failureOf(f.lab.Narrow(rate, names...))
+}
+
 func (f labFaults) SlowDisk(factor float64, names ...string) error {
 	return failureOf(f.lab.SlowDisk(factor, names...))
 }

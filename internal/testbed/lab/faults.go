@@ -122,6 +122,15 @@ func (l *Lab) Slow(by time.Duration, names ...string) ([]Process, error) {
 	if by < 0 {
 		return nil, errors.New("a delay cannot be negative; use --by 0 to end one")
 	}
+	return l.eachPort(names, func(board *link.Board, addr string) { board.SetDelay(addr, by) })
+}
+
+// Narrow lets each port of the processes move only so many bytes a second each way, until it is called with 0.
+func (l *Lab) Narrow(rate int64, names ...string) ([]Process, error) {
+	return l.eachPort(names, func(board *link.Board, addr string) { board.SetRate(addr, rate) })
+}
+
+func (l *Lab) eachPort(names []string, set func(_ *link.Board, addr string)) ([]Process, error) {
 	return l.each(names, func(s *session, picked []*Process) error {
 		return l.withBoard(func(_ *topology.Cluster, board *link.Board) error {
 			for _, p := range picked {
@@ -131,7 +140,7 @@ func (l *Lab) Slow(by time.Duration, names ...string) ([]Process, error) {
 				}
 				for _, addr := range []string{q.Addr, q.S3Addr, q.PeerAddr, q.CatalogAddr} {
 					if addr != "" {
-						board.SetDelay(addr, by)
+						set(board, addr)
 					}
 				}
 			}

@@ -34,6 +34,8 @@ type boardLayout struct {
 
 	moreIsolated [topology.MaxSiteIDs]atomic.Bool
 	moreLinks    [topology.MaxSiteIDs][topology.MaxSiteIDs]linkState
+
+	rates [1 << 16]atomic.Int64 // by port
 }
 
 func (b *Board) isolated(site topology.SiteID) *atomic.Bool {
@@ -125,17 +127,24 @@ func (b *Board) IsCut(from, to topology.SiteID) bool {
 // SetDelay delays each request to an address of the lab, or ends that if d is 0.
 func (b *Board) SetDelay(addr string, d time.Duration) { b.delay(addr).Store(int64(d)) }
 
-func (b *Board) delay(addr string) *atomic.Int64 {
+// SetRate lets an address of the lab take and give only so many bytes a second, or ends that if rate is 0.
+func (b *Board) SetRate(addr string, rate int64) { b.rate(addr).Store(rate) }
+
+func (b *Board) delay(addr string) *atomic.Int64 { return &b.shared.delays[portOf(addr)] }
+func (b *Board) rate(addr string) *atomic.Int64  { return &b.shared.rates[portOf(addr)] }
+
+func portOf(addr string) uint16 {
 	parsed, _ := netip.ParseAddrPort(route.Local(addr))
-	return &b.shared.delays[parsed.Port()]
+	return parsed.Port()
 }
 
-// EndFaults mends every link and ends every delay. The counters stay.
+// EndFaults mends every link and ends every delay and rate. The counters stay.
 func (b *Board) EndFaults() {
 	for site := range topology.SiteID(topology.MaxSiteIDs) {
 		b.Rejoin(site)
 	}
 	for port := range b.shared.delays {
 		b.shared.delays[port].Store(0)
+		b.shared.rates[port].Store(0)
 	}
 }

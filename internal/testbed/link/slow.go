@@ -15,15 +15,28 @@ const (
 	tlsHandshake = 0x16     // the first byte that a TLS client sends
 )
 
-// Slowable wraps a listener so that SetDelay on its address takes effect, also on connections that are open.
+// Slowable wraps a listener so that SetDelay and SetRate on its address take effect, also on connections that are open.
 // Every byte then arrives that much later, so a request is delayed once however many packets it has.
 func (b *Board) Slowable(l net.Listener) net.Listener {
-	return slowListener{Listener: l, delay: b.delay(l.Addr().String())}
+	return slowListener{l, &slowPort{delay: b.delay(l.Addr().String()), rate: b.rate(l.Addr().String())}}
 }
 
 type slowListener struct {
 	net.Listener
-	delay *atomic.Int64
+	port *slowPort
+}
+
+// slowPort is what all of a listener's connections share.
+type slowPort struct {
+	delay, rate *atomic.Int64
+	in, out     shaper
+}
+
+// carry waits until n bytes have passed in one direction.
+func (p *slowPort) carry(way *shaper, n int) {
+	if rate := p.rate.Load(); rate > 0 {
+		time.Sleep(time.Until(way.book(time.Now(), n, rate)))
+	}
 }
 
 func (l slowListener) Accept() (net.Conn, error) {
@@ -31,13 +44,13 @@ func (l slowListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &slowConn{Conn: conn, delay: l.delay}, nil
+	return &slowConn{Conn: conn, slowPort: l.port}, nil
 }
 
 // slowConn costs an atomic load for each read until it first meets a delay. From then on it reads through a line.
 type slowConn struct {
 	net.Conn
-	delay *atomic.Int64
+	*slowPort
 
 	// A TLS greeting is let through, or the first request on a connection would wait twice.
 	started, isTLS bool
@@ -50,6 +63,12 @@ type slowConn struct {
 }
 
 func (c *slowConn) Read(b []byte) (int, error) {
+	n, err := c.readDelayed(b)
+	c.carry(&c.in, n)
+	return n, err
+}
+
+func (c *slowConn) readDelayed(b []byte) (int, error) {
 	if c.delayed == nil {
 		n, err := c.Conn.Read(b)
 		if n > 0 && !c.started {
@@ -83,6 +102,7 @@ func (c *slowConn) divert(first []byte) {
 
 func (c *slowConn) Write(b []byte) (int, error) {
 	c.answered.Store(true)
+	c.carry(&c.out, len(b))
 	return c.Conn.Write(b)
 }
 

@@ -22,6 +22,8 @@ const (
 	tick    = 100 * time.Microsecond
 	quantum = 16 << 10 // what one connection sends before the next has its turn
 	window  = 4 << 20  // what the kernel would hold for one connection
+
+	onePacket = 1500
 )
 
 // Network joins the hosts of all sites.
@@ -34,6 +36,7 @@ type Network struct {
 	isolated  map[topology.SiteID]bool
 	listeners map[string]*listener
 	slowed    map[string]time.Duration
+	narrowed  map[string]*narrowPort
 	mended    chan struct{} // closed and replaced whenever a cut changes
 	history   Fingerprint
 }
@@ -75,7 +78,7 @@ type link struct {
 func New(links [][]topology.Link, roundTrip time.Duration) *Network {
 	n := &Network{
 		delay: roundTrip / 2, isolated: map[topology.SiteID]bool{}, mended: make(chan struct{}),
-		listeners: map[string]*listener{}, slowed: map[string]time.Duration{},
+		listeners: map[string]*listener{}, slowed: map[string]time.Duration{}, narrowed: map[string]*narrowPort{},
 	}
 	n.Extend(links)
 	return n
@@ -178,6 +181,39 @@ func (n *Network) Slow(addr string, by time.Duration) {
 	n.slowed[addr] = by
 }
 
+// Narrow lets an address take and give only so many bytes a second, until it is called with 0.
+func (n *Network) Narrow(addr string, rate int64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	delete(n.narrowed, addr)
+	if rate > 0 {
+		n.narrowed[addr] = &narrowPort{rate: rate}
+	}
+}
+
+type narrowPort struct {
+	rate    int64
+	in, out time.Time // when each direction has carried all that it has taken
+}
+
+// throughPort says when some bytes of a pipe have passed its server's port, which they reach at a given time. A single packet
+// overtakes the others, as it does where connections share a port fairly.
+func (n *Network) throughPort(p *pipe, bytes int, at time.Time) time.Time {
+	port := n.narrowed[p.writer.addr]
+	if port == nil || bytes <= onePacket {
+		return at
+	}
+	free := &port.in
+	if p.writer.accepted {
+		free = &port.out
+	}
+	if free.Before(at) {
+		*free = at
+	}
+	*free = free.Add(time.Duration(int64(bytes) * int64(time.Second) / port.rate))
+	return *free
+}
+
 // offer puts a pipe in line for its link.
 func (n *Network) offer(p *pipe) {
 	if !p.inLine && len(p.unsent) > 0 {
@@ -218,7 +254,7 @@ func (n *Network) pump(l *link) {
 		if l.rate > 0 {
 			l.free = l.free.Add(time.Duration(int64(len(data)) * int64(time.Second) / l.rate))
 		}
-		p.deliver(data, l.free.Add(n.Delay(l.from, l.to)+p.reader.lateness()+tick-1).Truncate(tick))
+		p.deliver(data, n.throughPort(p, len(data), l.free).Add(n.Delay(l.from, l.to)+p.reader.lateness()+tick-1).Truncate(tick))
 		if len(p.unsent) > 0 {
 			p.inLine, l.turns = true, append(l.turns, p)
 		}
