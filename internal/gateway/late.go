@@ -21,7 +21,7 @@ func (g *Gateway) latePeers() map[string]time.Duration {
 			continue
 		}
 		for _, p := range site.Gateways {
-			if by := g.relay.Peers().Latency(p.Name).Late(time.Now()); by > 0 && g.relay.Answers(p.Name) {
+			if by := g.relay.GatewayDelay(p.Name); by > 0 {
 				late[p.Name] = by
 			}
 		}
@@ -47,7 +47,7 @@ func (s *survey) lateProblems() (problems []report.Problem) {
 			problems = append(problems, report.Problem{
 				Kind: "site-late", Severity: report.Warning, Subject: name,
 				Text:   fmt.Sprintf("Site %s %s Reads and writes go round it if enough other sites are left, which sends more between sites.", name, seen),
-				Action: "Check its network, its links to those sites, and the load of its machines.",
+				Action: "Check its network, its links to those sites, its disks, and the load of its machines.",
 			})
 		} else if p := s.cluster.Process(name); p != nil && delays[s.cluster.Sites[p.Site].Name] == 0 {
 			problems = append(problems, report.Problem{

@@ -111,6 +111,7 @@ func (h *leader) pollNode(ctx context.Context, w *polled) {
 		e.Boot, e.Room, e.Disk, e.Damage = state.Boot, state.Room, state.Disk, state.Damage
 		e.Used, e.Rebuilding = state.Used, state.Rebuilding
 		e.Seeks, e.Access, e.Took = state.Seeks, state.DiskLatency, e.Took+state.DiskLatency // a client waits for both
+		e.LatestAccess, e.LateNodes = state.LatestAccess, state.LateNodes
 		e.Rate, e.Clients = state.StreamRate, float64(w.disk.Clients)
 		e.Slots, e.Spares = usages(state.Slots), usages(state.Spares)
 	}
@@ -151,7 +152,7 @@ func (h *leader) pollGateway(ctx context.Context, w *polled) {
 			share := min(1, float32(state.LinkWait-w.gateway.LinkWait)/float32(elapsed))
 			w.linkWait += float32(min(1, elapsed.Seconds())) * (share - w.linkWait)
 		}
-		w.gateway, e.Answered, e.Views = *state, true, state.Views
+		w.gateway, e.Answered, e.Views, e.LateNodes = *state, true, state.Views, state.LateNodes
 	}
 	h.step(e)
 }

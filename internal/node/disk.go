@@ -32,7 +32,7 @@ func priority(class pace.Class, margin int) queue.Priority {
 // forHealer makes a short call on the healer's behalf. It waits for no turn, but the queue sees it, so
 // that a disk that hangs under it is noticed.
 func (n *node) forHealer(ctx context.Context, call func() error) error {
-	return n.disk.Do(ctx, queue.Repair, 0, call)
+	return n.disk.Commit(ctx, queue.Repair, 0, call)
 }
 
 // probe gives an idle disk something to do, so that a node's health rests on completed calls to its disk.
@@ -110,6 +110,7 @@ func (n *node) describeDisk(state *protocol.NodeState) {
 	s := n.disk.State()
 	state.Stalled, state.Recovering, state.Seeks = s.Stalled, n.store.Recovering(), s.Seeks
 	state.DiskLatency, state.StreamRate, state.Failed = s.Latency, s.Rate, n.store.Unreadable() != nil
+	state.LatestAccess = s.Latest
 	state.DiskTime = protocol.DiskTime{
 		Clients: s.Spent[queue.Client], Repair: s.Spent[queue.Repair], Upkeep: s.Spent[queue.Recode] + s.Spent[queue.Upkeep],
 	}

@@ -16,10 +16,10 @@ type logToken struct{ current atomic.Uint64 }
 func (t *logToken) draw() { t.current.Store(rand.Uint64() | 1) }
 
 // writeLog takes the token after the write. A survey draws before it lists, so it either finds the file or changes this answer.
-func (n *node) writeLog(ctx context.Context, q *protocol.WriteRequest) (*protocol.LogWritten, error) {
-	outcome, err := n.write(ctx, q)
-	if err != nil {
-		return nil, err
+func (n *node) writeLog(ctx context.Context, q *protocol.WriteRequest) (*protocol.Written, error) {
+	written, err := n.storeFragment(ctx, q)
+	if err == nil {
+		written.Token = stripe.LogToken(n.logToken.current.Load())
 	}
-	return &protocol.LogWritten{Outcome: *outcome, Token: stripe.LogToken(n.logToken.current.Load())}, nil
+	return written, err
 }

@@ -17,34 +17,60 @@ const (
 	usualMemory = time.Hour
 	farthest    = 300 * time.Millisecond
 
+	// callMemory is for how long real calls count, if no others follow.
+	callMemory = 10 * time.Second
+
 	// A peer that was late stays so for a while, and for twice as long each time that it relapses within relapseWindow.
 	firstHold, longestHold = 3 * time.Second, 2 * time.Minute
 	relapseWindow          = time.Minute
 )
 
-// Latency is the estimate of how soon one peer answers a question that needs no work. A busy peer answers those at once, so
-// this tells one that is late from one that has much to do. The zero value is ready.
+// Latency is the one estimate of how late a peer is. It takes in probes, which show a delay even while nothing else is sent, and
+// real calls, which also show a peer that is slow only with much to move. Neither includes the wait for a disk, so this tells
+// one that is late from one that has much to do. The zero value is ready.
 type Latency struct {
-	last    [2]time.Duration // the latest first
-	waiting time.Time        // since when it has left questions unanswered, or zero
-	known   bool             // it has answered since it was last not running
+	probes series // their whole times
+	known  bool   // it has answered one since it was last not running
 
-	quickest [2]time.Duration // in this span of usualMemory, and in the one before
+	quickest [2]time.Duration // probe in this span of usualMemory, and in the one before
 	since    time.Time        // when this one began
-	worst    worst            // of its delays
+
+	calls    series // how much longer each took than it should. Only a trial counts while it waits
+	servedAt time.Time
 
 	late   worst // the delays for which it has been found late without a break, and when it last was
 	hold   time.Duration
 	ailing bool // at the last judgement
 }
 
-// Asked takes in that a question has been sent. One that times out needs no further word.
-func (l *Latency) Asked(now time.Time) { l.waiting = cmp.Or(l.waiting, now) }
+// series is the last answers to one kind of question.
+type series struct {
+	last    [2]time.Duration // the latest first
+	waiting time.Time        // since when one has been awaited, or zero
+	worst   worst            // of their delays
+}
+
+func (s *series) add(now time.Time, took, delay time.Duration) {
+	s.last = [2]time.Duration{took, s.last[0]}
+	s.worst.note(now, delay)
+}
+
+func (s *series) waited(now time.Time) time.Duration { return now.Sub(cmp.Or(s.waiting, now)) }
+
+// shown is how late two answers show a peer to be. It takes both, unless the latest is very late.
+func shown(latest, before time.Duration) time.Duration {
+	return max(min(latest, before), latest-oneOff)
+}
+
+// Asked takes in that a probe has been sent. One that times out needs no further word.
+func (l *Latency) Asked(now time.Time) { l.probes.waiting = cmp.Or(l.probes.waiting, now) }
 
 // Refused takes in that the peer is not running, which is not to be late.
-func (l *Latency) Refused() { l.waiting, l.known, l.last = time.Time{}, false, [2]time.Duration{} }
+func (l *Latency) Refused() {
+	l.probes, l.calls, l.known = series{worst: l.probes.worst}, series{worst: l.calls.worst}, false
+}
 
-// Answered takes in an answer.
+// Answered takes in the answer to a probe.
 func (l *Latency) Answered(now time.Time, took time.Duration) {
 	switch {
 	case l.since.IsZero():
@@ -54,29 +80,50 @@ func (l *Latency) Answered(now time.Time, took time.Duration) {
 	}
 	l.quickest[0] = min(l.quickest[0], took)
 	if l.known { // the first answer has waited for a connection too
-		l.last = [2]time.Duration{took, l.last[0]}
-		l.worst.note(now, took-l.usual())
+		l.probes.add(now, took, took-l.Usual())
 	}
-	l.waiting, l.known = time.Time{}, true
+	l.probes.waiting, l.known = time.Time{}, true
 }
 
-func (l *Latency) usual() time.Duration { return min(l.quickest[0], l.quickest[1], farthest) }
-
-// Waiting is for how long the peer has left questions unanswered.
-func (l *Latency) Waiting(now time.Time) time.Duration { return now.Sub(cmp.Or(l.waiting, now)) }
-
-// Delay is how much later than usual the peer answers now. It takes two answers to show that, or one that is very late.
-// An answer that is still awaited counts with the time that it has taken so far.
-func (l *Latency) Delay(now time.Time) time.Duration {
-	if !l.known {
-		return 0
+// Served takes in a call that took so long, which was longer than it should by excess. Calls that were under way together may have
+// met the same hitch, so a late one counts only if it began after the last that was.
+func (l *Latency) Served(now time.Time, took, excess time.Duration) {
+	if now.Sub(l.servedAt) > callMemory {
+		l.calls.last = [2]time.Duration{}
 	}
-	shown := func(latest, before time.Duration) time.Duration { return max(min(latest, before), latest-oneOff) }
-	return max(0, max(shown(l.last[0], l.last[1]), shown(l.Waiting(now), l.last[0]))-l.usual())
+	if min(excess, l.calls.last[0]) > Noticeable && now.Add(-took).Before(l.servedAt) {
+		return
+	}
+	l.calls.add(now, excess, excess)
+	l.servedAt = now
 }
 
-// Noise is the longest delay that the peer has lately had, even if only once.
-func (l *Latency) Noise(now time.Time) time.Duration { return max(l.worst.asOf(now), l.Delay(now)) }
+// Usual is how long a probe takes while all is well.
+func (l *Latency) Usual() time.Duration { return min(l.quickest[0], l.quickest[1], farthest) }
+
+// Waiting is for how long the peer has left probes unanswered.
+func (l *Latency) Waiting(now time.Time) time.Duration { return l.probes.waited(now) }
+
+// Delay is how much later than usual the peer answers now. An answer that is still awaited counts with the time that it has taken
+// so far. One real call shows nothing however late it is, since the caller may have stood still.
+func (l *Latency) Delay(now time.Time) (delay time.Duration) {
+	if p := &l.probes; l.known {
+		delay = max(shown(p.last[0], p.last[1]), shown(p.waited(now), p.last[0])) - l.Usual()
+	}
+	last := l.calls.last
+	if now.Sub(l.servedAt) > callMemory {
+		last = [2]time.Duration{}
+	}
+	return max(delay, min(last[0], last[1]), shown(l.calls.waited(now), last[0]))
+}
+
+// Worst is the longest delay that the peer's answers have lately had, even if only once.
+func (l *Latency) Worst(now time.Time) time.Duration {
+	return max(l.probes.worst.asOf(now), l.calls.worst.asOf(now))
+}
+
+// Noise is Worst, with the answer that is awaited.
+func (l *Latency) Noise(now time.Time) time.Duration { return max(l.Worst(now), l.Delay(now)) }
 
 // Judge gives the delay of a peer that is late, and otherwise zero. It is told the Noise that is usual among its peers,
 // so when all are slow nobody is late.
@@ -106,5 +153,5 @@ func (l *Latency) Late(now time.Time) time.Duration {
 
 // Expected is how long the peer's next answer should take.
 func (l *Latency) Expected(now time.Time) time.Duration {
-	return l.usual() + max(l.Delay(now), l.Late(now))
+	return l.Usual() + max(l.Delay(now), l.Late(now))
 }

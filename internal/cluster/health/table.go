@@ -56,7 +56,6 @@ type Table struct {
 type record struct {
 	lateAt, failedAt time.Time // its last call that ended so
 
-	worst            worst
 	latency          Latency
 	answers, probing bool
 	askedAt, heardAt time.Time // when the last probe began, and when the last one ended
@@ -105,8 +104,8 @@ func (t *Table) ProbeLimit(now time.Time) time.Duration {
 	if now.Sub(t.judgedAt) >= probeGap {
 		worsts := []time.Duration{0} // so that one peer alone is no measure of itself
 		for _, p := range t.peers {
-			if now.Sub(p.worst.at) < 2*worstHalfLife {
-				worsts = append(worsts, p.worst.asOf(now))
+			if now.Sub(p.latency.probes.worst.at) < 2*worstHalfLife {
+				worsts = append(worsts, p.latency.Worst(now))
 			}
 		}
 		t.usualWorst, t.judgedAt = median(worsts), now
@@ -150,7 +149,6 @@ func (t *Table) Probed(now time.Time, peer string, o Observation, timedOut bool)
 	well := o.Answered && o.Stalled < t.ProbeLimit(now)
 	t.update(peer, func(p *record) {
 		if o.Answered {
-			p.worst.note(now, o.Took)
 			p.latency.Answered(now, o.Took)
 		} else if !timedOut {
 			p.latency.Refused()

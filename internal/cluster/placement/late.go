@@ -4,12 +4,24 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
 
 // Reads and the segments of the log go round any late site, which costs little. An object that goes round one takes more room, and
 // crosses the links again to be recoded. So it does that only if the delay is about as long as a write to spinning disks.
 const worthRecoding = 400 * time.Millisecond
+
+// DiskDelay is how late one of some sites is because all its disks are slow.
+func DiskDelay(views map[topology.SiteID]View, site topology.SiteID) time.Duration {
+	var others []time.Duration
+	for id, view := range views {
+		if id != site {
+			others = append(others, view.Access)
+		}
+	}
+	return health.DiskDelay(views[site].Access, others)
+}
 
 // Latest gives the site that is latest, and by how much. That is zero if none is late. A stripe can do without only one.
 func (h *Health) Latest() (_ topology.SiteID, by time.Duration) {

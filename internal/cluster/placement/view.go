@@ -21,6 +21,8 @@ type View struct {
 	PackRoom bool `cbor:"5,keyasint,omitzero"`
 	// Delay is how much later than usual the site answers the gateway that has this view. It is zero unless the site is late.
 	Delay time.Duration `cbor:"23,keyasint,omitzero"`
+	// Access is the site's health.SiteAccess.
+	Access time.Duration `cbor:"22,keyasint,omitzero"`
 }
 
 // Set lists a node, unless it is well.
@@ -59,7 +61,7 @@ func (v View) Down() (ids []topology.NodeID) {
 // Equal says whether two views say the same.
 func (v View) Equal(w View) bool {
 	return v.Bottleneck == w.Bottleneck && v.AtLimit == w.AtLimit && v.PackRoom == w.PackRoom && v.Strained == w.Strained &&
-		v.Delay == w.Delay && maps.Equal(v.Nodes, w.Nodes)
+		v.Delay == w.Delay && v.Access == w.Access && maps.Equal(v.Nodes, w.Nodes)
 }
 
 // trouble is what a node's state means for placement. It is bits, so that a volume's is the union of its nodes'.

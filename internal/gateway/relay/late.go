@@ -98,6 +98,10 @@ func (r *Relay) addDelays(c *topology.Cluster, views map[topology.SiteID]placeme
 		sites = append(sites, names)
 	}
 	r.table.JudgeLatencies(time.Now(), sites)
+	byCalls := r.gateways.Judge(time.Now())
+	for name, p := range r.peers {
+		p.late = byCalls[name]
+	}
 	for id, view := range views {
 		delays := []time.Duration{r.lateBy(ownNodes)}
 		if id != r.Site {
@@ -111,7 +115,7 @@ func (r *Relay) addDelays(c *topology.Cluster, views map[topology.SiteID]placeme
 		if len(delays) == 0 { // its last gateway has only just failed a probe
 			continue
 		}
-		view.Delay = slices.Min(delays).Round(delayStep)
+		view.Delay = max(slices.Min(delays), placement.DiskDelay(views, id)).Round(delayStep)
 		if was := r.views[id].Delay; was == 0 && view.Delay > 0 {
 			r.Log.Warn("a site answers late, so this gateway goes round it where it can", "site", c.Sites[id].Name, "by", view.Delay)
 			r.Silenced()
@@ -122,8 +126,21 @@ func (r *Relay) addDelays(c *topology.Cluster, views map[topology.SiteID]placeme
 
 func (r *Relay) lateBy(peer string) time.Duration { return r.table.Latency(peer).Late(time.Now()) }
 
+// GatewayDelay is how late another gateway itself answers, or zero unless it is late.
+func (r *Relay) GatewayDelay(name string) time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if p := r.peers[name]; p != nil && r.Answers(name) {
+		return r.ownDelay(p)
+	}
+	return 0
+}
+
+// ownDelay needs the mutex.
+func (r *Relay) ownDelay(p *peer) time.Duration { return max(r.lateBy(p.Name), p.late) }
+
 // delayThrough is how late another site's nodes answer by way of one of its gateways. It needs the mutex.
-func (r *Relay) delayThrough(p *peer) time.Duration { return r.lateBy(p.Name) + p.view.Delay }
+func (r *Relay) delayThrough(p *peer) time.Duration { return r.ownDelay(p) + p.view.Delay }
 
 // promptest leaves out the gateways that are noticeably later than the best of them. It needs the mutex.
 func (r *Relay) promptest(among []*peer) []*peer {

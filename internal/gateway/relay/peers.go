@@ -32,8 +32,9 @@ const (
 type peer struct {
 	*topology.Process
 	view   placement.View
-	missed *[]string // of this site's gateways, if it has said
-	calls  int       // under way
+	missed *[]string     // of this site's gateways, if it has said
+	late   time.Duration // as clients' calls and trials find it
+	calls  int           // under way
 	forget context.CancelFunc
 }
 
@@ -45,6 +46,7 @@ func (r *Relay) Run(ctx context.Context) {
 	wg.Go(func() { pace.Every(ctx, time.Second, func() { r.checkReach(ctx) }) })
 	wg.Go(func() { r.keepUntold(ctx) })
 	wg.Go(func() { pace.Every(ctx, probeEvery, func() { r.timeNodes(ctx) }) })
+	wg.Go(func() { pace.Every(ctx, firstLook, func() { r.sendTrials(ctx, &wg) }) })
 	wg.Go(func() { pace.Every(ctx, time.Second, func() { r.checkRoom(ctx) }) })
 	for ctx.Err() == nil {
 		r.waking.note(time.Now())

@@ -10,6 +10,7 @@ import (
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/base/buffer"
 	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -59,7 +60,11 @@ func (r *Relay) Spread(
 		} else {
 			q.Before = r.paced(ctx, site, q.Len(), false, countedAs(class, manifest))
 		}
+		began := time.Now()
 		answer, err = protocol.Spread.Call(ctx, r.Client, lane, gateway, q)
+		if err == nil && class == pace.Foreground {
+			r.servedBy(gateway, q.Len(), began, answer.Held)
+		}
 		return err
 	})
 	if err != nil {
@@ -112,6 +117,9 @@ func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, m *stripe.
 	var firstEnded atomic.Pointer[time.Time]
 	sick := func(node topology.NodeID) bool {
 		gone, first := r.nodeGone(ctx, node, began, q.ExtraWait), firstEnded.Load()
+		if first != nil && time.Since(*first) >= firstLook {
+			r.near.Nodes.Doubt(time.Now(), node, len(fragments)/len(q.Nodes))
+		}
 		behind := first != nil && time.Since(*first) >= r.table.ProbeLimit(time.Now())
 		return gone && behind || r.view().Nodes[node].Absent || q.Class == pace.Foreground && r.lost(began)
 	}
@@ -138,17 +146,25 @@ func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, m *stripe.
 		})
 	}
 	wg.Wait()
-	return &protocol.Spreading{Outcomes: outcomes, Tokens: stripe.SumOfTokens(tokens)}
+	return &protocol.Spreading{Outcomes: outcomes, Tokens: stripe.SumOfTokens(tokens), Held: protocol.HeldSince(began)}
 }
 
 // write gives a token only for a file of the ledgers.
-func (r *Relay) write(ctx context.Context, node topology.NodeID, id stripe.ID, q *protocol.WriteRequest) (*protocol.LogWritten, error) {
-	if id.Ledger() && r.Cluster().Edition.ClusterFormat() >= release.ThirdFormat {
-		return protocol.WriteLog.CallNode(ctx, r.Client, wire.Bulk, node, q)
+func (r *Relay) write(ctx context.Context, node topology.NodeID, id stripe.ID, q *protocol.WriteRequest) (*protocol.Written, error) {
+	if r.Cluster().Edition.ClusterFormat() < release.ThirdFormat {
+		outcome, err := protocol.Write.CallNode(ctx, r.Client, wire.Bulk, node, q)
+		if err != nil {
+			return nil, err
+		}
+		return &protocol.Written{Outcome: *outcome}, nil
 	}
-	outcome, err := protocol.Write.CallNode(ctx, r.Client, wire.Bulk, node, q)
-	if err != nil {
-		return nil, err
+	endpoint, began := protocol.Store, time.Now()
+	if id.Ledger() {
+		endpoint = protocol.WriteLog
 	}
-	return &protocol.LogWritten{Outcome: *outcome}, nil
+	written, err := endpoint.CallNode(ctx, r.Client, wire.Bulk, node, q)
+	if err == nil {
+		r.near.Nodes.Served(time.Now(), node, health.Sample{Bytes: q.Len(), Took: time.Since(began), Excused: written.Held})
+	}
+	return written, err
 }

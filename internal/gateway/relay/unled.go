@@ -43,6 +43,9 @@ func (r *Relay) noteRefusal(node topology.NodeID) {
 // ownView is what this gateway has seen of the site's nodes since a healer's last word. It needs the mutex.
 func (r *Relay) ownView(site *topology.Site) (v placement.View) {
 	now := time.Now()
+	for _, id := range r.near.LateNodes() {
+		v.Set(id, health.Node{Slow: true})
+	}
 	for _, n := range site.Nodes {
 		wasDown := r.told.View.Nodes[n.ID].Absent && !r.Answers(n.Name)
 		switch refused := r.refusals[n.ID]; {

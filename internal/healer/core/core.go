@@ -44,12 +44,13 @@ type Core struct {
 	// crossing is what the batches under way ask of the links into this site. Links know nothing of margins, so
 	// urgent work goes first only as long as this is little.
 	crossing  int64
-	inbound   [256]int64 // the same, by sender
-	relayed   [256]int64 // the part of that which the sender relays, and so takes in on each of its own links
-	ahead     float64    // the bytes by which the batches sent so far are ahead of the operator's limit
-	seeks     bool       // the site's disks do, as of the last Tick
-	burst     bool       // more than one node's slots are being rebuilt, likewise
-	siteFlaps bool       // most nodes do, so the fault is none of their own; likewise
+	inbound   [256]int64    // the same, by sender
+	relayed   [256]int64    // the part of that which the sender relays, and so takes in on each of its own links
+	ahead     float64       // the bytes by which the batches sent so far are ahead of the operator's limit
+	seeks     bool          // the site's disks do, as of the last Tick
+	burst     bool          // more than one node's slots are being rebuilt, likewise
+	siteFlaps bool          // most nodes do, so the fault is none of their own; likewise
+	access    time.Duration // see health.SiteAccess; likewise
 	detour    schedule.Detour
 	drained   []topology.NodeID // for being weak, likewise
 	space     Space             // likewise

@@ -51,6 +51,7 @@ type NodePolled struct {
 	Spares     []Usage              // the slots of spare parities, which are not among those
 	Damage     map[volume.ID]uint64 // changes whenever the node finds another bad fragment; see Core.Mended
 	Rebuilding map[volume.ID]int    // the batches that it is the worker of
+	LateNodes  []topology.NodeID    // the helpers that it finds late
 }
 
 // Usage is what a node has in one slot.
@@ -65,6 +66,8 @@ type GatewayPolled struct {
 	health.Observation
 	TimedOut bool                               // as opposed to refusing the call
 	Views    map[topology.SiteID]placement.View // of the other sites that it can reach
+
+	LateNodes []topology.NodeID // those of this site that it finds late
 }
 
 // Unled lists the sites in which no healer leads now.

@@ -80,7 +80,7 @@ func (c *Core) View() (v placement.View) {
 	v.Bottleneck = c.detour.Node // until then a read is better off on one weak disk than on ten others
 	v.AtLimit = c.space.Needed > c.space.Limit
 	v.PackRoom = v.AtLimit && c.space.Needed <= placement.PackLimit(c.space.Limit)
-	v.Strained = c.seeks && c.burst
+	v.Strained, v.Access = c.seeks && c.burst, c.access
 	return v
 }
 

@@ -27,6 +27,7 @@ type node struct {
 	clients float64
 	slots   map[slotKey]Usage
 	spares  []Usage
+	blames  []topology.NodeID // for being late
 
 	verified health.Boot                 // the last boot whose slots were all compared with their peers'
 	marks    int                         // its unverified slots
@@ -47,7 +48,8 @@ func keyOf(s volume.Slot) slotKey { return slotKey(s.Volume)<<8 | slotKey(s.Posi
 type gateway struct {
 	name string
 	*health.Peer
-	views map[topology.SiteID]placement.View
+	views  map[topology.SiteID]placement.View
+	blames []topology.NodeID // for being late
 
 	// After it has let a poll time out: the last call that it may have lost, and when that is given up.
 	timedOut    bool // the last one too
@@ -90,6 +92,7 @@ func (e NodePolled) applyTo(c *Core) {
 	}
 	was, missed := n.State(), n.Missed()
 	n.Observe(c.now, e.Observation, c.deadAfter())
+	n.blames = e.LateNodes
 	switch {
 	case n.Missed() && !missed:
 		c.warn("a node is absent", "node", n.Name, "fault", n.Fault())
@@ -167,7 +170,7 @@ func (e GatewayPolled) applyTo(c *Core) {
 	missed := g.Missed()
 	g.Observe(c.now, e.Observation, c.deadAfter())
 	c.stale = c.stale || !c.history.begun || !maps.EqualFunc(g.views, e.Views, placement.View.Equal)
-	g.views = e.Views
+	g.views, g.blames = e.Views, e.LateNodes
 	if g.Missed() && !missed {
 		c.warn("a gateway does not answer", "gateway", g.name)
 	}
@@ -238,14 +241,34 @@ func (c *Core) allPolled() bool {
 		!slices.ContainsFunc(c.gateways, func(g *gateway) bool { return !g.Observed() })
 }
 
+// blamed gives the nodes that a gateway finds late, or two other nodes. One node's word is not trusted.
+func (c *Core) blamed() map[topology.NodeID]bool {
+	blamed, first := make(map[topology.NodeID]bool), make(map[topology.NodeID]*node)
+	for _, n := range c.nodes {
+		for _, id := range n.blames {
+			first[id] = cmp.Or(first[id], n)
+			blamed[id] = first[id] != n
+		}
+	}
+	for _, g := range c.gateways {
+		for _, id := range g.blames {
+			blamed[id] = true
+		}
+	}
+	return blamed
+}
+
 // judge finds the slow and the dead among this site's nodes, and among the other sites as wholes.
 func (c *Core) judge() {
+	blamed := c.blamed()
 	peers, was := make([]*health.Peer, len(c.nodes)), make([]health.State, len(c.nodes))
 	for i, n := range c.nodes {
 		peers[i], was[i] = n.Peer, n.State()
 		n.Excuse(c.world.Maintenance[n.ID])
+		n.Blame(blamed[n.ID])
 	}
 	health.Judge(c.now, peers, c.deadAfter())
+	c.access = health.SiteAccess(peers, c.access)
 	flapping := 0
 	for i, n := range c.nodes {
 		if n.Flapping() {

@@ -5,12 +5,9 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 )
 
 func TestADiskThatStillWritesHidesNoHungRead(t *testing.T) {
-	bug.Known(t, "writes_hide_a_hung_read")
 	synctest.Test(t, func(t *testing.T) {
 		q, disk := New(0), make(arm, 1)
 		stalled := longestStall(q, func(ctx context.Context) {

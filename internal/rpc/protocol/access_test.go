@@ -106,6 +106,8 @@ var doors = []door{
 	opensFor(SiteFiles, gateway),
 	opensFor(NodeFiles, gateway),
 	opensFor(WriteLog, gateway),
+	opensFor(Store, gateway),
+	opensFor(Trial, gateway),
 	opensFor(FreeFiles, gateway),
 	opensFor(Consent, admin),
 }

@@ -81,6 +81,9 @@ type NodeState struct {
 	Failed      bool          // its disk cannot be read at all, whatever Slots says
 	Recovering  bool          // the index is being rebuilt: the node serves nothing, and Slots may be incomplete
 
+	LatestAccess time.Duration     `cbor:",omitzero"`  // DiskLatency by the very last calls
+	LateNodes    []topology.NodeID `cbor:",omitempty"` // the helpers that its repairs find late
+
 	Permit    Permit `cbor:",omitzero"`
 	SpareRoom int64  `cbor:",omitzero"`
 
@@ -157,6 +160,8 @@ type GatewayState struct {
 	Requests report.Requests
 	Failing  string  `cbor:",omitzero"` // which kind of S3 request mostly fails now, and why
 	Recoded  []int64 `cbor:",omitzero"` // of the repair in Sent, what was for packing and recoding
+
+	LateNodes []topology.NodeID `cbor:",omitempty"` // those of its site that its calls find late
 }
 
 // Traffic is the bytes sent over one link.

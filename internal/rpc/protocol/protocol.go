@@ -59,7 +59,11 @@ var (
 
 	ProbeNode = endpoint[wire.Empty, time.Duration]("probe-node", gateway) // answers with NodeState.Stalled
 
-	// These are from release.ThirdFormat on. The slots of spare parities are listed, read and freed like any other.
+	// These are from release.ThirdFormat on. Store takes the place of Write, and gateways answer Trial too.
+	Store = endpoint[WriteRequest, Written]("store", gateway)
+	Trial = endpoint[Ballast, Ballast]("trial", gateway)
+
+	// So are these. The slots of spare parities are listed, read and freed like any other.
 	MakeSpares = endpoint[SparesRequest, SparesMade]("make-spares", healer)
 	DropSpare  = endpoint[volume.Slot, wire.Empty]("drop-spare", healer)
 )
@@ -169,6 +173,13 @@ const (
 	Stalled
 )
 
+// Written is what a node has made of a fragment.
+type Written struct {
+	Outcome Outcome         `cbor:"1,keyasint,omitzero"`
+	Token   stripe.LogToken `cbor:"2,keyasint,omitzero"` // for a file of the ledgers
+	Held    time.Duration   `cbor:"3,keyasint,omitzero"` // see HeldSince
+}
+
 // SpreadRequest stores one site's fragments of a stripe. The payload is the site's share, from
 // which its gateway makes the rest.
 type SpreadRequest struct {
@@ -186,6 +197,7 @@ type SpreadRequest struct {
 type Spreading struct {
 	Outcomes []Outcome       `cbor:"1,keyasint,omitzero"`
 	Tokens   stripe.LogToken `cbor:"2,keyasint,omitzero"` // their sum, for a file of the ledgers
+	Held     time.Duration   `cbor:"3,keyasint,omitzero"` // see HeldSince
 }
 
 // BlocksRequest asks a gateway of the same site for blocks First to Last of an extent, through its cache.

@@ -1,0 +1,82 @@
+package relay
+
+import (
+	"context"
+	"math/bits"
+	"sync"
+	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/health"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/release"
+	"github.com/regrow-archive/regrow/internal/rpc/protocol"
+	"github.com/regrow-archive/regrow/internal/rpc/wire"
+)
+
+// A port or a link that is starved still passes a probe at once. So real calls are timed too, and a peer that has held one up is
+// sent trials of that size. See health.Group.
+
+const (
+	firstWindow = 16 << 10 // what TCP sends in its first round trip. It doubles in each
+	linkSharers = 4        // a call may get so small a part of a link's rate, beside repair, and be in time
+)
+
+// servedBy takes in a client's call to another site's gateway, unless that has not said for how long it held the call.
+func (r *Relay) servedBy(gateway *topology.Process, bytes int, began time.Time, held time.Duration) {
+	if held > 0 {
+		r.gateways.Served(time.Now(), gateway.Name, health.Sample{Bytes: bytes, Took: time.Since(began), Excused: held + r.crossing(gateway, bytes)})
+	}
+}
+
+// crossing is how long a sound link may take for a call, so that a site is not late for being far away, or behind a narrow link.
+func (r *Relay) crossing(gateway *topology.Process, bytes int) time.Duration {
+	took := r.table.Latency(gateway.Name).Usual() * time.Duration(1+bits.Len(uint(bytes/firstWindow)))
+	links, slowest := r.Cluster().Links, time.Duration(0)
+	for _, rate := range []int64{links[r.Site][gateway.Site].Rate, links[gateway.Site][r.Site].Rate} {
+		if rate > 0 {
+			slowest = max(slowest, time.Duration(linkSharers*int64(bytes)*int64(time.Second)/rate))
+		}
+	}
+	return took + slowest
+}
+
+// sendTrials sends those that are due, and does not wait for them.
+func (r *Relay) sendTrials(ctx context.Context, wg *sync.WaitGroup) {
+	c, view := r.Cluster(), r.view()
+	if c.Edition.ClusterFormat() < release.ThirdFormat {
+		return
+	}
+	present := func(t health.Trial[topology.NodeID]) (time.Duration, bool) {
+		return 0, c.Node(t.Peer) != nil && !view.Nodes[t.Peer].Absent
+	}
+	for _, t := range r.near.Nodes.Trials(time.Now(), protocol.MostBallast, present) {
+		wg.Go(func() {
+			refused := r.try(ctx, c.Node(t.Peer), t.Bytes)
+			r.near.Nodes.Tried(time.Now(), t, refused)
+		})
+	}
+	// One whose probes show it to be late needs no trial, which would be billed.
+	prompt := func(t health.Trial[string]) (time.Duration, bool) {
+		if c.Process(t.Peer) == nil || !r.Answers(t.Peer) || r.lateBy(t.Peer) > 0 {
+			return 0, false
+		}
+		return r.crossing(c.Process(t.Peer), t.Bytes), true
+	}
+	for _, t := range r.gateways.Trials(time.Now(), protocol.MostBallast, prompt) {
+		wg.Go(func() {
+			defer r.judgeMeanwhile(ctx, true)()
+			refused := r.try(ctx, c.Process(t.Peer), t.Bytes)
+			r.gateways.Tried(time.Now(), t, refused)
+		})
+	}
+}
+
+func (r *Relay) try(ctx context.Context, peer *topology.Process, bytes int) (refused bool) {
+	ctx, cancel := context.WithTimeout(ctx, reachLimit)
+	defer cancel()
+	answer, err := protocol.Trial.Call(ctx, r.Client, wire.Bulk, peer, protocol.NewBallast(bytes))
+	if err == nil {
+		answer.Release()
+	}
+	return err != nil && ctx.Err() == nil
+}
