@@ -12,7 +12,7 @@ import (
 // It takes seconds to be sure that a member is hung or not heard, and its site's calls and leases cannot wait so long. So a member
 // says much sooner that it gets nothing done, whatever the cause. That may be wrong, since it only makes clients prefer another.
 
-const lagAfter = time.Second
+const lagAfter = etcdport.LagAfter
 
 // watchLag keeps lags true while none of the barrier's rounds has succeeded for lagAfter. It begins some if clients do not, so that
 // they are warned before their first write, which could not be sent again. It counts its looks, so a pause of the process is no lag.

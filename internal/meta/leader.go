@@ -150,10 +150,19 @@ func (m *member) handOver(run *run) {
 	if run.Leader() != run.MemberID() {
 		return
 	}
+	var names []string
+	for _, r := range callAll[guard.Report](context.Background(), m.caller, "report", askTimeout, struct{}{}) {
+		names = append(names, r.Name)
+	}
+	m.handOverTo(run, names)
+}
+
+// handOverTo passes it to the first of some members that has no write under way.
+func (m *member) handOverTo(run *run, names []string) {
 	var answered []*topology.Process
 	present := &caller{m.Latest, func() []*topology.Process { return answered }, m.caller.client}
-	for _, r := range callAll[guard.Report](context.Background(), m.caller, "report", askTimeout, struct{}{}) {
-		if p := m.peer(r.Name); p != nil {
+	for _, name := range names {
+		if p := m.peer(name); p != nil {
 			answered = append(answered, p)
 		}
 	}

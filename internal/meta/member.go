@@ -66,6 +66,7 @@ type member struct {
 
 	doubtful         atomic.Bool   // the database should be replaced, if the group can spare this member
 	hung             atomic.Bool   // see watchProgress
+	noise            atomic.Int64  // see watchSelf
 	memberStateSteps atomic.Uint64 // rises when a write of the state file begins, and again when it ends
 	defragged        usage
 	listed           map[string]bool // the members that its topologies have had; see hasLeft

@@ -42,6 +42,7 @@ func (m *member) runEtcd(ctx context.Context) error {
 		m.widenTrust,
 		func(ctx context.Context) error { return m.follow(ctx, run) },
 		func(ctx context.Context) error { return m.keepRemovedOut(ctx, run) },
+		func(ctx context.Context) error { return m.watchSelf(ctx, run) },
 		m.keepCounting,
 		m.stopIfRetired,
 		run.crashIfStuck,

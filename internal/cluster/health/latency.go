@@ -125,11 +125,14 @@ func (l *Latency) Worst(now time.Time) time.Duration {
 // Noise is Worst, with the answer that is awaited.
 func (l *Latency) Noise(now time.Time) time.Duration { return max(l.Worst(now), l.Delay(now)) }
 
+// Outlying says that a delay is well above the Noise that is usual among peers.
+func Outlying(delay, noise time.Duration) bool { return delay > Noticeable+2*noise }
+
 // Judge gives the delay of a peer that is late, and otherwise zero. It is told the Noise that is usual among its peers,
 // so when all are slow nobody is late.
 func (l *Latency) Judge(now time.Time, noise time.Duration) time.Duration {
 	delay, was := l.Delay(now), l.ailing
-	if l.ailing = delay > Noticeable+2*noise; l.ailing {
+	if l.ailing = Outlying(delay, noise); l.ailing {
 		if l.Late(now) == 0 {
 			l.late.took = 0
 		}
@@ -139,6 +142,8 @@ func (l *Latency) Judge(now time.Time, noise time.Duration) time.Duration {
 			l.hold = min(2*l.hold, longestHold)
 		}
 		l.late.note(now, delay)
+	} else if !Outlying(l.late.took, noise) { // it was only the first of many
+		l.late.took = 0
 	}
 	return l.Late(now)
 }

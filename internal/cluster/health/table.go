@@ -16,6 +16,7 @@ const (
 	LargeRead
 	Run     // a read for repair, which queues behind clients by design
 	Segment // a write of the ledgers' log, to all the holders of a volume
+	Lookup  // of single keys in a ledger
 	calls
 )
 
@@ -24,6 +25,7 @@ var patience = [calls]struct{ least, most time.Duration }{
 	SmallRead: {60 * time.Millisecond, 6 * time.Second},
 	LargeRead: {150 * time.Millisecond, 15 * time.Second},
 	Run:       {10 * time.Second, 15 * time.Minute},
+	Lookup:    {100 * time.Millisecond, 6 * time.Second},
 	Segment:   {100 * time.Millisecond, 6 * time.Second},
 }
 

@@ -7,13 +7,10 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 )
 
 // A plain etcd whose disk hangs answers probes from memory, and sends no lagHeader.
 func TestClientsLeaveAMemberOfTheUsersEtcdThatAppliesNothing(t *testing.T) {
-	bug.Known(t, "own_etcds_hung_member_keeps_clients")
 	synctest.Test(t, func(t *testing.T) {
 		client, members := laggingGroup(t, 3)
 		members[0].stuck.Store(true)

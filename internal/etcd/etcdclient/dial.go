@@ -53,7 +53,7 @@ func Dial(
 // unknown. So it stays with a silent member for 12 s, and a caller that can safely repeat it sets a shorter deadline.
 // When for 4 s no member has named a leader, all but serializable reads fail with code Unavailable.
 // While members are only late, as when their disks stall, reads and unsent writes wait up to 20 s longer.
-// A member that takes over a second to answer, or to get its leader's answer, is used only while there is no better one.
+// A member that is late, or takes over a second to get its leader's answer, is used only while there is no better one.
 //
 // Values are stored with a checksum after them. Callers never see it, but it takes part in comparisons of
 // values by "<" and ">", so these are exact only where neither value is a prefix of the other, or the

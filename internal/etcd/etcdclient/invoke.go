@@ -23,6 +23,10 @@ func (r *router) Invoke(ctx context.Context, method string, req, reply any, opts
 	}
 	began := time.Now()
 	ordered := func() { r.noteOrdered(k, began) }
+	call := r.call
+	if r.ledgers && isLookup(req) {
+		call = r.lookUp
+	}
 	for giveUp := began.Add(resendFor); ; {
 		e, until, err := r.pick(ctx, k)
 		if err != nil {
@@ -31,7 +35,9 @@ func (r *router) Invoke(ctx context.Context, method string, req, reply any, opts
 		attempt, cancel := context.WithCancel(ctx)
 		stop := context.AfterFunc(until, cancel)
 		var reached peer.Peer
-		err = r.call(attempt, e, ordered, method, req, reply, append(opts, grpc.Peer(&reached))...)
+		ended := r.watch(e, k)
+		err = call(attempt, e, ordered, method, req, reply, append(opts, grpc.Peer(&reached))...)
+		ended(err)
 		stop()
 		cancel()
 		if status.Code(err) == codes.Canceled && ctx.Err() == nil && until.Err() != nil {

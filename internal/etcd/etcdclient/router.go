@@ -69,6 +69,8 @@ type endpoint struct {
 	writes  scope            // ends when the writes sent to it are given up
 	reads   scope            // the same, and when another member is chosen
 
+	askedAt, stuckAt time.Time // see watch
+
 	notArchiving bool  // a ledger's last segment has failed
 	held         scope // ends when the calls that it has applied should no longer expect an answer
 }
@@ -120,6 +122,10 @@ type router struct {
 	gapEnd    time.Time // of the last long time in which no call was ordered
 	gap       time.Duration
 	onStall   func(time.Duration)
+	overdue   time.Time // when a lookup last was
+
+	times  estimate.Table
+	hedges estimate.Budget
 
 	latest   atomic.Pointer[func() *topology.Cluster] // see Conn.Follow
 	roster   roster
@@ -154,7 +160,9 @@ func (r *router) probe(ctx context.Context, e *endpoint) {
 			continue
 		}
 		began := time.Now()
+		stop := r.judgeMeanwhile(ctx, e)
 		h, problem := r.ask(ctx, e, tardy)
+		stop()
 		tardy = h != silent && time.Since(began) >= probeTimeout
 		if ctx.Err() == nil {
 			r.noteLatency(e, h, time.Since(began))
@@ -211,6 +219,9 @@ func (r *router) ask(ctx context.Context, e *endpoint, tardy bool) (health, erro
 	defer r.mu.Unlock()
 	e.alarm, e.crowded, e.notArchiving = alarmOf(state), crowded(state), access.NotArchiving(header)
 	e.filling = filling(state)
+	if e.stuck(time.Now()) {
+		h = slow
+	}
 	return h, nil
 }
 
@@ -219,6 +230,7 @@ func (r *router) wants(e *endpoint) (bool, context.Context) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	needed := r.current == nil || r.current.health != healthy || r.current.latency.Late(time.Now()) > 0
+	needed = needed || time.Since(r.overdue) <= estimate.Memory
 	for _, other := range r.endpoints {
 		needed = needed && !(other.local && other.health == unknown)
 	}
@@ -251,6 +263,11 @@ func (r *router) learn(e *endpoint, h health, problem error) {
 	}
 	r.noteStall(now)
 	e.health, e.problem = h, problem
+	r.rechoose(now)
+}
+
+// rechoose needs the lock.
+func (r *router) rechoose(now time.Time) {
 	if next := chooseInTime(now, r.endpoints, r.current); next != r.current {
 		if next != nil && next.health == healthy && (!next.local || r.current != nil && !r.current.local) {
 			r.log.Info("using another etcd member", "group", r.group, "member", next.name)

@@ -31,6 +31,9 @@ type lagging struct {
 	puts  atomic.Int32
 	lost  atomic.Bool // its leader
 	stuck atomic.Bool // it answers no write
+
+	readLag atomic.Int64 // besides
+	reads   atomic.Int32
 }
 
 func (m *lagging) wait(ctx context.Context) error {
@@ -45,7 +48,8 @@ func (m *lagging) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusRe
 }
 
 func (m *lagging) Range(ctx context.Context, _ *pb.RangeRequest) (*pb.RangeResponse, error) {
-	return &pb.RangeResponse{}, m.wait(ctx)
+	m.reads.Add(1)
+	return &pb.RangeResponse{Count: 1}, pace.Sleep(ctx, time.Duration(m.lag.Load()+m.readLag.Load()))
 }
 
 func (m *lagging) Put(ctx context.Context, _ *pb.PutRequest) (*pb.PutResponse, error) {

@@ -23,6 +23,8 @@ const (
 	PingEvery = 10 * time.Second
 	// ElectionTimeout is that of etcd's members. Each waits between one and two of these.
 	ElectionTimeout = time.Second
+	// LagAfter is for how long a member may get nothing done before its clients prefer another.
+	LagAfter = time.Second
 	// ScrubEvery is the longest that a member goes without comparing some of its keys with its peers'.
 	ScrubEvery = 5 * time.Second
 
