@@ -38,7 +38,7 @@ type Trial[Peer any] struct {
 //
 // Calls avoid a peer that is late, and then show nothing more. So a peer that is in doubt is sent trials, until they are quick.
 type Group[Peer cmp.Ordered] struct {
-	// TrialsDecide has a late call only raise a doubt. It is for peers at which a call may wait for more than they can say.
+	// TrialsDecide lets real calls be only the first of the two signs that make a peer late. It is for peers at which a call may wait for more than they can say.
 	TrialsDecide bool
 
 	mu     sync.Mutex
@@ -99,6 +99,10 @@ func (g *Group[Peer]) Served(now time.Time, peer Peer, s Sample) {
 		m.raiseDoubt(now, s.Bytes)
 		if !g.TrialsDecide {
 			m.Served(now, s.Took, excess)
+		} else if m.calls.last[0] <= Noticeable || now.Sub(m.servedAt) > callMemory {
+			m.calls.last, m.servedAt = [2]time.Duration{excess}, now
+		} else {
+			m.calls.last[0] = max(m.calls.last[0], excess)
 		}
 	case !m.doubted(now) || !g.TrialsDecide && 2*s.Bytes >= m.doubt: // a small call that is quick says nothing of large ones
 		m.acquit(now, s.Took, excess)

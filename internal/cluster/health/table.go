@@ -101,6 +101,11 @@ func (t *Table) Patience(kind Call) time.Duration {
 
 // ProbeLimit is how long a peer may take to answer a question that needs no disk, and its disk to finish any call.
 func (t *Table) ProbeLimit(now time.Time) time.Duration {
+	return absentAfter(t.noise(now), LeastProbeLimit)
+}
+
+// noise is the median of the worst delays of the peers that were lately probed.
+func (t *Table) noise(now time.Time) time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if now.Sub(t.judgedAt) >= probeGap {
@@ -112,7 +117,7 @@ func (t *Table) ProbeLimit(now time.Time) time.Duration {
 		}
 		t.usualWorst, t.judgedAt = median(worsts), now
 	}
-	return patienceBeside(t.usualWorst, LeastProbeLimit)
+	return t.usualWorst
 }
 
 // Late takes in that a peer held up a read.
@@ -176,6 +181,12 @@ func (t *Table) Latency(peer string) *Latency { return new(t.get(peer).latency) 
 // Waiting is for how long a peer has left probes waiting.
 func (t *Table) Waiting(now time.Time, peer string) time.Duration {
 	return t.Latency(peer).Waiting(now)
+}
+
+// Overdue says that a peer's latest probe alone is later than its peers' have been.
+func (t *Table) Overdue(now time.Time, peer string) bool {
+	l := t.Latency(peer)
+	return l.known && Outlying(max(l.Waiting(now), l.probes.last[0])-l.Usual(), t.noise(now))
 }
 
 // JudgeLatencies decides who is late, among the peers of some sites. Each is held against the median of the other sites,

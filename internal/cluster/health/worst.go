@@ -31,7 +31,7 @@ func median(all []time.Duration) time.Duration {
 	return all[(len(all)-1)/2]
 }
 
-// patienceBeside is how long a peer may be silent, given the median of its group's worst.
-func patienceBeside(usualWorst, least time.Duration) time.Duration {
-	return min(max(least, slowRatio*usualWorst), longestPatience)
+// absentAfter is how long a peer may be silent, given the median of its group's Latency.Worst.
+func absentAfter(noise, least time.Duration) time.Duration {
+	return min(max(least, slowRatio*noise), longestPatience)
 }

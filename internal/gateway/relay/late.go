@@ -126,6 +126,12 @@ func (r *Relay) addDelays(c *topology.Cluster, views map[topology.SiteID]placeme
 
 func (r *Relay) lateBy(peer string) time.Duration { return r.table.Latency(peer).Late(time.Now()) }
 
+// overdue says that a site is late, or that the last probe of one of its gateways was. It takes two for that gateway to be late.
+func (r *Relay) overdue(site topology.SiteID) bool {
+	suspect := func(g *topology.Process) bool { return r.Answers(g.Name) && r.table.Overdue(time.Now(), g.Name) }
+	return r.Health().Delay(site) > 0 || slices.ContainsFunc(r.Cluster().Sites[site].Gateways, suspect)
+}
+
 // GatewayDelay is how late another gateway itself answers, or zero unless it is late.
 func (r *Relay) GatewayDelay(name string) time.Duration {
 	r.mu.Lock()
