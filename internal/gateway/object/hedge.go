@@ -3,7 +3,6 @@ package object
 import (
 	"context"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,33 +21,12 @@ const (
 	mostHedges = 2 // of one attempt: on other disks, and then without their site
 	// hedgeAfterTiming is how many segments it takes for health.Table.Patience to rise from zero to twice their time.
 	hedgeAfterTiming = 12
-	// hedgeMemory is for how long later segments avoid what a hedge has overtaken, before one tries it again.
-	hedgeMemory = 5 * time.Second
 )
 
-// hedging is what a gateway remembers from one segment to the next.
+// hedging is what a gateway's segments share. They remember no culprit: the health soon names one that stays late.
 type hedging struct {
 	budget health.Budget // of its own, so that late reads do not use it up
 	timed  atomic.Int64
-
-	mu        sync.Mutex
-	overtaken placement.Suspects
-	at        time.Time
-}
-
-func (h *hedging) remember(overtaken placement.Suspects) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.overtaken, h.at = overtaken, time.Now()
-}
-
-func (h *hedging) recall() placement.Suspects {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if time.Since(h.at) > hedgeMemory {
-		return nil
-	}
-	return h.overtaken
 }
 
 // race is one attempt at a segment, and its hedges.
@@ -85,9 +63,6 @@ func (r *race) run(ctx context.Context, v *volume.Volume, release func()) ([]str
 		select {
 		case e := <-r.ended:
 			r.running = slices.DeleteFunc(r.running, func(h *holdout) bool { return h == e.of })
-			if overtaken := r.suspects(); e.of != first && e.err == nil && overtaken.Worthwhile() {
-				r.hedging.remember(overtaken)
-			}
 			if e.of == first || e.err == nil {
 				return e.extents, e.err
 			}
