@@ -434,7 +434,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [lost-site-has-no-problem](bug-lost-site-has-no-problem.md) | fixed | A lost site had no problem of its own in the status's JSON. |
 | [cached-reads-hide-a-hung-disk](bug-cached-reads-hide-a-hung-disk.md) | fixed | Reads from the page cache can hide a hung disk for a minute. |
 | [other-calls-hide-a-hung-one](bug-other-calls-hide-a-hung-one.md) | fixed | A disk that still read could hide a hung write for a minute. |
-| [writes-hide-a-hung-read](bug-writes-hide-a-hung-read.md) | open | A disk that still writes and reads hides one hung read for a minute. |
+| [writes-hide-a-hung-read](bug-writes-hide-a-hung-read.md) | fixed | A disk that still writes and reads hides one hung read for a minute. |
 | [new-leader-pays-twice](bug-new-leader-pays-twice.md) | open | A restart of the leading healer makes a site's rebuild send more than its plan. |
 | [site-is-rebuilt-piecemeal](bug-site-is-rebuilt-piecemeal.md) | fixed | A site whose empty nodes started one by one cost more than its plan. |
 | [removed-gateway-leaves-no-gap](bug-removed-gateway-leaves-no-gap.md) | fixed | A search of the access log did not say that a removed gateway's entries are missing. |
@@ -785,7 +785,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [late-ledger-fails-its-sites-changes](bug-late-ledger-fails-its-sites-changes.md) | open | A ledger that answers half a second late fails some changes in its site. |
 | [late-site-slows-all-writes](bug-late-site-slows-all-writes.md) | open | A site that answers late slows writes in every site. |
 | [cut-link-holds-a-write](bug-cut-link-holds-a-write.md) | open | A cut link holds a write for 5 s. |
-| [own-etcds-hung-member-keeps-clients](bug-own-etcds-hung-member-keeps-clients.md) | open | A hung member of the user's own etcd keeps its clients. |
+| [own-etcds-hung-member-keeps-clients](bug-own-etcds-hung-member-keeps-clients.md) | fixed | A hung member of the user's own etcd keeps its clients. |
 | [healthy-outlasts-a-cut](bug-healthy-outlasts-a-cut.md) | fixed | The console says "Healthy" for seconds after a site is cut off. |
 | [stored-counts-failed-uploads](bug-stored-counts-failed-uploads.md) | fixed | "Stored" counts uploads that failed. |
 | [console-misleads](bug-console-misleads.md) | fixed | The console drew a thin margin in green, advised starting processes that ran, and hid warnings on a phone. |

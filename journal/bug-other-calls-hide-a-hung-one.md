@@ -10,4 +10,4 @@
 - **Tests,** in internal/node/queue: `TestSlowReadsFromThePageCacheHideNoHungCall` is back as it was, and `TestADiskThatStillReadsHidesNoHungWrite` adds the probe. Both failed before.
 - **How it was attacked:** a commit of 30 s and a line of 32 s, both overtaken by a probe every second, show no stall. Each has a test.
 - **Cost:** a single call that takes over 12.5 s while nothing is written makes a busy node count as hung until it ends. On a quiet node it already did.
-- **Not covered:** one hung read on a disk that goes on both writing and reading still counts only after a minute. That is [open](bug-writes-hide-a-hung-read.md).
+- **Not covered:** one hung read on a disk that goes on both writing and reading still counted only after a minute. That is [fixed too](bug-writes-hide-a-hung-read.md).

@@ -94,6 +94,7 @@ type Gateway struct {
 	encrypting atomic.Bool // old data, as an operator has asked
 	leaders    failover.Sticky
 	saved      atomic.Pointer[report.Totals] // the totals that were last made durable for a status
+	lastBilled sync.Map                      // by site, the bill.Causes that it last gave for one
 }
 
 // New puts a gateway together.

@@ -28,6 +28,7 @@ func (g *Gateway) status(ctx context.Context, q *protocol.StatusRequest) (*repor
 		sites := g.survey(ctx, q)
 		c := sites.cluster
 		s := compose(g.Map.Snapshot(), sites)
+		s.Billed = g.billed(sites)
 		now := g.clock.Now()
 		s.Time = now.UnixMilli()
 		g.Map.Snapshot().Maintenance.Open(now).Report(c, s)
@@ -149,7 +150,6 @@ func compose(m *clustermap.Snapshot, sites *survey) *report.Status {
 	}
 	countStripes(s, m, reports, out, sites.cutOff(out), shape.Sites)
 	s.Uncounted = uncounted(m, reports)
-	s.Billed = sites.billed()
 	countLost(s, reports)
 	var linkWait float32
 	for id, r := range reports {

@@ -93,16 +93,20 @@ func (s *survey) refusal(site topology.SiteID) (why string) {
 	return why
 }
 
-// billed adds up the sites' counts. Each of a site's gateways has them, and the largest are the latest.
-func (s *survey) billed() bill.Causes {
+// billed adds up the sites' counts. Each of a site's gateways has them, and the largest are the latest. A site that does not
+// answer counts with what it last said, or the sum would fall.
+func (g *Gateway) billed(s *survey) bill.Causes {
 	latest, all := make(map[topology.SiteID]bill.Causes), make(bill.Causes)
 	for gateway, r := range s.reach {
 		if r.Billed.Total() > latest[gateway.Site].Total() {
 			latest[gateway.Site] = r.Billed
 		}
 	}
-	for _, causes := range latest {
-		for cause, bytes := range causes {
+	for site, causes := range latest {
+		g.lastBilled.Store(site, causes)
+	}
+	for _, causes := range g.lastBilled.Range {
+		for cause, bytes := range causes.(bill.Causes) {
 			all[cause] += bytes
 		}
 	}

@@ -35,7 +35,7 @@ type Status struct {
 	Metadata          []Group       `json:"metadata"`
 	Sites             []Site        `json:"sites"`
 	Links             []Link        `json:"links"`
-	Billed            bill.Causes   `json:"billed_bytes,omitempty"` // all that has crossed between sites, as the sockets of those that answer count it
+	Billed            bill.Causes   `json:"billed_bytes,omitempty"` // all that has crossed between sites, as their sockets count it. A silent site has its last known part
 	Maintenance       []Window      `json:"maintenance,omitempty"`
 	SeenFrom          string        `json:"seen_from"` // the site of the gateway that gave the status, whose own are the figures on writes
 	Time              int64         `json:"time_ms"`   // the cluster's, in Unix milliseconds

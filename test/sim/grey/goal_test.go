@@ -7,6 +7,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/grey"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -68,4 +69,17 @@ func TestADistantSiteIsNotLate(t *testing.T) {
 
 func has(s *report.Status, kind, subject string) bool {
 	return slices.ContainsFunc(s.Problems, func(p report.Problem) bool { return string(p.Kind) == kind && p.Subject == subject })
+}
+
+func TestTheStatussBillDoesNotFallWhileASiteIsCutOff(t *testing.T) {
+	labtest.Simulate(t, fixture.TinySites, func(t *testing.T, c *labtest.Cluster) {
+		c.Must(c.At("d")[0].Put(t.Context(), load.Object{Key: "scene", Size: 5e6}))
+		time.Sleep(5 * time.Second)
+		before := c.Status().Billed.Total()
+		c.Lab("cut", "d")
+		time.Sleep(5 * time.Second)
+		if after := c.Status().Billed.Total(); after < before {
+			t.Errorf("it has fallen from %d bytes to %d", before, after)
+		}
+	})
 }

@@ -23,7 +23,14 @@ func TestASiteIsRebuiltBesideALateOneInThriceTheTime(t *testing.T) {
 			began := time.Now()
 			c.Lab("destroy", c.Nodes(site)...)
 			c.Lab("start", c.Nodes(site)...)
-			c.Await("rebuilt", func(s *report.Status) bool { return float64(s.Repair.RebuiltBytes-before) > 0.99*0.4*stored })
+			var remaining int64
+			c.Await("rebuilt", func(s *report.Status) bool {
+				remaining = max(remaining, s.Repair.RemainingBytes)
+				return float64(s.Repair.RebuiltBytes-before) > 0.99*0.4*stored
+			})
+			if remaining == 0 {
+				t.Error("no status had any bytes left to rebuild")
+			}
 			return time.Since(began)
 		}
 		usual, late := rebuild("b", "0"), rebuild("a", "1200ms") // not one site twice, whose gateways would still have its pieces
