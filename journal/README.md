@@ -38,6 +38,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [encryption](encryption.md) | Blocks and labels are sealed before they are coded, with a salt beside each block. A missing key is no damage. |
 | [key-ring](key-ring.md) | Data has keys of its own, in copies that merge on the gateways' disks. A new S3 key makes no read dearer. |
 | [grants](grants.md) | Keys can be limited to a prefix or to adding, and a public bucket is one more key. |
+| [giving-access](giving-access.md) | A policy can only take away from a key, and temporary credentials are not stored. |
 | [usage](usage.md) | A bucket's usage is counted by following etcd's history, so a commit costs no more. |
 | [versions](versions.md) | A key has all its versions in one range, and a copy of the newest serves plain reads and listings. |
 | [two-doors](two-doors.md) | One function removes a version, and one amends its record in place. |
@@ -66,6 +67,7 @@ An entry's figures are those of the commit at which it was written. Today's figu
 | [overload](overload.md) | A gateway refuses excess requests at once, and admits as many as can finish in their usual time. |
 | [slow-peers](slow-peers.md) | One estimate of each peer's delay, from probes that need no disk, sends reads, writes and the log round late sites, gateways and ledgers. |
 | [recoding](recoding.md) | What was written on three sites during an outage is copied to four, one write at a time. |
+| [hot-keys](hot-keys.md) | A PUT that loses a race to another plain PUT counts as made just before it, and needs no second try. |
 
 ## Repair
 
