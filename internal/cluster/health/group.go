@@ -152,8 +152,8 @@ func (g *Group[Peer]) Trials(now time.Time, mostBytes int, excuse func(Trial[Pee
 		m := g.peers[peer]
 		trial := Trial[Peer]{peer, min(m.doubt, mostBytes)}
 		allowed, known := g.allowance(peer, trial.Bytes)
-		if !known { // those of a larger call will do
-			allowed, known = g.allowance(peer, m.doubt)
+		for larger := trial.Bytes; !known && classOf(larger) < sizeClasses-1; larger *= 4 { // that of larger calls will do
+			allowed, known = g.allowance(peer, 4*larger)
 		}
 		if excused, worth := excuse(trial); known && worth && len(due) < room {
 			m.triedAt, m.calls.waiting = now, now.Add(2*(allowed+excused)) // it goes both ways

@@ -16,7 +16,7 @@ import (
 
 const askHoldoutAfter, askHoldoutEvery = 500 * time.Millisecond, 200 * time.Millisecond
 
-var errHeldUp = errors.New("was given up, since none of its nodes in one site answers the gateway there")
+var errHeldUp = errors.New("was given up, since one site is late, or none of its nodes answers the gateway there")
 
 // holdout watches an attempt for the last of its sites. One that is only busy is worth waiting for, and only its gateway can tell.
 type holdout struct {
@@ -28,14 +28,14 @@ type holdout struct {
 
 func newHoldout(v *volume.Volume) *holdout { return &holdout{v: v, awaited: slices.Clone(v.Sites)} }
 
-// watchHoldout gives a context that ends if that site's nodes do not answer, and the stripe can go round it.
+// watchHoldout gives a context that ends if that site is late or its nodes do not answer, and the stripe can go round it.
 func (a *Archive) watchHoldout(ctx context.Context, b *blob, h *holdout) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	v := h.v
+	v, began := h.v, time.Now()
 	timer := time.AfterFunc(askHoldoutAfter, func() {
 		for ; a.mayDetour(b.ledgersFile()) && ctx.Err() == nil; pace.Sleep(ctx, askHoldoutEvery) {
 			site, alone := h.last()
-			if !alone || !a.Sites.Unanswering(ctx, site, nodesAt(v, v.Positions(site))) {
+			if !alone || !a.outwaited(site, began) && !a.Sites.Unanswering(ctx, site, nodesAt(v, v.Positions(site))) {
 				continue
 			}
 			if a.Sites.Health().For(placement.KindOf(v.Shape)).Without(site) != nil {
@@ -47,6 +47,12 @@ func (a *Archive) watchHoldout(ctx context.Context, b *blob, h *holdout) (_ cont
 		timer.Stop()
 		cancel(nil)
 	}
+}
+
+// outwaited says that new writes go round a site, and that this one has waited for it as long as for one whose nodes do not answer.
+func (a *Archive) outwaited(site topology.SiteID, began time.Time) bool {
+	late, avoided := a.Sites.Health().Avoided()
+	return avoided && late == site && time.Since(began) >= 2*a.Sites.Peers().ProbeLimit(time.Now())
 }
 
 func (h *holdout) answered(site topology.SiteID) {

@@ -148,6 +148,19 @@ func (r *Relay) ownDelay(p *peer) time.Duration { return max(r.lateBy(p.Name), p
 // delayThrough is how late another site's nodes answer by way of one of its gateways. It needs the mutex.
 func (r *Relay) delayThrough(p *peer) time.Duration { return r.ownDelay(p) + p.view.Delay }
 
+// passesOver says that a call has waited for a late gateway as long as it would for a silent one, and that its site has a prompt one.
+func (r *Relay) passesOver(p *peer, waited time.Duration) bool {
+	if waited < r.table.ProbeLimit(time.Now()) {
+		return false
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	prompt := func(g *topology.Process) bool {
+		return r.peers[g.Name] != nil && r.Answers(g.Name) && r.ownDelay(r.peers[g.Name]) == 0
+	}
+	return p.Site != r.Site && r.ownDelay(p) > 0 && slices.ContainsFunc(r.Cluster().Sites[p.Site].Gateways, prompt)
+}
+
 // promptest leaves out the gateways that are noticeably later than the best of them. It needs the mutex.
 func (r *Relay) promptest(among []*peer) []*peer {
 	best := slices.MinFunc(among, func(a, b *peer) int { return cmp.Compare(r.delayThrough(a), r.delayThrough(b)) })

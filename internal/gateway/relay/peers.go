@@ -211,10 +211,12 @@ func (r *Relay) call(
 	return err
 }
 
-// begin gives the context of a call, which outlasts the peer's falling silent by extraWait. It needs the mutex.
+// begin gives the context of a call, which outlasts the peer's falling silent, or its being passed over, by extraWait. It needs the mutex.
 func (r *Relay) begin(ctx context.Context, p *peer, extraWait time.Duration) (_ context.Context, end func()) {
 	began := time.Now()
-	ctx, cancel := guard(ctx, func() bool { return r.table.Gone(time.Now(), p.Name, began, extraWait) })
+	ctx, cancel := guard(ctx, func() bool {
+		return r.table.Gone(time.Now(), p.Name, began, extraWait) || r.passesOver(p, time.Since(began)-extraWait)
+	})
 	p.calls++
 	return ctx, func() {
 		r.mu.Lock()

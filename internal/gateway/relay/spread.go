@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -60,11 +61,9 @@ func (r *Relay) Spread(
 		} else {
 			q.Before = r.paced(ctx, site, q.Len(), false, countedAs(class, manifest))
 		}
-		began := time.Now()
+		ended := r.timeCall(gateway, class, q.Len())
 		answer, err = protocol.Spread.Call(ctx, r.Client, lane, gateway, q)
-		if err == nil && class == pace.Foreground {
-			r.servedBy(gateway, q.Len(), began, answer.Held)
-		}
+		ended(cmp.Or(answer, new(protocol.Spreading)).Held)
 		return err
 	})
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/release"
@@ -19,12 +20,23 @@ import (
 const (
 	firstWindow = 16 << 10 // what TCP sends in its first round trip. It doubles in each
 	linkSharers = 4        // a call may get so small a part of a link's rate, beside repair, and be in time
+
+	overdueAfter = 500 * time.Millisecond // twice what a write may wait to share a sync
 )
 
-// servedBy takes in a client's call to another site's gateway, unless that has not said for how long it held the call.
-func (r *Relay) servedBy(gateway *topology.Process, bytes int, began time.Time, held time.Duration) {
-	if held > 0 {
-		r.gateways.Served(time.Now(), gateway.Name, health.Sample{Bytes: bytes, Took: time.Since(began), Excused: held + r.crossing(gateway, bytes)})
+// timeCall times a call of so many bytes to another site's gateway, if it is a client's. The result is told for how long that held
+// the call, or zero if it has not said. Behind a full port no call may end for long, so one that is overdue raises a doubt by itself.
+func (r *Relay) timeCall(gateway *topology.Process, class pace.Class, bytes int) (ended func(held time.Duration)) {
+	if class != pace.Foreground {
+		return func(time.Duration) {}
+	}
+	began, crossing := time.Now(), r.crossing(gateway, bytes)
+	timer := time.AfterFunc(crossing+overdueAfter, func() { r.gateways.Doubt(time.Now(), gateway.Name, firstWindow) })
+	return func(held time.Duration) {
+		timer.Stop()
+		if held > 0 {
+			r.gateways.Served(time.Now(), gateway.Name, health.Sample{Bytes: bytes, Took: time.Since(began), Excused: held + crossing})
+		}
 	}
 }
 

@@ -83,3 +83,14 @@ func TestTheStatussBillDoesNotFallWhileASiteIsCutOff(t *testing.T) {
 		}
 	})
 }
+
+// A write takes a disk several times as long as a read, and each site's healer sees that change at another moment.
+func TestABurstOfLargeWritesMakesNoSiteLate(t *testing.T) {
+	labtest.Simulate(t, smallLab, func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(96e6, load.Sizes{Large: 4e6})
+		time.Sleep(2 * time.Second)
+		if n := c.Logged("a site answers late"); n > 0 {
+			t.Errorf("a site was found late %d times", n)
+		}
+	})
+}
