@@ -167,7 +167,10 @@ func (g *Group[Peer]) Trials(now time.Time, mostBytes int, excuse func(Trial[Pee
 func (g *Group[Peer]) Tried(now time.Time, t Trial[Peer], refused bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	m := g.member(t.Peer)
+	m := g.peers[t.Peer]
+	if m == nil || m.calls.waiting.IsZero() { // it has been forgotten since
+		return
+	}
 	took, excess := now.Sub(m.triedAt), max(0, m.calls.waited(now))
 	m.calls.waiting = time.Time{}
 	switch {
@@ -180,6 +183,13 @@ func (g *Group[Peer]) Tried(now time.Time, t Trial[Peer], refused bool) {
 	case g.TrialsDecide || 2*t.Bytes >= m.doubt || m.calls.last[0] <= Noticeable:
 		m.acquit(now, took, excess)
 	}
+}
+
+// Forget is for a peer that has turned out to be absent. It is not to count as late when it returns.
+func (g *Group[Peer]) Forget(peer Peer) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	delete(g.peers, peer)
 }
 
 // Judge gives the peers that are late, with their delays. Each is held against the median of those that have lately had calls.

@@ -117,3 +117,17 @@ func TestASiteIsLateIfItsDisksAreSlowBesideOtherSites(t *testing.T) {
 		}
 	}
 }
+
+func TestAPeerThatWasAbsentIsNotLateWhenItReturns(t *testing.T) {
+	var c calling
+	c.rounds(2, sound, idle)
+	c.Doubt(c.now, 0, 1000)
+	trials := c.Trials(c.now, 1000, func(Trial[int]) (time.Duration, bool) { return 0, true })
+	if c.now = c.now.Add(2 * time.Second); len(trials) != 1 || c.Judge(c.now)[0] == 0 {
+		t.Fatalf("it is not late while %v go unanswered", trials)
+	}
+	c.Forget(0)
+	if c.Tried(c.now, trials[0], false); c.Judge(c.now) != nil {
+		t.Error("it is still late")
+	}
+}

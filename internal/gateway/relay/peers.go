@@ -104,6 +104,7 @@ func (r *Relay) probe(ctx context.Context, p *peer) {
 		go r.warm(ctx, p.Process)
 	} else if err != nil && answered {
 		r.Log.Warn("another gateway does not answer", "gateway", p.Name, "error", err)
+		r.gateways.Forget(p.Name)
 		r.Silenced()
 	}
 	r.refresh()

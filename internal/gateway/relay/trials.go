@@ -58,10 +58,11 @@ func (r *Relay) sendTrials(ctx context.Context, wg *sync.WaitGroup) {
 	if c.Edition.ClusterFormat() < release.ThirdFormat {
 		return
 	}
-	present := func(t health.Trial[topology.NodeID]) (time.Duration, bool) {
-		return 0, c.Node(t.Peer) != nil && !view.Nodes[t.Peer].Absent
+	for _, id := range view.Down() {
+		r.near.Nodes.Forget(id)
 	}
-	for _, t := range r.near.Nodes.Trials(time.Now(), protocol.MostBallast, present) {
+	listed := func(t health.Trial[topology.NodeID]) (time.Duration, bool) { return 0, c.Node(t.Peer) != nil }
+	for _, t := range r.near.Nodes.Trials(time.Now(), protocol.MostBallast, listed) {
 		wg.Go(func() {
 			refused := r.try(ctx, c.Node(t.Peer), t.Bytes)
 			r.near.Nodes.Tried(time.Now(), t, refused)

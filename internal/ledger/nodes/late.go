@@ -14,6 +14,9 @@ import (
 // Every change in the cluster may wait for this ledger's segments, and so for the gateway that it gives them to. A segment's own
 // time says little about that gateway, since most of it is the disks'. So while there are segments, the gateways are probed too.
 
+// probeBytes is about a segment's size, since a starved port still passes one packet at once.
+const probeBytes = 16 << 10
+
 // timeGateways sends the probes that are due, and does not wait for them. None crosses a link.
 func (s *storage) timeGateways(ctx context.Context) {
 	for _, g := range s.cluster().Sites[s.home].Gateways {
@@ -21,7 +24,7 @@ func (s *storage) timeGateways(ctx context.Context) {
 			go func() {
 				ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), urgentPatience)
 				defer cancel()
-				_, err := weigh(ctx, s.via(s.home), g)
+				_, err := weigh(ctx, s.via(s.home), g, probeBytes)
 				s.timed.Probed(time.Now(), g.Name, health.Observation{Answered: err == nil, Took: time.Since(began)}, ctx.Err() != nil)
 			}()
 		}
@@ -29,8 +32,9 @@ func (s *storage) timeGateways(ctx context.Context) {
 }
 
 // weigh asks a question that takes a gateway no work.
-func weigh(ctx context.Context, via *wire.Client, gateway *topology.Process) (*protocol.FileStored, error) {
-	return protocol.PutFile.Call(ctx, via, wire.Bulk, gateway, &protocol.PutFileRequest{Trial: true, Weigh: true})
+func weigh(ctx context.Context, via *wire.Client, gateway *topology.Process, bytes int) (*protocol.FileStored, error) {
+	q := &protocol.PutFileRequest{Payload: protocol.NewBallast(bytes).Payload, Trial: true, Weigh: true}
+	return protocol.PutFile.Call(ctx, via, wire.Bulk, gateway, q)
 }
 
 // lateLast moves the home site's late gateways to the end of a list. One that has no peer there is held against a prompt one.
