@@ -29,8 +29,9 @@ func (*benchSlowCmd) Help() string {
 and every write is read back. Clients leave the gateways that a fault hits, and retry nothing.
 
 A fault is KIND[=AMOUNT][@SITE]. These take a delay: site-late, nodes-late, node-late, gateway-late, ledger-late and etcd-late.
-These take a factor: disk-slow, disks-slow and load. The rest are disk-hung, node-paused, gateway-paused, ledger-paused,
-etcd-paused, link-cut, link-cut-one-way, link-flaps, site-flaps, site-cut and site-killed.
+These take a factor: disk-slow, site-disks-slow, disks-slow and load. These take the bytes a second: node-narrow,
+gateway-narrow and site-narrow. A node, gateway, ledger or etcd can be -paused, or -starved, so that it runs a fifth
+of the time. The rest are disk-hung, link-cut, link-cut-one-way, link-flaps, site-flaps, site-cut and site-killed.
 With clients-stay, the gateways that are hit keep their load, which is checked but not timed.
 
 ` + example("regrow bench slow", "regrow bench slow site-late=150ms@a ledger-late=2s+link-flaps --json")
