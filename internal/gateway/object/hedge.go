@@ -23,7 +23,7 @@ const (
 	hedgeAfterTiming = 12
 )
 
-// hedging is what a gateway's segments share. They remember no culprit: the health soon names one that stays late.
+// hedging is what a gateway's segments share.
 type hedging struct {
 	budget health.Budget // of its own, so that late reads do not use it up
 	timed  atomic.Int64
@@ -63,6 +63,9 @@ func (r *race) run(ctx context.Context, v *volume.Volume, release func()) ([]str
 		select {
 		case e := <-r.ended:
 			r.running = slices.DeleteFunc(r.running, func(h *holdout) bool { return h == e.of })
+			if overtaken := r.suspects(); e.of != first && e.err == nil && overtaken.Worthwhile() {
+				r.blameOvertaken(overtaken)
+			}
 			if e.of == first || e.err == nil {
 				return e.extents, e.err
 			}
@@ -104,6 +107,28 @@ func (r *race) suspects() (all placement.Suspects) {
 		all = append(all, h.late())
 	}
 	return all
+}
+
+// blameOvertaken tells the table of peers. If a node stays late, its healer has said so by the time that the table forgets.
+func (a *Archive) blameOvertaken(overtaken placement.Suspects) {
+	for _, l := range overtaken {
+		for _, site := range l.Sites {
+			a.blame(l.Volume, l.Volume.Positions(site), a.Sites.Peers().Late)
+		}
+	}
+}
+
+// prompter gives v, unless one of its nodes has just been late, and no node of another volume has.
+func (r *route) prompter(kind placement.Kind, v *volume.Volume) *volume.Volume {
+	if r.round != nil || r.found(v, health.Slow).Empty() { // a detour knows better
+		return v
+	}
+	volumes, _ := r.usual(kind)
+	prompt := func(v *volume.Volume) bool { return !slices.Contains(r.refused, v) && r.found(v, health.Slow).Empty() }
+	if i := slices.IndexFunc(volumes, prompt); i >= 0 {
+		return volumes[i]
+	}
+	return v
 }
 
 // avoiding gives a volume for a segment that leaves out the suspects, or nil. If their site is to blame and no volume leaves it out,

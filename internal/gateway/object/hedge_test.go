@@ -179,7 +179,7 @@ func TestASegmentDoesNotWaitForASlowSiteOfFour(t *testing.T) {
 		if w := s.write(t); w.took > 12*usualSync || len(w.Failed) != 2 || w.TwoSites {
 			t.Errorf("the first takes %v: %+v", w.took, w.FileStored)
 		}
-		time.Sleep(2 * hedgeMemory)
+		time.Sleep(2 * health.Memory)
 		if w := s.write(t); w.took > 5*usualSync || len(w.attempts) != 2 {
 			t.Errorf("once a volume without the site is open, one takes %v and %d attempts", w.took, len(w.attempts))
 		}

@@ -109,7 +109,7 @@ func TestSlowConn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client, far := net.Pipe()
 		var delay atomic.Int64
-		server := &slowConn{Conn: far, delay: &delay}
+		server := &slowConn{Conn: far, slowPort: &slowPort{delay: &delay, rate: new(atomic.Int64)}}
 		defer server.Close()
 		exchange := func(request []byte, by, want time.Duration) {
 			t.Helper()
