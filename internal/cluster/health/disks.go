@@ -10,10 +10,10 @@ import (
 // since a site that heals has long queues, and going round it would send more between sites.
 
 const (
-	// quickAccess is what a sound spinning disk may take. A site that does no worse says nothing, so its view does not change.
-	quickAccess    = 20 * time.Millisecond
-	slowSiteRatio  = 3 // less than for one disk, since a median has little noise
-	accessesWaited = 8 // by a write: its own, and those of the calls that are ahead of it
+	// quickAccess is about what a sound spinning disk takes. A site that does better says nothing, and counts as taking that.
+	quickAccess    = 10 * time.Millisecond
+	slowSiteRatio  = 3  // less than for one disk, since a median has little noise
+	accessesWaited = 20 // by a change: its data's and its log's, and those that are ahead of each on the busiest of their disks
 )
 
 // SiteAccess is what the median disk of a group now takes for an access, or zero if that is quick. It is told what it gave last,
@@ -42,8 +42,8 @@ func DiskDelay(own time.Duration, others []time.Duration) time.Duration {
 	if len(others) == 0 {
 		return 0
 	}
-	usual := median(slices.Clone(others))
-	if own <= max(slowAccess, slowSiteRatio*usual) {
+	usual := max(median(slices.Clone(others)), quickAccess)
+	if own <= slowSiteRatio*usual {
 		return 0
 	}
 	return accessesWaited * (own - usual)

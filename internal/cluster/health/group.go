@@ -43,6 +43,7 @@ type Group[Peer cmp.Ordered] struct {
 
 	mu     sync.Mutex
 	peers  map[Peer]*member
+	noise  time.Duration                 // at the last judgement
 	recent [sizeClasses][]overhead[Peer] // the latest last, and one of each peer at most
 }
 
@@ -99,6 +100,7 @@ func (g *Group[Peer]) Served(now time.Time, peer Peer, s Sample) {
 		m.raiseDoubt(now, s.Bytes)
 		if !g.TrialsDecide {
 			m.Served(now, s.Took, excess)
+			m.Judge(now, g.noise) // before a quick call follows
 		} else if m.calls.last[0] <= Noticeable || now.Sub(m.servedAt) > callMemory {
 			m.calls.last, m.servedAt = [2]time.Duration{excess}, now
 		} else {
@@ -205,9 +207,9 @@ func (g *Group[Peer]) Judge(now time.Time) (late map[Peer]time.Duration) {
 			noises = append(noises, m.Noise(now))
 		}
 	}
-	noise := median(noises)
+	g.noise = median(noises)
 	for peer, m := range g.peers {
-		if by := m.Judge(now, noise); by > 0 {
+		if by := m.Judge(now, g.noise); by > 0 {
 			if late == nil {
 				late = make(map[Peer]time.Duration)
 			}

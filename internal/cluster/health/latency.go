@@ -45,13 +45,24 @@ type Latency struct {
 
 // series is the last answers to one kind of question.
 type series struct {
-	last    [2]time.Duration // the latest first
+	last    [2]time.Duration // the latest, and the one that it is taken with
 	waiting time.Time        // since when one has been awaited, or zero
 	worst   worst            // of their delays
+
+	lateTook time.Duration // the last one that was noticeably late
+	lateAt   time.Time
 }
 
+// add takes a late answer together with one shortly before it, even if quick ones came between. A starved process runs in
+// bursts, and the question that follows a late answer finds it running.
 func (s *series) add(now time.Time, took, delay time.Duration) {
 	s.last = [2]time.Duration{took, s.last[0]}
+	if delay > Noticeable {
+		if now.Sub(s.lateAt) <= Memory {
+			s.last[1] = max(s.last[1], s.lateTook)
+		}
+		s.lateTook, s.lateAt = took, now
+	}
 	s.worst.note(now, delay)
 }
 
@@ -91,7 +102,7 @@ func (l *Latency) Served(now time.Time, took, excess time.Duration) {
 	if now.Sub(l.servedAt) > callMemory {
 		l.calls.last = [2]time.Duration{}
 	}
-	if min(excess, l.calls.last[0]) > Noticeable && now.Add(-took).Before(l.servedAt) {
+	if excess > Noticeable && now.Add(-took).Before(l.calls.lateAt) {
 		return
 	}
 	l.calls.add(now, excess, excess)

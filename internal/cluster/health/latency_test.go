@@ -122,3 +122,13 @@ func TestADiskThatTakesFiveTimesAsLongAsItsPeersIsSlow(t *testing.T) {
 		}
 	}
 }
+
+func TestAPeerThatIsLateForEveryOtherProbeIsLate(t *testing.T) {
+	const quick, late = time.Millisecond, 301 * time.Millisecond
+	if by := newProbed(quick).answers(late, quick, late); by != late-quick {
+		t.Errorf("it is late by %v", by)
+	}
+	if by := newProbed(quick).answers(late, quick, quick, quick, quick, late); by != 0 {
+		t.Errorf("after two hitches that were seconds apart it is late by %v", by)
+	}
+}

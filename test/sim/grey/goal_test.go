@@ -19,7 +19,7 @@ var brief = grey.Options{Rate: 60, Before: 4 * time.Second, During: 10 * time.Se
 // The first ledger stores the log, through the first gateway of site a.
 func TestClientsFeelOneSlowPartForThreeSecondsAtMost(t *testing.T) {
 	t.Parallel()
-	for _, row := range []string{"site-late=450ms", "nodes-late=1500ms", "gateway-late=600ms@a", "ledger-late=350ms", "site-flaps",
+	for _, row := range []string{"site-late=450ms", "nodes-late=1500ms", "gateway-late=600ms@a", "ledger-late=350ms", "site-flaps", "ledger-starved",
 		"node-narrow=20KB", "site-disks-slow=12", "gateway-narrow=100KB@a"} {
 		t.Run(row, func(t *testing.T) {
 			labtest.Simulate(t, smallLab, func(t *testing.T, c *labtest.Cluster) {
