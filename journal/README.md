@@ -58,6 +58,7 @@ These twelve decisions shape the rest. In this order they take about two hours.
 | [key-ring](key-ring.md) | Data has keys of its own, in copies that merge on the gateways' disks. A new S3 key makes no read dearer. |
 | [grants](grants.md) | Keys can be limited to a prefix or to adding, and a public bucket is one more key. |
 | [giving-access](giving-access.md) | A policy can only take away from a key, and temporary credentials are not stored. |
+| [import](import.md) | An imported version carries its old date and names its original, and goes only on top of the one before it. |
 | [usage](usage.md) | A bucket's usage is counted by following etcd's history, so a commit costs no more. |
 | [versions](versions.md) | A key has all its versions in one range, and a copy of the newest serves plain reads and listings. |
 | [two-doors](two-doors.md) | One function removes a version, and one amends its record in place. |
@@ -457,6 +458,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [other-calls-hide-a-hung-one](bug-other-calls-hide-a-hung-one.md) | fixed | A disk that still read could hide a hung write for a minute. |
 | [writes-hide-a-hung-read](bug-writes-hide-a-hung-read.md) | fixed | A disk that still writes and reads hides one hung read for a minute. |
 | [new-leader-pays-twice](bug-new-leader-pays-twice.md) | open | A restart of the leading healer makes a site's rebuild send more than its plan. |
+| [writes-hide-a-hung-read](bug-writes-hide-a-hung-read.md) | open | A disk that still writes and reads hides one hung read for a minute. |
+| [new-leader-pays-twice](bug-new-leader-pays-twice.md) | fixed | A restart of the leading healer makes a site's rebuild send more than its plan. |
 | [site-is-rebuilt-piecemeal](bug-site-is-rebuilt-piecemeal.md) | fixed | A site whose empty nodes started one by one cost more than its plan. |
 | [removed-gateway-leaves-no-gap](bug-removed-gateway-leaves-no-gap.md) | fixed | A search of the access log did not say that a removed gateway's entries are missing. |
 | [lost-object-in-a-pack-is-unnamed](bug-lost-object-in-a-pack-is-unnamed.md) | fixed | The status named a lost object only once no other was left in its stripe. |
