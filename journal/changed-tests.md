@@ -893,3 +893,5 @@ Four pages' budgets of words grew by 50 or 100, for new topics, and that of `doc
 | `TestSparesOutlastASiteARackAndANode`, `TestASitesRebuildKeepsToItsPlanUnderANewLeader` | Stricter: the first no longer waits 65 s before it erases the ledgers, and the second has lost its mark. |
 | `TestThePackageHasThisReleaseAndUnitsThatSystemdAccepts` | It wants seven units, with `regrow-nodes`. |
 | `TestTheCallsOfEachReleaseAreUnderstood` | A check-in's answer now embeds the edition that it was. Its example is filled as before, and is still compared with the recordings. |
+| `TestARestoreBringsBackNoPutThatWasToldToSlowDown` | It slows the disks of three sites, where it slowed one. Writes now [go round](slow-peers.md) one such site, so none was given up and the test failed on its premise. What it asserts is unchanged. |
+| `TestASegmentDoesNotWaitForASlowSiteOfFour` | It waits out `health.Memory`, which has taken the place of the hedge's own memory. |

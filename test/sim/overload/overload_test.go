@@ -196,7 +196,7 @@ func TestARestoreBringsBackNoPutThatWasToldToSlowDown(t *testing.T) {
 		fixture.PutSmall(t, c, "before", 1)
 		c.Run("backup", backup)
 		slow := func(factor float64) {
-			for _, node := range c.Nodes("d") {
+			for _, node := range slices.Concat(c.Nodes("b"), c.Nodes("c"), c.Nodes("d")) { // writes would go round one site
 				c.Sim.Disk(node).SetFactor(factor)
 			}
 		}
