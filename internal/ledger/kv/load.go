@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -85,7 +86,7 @@ func (s *Store) Begin(ctx context.Context, at consensus.Prefix, count func(key [
 	b := &batch{state: state{Revision: 1}, base: v, written: newTree()}
 	var mu sync.Mutex
 	shared := make(map[string]ledgerapi.Total)
-	err = s.inPieces(ctx, func(ctx context.Context, piece span) error {
+	err = s.inPieces(ctx, runtime.GOMAXPROCS(0), func(ctx context.Context, piece span) error {
 		sum, err := s.sumUp(ctx, loaded, piece, count)
 		mu.Lock()
 		defer mu.Unlock()
@@ -121,7 +122,7 @@ type pieceSum struct {
 // sumUp saves the totals of the accounts between the edges.
 func (s *Store) sumUp(ctx context.Context, loaded *view, piece span, count func(key []byte) bool) (sum pieceSum, _ error) {
 	var failure error
-	err := loaded.scanDisk(piece, func(r *row) bool {
+	err := loaded.skim(piece, func(r *row) bool {
 		sum.hash, sum.revision, sum.rows = sum.hash+r.hash(), max(sum.revision, r.ModRevision), sum.rows+1
 		if count(r.Key) {
 			sum.counted++

@@ -2,16 +2,14 @@ package kv
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
 )
 
-// inPieces cuts all keys into spans where the tables begin, and works on several at once. It leaves most of the
-// processors to a ledger's clients.
-func (s *Store) inPieces(ctx context.Context, work func(context.Context, span) error) error {
+// inPieces cuts all keys into spans where the tables begin, and works on some at once.
+func (s *Store) inPieces(ctx context.Context, atOnce int, work func(context.Context, span) error) error {
 	levels, err := s.db.SSTables()
 	if err != nil {
 		return err
@@ -25,7 +23,7 @@ func (s *Store) inPieces(ctx context.Context, work func(context.Context, span) e
 	slices.Sort(cuts)
 	cuts = slices.Concat([]string{everything.from}, slices.Compact(cuts), []string{everything.end})
 	pieces, ctx := errgroup.WithContext(ctx)
-	pieces.SetLimit(max(1, runtime.GOMAXPROCS(0)/4))
+	pieces.SetLimit(atOnce)
 	for i, end := range cuts[1:] {
 		pieces.Go(func() error { return work(ctx, span{cuts[i], end}) })
 	}

@@ -80,9 +80,20 @@ func (r *row) hash() uint64 {
 
 // decodeRow copies what it keeps.
 func decodeRow(key, stored []byte) (*row, error) {
-	r, in := new(row), numbers{rest: stored}
+	r := new(row)
+	if err := r.borrow(key, stored); err != nil {
+		return nil, err
+	}
+	both := slices.Concat(r.Key, r.Value)
+	r.Key, r.Value = both[:len(key):len(key)], both[len(key):]
+	return r, nil
+}
+
+// borrow decodes a row that shares the bytes which it is given.
+func (r *row) borrow(key, stored []byte) error {
+	in := numbers{rest: stored}
 	r.ModRevision = int64(in.next())
-	r.CreateRevision, r.Version = r.ModRevision-int64(in.next()), 1
+	r.CreateRevision, r.Version, r.Lease, r.weight = r.ModRevision-int64(in.next()), 1, 0, ledgerapi.Weight{}
 	flags := in.next()
 	if flags&hasVersion != 0 {
 		r.Version = int64(in.next())
@@ -94,11 +105,10 @@ func decodeRow(key, stored []byte) (*row, error) {
 		r.weight = in.weight()
 	}
 	if in.malformed || !r.weight.Fits(key) {
-		return nil, fmt.Errorf("%w: the row of %q cannot be read", ErrDamaged, key)
+		return fmt.Errorf("%w: the row of %q cannot be read", ErrDamaged, key)
 	}
-	both := slices.Concat(key, in.rest)
-	r.Key, r.Value = both[:len(key):len(key)], both[len(key):]
-	return r, nil
+	r.Key, r.Value = key, in.rest
+	return nil
 }
 
 // numbers reads varints.

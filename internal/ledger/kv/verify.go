@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -22,11 +23,15 @@ func (s *Store) Checkpoint(ctx context.Context, dir string) (consensus.Position,
 	if err != nil {
 		return consensus.Position{}, err
 	}
-	return copied.Applied().Position, errors.Join(copied.Verify(ctx), copied.close())
+	spare := max(1, runtime.GOMAXPROCS(0)/4) // the other processors are for the ledger's clients
+	return copied.Applied().Position, errors.Join(copied.verify(ctx, spare), copied.close())
 }
 
-// Verify reads every row, and checks that they add up to the digest and to the totals.
-func (s *Store) Verify(ctx context.Context) error {
+// Verify reads every row, and checks that they add up to the digest and to the totals. It takes all the processors, so it is
+// for a store that serves nobody yet.
+func (s *Store) Verify(ctx context.Context) error { return s.verify(ctx, runtime.GOMAXPROCS(0)) }
+
+func (s *Store) verify(ctx context.Context, processors int) error {
 	v, err := s.acquire()
 	if err != nil {
 		return err
@@ -39,9 +44,9 @@ func (s *Store) Verify(ctx context.Context) error {
 	}
 	var rows, unaccounted uint64
 	var mu sync.Mutex
-	rowsErr := s.inPieces(ctx, func(ctx context.Context, piece span) error {
+	rowsErr := s.inPieces(ctx, processors, func(ctx context.Context, piece span) error {
 		var hashes, weights uint64
-		err := v.scanDisk(piece, func(r *row) bool {
+		err := v.skim(piece, func(r *row) bool {
 			hashes += r.hash()
 			if r.weight.Account != 0 {
 				weights += fingerprint(r.Key[:r.weight.Account], 1, r.weight.Amount)

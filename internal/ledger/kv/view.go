@@ -69,6 +69,15 @@ func (v *view) scanDisk(s span, visit func(*row) bool) error {
 	})
 }
 
+// skim is scanDisk for passes over billions of rows. It copies none, so each is valid only during its visit.
+func (v *view) skim(s span, visit func(*row) bool) error {
+	r := new(row)
+	return v.walk(keySpace, s, func(key, stored []byte) (bool, error) {
+		err := r.borrow(key, stored)
+		return err == nil && visit(r), err
+	})
+}
+
 // walk visits what Pebble has in one space. The bytes are valid only during each visit.
 func (v *view) walk(space string, s span, visit func(key, stored []byte) (more bool, _ error)) error {
 	rows, err := v.disk.NewIter(s.bounds(space))
