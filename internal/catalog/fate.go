@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/etcd/access"
 )
 
 // Fate is what the catalog can say of a stripe.
@@ -52,10 +53,16 @@ func (h *history) fate(seq uint16, renewedAfter time.Time) Fate {
 // Fates gives the fate of each of these stripes that is not Alive. It takes four reads for each blob, changes
 // nothing, and may be behind: only Settle allows a stripe to be freed, and Appraise to be skipped. renewedAfter is as there.
 func (c *Catalog) Fates(ctx context.Context, ids []stripe.ID, renewedAfter time.Time) (map[stripe.ID]Fate, error) {
+	return c.fates(ctx, ids, renewedAfter, func(ctx context.Context, g *group, b batch) ([]*history, int64, error) { return g.histories(ctx, 0, b) })
+}
+
+func (c *Catalog) fates(
+	ctx context.Context, ids []stripe.ID, renewedAfter time.Time, read func(context.Context, *group, batch) ([]*history, int64, error),
+) (map[stripe.ID]Fate, error) {
 	var mu sync.Mutex
 	fates := make(map[stripe.ID]Fate)
 	ownerless, err := c.eachBatch(ctx, ids, blobsPerCall, func(ctx context.Context, g *group, b batch) error {
-		histories, _, err := g.histories(ctx, 0, b)
+		histories, _, err := read(ctx, g, b)
 		mu.Lock()
 		defer mu.Unlock()
 		for _, h := range histories {
@@ -81,7 +88,10 @@ func (c *Catalog) Unclaimed(ctx context.Context, ids []stripe.ID) ([]stripe.ID, 
 	var mu sync.Mutex
 	var unclaimed []stripe.ID
 	ownerless, err := c.eachBatch(ctx, ids, blobsPerRange, func(ctx context.Context, g *group, b batch) error {
-		blobs, err := g.unclaimed(ctx, b.blobs)
+		blobs, err := g.unclaimed(access.Unarchived(ctx), b.blobs)
+		if err == nil && len(blobs) > 0 {
+			err = g.awaitArchive(ctx)
+		}
 		mu.Lock()
 		defer mu.Unlock()
 		for _, blob := range blobs {

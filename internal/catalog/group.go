@@ -301,6 +301,13 @@ func (g *group) readSince(ctx context.Context, revision int64, spans ...span) (s
 	return g.read(ctx, linearizable, spans...)
 }
 
+// awaitArchive returns once all that a healer has read under ctx's cursor is in the archive, unless ctx is Unarchived.
+// A busy ledger holds each read of a healer's for as long as a write takes. So a series is made Unarchived, and ends with this.
+func (g *group) awaitArchive(ctx context.Context) error {
+	_, err := g.readSince(ctx, 0, one(stampKey))
+	return err
+}
+
 // walk visits a range of moderate size in pages, none older than revision.
 func (g *group) walk(ctx context.Context, revision int64, s span, visit func(*keyValue) error) error {
 	s.limit = 1000

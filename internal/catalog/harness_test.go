@@ -14,9 +14,11 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/etcd/access"
 	"github.com/regrow-archive/regrow/internal/etcd/ledgerapi"
 	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 )
@@ -52,6 +54,8 @@ type call struct {
 	*pb.TxnRequest
 	to      pb.KVClient
 	options []grpc.CallOption
+
+	unarchived bool // a ledger would not hold its answer back
 }
 
 func (c *call) send() (*pb.TxnResponse, error) { return c.to.Txn(ctx, c.TxnRequest, c.options...) }
@@ -88,11 +92,12 @@ type network struct {
 	deliver func(*call) (*pb.TxnResponse, error)
 }
 
-func (n network) Txn(_ context.Context, r *pb.TxnRequest, options ...grpc.CallOption) (*pb.TxnResponse, error) {
+func (n network) Txn(ctx context.Context, r *pb.TxnRequest, options ...grpc.CallOption) (*pb.TxnResponse, error) {
 	if operations(r) > 128 {
 		return nil, rpctypes.ErrGRPCTooManyOps
 	}
-	return n.deliver(&call{proto.CloneOf(r), n.KVClient, options})
+	sent, _ := metadata.FromOutgoingContext(ctx)
+	return n.deliver(&call{proto.CloneOf(r), n.KVClient, options, access.TakesUnarchived(metadata.NewIncomingContext(ctx, sent))})
 }
 
 func operations(r *pb.TxnRequest) (nested int) {

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -173,4 +174,44 @@ func TestPruningKeepsUpWithUploadsThatEnd(t *testing.T) {
 		return append(w.log(w.home(), logRecord{Upload: id}), part)
 	})
 	w.wantPruned(uploads, imagesAtThePeak, 2*keepLog, logSpace, partSpace)
+}
+
+// A busy ledger holds a healer's read for as long as a write takes, unless it is Unarchived.
+func TestJudgingADeadPackWaitsForTheArchiveOnceAfterItsReadsAndBeforeItsBurial(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	pack := w.written(key, 1)[0]
+	var refs []clientv3.Op
+	for i := range stripe.MaxSharers {
+		pack.Offset = uint32(100 * i)
+		refs = append(refs, ownerlessReference(i, pack)...)
+	}
+	w.must(w.home().writeAll(ctx, refs))
+	var calls string // for each that waits "w" or "r", and "u" for each series of those that do not
+	healer := w.gateway(func(c *call) (*pb.TxnResponse, error) {
+		switch {
+		case c.writes():
+			calls += "w"
+		case !c.unarchived:
+			calls += "r"
+		case !strings.HasSuffix(calls, "u"):
+			calls += "u"
+		}
+		return c.send()
+	})
+	ids := []stripe.ID{pack.Stripe}
+	for _, want := range []string{"urw", "ur"} { // the second finds the tombstone
+		calls = ""
+		if dead, err := healer.Settle(ctx, ids, time.Time{}); err != nil || len(dead) != 1 || calls != want {
+			t.Errorf("%d stripes are dead after the calls %q, and not %q: %v", len(dead), calls, want, err)
+		}
+	}
+	calls = ""
+	if fates, err := healer.Fates(ctx, ids, time.Time{}); err != nil || fates[pack.Stripe] != Disowned || calls != "ur" {
+		t.Errorf("the fates are %v after the calls %q: %v", fates, calls, err)
+	}
+	calls = ""
+	if found, err := healer.Unclaimed(ctx, []stripe.ID{w.written(key, 1)[0].Stripe}); err != nil || len(found) != 1 || !strings.HasSuffix(calls, "ur") {
+		t.Errorf("%d stripes are unclaimed after the calls %q: %v", len(found), calls, err)
+	}
 }

@@ -249,8 +249,11 @@ func (g *group) settle(
 	}
 	for round := 0; round < settleRounds && len(blobs) > 0; round++ {
 		end := reading.begin()
-		histories, revision, err := g.histories(ctx, since, batch{blobs, asked})
+		histories, revision, err := g.unarchivedHistories(ctx, since, batch{blobs, asked})
 		end()
+		if err == nil { // before any burial, since repair takes even an unarchived tombstone to mean that the delete will last
+			err = g.awaitArchiveUnlessAlive(ctx, histories, b)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -289,10 +292,30 @@ func (g *group) settle(
 
 // histories reads the marks and references of a few blobs as of one revision, not before since. Of a blob that objects
 // share, it reads only enough to find each asked stripe alive. They need not all have the same attempt at it, after a restore.
+// It is for healers: see awaitArchive.
 func (g *group) histories(ctx context.Context, since int64, b batch) ([]*history, int64, error) {
-	return g.historiesUntil(ctx, since, b.blobs, func(h *history) bool {
-		return !slices.ContainsFunc(b.asked[h.blob], func(seq uint16) bool { return h.fate(seq, time.Time{}) != Alive })
-	})
+	histories, revision, err := g.unarchivedHistories(ctx, since, b)
+	if err == nil {
+		err = g.awaitArchiveUnlessAlive(ctx, histories, b)
+	}
+	return histories, revision, err
+}
+
+func (g *group) unarchivedHistories(ctx context.Context, since int64, b batch) ([]*history, int64, error) {
+	return g.historiesUntil(access.Unarchived(ctx), since, b.blobs, b.aliveIn)
+}
+
+// aliveIn says that a history shows all its asked stripes to be alive.
+func (b batch) aliveIn(h *history) bool {
+	return !slices.ContainsFunc(b.asked[h.blob], func(seq uint16) bool { return h.fate(seq, time.Time{}) != Alive })
+}
+
+// awaitArchiveUnlessAlive need not wait for a commit that may yet be undone: that would only leave garbage, for the audit.
+func (g *group) awaitArchiveUnlessAlive(ctx context.Context, histories []*history, b batch) error {
+	if !slices.ContainsFunc(histories, func(h *history) bool { return !b.aliveIn(h) }) {
+		return nil
+	}
+	return g.awaitArchive(ctx)
 }
 
 // wholeHistories has every claim.

@@ -17,7 +17,9 @@ func (c *Catalog) Ownerless(ctx context.Context, ids []stripe.ID, renewedAfter t
 	if err != nil {
 		return nil, err
 	}
-	fates, err := c.Fates(ctx, ids, renewedAfter)
+	fates, err := c.fates(ctx, ids, renewedAfter, func(ctx context.Context, g *group, b batch) ([]*history, int64, error) {
+		return g.historiesUntil(ctx, 0, b.blobs, b.aliveIn) // a restore is no healer, so each read waits only for what it shows
+	})
 	maps.DeleteFunc(fates, func(_ stripe.ID, f Fate) bool { return f == Torn })
 	for _, id := range shared {
 		fates[id] = Unreferenced
