@@ -124,7 +124,7 @@ func (g *group) claimsOf(ctx context.Context, since int64, refs []*keyValue) (cl
 	}
 	var all errgroup.Group
 	all.SetLimit(readsAtOnce) // owners lie all over the store, so each is a read of the ledger's SSD
-	for some := range slices.Chunk(claims, ownersPerCall) {
+	for some := range slices.Chunk(claims, spansPerCall) {
 		all.Go(func() error { return g.askOwners(ctx, since, some) })
 	}
 	if err := all.Wait(); err != nil {

@@ -18,10 +18,10 @@ import (
 )
 
 const (
-	blobsPerCall  = maxOps / 3 // each takes two spans to read, and a nested transaction to bury
-	ownersPerCall = maxOps / 3
-	firstClaims   = 8  // of a blob, which are all of an image in parts
-	settleRounds  = 16 // each one lost is another healer's or a writer's progress
+	blobsPerCall = maxOps / 3 // each takes two spans to read, and a nested transaction to bury
+	spansPerCall = maxOps - maxGuards
+	firstClaims  = 8  // of a blob, which are all of an image in parts
+	settleRounds = 16 // each one lost is another healer's or a writer's progress
 )
 
 // Settle says which of these stripes are dead, and may be freed or skipped for ever. They come back
@@ -336,44 +336,51 @@ func (g *group) historiesUntil(ctx context.Context, since int64, blobs []stripe.
 	}
 	histories := make([]*history, len(blobs))
 	var claims []*claim
+	var unfinished []*history
 	for i, b := range blobs {
 		histories[i] = decodeHistory(b, seen.all(2*i), seen.all(2*i+1))
 		for j := range histories[i].claims {
 			claims = append(claims, &histories[i].claims[j])
 		}
+		if seen.more(2*i + 1) {
+			unfinished = append(unfinished, histories[i])
+		}
 	}
 	// An owner read from before its reference was written would seem to have let go.
-	for some := range slices.Chunk(claims, ownersPerCall) {
-		if err := g.askOwners(ctx, seen.revision, some); err != nil {
-			return nil, 0, err
+	err = g.askOwners(ctx, seen.revision, claims)
+	for err == nil {
+		if unfinished = slices.DeleteFunc(unfinished, enough); len(unfinished) == 0 {
+			return histories, seen.revision, nil
 		}
+		unfinished, err = g.addClaims(ctx, seen.revision, unfinished)
 	}
-	for i, h := range histories {
-		for more := seen.more(2*i + 1); more && !enough(h); {
-			if more, err = g.addClaims(ctx, seen.revision, h); err != nil {
-				return nil, 0, err
-			}
-		}
-	}
-	return histories, seen.revision, nil
+	return nil, 0, err
 }
 
-// addClaims reads a blob's next references. They may be later than the history's revision, but then no burial applies.
-func (g *group) addClaims(ctx context.Context, since int64, h *history) (more bool, _ error) {
-	refs := under(blobKey(refSpace, h.blob))
-	refs.from, refs.limit = after(h.claims[len(h.claims)-1].key), ownersPerCall
-	seen, err := g.readSince(ctx, since, refs)
-	if err != nil || seen.first(0) == nil {
-		return false, err
+// addClaims reads the next references of some blobs, and gives those that have more. They may be later than the histories'
+// revision, but then no burial applies.
+func (g *group) addClaims(ctx context.Context, since int64, histories []*history) (unfinished []*history, _ error) {
+	spans := make([]span, len(histories))
+	for i, h := range histories {
+		spans[i] = under(blobKey(refSpace, h.blob))
+		spans[i].from, spans[i].limit = after(h.claims[len(h.claims)-1].key), spansPerCall
 	}
-	next := decodeHistory(h.blob, nil, seen.all(0)).claims
-	claims := make([]*claim, len(next))
-	for i := range next {
-		claims[i] = &next[i]
+	seen, err := g.readSince(ctx, since, spans...)
+	if err != nil {
+		return nil, err
 	}
-	err = g.askOwners(ctx, seen.revision, claims)
-	h.claims = append(h.claims, next...)
-	return seen.more(0), err
+	var claims []*claim
+	for i, h := range histories {
+		known := len(h.claims)
+		h.claims = append(h.claims, decodeHistory(h.blob, nil, seen.all(i)).claims...)
+		for j := known; j < len(h.claims); j++ {
+			claims = append(claims, &h.claims[j])
+		}
+		if seen.more(i) {
+			unfinished = append(unfinished, h)
+		}
+	}
+	return unfinished, g.askOwners(ctx, seen.revision, claims)
 }
 
 func decodeTombstone(kv *keyValue) ([]uint16, error) {
@@ -411,15 +418,32 @@ func decodeClaim(kv *keyValue) claim {
 
 // askOwners fills in each claim's live stripes.
 func (g *group) askOwners(ctx context.Context, since int64, claims []*claim) error {
+	for len(claims) > 0 {
+		n, spans := 0, 0
+		for ; n < len(claims) && spans+len(claims[n].owner.records()) <= spansPerCall; n++ {
+			spans += len(claims[n].owner.records())
+		}
+		if err := g.askOwnersAtOnce(ctx, since, claims[:n]); err != nil {
+			return err
+		}
+		claims = claims[n:]
+	}
+	return nil
+}
+
+// records are those that may list the owner's stripes. They must be read at one revision.
+func (r reference) records() []span {
+	if r.Upload == "" {
+		return []span{one(objectKey(r.Bucket, r.Key))}
+	}
+	return []span{one(objectKey(r.Bucket, r.Key)), one(uploadKey(r.Bucket, r.Key, r.Upload)), one(partKey(r.Upload, int(r.Part)))}
+}
+
+func (g *group) askOwnersAtOnce(ctx context.Context, since int64, claims []*claim) error {
 	var spans []span
 	starts := make([]int, len(claims))
 	for i, c := range claims {
-		starts[i] = len(spans)
-		o := c.owner
-		spans = append(spans, one(objectKey(o.Bucket, o.Key)))
-		if o.Upload != "" {
-			spans = append(spans, one(uploadKey(o.Bucket, o.Key, o.Upload)), one(partKey(o.Upload, int(o.Part))))
-		}
+		starts[i], spans = len(spans), append(spans, c.owner.records()...)
 	}
 	seen, err := g.readSince(ctx, since, spans...)
 	if err != nil {

@@ -52,21 +52,26 @@ func (b *batch) prefetch(commands []Command) {
 	}
 }
 
-// eachSpan visits the keys of a transaction's conditions, and those that it touches if they hold.
+// eachSpan visits the keys of a transaction's conditions, those that it reads if they hold, and those that it may write.
+// What it reads if they fail is left out: nearly every change has such reads, and hardly any needs them.
 func eachSpan(request *pb.TxnRequest, visit func(from, end []byte)) {
 	for _, c := range request.GetCompare() {
 		visit(c.Key, c.RangeEnd)
 	}
-	for _, op := range request.GetSuccess() {
-		switch op := op.GetRequest().(type) {
-		case *pb.RequestOp_RequestRange:
-			visit(op.RequestRange.GetKey(), op.RequestRange.GetRangeEnd())
-		case *pb.RequestOp_RequestPut:
-			visit(op.RequestPut.GetKey(), nil)
-		case *pb.RequestOp_RequestDeleteRange:
-			visit(op.RequestDeleteRange.GetKey(), op.RequestDeleteRange.GetRangeEnd())
-		case *pb.RequestOp_RequestTxn:
-			eachSpan(op.RequestTxn, visit)
+	for _, succeeded := range []bool{true, false} {
+		for _, op := range branch(request, succeeded) {
+			switch op := op.GetRequest().(type) {
+			case *pb.RequestOp_RequestRange:
+				if succeeded {
+					visit(op.RequestRange.GetKey(), op.RequestRange.GetRangeEnd())
+				}
+			case *pb.RequestOp_RequestPut:
+				visit(op.RequestPut.GetKey(), nil)
+			case *pb.RequestOp_RequestDeleteRange:
+				visit(op.RequestDeleteRange.GetKey(), op.RequestDeleteRange.GetRangeEnd())
+			case *pb.RequestOp_RequestTxn:
+				eachSpan(op.RequestTxn, visit)
+			}
 		}
 	}
 }
