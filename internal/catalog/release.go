@@ -15,6 +15,9 @@ import (
 // maxLogged is about the most stripes that one log entry names: 100 kB.
 const maxLogged = 4096
 
+// releasedPages is how many pages of the log one call of Released may read.
+const releasedPages = 8
+
 const mostUnlogged, mostUnsettled = 16 * maxLogged, 1024
 
 // log returns the operation, if one is needed, that appends r to g's log.
@@ -93,9 +96,18 @@ func (c *Catalog) Released(
 	next := make(Cursor, len(c.groups))
 	copy(next, after)
 	found := make([][]stripe.Ref, len(c.groups))
-	err := c.eachGroup(func(g *group) (err error) {
-		found[g.id], err = g.released(ctx, &next[g.id], before, max(limit/len(c.groups), 1))
-		return err
+	err := c.eachGroup(func(g *group) error {
+		limit := max(limit/len(c.groups), 1)
+		// Most entries of small objects release nothing, and the caller's waits are the same for few stripes as for many.
+		for page := 0; page < releasedPages && len(found[g.id]) < limit; page++ {
+			from := next[g.id]
+			refs, err := g.released(ctx, &next[g.id], before, limit)
+			if err != nil || next[g.id] == from {
+				return err
+			}
+			found[g.id] = append(found[g.id], refs...)
+		}
+		return nil
 	})
 	if err != nil {
 		return nil, after, err

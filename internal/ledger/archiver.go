@@ -34,7 +34,7 @@ type news struct {
 	Untidy    bool    `cbor:"4,keyasint,omitempty"` // it has failed to tidy, so the next should try
 	Shown     uint64  `cbor:"5,keyasint,omitempty"` // unless it is Archived
 	ShownHash [8]byte `cbor:"6,keyasint,omitzero"`
-	Late      bool    `cbor:"12,keyasint,omitempty"` // it offers, but its own changes are applied later than usual
+	Late      bool    `cbor:"12,keyasint,omitempty"` // it offers, but its own changes are applied later than usual, or soon will be
 }
 
 // cursor is how far the log is on the nodes.
@@ -59,6 +59,8 @@ func (c *cursor) reach(to consensus.Position, safe bool) bool {
 type archiver struct {
 	self consensus.ID
 	work signal
+	// checkpointing is optional. A checkpoint takes a quarter of the processors, for hours if the catalog is large.
+	checkpointing func() bool
 
 	mu       sync.Mutex
 	applied  consensus.Position
@@ -242,7 +244,9 @@ func (s *archiver) committed(took time.Duration) {
 	s.commits.Judge(time.Now(), 0) // yields holds it against its peers
 }
 
-func (s *archiver) late() bool { return s.commits.Late(time.Now()) > 0 }
+func (s *archiver) late() bool {
+	return s.commits.Late(time.Now()) > 0 || s.checkpointing != nil && s.checkpointing()
+}
 
 // yields says that this ledger is late, and that one which is not offers to store. Every site's changes would otherwise wait for this one.
 func (s *archiver) yields() bool {

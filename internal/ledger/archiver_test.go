@@ -39,3 +39,16 @@ func TestALateLedgerLeavesTheLogToAPromptOneThatOffers(t *testing.T) {
 		}
 	}
 }
+
+func TestALedgerThatStoresACheckpointLeavesTheLogToAnotherThatOffers(t *testing.T) {
+	start := consensus.Position{Epoch: 1, Index: 1}
+	s := newArchiver(0, start, start)
+	s.checkpointing = func() bool { return true }
+	_, leave := s.join(2)
+	defer leave()
+	for peer, want := range map[news]bool{{Offers: true}: false, {}: true} {
+		if s.hear(1, peer, false); s.news().Offers != want {
+			t.Errorf("beside a peer that says %+v, it says %+v", peer, s.news())
+		}
+	}
+}

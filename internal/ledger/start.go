@@ -69,6 +69,7 @@ func Start(ctx context.Context, config Config) (*Ledger, error) {
 	stored, err := l.log.Position(max(survey.Durable, l.log.Trimmed()))
 	if err == nil {
 		l.archiver = newArchiver(config.Self, l.store.Applied().Position, stored)
+		l.archiver.checkpointing = config.Archive.Checkpointing
 		l.tidying.anchor = survey.Durable
 		l.expected.at, l.expected.digest = survey.End(), survey.Digest
 		err = l.recall(stored.Index)
