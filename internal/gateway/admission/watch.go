@@ -248,6 +248,16 @@ func Piled(ctx context.Context) (piled bool) {
 	return piled
 }
 
+// Writers counts the writes of about the size of ctx's that have joined their line, and have not been answered.
+func Writers(ctx context.Context) (n int) {
+	watched(ctx, func(g *Gate, w *Watch) {
+		if l := g.writes[w.kind()]; l != nil {
+			n = l.waiting
+		}
+	})
+	return n
+}
+
 // lateAgain is for a write whose stripe was stored late, one more allowance after that. Its entry of the log is a second write to the same disks, behind
 // all that a flood has brought meanwhile, so it would finish, and show the overload, only much later. A stall holds up only one of the two.
 func (w *Watch) lateAgain() {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/gateway/admission"
 )
 
 func TestObjectsThatComeWhileOthersAreStoredGoTogether(t *testing.T) {
@@ -34,7 +36,7 @@ func TestObjectsThatComeWhileOthersAreStoredGoTogether(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var mu sync.Mutex
 			got, began := make(map[stored]int), time.Now()
-			writers := &company{longest: func() int { return stripe.MaxRun }, lines: make(map[lineKey]*line)}
+			writers := &company{longest: func() int { return stripe.MaxRun }, writers: admission.Writers, lines: make(map[lineKey]*line)}
 			writers.store = func(ctx context.Context, _ stripe.Group, kind placement.Kind, runs []*Run) (extents []stripe.Extent, _ error) {
 				mu.Lock()
 				got[stored{time.Since(began), kind, len(runs)}]++
@@ -62,6 +64,45 @@ func TestObjectsThatComeWhileOthersAreStoredGoTogether(t *testing.T) {
 			wg.Wait()
 			if !maps.Equal(got, c.want) || len(writers.lines) > 0 {
 				t.Errorf("%s: the stripes are %v, want %v, and %d lines are left", name, got, c.want, len(writers.lines))
+			}
+		})
+	}
+}
+
+func TestObjectsWaitForACrowdOnlyWhileOneIsLikely(t *testing.T) {
+	const objects, takes = 10*stripe.Crowd + 5, 60 * time.Millisecond
+	for name, c := range map[string]struct {
+		every                time.Duration
+		size, writers, coded int
+		longest              time.Duration
+	}{
+		"a busy bucket":   {8 * time.Millisecond, 256 << 10, 40, 9 * stripe.Crowd, crowdWait + takes}, // the last few wait in vain
+		"a quieter one":   {12 * time.Millisecond, 256 << 10, 40, 0, 2 * takes},
+		"smaller objects": {time.Millisecond, 16 << 10, 40, 0, 2 * takes},
+		"too few writers": {8 * time.Millisecond, 256 << 10, stripe.Crowd - 1, 0, 2 * takes},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var coded atomic.Int64
+			writers := &company{longest: func() int { return stripe.MaxRun }, writers: func(context.Context) int { return c.writers }, lines: make(map[lineKey]*line)}
+			writers.store = func(ctx context.Context, _ stripe.Group, kind placement.Kind, runs []*Run) ([]stripe.Extent, error) {
+				if kind == placement.Coded {
+					coded.Add(int64(len(runs)))
+				}
+				return make([]stripe.Extent, len(runs)), pace.Sleep(ctx, takes)
+			}
+			run := &Run{data: make([]byte, c.size)}
+			var wg sync.WaitGroup
+			for i := range objects {
+				wg.Go(func() {
+					began := time.Now()
+					if _, err := writers.join(t.Context(), lineKey{kind: placement.Copies}, run); err != nil || time.Since(began) > c.longest {
+						t.Errorf("%s: object %d takes %v: %v", name, i, time.Since(began), err)
+					}
+				})
+				time.Sleep(c.every)
+			}
+			if wg.Wait(); int(coded.Load()) != c.coded || len(writers.lines) > 0 {
+				t.Errorf("%s: %d objects are coded at once, want %d, and %d lines are left", name, coded.Load(), c.coded, len(writers.lines))
 			}
 		})
 	}

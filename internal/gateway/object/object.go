@@ -147,6 +147,7 @@ func New(c Config) *Archive {
 		least: catalog.MinPartBytes, store: a.storeRuns,
 	}
 	a.company = &company{
+		writers: admission.Writers,
 		longest: a.PackSize, lines: make(map[lineKey]*line),
 		store: func(ctx context.Context, group stripe.Group, kind placement.Kind, runs []*Run) ([]stripe.Extent, error) {
 			return a.storeObjects(ctx, new(blob), group, kind, runs)
