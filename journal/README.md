@@ -70,6 +70,7 @@ These twelve decisions shape the rest. In this order they take about two hours.
 | [s3-tests](s3-tests.md) | Which of Ceph's s3-tests pass, and why the others are left to fail. |
 | [shared-syncs](shared-syncs.md) | Writes go to a few volumes at a time, and are committed in rounds. |
 | [small-objects](small-objects.md) | Small objects are kept as whole copies, because coding them used most of the disks' time. |
+| [crowds](crowds.md) | In a busy bucket, chunks wait for a crowd and are coded at once, which saves a third of their bytes between sites. |
 | [packing](packing.md) | Small objects begin as copies, and are packed into large stripes, which are freed only when each of them is on record as gone. |
 | [small-put](small-put.md) | A small PUT takes about 3.5 round trips between sites. Three are the protocol's, and most of the rest is syncs that cannot be skipped. |
 | [parts](parts.md) | The parts of an upload that arrive together share one stripe. |
@@ -206,6 +207,7 @@ These twelve decisions shape the rest. In this order they take about two hours.
 | entry | decision |
 |---|---|
 | [promise-checks](promise-checks.md) | Someone who did not write the code checks what clients saw against the promises. Every run is listed. |
+| [steady-hour](steady-hour.md) | The target's writes, deletes and reads for an hour on a billion records, and the ceilings that this showed. |
 | [steady-load](steady-load.md) | What levels off in half an hour of overwrites and deletes, and the worst day on 1,200 nodes. |
 | [changed-tests](changed-tests.md) | Every change to what a test demands, with a second person's verdict on it. |
 | [tests-put-back](tests-put-back.md) | Tests that had been loosened have their limits and their faults again. Three limits on speed stay loose. |

@@ -19,7 +19,7 @@ func TestTheChunksOfABusyBucketSendAtMostThreeTimesTheirSizeUntilTheyArePacked(t
 		unpacked(c, func() {
 			written = gauge.Measure(func() {
 				traffic := c.Clients[:1].StartChurn(t.Context(), churn)
-				time.Sleep(6 * time.Second)
+				time.Sleep(4 * time.Second)
 				writes = traffic.Stop()
 			})
 		})
