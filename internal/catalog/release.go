@@ -18,6 +18,9 @@ const maxLogged = 4096
 // releasedPages is how many pages of the log one call of Released may read.
 const releasedPages = 8
 
+// entrySkew is far more than a vacancy's date can be ahead of its own entry's. One process reads its clock for both, in that order.
+const entrySkew = 2 * time.Second
+
 const mostUnlogged, mostUnsettled = 16 * maxLogged, 1024
 
 // log returns the operation, if one is needed, that appends r to g's log.
@@ -170,6 +173,10 @@ func (g *group) released(ctx context.Context, at *stripe.Blob, before time.Time,
 		if len(refs)+len(vacated) >= limit {
 			break
 		}
+	}
+	// A reader that is behind would find a stripe vacant at each of its thousand entries, and so it would fall further behind.
+	if reached := at.Time().Add(entrySkew); reached.Before(before) && (seen.more(0) || len(refs)+len(vacated) >= limit) {
+		before = reached
 	}
 	vacant, err := g.vacant(ctx, seen.revision, vacated, before)
 	return append(refs, vacant...), err
