@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -213,5 +214,27 @@ func TestJudgingADeadPackWaitsForTheArchiveOnceAfterItsReadsAndBeforeItsBurial(t
 	calls = ""
 	if found, err := healer.Unclaimed(ctx, []stripe.ID{w.written(key, 1)[0].Stripe}); err != nil || len(found) != 1 || !strings.HasSuffix(calls, "ur") {
 		t.Errorf("%d stripes are unclaimed after the calls %q: %v", len(found), calls, err)
+	}
+}
+
+func TestAHealerThatIsBehindIsGivenAPackOnlyAtItsLastEntry(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	const sharers = 3 * releasedPages
+	run := w.written(key, 1)[0]
+	for i := range sharers {
+		run.Offset, run.Sharers = uint32(100*i), sharers
+		w.must(w.later(time.Duration(i) * time.Minute).GiveUp(ctx, []stripe.Extent{run}))
+	}
+	var given []int
+	for at := (Cursor{}); ; {
+		refs, next, err := w.Released(ctx, at, time.Now().Add(time.Hour), 1)
+		if w.must(err); slices.Equal(next, at) {
+			break
+		}
+		given, at = append(given, len(refs)), next
+	}
+	if !slices.Equal(given, []int{0, 0, 1}) {
+		t.Errorf("the calls give %v stripes", given)
 	}
 }
