@@ -34,7 +34,9 @@ const (
 	holdSpace    = "h"
 	stampKey     = "g"
 
-	lifecycleSpace = "L"
+	lifecycleSpace  = "L"
+	laterLockSpace  = "K"
+	lockExpirySpace = "X"
 
 	groupSpace   = "N" // what a group records of itself, and of no one bucket or object
 	secondSpace  = groupSpace + "second"
@@ -45,6 +47,7 @@ const (
 	roundSpace   = groupSpace + "turn"
 	blindSpace   = groupSpace + "blind"
 	endedSpace   = groupSpace + "ended"
+	lostSpace    = groupSpace + "lost"
 
 	renewalSuffix = "h"
 	receiptSuffix = "r"
