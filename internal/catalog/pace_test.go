@@ -224,7 +224,7 @@ func TestAHealerThatIsBehindIsGivenAPackOnlyAtItsLastEntry(t *testing.T) {
 	run := w.written(key, 1)[0]
 	for i := range sharers {
 		run.Offset, run.Sharers = uint32(100*i), sharers
-		w.must(w.later(time.Duration(i) * time.Minute).GiveUp(ctx, []stripe.Extent{run}))
+		w.must(w.later(time.Duration(i)*time.Minute).GiveUp(ctx, []stripe.Extent{run}))
 	}
 	var given []int
 	for at := (Cursor{}); ; {
