@@ -47,7 +47,7 @@ func race(b *testing.B, bytes int, ours, theirs func()) {
 
 func eachProfile(b *testing.B, run func(*testing.B, *Code)) {
 	for _, profile := range Profiles() {
-		b.Run(profile, func(b *testing.B) { run(b, mustNew(b, Shape{profile, 4, 10, 0, 0})) })
+		b.Run(profile, func(b *testing.B) { run(b, mustNew(b, Shape{profile, 4, 10, 0, 0, false})) })
 	}
 }
 
@@ -153,7 +153,7 @@ func BenchmarkPlan(b *testing.B) {
 }
 
 func BenchmarkMargin(b *testing.B) {
-	c, lost := mustNew(b, Shape{"local", 4, 10, 0, 0}), SetOf(1, 5, 7, 20)
+	c, lost := mustNew(b, Shape{"local", 4, 10, 0, 0, false}), SetOf(1, 5, 7, 20)
 	for b.Loop() {
 		c.Margin(lost)
 	}

@@ -55,11 +55,16 @@ func TestEncodeMatchesTheMatrix(t *testing.T) {
 			for i, vector := range c.outer.vectors {
 				want := make([]byte, c.planes*s.partSize)
 				for at := range want {
+					backwards := (c.planes-1-at/s.partSize)*s.partSize + at%s.partSize
 					for j, weight := range vector {
-						want[at] ^= gf.Mul(weight, data[j][at])
+						if c.shape.Serpentine && i%2 != j%2 {
+							want[at] ^= gf.Mul(weight, data[j][backwards])
+						} else {
+							want[at] ^= gf.Mul(weight, data[j][at])
+						}
 					}
 				}
-				if got := s.fragments[int(c.addressOf(symbol(i), 0))*s.partSize:]; !bytes.HasPrefix(got, want) {
+				if got := s.fragments[int(c.partOf(symbol(i), 0))*s.partSize:]; !bytes.HasPrefix(got, want) {
 					t.Fatalf("symbol %d of %d bytes is wrong", i, size)
 				}
 			}
@@ -68,7 +73,7 @@ func TestEncodeMatchesTheMatrix(t *testing.T) {
 }
 
 func TestLocalSitesAreClayCodes(t *testing.T) {
-	c := mustNew(t, Shape{"local", 4, 10, 0, 0})
+	c := mustNew(t, Shape{"local", 4, 10, 0, 0, false})
 	s := newStripe(c, c.DataParts())
 	for site := range 4 {
 		stored := func(i, z int) byte { return s.fragment(c.position(site, i))[z] }
@@ -103,18 +108,18 @@ func TestSiteCompletesItsOwnFragments(t *testing.T) {
 
 func TestImpossibleShapeNamesTheNearest(t *testing.T) {
 	for shape, want := range map[Shape]string{
-		{"mbr", 4, 9, 0, 0}:     "mbr on 4 sites of 8 and mbr on 4 sites of 10",
-		{"mbr", 5, 10, 0, 0}:    "mbr on 4 sites of 10",
-		{"local", 4, 16, 0, 0}:  "local on 4 sites of 10",
-		{"rs", 2, -1, 0, 0}:     "rs on 3 sites of 3",
-		{"msr", 4, 16, 0, 0}:    "msr on 4 sites of 15",
-		{"local", 4, 10, 3, 0}:  "local on 4 sites of 10+4",
-		{"local", 6, 20, 2, 0}:  "local on 6 sites of 10+4",
-		{"local", 4, 10, -1, 0}: "would not survive a site and two more",
-		{"mbr", 4, 10, 1, 0}:    "only profile local",
-		{"local", 4, 10, 0, 3}:  "of 5 or 2",
-		{"mbr", 4, 10, 0, 5}:    "only local on 3 or 4 sites of 10+2",
-		{"lrc", 4, 10, 0, 0}:    "rs, msr, mbr, hybrid, local",
+		{"mbr", 4, 9, 0, 0, false}:     "mbr on 4 sites of 8 and mbr on 4 sites of 10",
+		{"mbr", 5, 10, 0, 0, false}:    "mbr on 4 sites of 10",
+		{"local", 4, 16, 0, 0, false}:  "local on 4 sites of 10",
+		{"rs", 2, -1, 0, 0, false}:     "rs on 3 sites of 3",
+		{"msr", 4, 16, 0, 0, false}:    "msr on 4 sites of 15",
+		{"local", 4, 10, 3, 0, false}:  "local on 4 sites of 10+4",
+		{"local", 6, 20, 2, 0, false}:  "local on 6 sites of 10+4",
+		{"local", 4, 10, -1, 0, false}: "would not survive a site and two more",
+		{"mbr", 4, 10, 1, 0, false}:    "only profile local",
+		{"local", 4, 10, 0, 3, false}:  "of 5 or 2",
+		{"mbr", 4, 10, 0, 5, false}:    "only local on 3 or 4 sites of 10+2",
+		{"lrc", 4, 10, 0, 0, false}:    "rs, msr, mbr, hybrid, local",
 	} {
 		if _, err := New(shape); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%v: got %v, want it to name %s", shape, err, want)

@@ -18,7 +18,7 @@ func TestCopiesTolerateWhatTheirProfileDoes(t *testing.T) {
 			}
 		}
 	}
-	for shape, want := range map[Shape]int{{"local", 4, 10, 0, 0}: 3, {"local", 3, 10, 0, 0}: 4, {"local", 3, 10, 0, 2}: 4, {"mbr", 4, 10, 0, 0}: 4, {"mbr", 3, 10, 0, 0}: 5} {
+	for shape, want := range map[Shape]int{{"local", 4, 10, 0, 0, false}: 3, {"local", 3, 10, 0, 0, false}: 4, {"local", 3, 10, 0, 2, false}: 4, {"mbr", 4, 10, 0, 0, false}: 4, {"mbr", 3, 10, 0, 0, false}: 5} {
 		if got := shape.Copies().PerSite; got != want {
 			t.Errorf("%v has %d copies in a site, want %d", shape, got, want)
 		}
@@ -27,7 +27,7 @@ func TestCopiesTolerateWhatTheirProfileDoes(t *testing.T) {
 
 func TestAnyCopyLeftIsEnoughAndTheNearestIsUsed(t *testing.T) {
 	t.Parallel()
-	for _, shape := range []Shape{{copies, 4, 3, 0, 0}, {copies, 3, 4, 0, 0}, {copies, 2, 6, 0, 0}} {
+	for _, shape := range []Shape{{copies, 4, 3, 0, 0, false}, {copies, 3, 4, 0, 0, false}, {copies, 2, 6, 0, 0, false}} {
 		c := mustNew(t, shape)
 		s := newStripe(c, 100)
 		if !bytes.Equal(s.fragments, bytes.Repeat(s.data, 12)) {
@@ -71,7 +71,7 @@ func TestAnyCopyLeftIsEnoughAndTheNearestIsUsed(t *testing.T) {
 }
 
 func TestReadsSpreadOverTheSitesCopies(t *testing.T) {
-	c := mustNew(t, Shape{copies, 4, 3, 0, 0})
+	c := mustNew(t, Shape{copies, 4, 3, 0, 0, false})
 	var asked Set
 	for pick := range uint(3) {
 		asked = asked.With(must(c.PlanRead(0, 1, Situation{Site: 2, Pick: pick})).Sources[0].Helpers[0].Position)

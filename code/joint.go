@@ -83,7 +83,7 @@ func (c *Code) encodeErrors(toData gf.Matrix, known int) gf.Matrix {
 	data := make([]byte, c.DataParts()*size)
 	for part, row := range split(data, size) {
 		for guess, weight := range toData[part/c.planes][known:] {
-			row[guess*c.planes+part%c.planes] = weight
+			row[guess*c.planes+c.wind(part/c.planes, part%c.planes)] = weight
 		}
 	}
 	stripe := make([]byte, c.Fragments()*c.Parts()*size)
@@ -173,7 +173,8 @@ func (j *jointSolve) syndrome(a address) value {
 	site := j.Code.Site(position)
 	if j.encoders[site] == nil {
 		isLayered := func(node, _ int) bool { return node < j.shape.PerSite }
-		j.encoders[site] = j.newClay(j.graph, 0, isLayered, func(node, plane int) value {
+		j.encoders[site] = j.newClay(j.graph, 0, isLayered, func(node, part int) value {
+			plane := j.wind(node, part)
 			if j.trial[plane] == nil {
 				j.trial[plane] = j.decode(plane, slices.Repeat([]value{j.guess(plane)}, len(j.guessed)))
 			}

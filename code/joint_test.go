@@ -47,7 +47,7 @@ func beyondTheLayers(r *rand.Rand, c *Code) Set {
 
 func TestWhateverHasFullRankIsReadAndRebuilt(t *testing.T) {
 	t.Parallel()
-	for _, shape := range append(possibleShapes("local"), wordShapes()...) {
+	for _, shape := range slices.Concat(possibleShapes("local"), wordShapes(), serpentineShapes()) {
 		t.Run(shape.String(), func(t *testing.T) {
 			t.Parallel()
 			c, r, outcomes := mustNew(t, shape), seeded(), map[bool]int{}
@@ -82,7 +82,7 @@ func TestWhateverHasFullRankIsReadAndRebuilt(t *testing.T) {
 // Helpers fail one after another, so the last plan has sums and parts in hand from plans of every kind.
 func TestAJointSolveTakesOverFromEarlierPlans(t *testing.T) {
 	t.Parallel()
-	c, r := mustNew(t, Shape{"local", 4, 10, 0, 0}), seeded()
+	c, r := mustNew(t, Shape{"local", 4, 10, 0, 0, false}), seeded()
 	s := smallStripe(c)
 	for joint := 0; joint < 30; {
 		lost := beyondTheLayers(r, c)
@@ -109,7 +109,7 @@ func TestAJointSolveTakesOverFromEarlierPlans(t *testing.T) {
 
 // BenchmarkJointSolve times a verdict and a plan for losses that were never seen before, and a whole stripe of 60 MB.
 func BenchmarkJointSolve(b *testing.B) {
-	c := mustNew(b, Shape{"local", 4, 10, 0, 0})
+	c := mustNew(b, Shape{"local", 4, 10, 0, 0, false})
 	for _, n := range []int{12, 15, 18} {
 		r := seeded()
 		var losses []Set

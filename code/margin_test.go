@@ -109,7 +109,7 @@ func TestEveryShape(t *testing.T) {
 				for i := range 100 {
 					s.survives(t, bunched(r, c, c.Tolerance()), i%shape.Sites, i < 2)
 				}
-				ten := mustNew(t, Shape{profile, shape.Sites, 10, 0, 0})
+				ten := mustNew(t, Shape{profile, shape.Sites, 10, 0, 0, false})
 				usual := must(ten.PlanRepair(SetOf(0), Situation{Unusable: SetOf(0)})).Cost.CrossSite
 				if profile == "rs" {
 					usual = float64(c.DataParts() - (c.Width() - 1))

@@ -102,7 +102,7 @@ func (o order) marshal() []byte {
 		next = a + 1
 	}
 	b := appendNumbers(make([]byte, 0, 16), wireVersion, slices.Index(profiles, c.shape.Profile),
-		c.shape.Sites+16*c.shape.Extra, c.shape.PerSite, c.shape.Word, o.site, int(o.erased), len(runs)/2)
+		c.shape.Sites+16*c.shape.Extra, c.shape.PerSite, int(c.shape.Across()), o.site, int(o.erased), len(runs)/2)
 	b = appendNumbers(appendNumbers(b, runs...), len(o.mixes))
 	for _, m := range o.mixes {
 		b = append(binary.AppendUvarint(b, uint64(m.planes)), m.weights...)
@@ -114,7 +114,7 @@ func (o order) marshal() []byte {
 func ParseSource(b []byte) (*Source, error) {
 	return parse("source", parsedSources, b, func(r *reader) (*Source, error) {
 		profile, sites := profiles[r.number(len(profiles)-1)], r.number(math.MaxUint8)
-		shape := Shape{Profile: profile, Sites: sites % 16, Extra: sites / 16, PerSite: r.number(MaxFragments), Word: r.number(MaxFragments)}
+		shape := Shape{Profile: profile, Sites: sites % 16, Extra: sites / 16, PerSite: r.number(MaxFragments)}.WithAcross(byte(r.number(math.MaxUint8)))
 		if r.bad {
 			return nil, errMalformed
 		}

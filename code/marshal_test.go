@@ -45,7 +45,7 @@ func TestUsualMessagesAreShortAndRoundTrip(t *testing.T) {
 }
 
 func TestWireFormatNeverChanges(t *testing.T) {
-	c := mustNew(t, Shape{"local", 4, 10, 0, 0})
+	c := mustNew(t, Shape{"local", 4, 10, 0, 0, false})
 	source := must(c.PlanRead(70, 3, Situation{Site: 1, Unusable: SetOf(1)})).Sources[0]
 	if got := must(source.MarshalBinary()); !bytes.Equal(got, []byte{1, 4, 4, 10, 0, 0, 0b10, 1, 70, 3, 0}) {
 		t.Errorf("source: %v", got)
@@ -58,7 +58,7 @@ func TestWireFormatNeverChanges(t *testing.T) {
 }
 
 func TestDamagedMessagesAreRefused(t *testing.T) {
-	for _, source := range usualSources(mustNew(t, Shape{"msr", 4, 10, 0, 0})) {
+	for _, source := range usualSources(mustNew(t, Shape{"msr", 4, 10, 0, 0, false})) {
 		for i, b := range [][]byte{must(source.MarshalBinary()), must(source.Helpers[0].MarshalBinary())} {
 			parse := func(b []byte) error { return [2]error{resultOf(ParseSource(b)).err, resultOf(ParseHelper(b)).err}[i] }
 			for n := range len(b) {
@@ -79,7 +79,7 @@ func TestDamagedMessagesAreRefused(t *testing.T) {
 // Whatever is accepted must run, and must send the rows that it says it does.
 func FuzzParse(f *testing.F) {
 	for _, profile := range Profiles() {
-		for _, source := range usualSources(mustNew(f, Shape{profile, 4, 10, 0, 0})) {
+		for _, source := range usualSources(mustNew(f, Shape{profile, 4, 10, 0, 0, false})) {
 			if source.Sum != nil {
 				f.Add(must(source.MarshalBinary()))
 				f.Add(must(source.Helpers[0].MarshalBinary()))

@@ -34,7 +34,7 @@ func TestOptimumIsTheCutSetBound(t *testing.T) {
 }
 
 func TestOptimumAddsUpSites(t *testing.T) {
-	c := mustNew(t, Shape{"mbr", 4, 10, 0, 0})
+	c := mustNew(t, Shape{"mbr", 4, 10, 0, 0, false})
 	cents := NewPrices(4, func(int, int) float64 { return 0.02 })
 	if got := c.Optimum(SetOf(0, 10, 11), cents); !near(got.CrossSite, 1+2.5) || !near(got.Weighted, 0.02*3.5) {
 		t.Errorf("got %+v", got)
@@ -43,7 +43,7 @@ func TestOptimumAddsUpSites(t *testing.T) {
 
 func TestOptimumAvoidsADearLink(t *testing.T) {
 	// Without site 1, the two cuts that put site 0 second each need a whole fragment from one link.
-	got := mustNew(t, Shape{"msr", 4, 10, 0, 0}).Optimum(SetOf(0), dearLink(1, 0, 100))
+	got := mustNew(t, Shape{"msr", 4, 10, 0, 0, false}).Optimum(SetOf(0), dearLink(1, 0, 100))
 	if !near(got.CrossSite, 2) || !near(got.Weighted, 2) {
 		t.Errorf("got %+v", got)
 	}
@@ -86,7 +86,7 @@ func TestOptimumOnManySites(t *testing.T) {
 	t.Parallel()
 	r := seeded()
 	for sites := 5; sites <= MaxSites; sites++ {
-		c := mustNew(t, Shape{"local", sites, 10, 0, 0})
+		c := mustNew(t, Shape{"local", sites, 10, 0, 0, false})
 		for n := 3; n <= c.Width(); n++ {
 			if !share(n, 6) {
 				continue

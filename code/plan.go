@@ -149,7 +149,7 @@ func (c *Code) PlanRead(first, count int, s Situation) (*Plan, error) {
 		addresses := make([]address, count)
 		var remote Set
 		for i := range addresses {
-			addresses[i] = c.addressOf(c.outer.data[(first+i)/c.planes]+symbol(shift), (first+i)%c.planes)
+			addresses[i] = c.partOf(c.outer.data[(first+i)/c.planes]+symbol(shift), (first+i)%c.planes)
 			if p, _ := c.locate(addresses[i]); c.Site(p) != s.Site {
 				remote = remote.With(p)
 			}

@@ -63,7 +63,7 @@ func TestAnyRangeOfAnySizeFromAnySite(t *testing.T) {
 func TestFullSizeStripes(t *testing.T) {
 	t.Parallel()
 	for _, profile := range Profiles() {
-		s, r := newStripe(mustNew(t, Shape{profile, 4, 10, 0, 0}), 16<<20), seeded()
+		s, r := newStripe(mustNew(t, Shape{profile, 4, 10, 0, 0, false}), 16<<20), seeded()
 		lost := SetOf(1, 4, 6)
 		s.repair(t, lost, Situation{Unusable: lost})
 		for _, length := range []int{64 << 10, 100_000, 256 << 10, 1 << 20} {
@@ -96,7 +96,7 @@ func TestDegradedReadOfOnePartMovesLittle(t *testing.T) {
 	for profile, most := range map[string][3]float64{
 		"rs": {2, 2, 28}, "msr": {2, 2, 58}, "mbr": {2, 2, 83}, "hybrid": {0, 1, 9}, "local": {0, 1, 16},
 	} {
-		s := smallStripe(mustNew(t, Shape{profile, 4, 10, 0, 0}))
+		s := smallStripe(mustNew(t, Shape{profile, 4, 10, 0, 0, false}))
 		for part := 0; part < s.DataParts(); part += 1 + s.planes/4 {
 			lost, _ := s.locate(s.addressOf(s.outer.data[part/s.planes], 0))
 			for site := range 4 {
@@ -134,7 +134,7 @@ func TestReadKeepsWhatItHas(t *testing.T) {
 }
 
 func TestWindowsCoverTheRange(t *testing.T) {
-	c, r := mustNew(t, Shape{"rs", 4, 10, 0, 0}), seeded()
+	c, r := mustNew(t, Shape{"rs", 4, 10, 0, 0, false}), seeded()
 	for range 20000 {
 		size := 1 + r.IntN(1<<r.IntN(20))
 		offset, length := r.IntN(5*size), 1+r.IntN(20*size)>>r.IntN(8)
@@ -157,7 +157,7 @@ func TestWindowsCoverTheRange(t *testing.T) {
 
 func TestARangeOfAnImageIsOnePlanAndCrossesNoMoreThanItself(t *testing.T) {
 	t.Parallel()
-	s, r := newStripe(mustNew(t, Shape{"local", 4, 10, 0, 0}), 60e6), seeded()
+	s, r := newStripe(mustNew(t, Shape{"local", 4, 10, 0, 0, false}), 60e6), seeded()
 	for range 100 {
 		length := 64<<10 + r.IntN(1<<20)
 		offset := r.IntN(len(s.data) - length)

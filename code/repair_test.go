@@ -23,22 +23,22 @@ func TestTrafficOfEveryLossInASite(t *testing.T) {
 		tolerance      int
 		traffic, bound [3]float64
 	}{
-		{"rs", 4, 10, 0, 0}:     {1.429, 12, [3]float64{19, 20, 21}, [3]float64{1.5, 3, 4.5}},
-		{"msr", 4, 10, 0, 0}:    {1.429, 11, [3]float64{1.5, 3.5, 6.5}, [3]float64{1.5, 3, 4.5}},
-		{"mbr", 4, 10, 0, 0}:    {1.446, 12, [3]float64{1, 3, 6}, [3]float64{1, 2.5, 4}},
-		{"hybrid", 4, 10, 0, 0}: {1.558, 12, [3]float64{0, 1, 4}, [3]float64{0, 1, 7.0 / 3}},
-		{"local", 4, 10, 0, 0}:  {1.6, 10, [3]float64{0, 0, 3}, [3]float64{0, 0, 1.5}},
-		{"rs", 3, 10, 0, 0}:     {1.667, 12, [3]float64{9, 10, 11}, [3]float64{1, 2, 3}},
-		{"msr", 3, 10, 0, 0}:    {1.667, 12, [3]float64{1, 2, 4}, [3]float64{1, 2, 3}},
-		{"mbr", 3, 10, 0, 0}:    {1.667, 12, [3]float64{1, 2, 4}, [3]float64{1, 2, 3}},
-		{"hybrid", 3, 10, 0, 0}: {1.765, 12, [3]float64{0, 1, 3}, [3]float64{0, 1, 2}},
-		{"local", 3, 10, 0, 0}:  {1.8, 10, [3]float64{0, 0, 2}, [3]float64{0, 0, 4.0 / 3}},
-		{"local", 4, 10, 0, 5}:  {1.6, 8, [3]float64{0, 0, 3}, [3]float64{0, 0, 1.5}},
-		{"local", 4, 10, 0, 2}:  {1.6, 6, [3]float64{0, 0, 3}, [3]float64{0, 0, 1.5}},
-		{"local", 3, 10, 0, 5}:  {1.8, 8, [3]float64{0, 0, 2}, [3]float64{0, 0, 4.0 / 3}},
-		{"local", 3, 10, 0, 2}:  {1.8, 6, [3]float64{0, 0, 2}, [3]float64{0, 0, 4.0 / 3}},
-		tenPlusThree:            {1.733, 10, [3]float64{}, [3]float64{}},
-		twentyPlusFour:          {1.6, 20, [3]float64{}, [3]float64{}},
+		{"rs", 4, 10, 0, 0, false}:     {1.429, 12, [3]float64{19, 20, 21}, [3]float64{1.5, 3, 4.5}},
+		{"msr", 4, 10, 0, 0, false}:    {1.429, 11, [3]float64{1.5, 3.5, 6.5}, [3]float64{1.5, 3, 4.5}},
+		{"mbr", 4, 10, 0, 0, false}:    {1.446, 12, [3]float64{1, 3, 6}, [3]float64{1, 2.5, 4}},
+		{"hybrid", 4, 10, 0, 0, false}: {1.558, 12, [3]float64{0, 1, 4}, [3]float64{0, 1, 7.0 / 3}},
+		{"local", 4, 10, 0, 0, false}:  {1.6, 10, [3]float64{0, 0, 3}, [3]float64{0, 0, 1.5}},
+		{"rs", 3, 10, 0, 0, false}:     {1.667, 12, [3]float64{9, 10, 11}, [3]float64{1, 2, 3}},
+		{"msr", 3, 10, 0, 0, false}:    {1.667, 12, [3]float64{1, 2, 4}, [3]float64{1, 2, 3}},
+		{"mbr", 3, 10, 0, 0, false}:    {1.667, 12, [3]float64{1, 2, 4}, [3]float64{1, 2, 3}},
+		{"hybrid", 3, 10, 0, 0, false}: {1.765, 12, [3]float64{0, 1, 3}, [3]float64{0, 1, 2}},
+		{"local", 3, 10, 0, 0, false}:  {1.8, 10, [3]float64{0, 0, 2}, [3]float64{0, 0, 4.0 / 3}},
+		{"local", 4, 10, 0, 5, false}:  {1.6, 8, [3]float64{0, 0, 3}, [3]float64{0, 0, 1.5}},
+		{"local", 4, 10, 0, 2, false}:  {1.6, 6, [3]float64{0, 0, 3}, [3]float64{0, 0, 1.5}},
+		{"local", 3, 10, 0, 5, false}:  {1.8, 8, [3]float64{0, 0, 2}, [3]float64{0, 0, 4.0 / 3}},
+		{"local", 3, 10, 0, 2, false}:  {1.8, 6, [3]float64{0, 0, 2}, [3]float64{0, 0, 4.0 / 3}},
+		tenPlusThree:                   {1.733, 10, [3]float64{}, [3]float64{}},
+		twentyPlusFour:                 {1.6, 20, [3]float64{}, [3]float64{}},
 	}
 	eachCode(t, func(t *testing.T, c *Code) {
 		want, s := table[c.shape], smallStripe(c)
@@ -71,13 +71,13 @@ func TestTrafficWhenFortyNodesDie(t *testing.T) {
 		return ways
 	}
 	for shape, want := range map[Shape][4]float64{ // one domain and its bound, at random and its bound
-		{"rs", 4, 10, 0, 0}:     {14.5, 1.5, 11.3, 1.51},
-		{"msr", 4, 10, 0, 0}:    {1.63, 1.5, 1.84, 1.51},
-		{"mbr", 4, 10, 0, 0}:    {1.25, 1.13, 1.55, 1.22},
-		{"hybrid", 4, 10, 0, 0}: {0.25, 0.25, 0.68, 0.47},
-		{"local", 4, 10, 0, 0}:  {0, 0, 0.53, 0.26},
-		twentyPlusFour:          {0, 0, 0.30, 0.15},
-		tenPlusThree:            {0, 0, 0.18, 0.09},
+		{"rs", 4, 10, 0, 0, false}:     {14.5, 1.5, 11.3, 1.51},
+		{"msr", 4, 10, 0, 0, false}:    {1.63, 1.5, 1.84, 1.51},
+		{"mbr", 4, 10, 0, 0, false}:    {1.25, 1.13, 1.55, 1.22},
+		{"hybrid", 4, 10, 0, 0, false}: {0.25, 0.25, 0.68, 0.47},
+		{"local", 4, 10, 0, 0, false}:  {0, 0, 0.53, 0.26},
+		twentyPlusFour:                 {0, 0, 0.30, 0.15},
+		tenPlusThree:                   {0, 0, 0.18, 0.09},
 	} {
 		c := mustNew(t, shape)
 		s, mean := smallStripe(c), float64(c.Width())*40/300
@@ -106,7 +106,7 @@ func TestTrafficWhenFortyNodesDie(t *testing.T) {
 }
 
 func TestReedSolomonYardstick(t *testing.T) {
-	c := mustNew(t, Shape{"local", 4, 10, 0, 0})
+	c := mustNew(t, Shape{"local", 4, 10, 0, 0, false})
 	for lost, want := range map[int][2]float64{0: {0, 0}, 1: {19, 2}, 2: {20, 4}, 3: {21, 7}, 12: {28, 28}} {
 		if whole, withSums := c.ReedSolomon(lost); [2]float64{whole, withSums} != want {
 			t.Errorf("%d lost: %v whole and %v with sums, want %v", lost, whole, withSums, want)
@@ -116,7 +116,7 @@ func TestReedSolomonYardstick(t *testing.T) {
 
 // Of the 19 fragments, one site can give 10. So one dear link is avoided, and of two the cheaper carries 9.
 func TestReedSolomonYardstickAtEachLinksPrice(t *testing.T) {
-	c := mustNew(t, Shape{"local", 4, 10, 0, 0})
+	c := mustNew(t, Shape{"local", 4, 10, 0, 0, false})
 	for from, want := range map[[4]float64][2]float64{{60, 1, 1}: {19, 2}, {60, 10, 1}: {100, 11}} {
 		prices := NewPrices(4, func(site, to int) float64 {
 			if to != 3 {
@@ -203,7 +203,7 @@ func TestSourcesFromUnrelatedPlans(t *testing.T) {
 
 func TestSingleRepairReadsLittle(t *testing.T) {
 	for profile, want := range map[string]float64{"mbr": 9 + 3*10.0/3, "hybrid": 9, "local": 5.5} {
-		s := smallStripe(mustNew(t, Shape{profile, 4, 10, 0, 0}))
+		s := smallStripe(mustNew(t, Shape{profile, 4, 10, 0, 0, false}))
 		for p := range everything(s.Code).All() {
 			if _, cost := s.repair(t, SetOf(p), Situation{Site: s.Site(p), Unusable: SetOf(p)}); !near(cost.Disk, want) {
 				t.Fatalf("%s: rebuilding %d read %v fragments from disks, want %v", profile, p, cost.Disk, want)
@@ -213,7 +213,7 @@ func TestSingleRepairReadsLittle(t *testing.T) {
 }
 
 func TestStalledSiteCostsMbrTwoMoreThirds(t *testing.T) {
-	s, lost := smallStripe(mustNew(t, Shape{"mbr", 4, 10, 0, 0})), SetOf(3)
+	s, lost := smallStripe(mustNew(t, Shape{"mbr", 4, 10, 0, 0, false})), SetOf(3)
 	plan, _ := s.repair(t, lost, Situation{Unusable: lost})
 	for stalled := 1; stalled < 4; stalled++ {
 		have := slices.DeleteFunc(slices.Clone(plan.Sources), func(s *Source) bool { return s.Site == stalled })
@@ -225,7 +225,7 @@ func TestStalledSiteCostsMbrTwoMoreThirds(t *testing.T) {
 }
 
 func TestStalledHelperCostsLocalTheSecondHalves(t *testing.T) {
-	s, lost := smallStripe(mustNew(t, Shape{"local", 4, 10, 0, 0})), SetOf(3)
+	s, lost := smallStripe(mustNew(t, Shape{"local", 4, 10, 0, 0, false})), SetOf(3)
 	plan, _ := s.repair(t, lost, Situation{Unusable: lost})
 	for i, stalled := range plan.Sources {
 		have := slices.Delete(slices.Clone(plan.Sources), i, i+1)
@@ -237,7 +237,7 @@ func TestStalledHelperCostsLocalTheSecondHalves(t *testing.T) {
 }
 
 func TestDamagedSitesStillHelpLocal(t *testing.T) {
-	s, r := smallStripe(mustNew(t, Shape{"local", 4, 10, 0, 0})), seeded()
+	s, r := smallStripe(mustNew(t, Shape{"local", 4, 10, 0, 0, false})), seeded()
 	for range 20 {
 		want := sample(r, s.SiteSet(0), 3)
 		lost := want
@@ -253,7 +253,7 @@ func TestDamagedSitesStillHelpLocal(t *testing.T) {
 // A site is rebuilt layer by layer, each at its own cost.
 func TestWholeSite(t *testing.T) {
 	for profile, want := range map[string]float64{"rs": 28, "msr": 27.5, "mbr": 27, "hybrid": 25, "local": 30} {
-		s := smallStripe(mustNew(t, Shape{profile, 4, 10, 0, 0}))
+		s := smallStripe(mustNew(t, Shape{profile, 4, 10, 0, 0, false}))
 		for site := range 4 {
 			lost := s.SiteSet(site)
 			if _, cost := s.repair(t, lost, Situation{Site: site, Unusable: lost}); cost.CrossSite != want {
@@ -298,7 +298,7 @@ func TestPricesChooseTheSites(t *testing.T) {
 		{"mbr", 10, 4.0 / 3, true},
 		{"msr", 10, 2, true},
 	} {
-		s, lost := smallStripe(mustNew(t, Shape{test.profile, 4, 10, 0, 0})), SetOf(3)
+		s, lost := smallStripe(mustNew(t, Shape{test.profile, 4, 10, 0, 0, false})), SetOf(3)
 		for dear := 1; dear < 4; dear++ {
 			plan, cost := s.repair(t, lost, Situation{Unusable: lost, Prices: dearLink(dear, 0, test.price)})
 			asked := slices.ContainsFunc(plan.Sources, func(s *Source) bool { return s.Site == dear })
@@ -312,7 +312,7 @@ func TestPricesChooseTheSites(t *testing.T) {
 func TestRepairsLoadTheLinksEvenly(t *testing.T) {
 	t.Parallel()
 	for _, profile := range Profiles() {
-		c := mustNew(t, Shape{profile, 4, 10, 0, 0})
+		c := mustNew(t, Shape{profile, 4, 10, 0, 0, false})
 		var rows [4]int
 		for lost := range subsets(c.SiteSet(0), 2) {
 			for _, source := range must(c.PlanRepair(lost, Situation{Unusable: lost})).Sources {
@@ -326,7 +326,7 @@ func TestRepairsLoadTheLinksEvenly(t *testing.T) {
 }
 
 func TestBadRequestsAreRefused(t *testing.T) {
-	c, other := mustNew(t, Shape{"mbr", 4, 10, 0, 0}), mustNew(t, Shape{"rs", 4, 10, 0, 0})
+	c, other := mustNew(t, Shape{"mbr", 4, 10, 0, 0, false}), mustNew(t, Shape{"rs", 4, 10, 0, 0, false})
 	foreign := must(other.PlanRead(0, 1, Situation{})).Sources
 	for name, r := range map[string]result[*Plan]{
 		"position":    resultOf(c.PlanRepair(SetOf(40), Situation{})),
@@ -343,7 +343,7 @@ func TestBadRequestsAreRefused(t *testing.T) {
 }
 
 func TestProbeCatchesAWrongPlan(t *testing.T) {
-	c := mustNew(t, Shape{"rs", 4, 10, 0, 0})
+	c := mustNew(t, Shape{"rs", 4, 10, 0, 0, false})
 	at := Situation{Unusable: SetOf(3)}
 	plan, want := must(c.PlanRepair(SetOf(3), at)), []address{3}
 	swapped := *plan
@@ -361,7 +361,7 @@ func TestProbeCatchesAWrongPlan(t *testing.T) {
 }
 
 func TestPlansAreSharedBetweenGoroutines(t *testing.T) {
-	c, lost := mustNew(t, Shape{"local", 4, 8, 0, 0}), SetOf(0, 2, 5)
+	c, lost := mustNew(t, Shape{"local", 4, 8, 0, 0, false}), SetOf(0, 2, 5)
 	var group sync.WaitGroup
 	for i := range 8 {
 		group.Go(func() {

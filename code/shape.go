@@ -17,6 +17,8 @@ type Shape struct {
 	Extra   int // parities that "local" has in each site beyond UsualParities
 	// Word is how many of each site's fragments are coded together across sites, or zero for all: see words.go.
 	Word int `cbor:",omitzero" json:",omitzero"`
+	// Serpentine has every other fragment join the code across sites with its planes in reverse: see serpentine.go.
+	Serpentine bool `cbor:",omitzero" json:",omitzero"`
 }
 
 // String describes the shape, as in "mbr on 4 sites of 10", "local on 4 sites of 10+3" or "local on 4 sites of 10 in words of 2".
@@ -27,6 +29,9 @@ func (s Shape) String() string {
 	}
 	if s.Word != 0 {
 		text += fmt.Sprint(" in words of ", s.Word)
+	}
+	if s.Serpentine {
+		text += ", serpentine"
 	}
 	return text
 }
@@ -178,6 +183,10 @@ func (s Shape) Check() error {
 	}
 	shapes := possibleShapes(s.Profile)
 	switch {
+	case s.Serpentine && s.Straight().Winding() == s:
+		return nil
+	case s.Serpentine:
+		return fmt.Errorf("there is no serpentine code for %v", s)
 	case slices.Contains(shapes, s) || wordTolerances[s] != 0:
 		return nil
 	case s.Word != 0:

@@ -8,7 +8,7 @@ const bothSpares SpareSet = 0b11
 func TestEachSpareStandsInForOneFragmentFromOtherSites(t *testing.T) {
 	t.Parallel()
 	random := seeded()
-	for _, shape := range []Shape{defaultShape, twentyPlusFour, tenPlusThree, {"local", 3, 10, 0, 0}} {
+	for _, shape := range []Shape{defaultShape, twentyPlusFour, tenPlusThree, {"local", 3, 10, 0, 0, false}} {
 		c := mustNew(t, shape)
 		s := smallStripe(c)
 		for n := 1; n <= c.Width(); n++ {

@@ -19,14 +19,17 @@ func mustNew(t testing.TB, s Shape) *Code {
 }
 
 // The wider shapes that docs/codes.md compares.
-var tenPlusThree, twentyPlusFour = Shape{"local", 4, 10, 1, 0}, Shape{"local", 4, 20, 2, 0}
+var tenPlusThree, twentyPlusFour = Shape{"local", 4, 10, 1, 0, false}, Shape{"local", 4, 20, 2, 0, false}
+
+// The shape of new volumes.
+var serpentine = Shape{"local", 4, 10, 0, 0, true}
 
 // eachCode runs a test in parallel for every profile on four sites and on three, and for the wider shapes and the shorter words.
 func eachCode(t *testing.T, test func(*testing.T, *Code)) {
 	t.Parallel()
-	shapes := append(wordShapes(), tenPlusThree, twentyPlusFour)
+	shapes := append(wordShapes(), tenPlusThree, twentyPlusFour, serpentine, Shape{"local", 3, 10, 0, 0, true})
 	for _, profile := range Profiles() {
-		shapes = append(shapes, Shape{profile, 4, 10, 0, 0}, Shape{profile, 3, 10, 0, 0})
+		shapes = append(shapes, Shape{profile, 4, 10, 0, 0, false}, Shape{profile, 3, 10, 0, 0, false})
 	}
 	for _, shape := range shapes {
 		c := mustNew(t, shape)
@@ -234,3 +237,13 @@ func bunched(r *rand.Rand, c *Code, n int) Set {
 }
 
 func seeded() *rand.Rand { return rand.New(rand.NewPCG(1, 2)) }
+
+// rowsOf returns where a stripe holds some symbols, with all their planes.
+func (c *Code) rowsOf(stripe []byte, symbols []symbol) [][]byte {
+	size := len(stripe) / (c.Fragments() * c.Parts())
+	rows := make([][]byte, len(symbols))
+	for i, s := range symbols {
+		rows[i] = stripe[int(c.partOf(s, 0))*size:][:c.planes*size]
+	}
+	return rows
+}

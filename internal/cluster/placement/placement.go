@@ -218,7 +218,7 @@ const (
 func (h *Health) grade(v *volume.Volume, shape code.Shape) int {
 	isOut := func(s topology.SiteID) bool { return !slices.Contains(h.in, s) }
 	// A stand-in that took a write would contest the claim of the slot's true holder.
-	if !v.Open() || !v.Guessed.Empty() || v.Shape != shape || slices.ContainsFunc(v.Sites, isOut) {
+	if !v.Open() || !v.Guessed.Empty() || v.Shape.Straight() != shape.Straight() || slices.ContainsFunc(v.Sites, isOut) {
 		return unwritable
 	}
 	var all trouble

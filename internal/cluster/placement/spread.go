@@ -52,7 +52,7 @@ func NewSpread(site *topology.Site, shape code.Shape, volumes func(func(*volume.
 		destined := v.Destined(site.ID)
 		for p := i * v.Width(); p < (i+1)*v.Width(); p++ {
 			if n := s.nodes[destined[p]]; n != nil {
-				s.add(n, members, destined[p] != v.Nodes[p] || !v.Full && v.Shape == shape)
+				s.add(n, members, destined[p] != v.Nodes[p] || !v.Full && v.Shape.Straight() == shape.Straight())
 				members, n.newest = append(members, n), max(n.newest, v.ID)
 			}
 		}

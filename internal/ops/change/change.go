@@ -540,7 +540,7 @@ func (r *reviewer) compareCodes() {
 	sites := placement.FullWidth(r.Is)
 	was, failed := code.New(r.Was.Shape(sites))
 	is, err := code.New(r.Is.Shape(sites))
-	if failed == nil && err == nil && was.Shape() != is.Shape() {
+	if failed == nil && err == nil && was.Shape().Straight() != is.Shape().Straight() {
 		r.note("New writes will survive any %d lost nodes instead of %d, and take %.3f times their size instead of %.3f. What is stored keeps its code.",
 			is.Tolerance(), was.Tolerance(), is.Overhead(), was.Overhead())
 	}

@@ -47,7 +47,7 @@ var changes = []change{
 	{"internal/cluster/stripe", "BlockSize", lessSmall},
 	{"internal/cluster/topology", "NodeShares.Work NodeShares.Help", smaller},
 	{"internal/gateway/object", "leastCoded smallStripe ShortRun maxFragment maxShare", smaller},
-	{"internal/gateway/s3", "minPartBytes", smaller},
+	{"internal/catalog", "MinPartBytes", smaller},
 	{"internal/healer/core", "Defaults.RunBytes Defaults.DiskQueue Defaults.ShortMemory Defaults.ShortQueue", smaller},
 	{"internal/healer/core", "Defaults.LeastRun Defaults.LeastEmptied", smaller},
 	{"internal/ledger/archive", "pieceBytes", smaller}, // which must fit in a run
