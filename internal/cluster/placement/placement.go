@@ -204,6 +204,12 @@ func (h *Health) Bottlenecks(v *volume.Volume) (s code.Set) {
 // FullWidth is the number of sites that a stripe is on, unless one was out when it was written.
 func FullWidth(c *topology.Cluster) int { return c.Width() }
 
+// SiteShort says that reads decode some site's fragments from the others, since it is out or late.
+func (h *Health) SiteShort() bool {
+	_, by := h.Latest()
+	return by > 0 || len(h.in) < len(h.cluster.ActiveSites())
+}
+
 // Sites is how many sites a write goes to now.
 func (h *Health) Sites() int { return min(len(h.in), h.most) }
 

@@ -28,7 +28,8 @@ func (r *Rotation) Apart() Choice {
 
 // Together takes the few whose turn it is, so that writes share their syncs. All gateways agree on those. If their clocks differ,
 // that only costs syncs. A gateway that has more to write than its share of what their disks can take goes on to the next volumes.
-func (r *Rotation) Together(c *topology.Cluster, fragmentBytes int, now time.Time) Choice {
+// It is told whether reads must do without a site, which leaves the disks little time for a burst of writes.
+func (r *Rotation) Together(c *topology.Cluster, fragmentBytes int, now time.Time, siteShort bool) Choice {
 	switch turn := now.UnixNano() / int64(disktime.Turn); turn {
 	case r.turn:
 	case r.turn + 1:
@@ -50,7 +51,11 @@ func (r *Rotation) Together(c *topology.Cluster, fragmentBytes int, now time.Tim
 	}
 	few := sharing.Volumes(nodes / sites)
 	needed := int(max(r.sent, r.last)*int64(gateways)/disktime.TurnBytes) + 1
-	return Choice{rank: r.Apart().rank % max(few, needed), turn: r.turn, few: few, siteNodes: largest}
+	choice := Choice{rank: r.Apart().rank % max(few, needed), turn: r.turn, few: few, siteNodes: largest}
+	if siteShort && r.Kind == Coded {
+		choice.turn = now.UnixNano() / int64(sharing.ShortTurn(nodes/sites))
+	}
+	return choice
 }
 
 // A Choice names one of whichever volumes a write turns out to have. The zero value names the first.

@@ -32,7 +32,7 @@ func rotate(t *testing.T, kind placement.Kind, perSecond, fragmentBytes int) (tu
 		got, began := map[*volume.Volume]int{}, time.Unix(1e9, 0).Add(time.Duration(turn)*disktime.Turn)
 		for n := range perSecond * int(disktime.Turn/time.Second) {
 			at := began.Add(time.Duration(n) * time.Second / time.Duration(perSecond))
-			got[writable[gateways[random.IntN(len(gateways))].Together(c, fragmentBytes, at).Among(writable)]] += fragmentBytes
+			got[writable[gateways[random.IntN(len(gateways))].Together(c, fragmentBytes, at, false).Among(writable)]] += fragmentBytes
 		}
 		turns = append(turns, got)
 	}
@@ -105,7 +105,7 @@ func TestGatewaysWhoseListsDifferStillWriteToFewVolumes(t *testing.T) {
 		for range 64 {
 			stale := random.IntN(len(all))
 			list, gateway := slices.Delete(slices.Clone(all), stale, stale+random.IntN(2)), placement.Rotation{Next: random.IntN(1 << 20)}
-			got[list[gateway.Together(c, 1, time.Unix(1e9, 0).Add(time.Duration(turn)*disktime.Turn)).Among(list)]] = true
+			got[list[gateway.Together(c, 1, time.Unix(1e9, 0).Add(time.Duration(turn)*disktime.Turn), false).Among(list)]] = true
 		}
 		active += len(got)
 	}
@@ -120,10 +120,25 @@ func TestVolumesWithScatteredIDsAllHaveTurns(t *testing.T) {
 	var gateway placement.Rotation
 	for turn := range 5000 {
 		for range 2 {
-			turns[gateway.Together(c, 1, time.Unix(1e9, 0).Add(time.Duration(turn)*disktime.Turn)).Among(all)]++
+			turns[gateway.Together(c, 1, time.Unix(1e9, 0).Add(time.Duration(turn)*disktime.Turn), false).Among(all)]++
 		}
 	}
 	if slices.Min(turns) < 100 || slices.Max(turns) > 300 {
 		t.Errorf("volumes had from %d to %d turns, for a mean of 200", slices.Min(turns), slices.Max(turns))
+	}
+}
+
+func TestWithASiteShortAVolumeGetsOneRoundOfWritesAtATime(t *testing.T) {
+	c, random := simulate.Uniform("local", 4, 300, 40, 15e12, 0), rand.New(rand.NewPCG(1, 1))
+	if !placement.NewHealth(c, views{0: {}, 1: {}, 2: {}}).SiteShort() || placement.NewHealth(c, views{0: {}, 1: {}, 2: {}, 3: {}}).SiteShort() {
+		t.Error("a site is short only if it is out")
+	}
+	all, gateways, got := open(c, random.Perm(50)), [8]placement.Rotation{}, map[int]int{}
+	for n := range 160 {
+		at := time.Unix(1e9, 0).Add(time.Duration(n) * disktime.Turn / 160)
+		got[gateways[n%len(gateways)].Together(c, 1, at, true).Among(all)]++
+	}
+	if most := slices.Max(slices.Collect(maps.Values(got))); len(got) != 16 || most > 12 {
+		t.Errorf("%d volumes took writes in two seconds, and one took %d", len(got), most)
 	}
 }
