@@ -47,7 +47,7 @@ func race(b *testing.B, bytes int, ours, theirs func()) {
 
 func eachProfile(b *testing.B, run func(*testing.B, *Code)) {
 	for _, profile := range Profiles() {
-		b.Run(profile, func(b *testing.B) { run(b, mustNew(b, Shape{profile, 4, 10, 0, 0})) })
+		b.Run(profile, func(b *testing.B) { run(b, mustNew(b, Shape{profile, 4, 10, 0, 0, false})) })
 	}
 }
 
@@ -153,8 +153,19 @@ func BenchmarkPlan(b *testing.B) {
 }
 
 func BenchmarkMargin(b *testing.B) {
-	c, lost := mustNew(b, Shape{"local", 4, 10, 0, 0}), SetOf(1, 5, 7, 20)
+	c, lost := mustNew(b, Shape{"local", 4, 10, 0, 0, false}), SetOf(1, 5, 7, 20)
 	for b.Loop() {
 		c.Margin(lost)
+	}
+}
+
+// addParities is Encode without its copy of the data.
+func (c *Code) addParities(stripe []byte) {
+	e := c.encoder()
+	e.program.Run(c.rowsOf(stripe, e.parities), c.rowsOf(stripe, c.outer.data))
+	if c.design.parities {
+		for site, fragments := range split(stripe, len(stripe)/c.shape.Sites) {
+			c.Complete(site, fragments)
+		}
 	}
 }

@@ -204,6 +204,12 @@ func (h *Health) Bottlenecks(v *volume.Volume) (s code.Set) {
 // FullWidth is the number of sites that a stripe is on, unless one was out when it was written.
 func FullWidth(c *topology.Cluster) int { return c.Width() }
 
+// SiteShort says that reads decode some site's fragments from the others, since it is out or late.
+func (h *Health) SiteShort() bool {
+	_, by := h.Latest()
+	return by > 0 || len(h.in) < len(h.cluster.ActiveSites())
+}
+
 // Sites is how many sites a write goes to now.
 func (h *Health) Sites() int { return min(len(h.in), h.most) }
 
@@ -218,7 +224,7 @@ const (
 func (h *Health) grade(v *volume.Volume, shape code.Shape) int {
 	isOut := func(s topology.SiteID) bool { return !slices.Contains(h.in, s) }
 	// A stand-in that took a write would contest the claim of the slot's true holder.
-	if !v.Open() || !v.Guessed.Empty() || v.Shape != shape || slices.ContainsFunc(v.Sites, isOut) {
+	if !v.Open() || !v.Guessed.Empty() || v.Shape.Straight() != shape.Straight() || slices.ContainsFunc(v.Sites, isOut) {
 		return unwritable
 	}
 	var all trouble
