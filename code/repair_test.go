@@ -41,7 +41,7 @@ func TestTrafficOfEveryLossInASite(t *testing.T) {
 		twentyPlusFour:                 {1.6, 20, [3]float64{}, [3]float64{}},
 	}
 	eachCode(t, func(t *testing.T, c *Code) {
-		want, s := table[c.shape], smallStripe(c)
+		want, s := table[c.shape.Straight()], smallStripe(c)
 		storage := float64(len(s.fragments)) / float64(len(s.data))
 		if math.Abs(storage-want.storage) > 5e-4 || !near(storage, c.Overhead()) || c.Tolerance() != want.tolerance {
 			t.Errorf("storage %v, Overhead %v, Tolerance %d, want %+v", storage, c.Overhead(), c.Tolerance(), want)
