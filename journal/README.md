@@ -69,6 +69,8 @@ These twelve decisions shape the rest. In this order they take about two hours.
 | [versions-in-s3](versions-in-s3.md) | Only a bucket's owner erases a version. `undelete` removes markers where that is enough, and otherwise copies through S3. |
 | [versions-checked](versions-checked.md) | The outside check judges each key as a stack of versions. Its runs are listed. |
 | [s3-tests](s3-tests.md) | Which of Ceph's s3-tests pass, and why the others are left to fail. |
+| [site-out](site-out.md) | With a site out, a serpentine code, short turns and a scrub that gives way let the disks carry more of the peak. |
+| [heal-on-machines](heal-on-machines.md) | Whether real processors and networks carry a rack's heal. |
 | [shared-syncs](shared-syncs.md) | Writes go to a few volumes at a time, and are committed in rounds. |
 | [small-objects](small-objects.md) | Small objects are kept as whole copies, because coding them used most of the disks' time. |
 | [packing](packing.md) | Small objects begin as copies, and are packed into large stripes, which are freed only when each of them is on record as gone. |

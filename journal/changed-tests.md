@@ -888,3 +888,4 @@ Four pages' budgets of words grew by 50 or 100, for new topics, and that of `doc
 |---|---|
 | `TestATryThatFollowsALostRaceUndoesNoLaterChange` | Where a PUT loses twice, the second rival has `If-Match: *`. A blind one now [absorbs](hot-keys.md) it, and leaves no third try to hold back. `TestATryThatWasGivenUpDoesNotLandOnAnAbsorbedPut` covers the new path. |
 | `TestSparesOutlastASiteARackAndANode`, `TestASitesRebuildKeepsToItsPlanUnderANewLeader` | Stricter: the first no longer waits 65 s before it erases the ledgers, and the second has lost its mark. |
+| `TestRoomAndTheLoadWithASiteOutAgreeWithSumsDoneByHand`, `TestEncodeMatchesTheMatrix`, the rotation's tests | They follow the [serpentine](site-out.md) and a new signature, with the same limits. Every test of `code` that runs on each profile now runs on that shape too. |

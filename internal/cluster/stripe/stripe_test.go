@@ -109,7 +109,7 @@ func FuzzRun(f *testing.F) {
 
 func TestProofsFollowTheDigestsAndAreOptional(t *testing.T) {
 	local := code.Shape{Profile: "local", Sites: 4, PerSite: 4}
-	shapes := []code.Shape{local, local.Copies(), {Profile: "local", Sites: 4, PerSite: 10, Word: 2}}
+	shapes := []code.Shape{local, local.Winding(), local.Copies(), {Profile: "local", Sites: 4, PerSite: 10, Word: 2}}
 	for i, shape := range slices.Repeat(shapes, 3) {
 		m, fragment := &Manifest{PartSize: 1, Shape: shape, BLAKE3: i >= len(shapes), Encrypted: i >= 2*len(shapes)}, []byte{1}
 		m.Describe(slices.Repeat([][]byte{fragment}, shape.Sites*shape.Width()))

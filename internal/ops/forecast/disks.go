@@ -64,7 +64,11 @@ func (m *model) fitsWithASiteOut(c *code.Code) (share float64, helpers int, err 
 		helpers += len(s.Helpers)
 	}
 	l, others := m.peak(), float64(len(m.sites)-1)
-	work := disktime.Work{}.Plus(1+float64(helpers)/others, l.Reading(c))
+	written, err := code.New(c.Shape().Winding())
+	if err != nil {
+		return 0, 0, err
+	}
+	work := l.Reading(c).Plus(float64(helpers)/others, l.Decoding(written))
 	fewer := c.Shape()
 	fewer.Sites = min(m.width, len(m.sites)-1)
 	if narrow, err := code.New(fewer); err == nil {

@@ -147,9 +147,10 @@ func TestRoomAndTheLoadWithASiteOutAgreeWithSumsDoneByHand(t *testing.T) {
 	room := 4*260*15e12*0.96/1.6 - 8e15
 	near(t, "the room", local.Room.Bytes, room, room/50)
 	near(t, "its seconds at the peak", local.Room.PeakSeconds, room/5e9, room/5e9/50)
-	// A quarter of the ranges read 30 disks, and an image is 36 fragments of 3 MB. 900 disks do all that.
+	// A quarter of the ranges read 30 disks, once each, and half of those save a quarter of their bytes. An image is 36 fragments of 3 MB.
+	// 900 disks do all that.
 	const images = 5e9 / 60e6
-	busy := (9000*(0.75+0.25*30)*(1.5*0.008+1e6/200e6) + images*36*3e6/200e6 + (2*36*5.25+3*12*9.25)*3*0.008) / 900
+	busy := (9000*(0.75*(1.5*0.008+1e6/200e6)+0.25*30*(0.008+0.875e6/200e6)) + images*36*3e6/200e6 + (2*36*5.25+3*12*9.25)*3*0.008) / 900
 	near(t, "the share that fits", local.SiteOut.PeakShare, bearable/busy, 0.005)
 }
 
