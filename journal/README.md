@@ -50,7 +50,7 @@ These twelve decisions shape the rest. In this order they take about two hours.
 | [s3-front](s3-front.md) | We use versitygw's code for signatures and chunked bodies, behind our own table of operations. |
 | [virtual-hosts](virtual-hosts.md) | A bucket may be named in the host. A host that the cluster does not know is refused. |
 | [catalog-ceilings](catalog-ceilings.md) | Packing, freeing and pruning follow what changed, and send their writes side by side, so that thousands of writes and deletes a second leave no queue growing. |
-| [unerased-fragments](unerased-fragments.md) | What is known of ten fragments that one node kept after an outside run. The cause was not found. |
+| [unerased-fragments](unerased-fragments.md) | One node kept ten fragments after an outside run, because a restore had left their volume out of the map. |
 | [attacks-on-the-new-log](attacks-on-the-new-log.md) | What an outside tester found in the log's new design, and what was not tried. |
 | [attacks-on-0-3-0](attacks-on-0-3-0.md) | What an outside tester found in encryption, locks, lifecycle rules and spare parities, and what was not tried. |
 | [folders-of-the-metadata](folders-of-the-metadata.md) | The catalog, the map and etcd's client are packages apart from the servers, and commands fetch the topology once. |
@@ -184,6 +184,7 @@ These twelve decisions shape the rest. In this order they take about two hours.
 |---|---|
 | [certificates](certificates.md) | Nodes obey only their own site's healer, and the console's certificate can only read the status. |
 | [orders](orders.md) | A node stores fragments on another only under the healer's order, and a read can do without a whole site. |
+| [reprieves-at-scale](reprieves-at-scale.md) | Reprieves are kept on the healers' disks, copied between them, and examined a pack at a time. |
 | [write-once](write-once.md) | A site waits out the grace period before it erases write-once data, whatever the metadata says. |
 | [transport](transport.md) | Data moves over plain TLS connections with one call at a time, in place of HTTP/1.1. |
 | [tls-handshakes](tls-handshakes.md) | Servers keep TLS sessions themselves, because stateless tickets cost more bytes than they saved. |
@@ -465,7 +466,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [removed-gateway-leaves-no-gap](bug-removed-gateway-leaves-no-gap.md) | fixed | A search of the access log did not say that a removed gateway's entries are missing. |
 | [lost-object-in-a-pack-is-unnamed](bug-lost-object-in-a-pack-is-unnamed.md) | fixed | The status named a lost object only once no other was left in its stripe. |
 | [unpacked-lost-object-is-unnamed](bug-unpacked-lost-object-is-unnamed.md) | fixed | The status does not name an unpacked object that lost its record and its reference. |
-| [loss-after-a-backup-is-unnamed](bug-loss-after-a-backup-is-unnamed.md) | open | The status may not name a lost small object from before a backup. |
+| [loss-after-a-backup-is-unnamed](bug-loss-after-a-backup-is-unnamed.md) | fixed | The status may not name a lost small object from before a backup. |
 | [backup-loses-packed-objects](bug-backup-loses-packed-objects.md) | fixed | After `migrate FILE`, objects that were packed since the backup could not be read. |
 | [migrate-takes-foreign-backup](bug-migrate-takes-foreign-backup.md) | fixed | `migrate FILE` loaded the backup of an earlier cluster of the same name. |
 | [backup-is-not-loaded-over-a-broken-log](bug-backup-is-not-loaded-over-a-broken-log.md) | fixed | If the nodes had only the end of the log, `migrate FILE` loaded nothing, and the catalog stayed closed. |
@@ -665,8 +666,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [settings-take-turns](bug-settings-take-turns.md) | fixed | Many changes of one bucket's setting got 503 from a sound cluster. |
 | [deletes-of-a-bucket-starve](bug-deletes-of-a-bucket-starve.md) | fixed | Deletes of one bucket starved each other. |
 | [slow-site-delays-reads-without-macs](bug-slow-site-delays-reads-without-macs.md) | fixed | A slow site delayed reads of data without usable MACs several times over. |
-| [later-lock-is-not-in-the-label](bug-later-lock-is-not-in-the-label.md) | open | A forged delete of a version that was locked later raises no warning. |
-| [new-leader-doubts-expired-locks](bug-new-leader-doubts-expired-locks.md) | open | A new leading healer warns of versions that were lawfully deleted. |
+| [later-lock-is-not-in-the-label](bug-later-lock-is-not-in-the-label.md) | fixed | A forged delete of a version that was locked later raises no warning. |
+| [new-leader-doubts-expired-locks](bug-new-leader-doubts-expired-locks.md) | fixed | A new leading healer warns of versions that were lawfully deleted. |
 | [copy-outlasts-all-tries](bug-copy-outlasts-all-tries.md) | open | A copy that outlasts all of a client's tries never ends. |
 | [needless-503s](bug-needless-503s.md) | fixed | A PUT or a retried copy got 503 for no good reason. |
 | [cache-fetch-needs-macs](bug-cache-fetch-needs-macs.md) | fixed | With a site out, data without usable MACs could not be fetched into the cache. |

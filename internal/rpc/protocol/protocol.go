@@ -67,28 +67,28 @@ var (
 
 // What a gateway answers.
 var (
-	Spread          = endpoint[SpreadRequest, Spreading]("spread", gateway)
-	Sum             = endpoint[SumRequest, Pieces]("sum", gateway, node, admin)
-	BriefSum        = endpoint[BriefRequest, Pieces]("brief-sum", gateway)
-	Hints           = endpoint[Span, []byte]("hints", gateway).For(bill.Repair) // answers with a short hash of each stripe's id
-	Fold            = endpoint[FoldRequest, Folds]("fold", gateway, node).For(bill.Repair)
-	Spend           = endpoint[SpendRequest, wire.Empty]("spend", gateway)
-	Missed          = endpoint[wire.Empty, []string]("missed", gateway)         // answers with those gateways of the caller's site that fail its probes
-	Unanswering     = endpoint[[]topology.NodeID, bool]("unanswering", gateway) // whether none of these nodes answers the gateway
-	Blocks          = endpoint[BlocksRequest, Framed]("blocks", gateway)
-	Announce        = endpoint[Announcement, wire.Empty]("announce", gateway)
-	Pack            = endpoint[PackRequest, Packed]("pack", gateway)
-	Compare         = endpoint[CompareRequest, CompareAnswer]("compare", healer, farHealer).For(bill.Repair)
-	Probe           = endpoint[wire.Empty, placement.View]("probe", gateway, healer, farHealer)
-	Inspect         = endpoint[InspectRequest, Inspection]("inspect", gateway, admin, healer, farHealer).For(bill.Checks)
-	Examine         = endpoint[QuarantinedStripe, Examination]("examine", healer, farHealer).For(bill.Checks)
-	ExamineReleased = endpoint[QuarantinedStripe, Examination]("examine-released", healer, farHealer).For(bill.Checks)
-	Time            = endpoint[wire.Empty, int64]("time", gateway, healer, farHealer, admin) // by its own clock, in Unix milliseconds
-	PollGateway     = endpoint[GatewayPoll, GatewayState]("poll-gateway", healer)
-	LogCommand      = endpoint[logbook.Entry, wire.Empty]("log-command", admin)
-	SearchLog       = endpoint[logbook.Query, logbook.Found]("search-log", admin)
-	MergeRing       = endpoint[keyring.Ring, MergedRing]("merge-ring", gateway, admin)
-	Status          = endpoint[StatusRequest, report.Status]("status", admin, console)
+	Spread      = endpoint[SpreadRequest, Spreading]("spread", gateway)
+	Sum         = endpoint[SumRequest, Pieces]("sum", gateway, node, admin)
+	BriefSum    = endpoint[BriefRequest, Pieces]("brief-sum", gateway)
+	Hints       = endpoint[Span, []byte]("hints", gateway).For(bill.Repair) // answers with a short hash of each stripe's id
+	Fold        = endpoint[FoldRequest, Folds]("fold", gateway, node).For(bill.Repair)
+	Spend       = endpoint[SpendRequest, wire.Empty]("spend", gateway)
+	Missed      = endpoint[wire.Empty, []string]("missed", gateway)         // answers with those gateways of the caller's site that fail its probes
+	Unanswering = endpoint[[]topology.NodeID, bool]("unanswering", gateway) // whether none of these nodes answers the gateway
+	Blocks      = endpoint[BlocksRequest, Framed]("blocks", gateway)
+	Announce    = endpoint[Announcement, wire.Empty]("announce", gateway)
+	Pack        = endpoint[PackRequest, Packed]("pack", gateway)
+	Compare     = endpoint[CompareRequest, CompareAnswer]("compare", healer, farHealer).For(bill.Repair)
+	Probe       = endpoint[wire.Empty, placement.View]("probe", gateway, healer, farHealer)
+	Inspect     = endpoint[InspectRequest, Inspection]("inspect", gateway, admin, healer, farHealer).For(bill.Checks)
+	Examine     = endpoint[QuarantinedStripe, Examination]("examine", healer, farHealer).For(bill.Checks)
+	ExamineAll  = endpoint[ExamineRequest, []Examination]("examine-all", healer, farHealer).For(bill.Checks)
+	Time        = endpoint[wire.Empty, int64]("time", gateway, healer, farHealer, admin) // by its own clock, in Unix milliseconds
+	PollGateway = endpoint[GatewayPoll, GatewayState]("poll-gateway", healer)
+	LogCommand  = endpoint[logbook.Entry, wire.Empty]("log-command", admin)
+	SearchLog   = endpoint[logbook.Query, logbook.Found]("search-log", admin)
+	MergeRing   = endpoint[keyring.Ring, MergedRing]("merge-ring", gateway, admin)
+	Status      = endpoint[StatusRequest, report.Status]("status", admin, console)
 
 	// For a gateway that puts the status together. Reach waits so long for the sites that have failed their last probes.
 	// SiteStatusOf passes SiteStatus and Reach on to a site that the caller does not reach.
@@ -109,7 +109,8 @@ var (
 	CensusOf   = endpoint[topology.NodeID, Holdings]("census-of", gateway, healer, farHealer) // one of its site's nodes
 
 	// Kept is answered by a leader, with those of the stripes that its site has in most positions, on whichever nodes.
-	Kept = endpoint[KeptRequest, []stripe.ID]("kept", healer, farHealer)
+	Kept      = endpoint[KeptRequest, []stripe.ID]("kept", healer, farHealer)
+	Reprieves = endpoint[ReprievesRequest, ReprievesPage]("reprieves", healer) // which a standby answers too
 	// VouchOf has a leader put a Vouch to one of its site's nodes. No gateway passes it on, since a stolen one could answer for junk.
 	VouchOf = endpoint[VouchOfRequest, map[stripe.ID]Fingerprint]("vouch-of", healer, farHealer)
 	// Sizes is answered by a leader, with the bytes in one slot of each of its volumes in which the given site has no share.
