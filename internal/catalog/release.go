@@ -15,6 +15,12 @@ import (
 // maxLogged is about the most stripes that one log entry names: 100 kB.
 const maxLogged = 4096
 
+// releasedPages is how many pages of the log one call of Released may read.
+const releasedPages = 8
+
+// entrySkew is far more than a vacancy's date can be ahead of its own entry's. One process reads its clock for both, in that order.
+const entrySkew = 2 * time.Second
+
 const mostUnlogged, mostUnsettled = 16 * maxLogged, 1024
 
 // log returns the operation, if one is needed, that appends r to g's log.
@@ -104,9 +110,18 @@ func (c *Catalog) Released(
 	next := make(Cursor, len(c.groups))
 	copy(next, after)
 	found := make([][]stripe.Ref, len(c.groups))
-	err := c.eachGroup(func(g *group) (err error) {
-		found[g.id], err = g.released(ctx, &next[g.id], before, max(limit/len(c.groups), 1))
-		return err
+	err := c.eachGroup(func(g *group) error {
+		limit := max(limit/len(c.groups), 1)
+		// Most entries of small objects release nothing, and the caller's waits are the same for few stripes as for many.
+		for page := 0; page < releasedPages && len(found[g.id]) < limit; page++ {
+			from := next[g.id]
+			refs, err := g.released(ctx, &next[g.id], before, limit)
+			if err != nil || next[g.id] == from {
+				return err
+			}
+			found[g.id] = append(found[g.id], refs...)
+		}
+		return nil
 	})
 	if err != nil {
 		return nil, after, err
@@ -169,6 +184,10 @@ func (g *group) released(ctx context.Context, at *stripe.Blob, before time.Time,
 		if len(refs)+len(vacated) >= limit {
 			break
 		}
+	}
+	// A reader that is behind would find a stripe vacant at each of its thousand entries, and so it would fall further behind.
+	if reached := at.Time().Add(entrySkew); reached.Before(before) && (seen.more(0) || len(refs)+len(vacated) >= limit) {
+		before = reached
 	}
 	vacant, err := g.vacant(ctx, seen.revision, vacated, before)
 	return append(refs, vacant...), err

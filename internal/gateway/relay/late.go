@@ -98,6 +98,10 @@ func (r *Relay) addDelays(c *topology.Cluster, views map[topology.SiteID]placeme
 		sites = append(sites, names)
 	}
 	r.table.JudgeLatencies(time.Now(), sites)
+	byCalls := r.gateways.Judge(time.Now())
+	for name, p := range r.peers {
+		p.late = byCalls[name]
+	}
 	for id, view := range views {
 		delays := []time.Duration{r.lateBy(ownNodes)}
 		if id != r.Site {
@@ -111,7 +115,7 @@ func (r *Relay) addDelays(c *topology.Cluster, views map[topology.SiteID]placeme
 		if len(delays) == 0 { // its last gateway has only just failed a probe
 			continue
 		}
-		view.Delay = slices.Min(delays).Round(delayStep)
+		view.Delay = max(slices.Min(delays), placement.DiskDelay(views, id)).Round(delayStep)
 		if was := r.views[id].Delay; was == 0 && view.Delay > 0 {
 			r.Log.Warn("a site answers late, so this gateway goes round it where it can", "site", c.Sites[id].Name, "by", view.Delay)
 			r.Silenced()
@@ -122,8 +126,40 @@ func (r *Relay) addDelays(c *topology.Cluster, views map[topology.SiteID]placeme
 
 func (r *Relay) lateBy(peer string) time.Duration { return r.table.Latency(peer).Late(time.Now()) }
 
+// overdue says that a site is late, or that the last probe of one of its gateways was. It takes two for that gateway to be late.
+func (r *Relay) overdue(site topology.SiteID) bool {
+	suspect := func(g *topology.Process) bool { return r.Answers(g.Name) && r.table.Overdue(time.Now(), g.Name) }
+	return r.Health().Delay(site) > 0 || slices.ContainsFunc(r.Cluster().Sites[site].Gateways, suspect)
+}
+
+// GatewayDelay is how late another gateway itself answers, or zero unless it is late.
+func (r *Relay) GatewayDelay(name string) time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if p := r.peers[name]; p != nil && r.Answers(name) {
+		return r.ownDelay(p)
+	}
+	return 0
+}
+
+// ownDelay needs the mutex.
+func (r *Relay) ownDelay(p *peer) time.Duration { return max(r.lateBy(p.Name), p.late) }
+
 // delayThrough is how late another site's nodes answer by way of one of its gateways. It needs the mutex.
-func (r *Relay) delayThrough(p *peer) time.Duration { return r.lateBy(p.Name) + p.view.Delay }
+func (r *Relay) delayThrough(p *peer) time.Duration { return r.ownDelay(p) + p.view.Delay }
+
+// passesOver says that a call has waited for a late gateway as long as it would for a silent one, and that its site has a prompt one.
+func (r *Relay) passesOver(p *peer, waited time.Duration) bool {
+	if waited < r.table.ProbeLimit(time.Now()) {
+		return false
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	prompt := func(g *topology.Process) bool {
+		return r.peers[g.Name] != nil && r.Answers(g.Name) && r.ownDelay(r.peers[g.Name]) == 0
+	}
+	return p.Site != r.Site && r.ownDelay(p) > 0 && slices.ContainsFunc(r.Cluster().Sites[p.Site].Gateways, prompt)
+}
 
 // promptest leaves out the gateways that are noticeably later than the best of them. It needs the mutex.
 func (r *Relay) promptest(among []*peer) []*peer {

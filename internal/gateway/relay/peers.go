@@ -32,8 +32,9 @@ const (
 type peer struct {
 	*topology.Process
 	view   placement.View
-	missed *[]string // of this site's gateways, if it has said
-	calls  int       // under way
+	missed *[]string     // of this site's gateways, if it has said
+	late   time.Duration // as clients' calls and trials find it
+	calls  int           // under way
 	forget context.CancelFunc
 }
 
@@ -45,6 +46,7 @@ func (r *Relay) Run(ctx context.Context) {
 	wg.Go(func() { pace.Every(ctx, time.Second, func() { r.checkReach(ctx) }) })
 	wg.Go(func() { r.keepUntold(ctx) })
 	wg.Go(func() { pace.Every(ctx, probeEvery, func() { r.timeNodes(ctx) }) })
+	wg.Go(func() { pace.Every(ctx, firstLook, func() { r.sendTrials(ctx, &wg) }) })
 	wg.Go(func() { pace.Every(ctx, time.Second, func() { r.checkRoom(ctx) }) })
 	for ctx.Err() == nil {
 		r.waking.note(time.Now())
@@ -102,6 +104,7 @@ func (r *Relay) probe(ctx context.Context, p *peer) {
 		go r.warm(ctx, p.Process)
 	} else if err != nil && answered {
 		r.Log.Warn("another gateway does not answer", "gateway", p.Name, "error", err)
+		r.gateways.Forget(p.Name)
 		r.Silenced()
 	}
 	r.refresh()
@@ -209,10 +212,12 @@ func (r *Relay) call(
 	return err
 }
 
-// begin gives the context of a call, which outlasts the peer's falling silent by extraWait. It needs the mutex.
+// begin gives the context of a call, which outlasts the peer's falling silent, or its being passed over, by extraWait. It needs the mutex.
 func (r *Relay) begin(ctx context.Context, p *peer, extraWait time.Duration) (_ context.Context, end func()) {
 	began := time.Now()
-	ctx, cancel := guard(ctx, func() bool { return r.table.Gone(time.Now(), p.Name, began, extraWait) })
+	ctx, cancel := guard(ctx, func() bool {
+		return r.table.Gone(time.Now(), p.Name, began, extraWait) || r.passesOver(p, time.Since(began)-extraWait)
+	})
 	p.calls++
 	return ctx, func() {
 		r.mu.Lock()
