@@ -50,7 +50,7 @@ var changes = []change{
 	{"internal/catalog", "MinPartBytes", smaller},
 	{"internal/healer/core", "Defaults.RunBytes Defaults.DiskQueue Defaults.ShortMemory Defaults.ShortQueue", smaller},
 	{"internal/healer/core", "Defaults.LeastRun Defaults.LeastEmptied", smaller},
-	{"internal/ledger/archive", "pieceBytes", smaller}, // which must fit in a run
+	{"internal/ledger/archive", "pieceBytes mergedBytes", smaller}, // which must fit in a run
 	{"internal/node", "clientMemory installMemory scrubRun", smaller},
 	{"internal/node/queue", "usualCall", smaller},
 	{"internal/node/queue", "slowPerByte slowestPace", larger},
