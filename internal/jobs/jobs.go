@@ -91,6 +91,7 @@ type Rate struct {
 	Least, Most time.Duration
 	RestRatio   int // times Progress.Busy
 	// BetweenPasses is the rest after a pass, or a step that failed. It doubles for each of those in a row that got nothing done.
+	// After a failure it is at most a minute for each in a row.
 	BetweenPasses time.Duration
 }
 

@@ -52,6 +52,7 @@ type task struct {
 	savedAt  time.Time
 	due      time.Time
 	passRest time.Duration // the last
+	failures int           // in a row
 }
 
 // Owns says whether a shard is this gateway's just now.
@@ -146,13 +147,20 @@ func (w *worker) step(ctx context.Context, s Shard, t *task) {
 	t.due = time.Now().Add(t.advance(p, err, w.job.Rate(), w.Self, w.Now()))
 }
 
+// firstRetry bounds the rest after one failure. A pass of a week has millions of steps, and cannot rest for a day whenever a ledger restarts.
+const firstRetry = time.Minute
+
 // advance takes in a step's outcome, and gives the rest that follows.
 func (t *task) advance(p Progress, failure error, r Rate, gateway string, now time.Time) time.Duration {
 	rest := max(r.afterStep(p.Busy), p.Idle)
+	if failure == nil {
+		t.failures = 0
+	}
 	switch {
 	case failure != nil:
 		t.passRest = r.afterPass(t.passRest, 0)
-		t.Failure, t.FailedAt = failure.Error(), gateway
+		t.Failure, t.FailedAt, t.failures = failure.Error(), gateway, t.failures+1
+		return max(rest, min(t.passRest, time.Duration(t.failures)*firstRetry))
 	case p.Finished:
 		t.passRest = r.afterPass(t.passRest, t.Done+p.Done)
 		t.state = state{Finished: now.UnixMilli()}

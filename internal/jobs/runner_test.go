@@ -206,3 +206,15 @@ func TestAShardRestsAsItsRateSays(t *testing.T) {
 		t.Errorf("after a pass that got something done it rests for %v", rest)
 	}
 }
+
+func TestALongPassGoesOnSoonAfterAFailure(t *testing.T) {
+	var shard task
+	daily, failure := Rate{BetweenPasses: 24 * time.Hour, Most: 24 * time.Hour}, errors.New("no ledger answers")
+	var rests []time.Duration
+	for i, err := range []error{failure, failure, nil, failure, nil} {
+		rests = append(rests, shard.advance(Progress{Finished: i == 4}, err, daily, "one", time.Now()))
+	}
+	if fmt.Sprint(rests) != "[1m0s 2m0s 0s 1m0s 24h0m0s]" {
+		t.Errorf("the rests are %v", rests)
+	}
+}
