@@ -30,7 +30,11 @@ func (g *group) forget(ctx context.Context, since int64, blobs []stripe.Blob, no
 	reads.SetLimit(readsAtOnce)
 	writes.SetLimit(writesAtOnce)
 	send := func(t txn) { writes.Go(func() error { return g.writeOrNote(ctx, &contested, t) }) }
-	for share := range slices.Chunk(blobs, rowsPerWrite) {
+	shares := make([][]stripe.Blob, (len(blobs)+rowsPerWrite-1)/rowsPerWrite)
+	for i, b := range blobs { // packs are made in bursts, and one reader would else get all of those
+		shares[i%len(shares)] = append(shares[i%len(shares)], b)
+	}
+	for _, share := range shares {
 		reads.Go(func() error {
 			c := clearing{send: send}
 			defer c.flush()

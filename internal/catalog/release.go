@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"encoding/hex"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -111,17 +112,9 @@ func (c *Catalog) Released(
 	copy(next, after)
 	found := make([][]stripe.Ref, len(c.groups))
 	err := c.eachGroup(func(g *group) error {
-		limit := max(limit/len(c.groups), 1)
-		// Most entries of small objects release nothing, and the caller's waits are the same for few stripes as for many.
-		for page := 0; page < releasedPages && len(found[g.id]) < limit; page++ {
-			from := next[g.id]
-			refs, err := g.released(ctx, &next[g.id], before, limit)
-			if err != nil || next[g.id] == from {
-				return err
-			}
-			found[g.id] = append(found[g.id], refs...)
-		}
-		return nil
+		refs, err := g.released(ctx, &next[g.id], before, max(limit/len(c.groups), 1))
+		found[g.id] = refs
+		return err
 	})
 	if err != nil {
 		return nil, after, err
@@ -160,35 +153,47 @@ func (c *Catalog) ReleasedAmong(ctx context.Context, ids []stripe.ID, since, bef
 	return named, err
 }
 
+// released reads on until its entries name about limit stripes. Most entries of small objects release nothing, and name the same
+// few stripes again and again. The caller's waits are the same for few stripes as for many, so it may read several pages.
 func (g *group) released(ctx context.Context, at *stripe.Blob, before time.Time, limit int) ([]stripe.Ref, error) {
-	seen, err := g.read(ctx, local, span{from: after(blobKey(logSpace, *at)), to: timeKey(logSpace, before), limit: limit})
-	if err != nil {
-		return nil, err
-	}
 	var refs []stripe.Ref
-	var vacated []stripe.Extent
-	for _, kv := range seen.all(0) {
-		r, _ := decode[logRecord](kv.Value) // what an unreadable record would have named, an audit finds
-		refs, vacated = append(refs, r.Refs...), append(vacated, r.Vacated...)
-		if r.Upload != "" {
-			err := g.walk(ctx, seen.revision, under(partSpace+r.Upload), func(kv *keyValue) error {
-				p, _ := decodePart(kv)
-				refs = append(refs, stripe.RefsOf(p.Extents)...)
-				return nil
-			})
-			if err != nil {
-				return nil, err
-			}
+	var revision int64
+	vacated := make(map[stripe.ID]stripe.Extent)
+	full := func() bool { return len(refs)+len(vacated) >= limit }
+	more := true
+	for page := 0; more && !full() && page < releasedPages; page++ {
+		seen, err := g.read(ctx, local, span{from: after(blobKey(logSpace, *at)), to: timeKey(logSpace, before), limit: limit})
+		if err != nil {
+			return nil, err
 		}
-		*at = blobOf(kv.Key)
-		if len(refs)+len(vacated) >= limit {
-			break
+		more, revision = seen.more(0), max(revision, seen.revision)
+		for _, kv := range seen.all(0) {
+			if full() {
+				more = true
+				break
+			}
+			r, _ := decode[logRecord](kv.Value) // what an unreadable record would have named, an audit finds
+			refs = append(refs, r.Refs...)
+			for _, e := range r.Vacated {
+				vacated[e.Stripe] = e
+			}
+			if r.Upload != "" {
+				err := g.walk(ctx, seen.revision, under(partSpace+r.Upload), func(kv *keyValue) error {
+					p, _ := decodePart(kv)
+					refs = append(refs, stripe.RefsOf(p.Extents)...)
+					return nil
+				})
+				if err != nil {
+					return nil, err
+				}
+			}
+			*at = blobOf(kv.Key)
 		}
 	}
 	// A reader that is behind would find a stripe vacant at each of its thousand entries, and so it would fall further behind.
-	if reached := at.Time().Add(entrySkew); reached.Before(before) && (seen.more(0) || len(refs)+len(vacated) >= limit) {
+	if reached := at.Time().Add(entrySkew); more && reached.Before(before) {
 		before = reached
 	}
-	vacant, err := g.vacant(ctx, seen.revision, vacated, before)
+	vacant, err := g.vacant(ctx, revision, slices.Collect(maps.Values(vacated)), before)
 	return append(refs, vacant...), err
 }

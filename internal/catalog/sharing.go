@@ -102,10 +102,9 @@ func (c *Catalog) Vacate(ctx context.Context, runs []stripe.Extent, wait time.Du
 	return c.groups[b.Group()].writeAll(ctx, ops)
 }
 
-// vacant gives those of some runs' stripes of which every run was given up before a time.
+// vacant takes one run of each of some stripes, and gives those stripes of which every run was given up before a time.
 func (g *group) vacant(ctx context.Context, since int64, runs []stripe.Extent, before time.Time) (refs []stripe.Ref, _ error) {
 	slices.SortFunc(runs, func(a, b stripe.Extent) int { return a.Stripe.Compare(b.Stripe) })
-	runs = slices.CompactFunc(runs, func(a, b stripe.Extent) bool { return a.Stripe == b.Stripe })
 	// Nearly every scattered delete leaves its pack in use, and the ledger's count shows that without sending the rows.
 	runs, err := g.keepByVacancies(ctx, since, runs, 1, func(e stripe.Extent, _ []*keyValue, count int64) bool {
 		return count >= int64(e.Sharers)
@@ -127,7 +126,7 @@ func (g *group) vacant(ctx context.Context, since int64, runs []stripe.Extent, b
 func (g *group) keepByVacancies(
 	ctx context.Context, since int64, runs []stripe.Extent, limit int, keep func(_ stripe.Extent, vacancies []*keyValue, count int64) bool,
 ) ([]stripe.Extent, error) {
-	chunks := slices.Collect(slices.Chunk(runs, packsPerCall))
+	chunks := inCalls(runs)
 	kept := make([][]stripe.Extent, len(chunks))
 	var all errgroup.Group
 	all.SetLimit(readsAtOnce)
@@ -152,6 +151,18 @@ func (g *group) keepByVacancies(
 	}
 	err := all.Wait()
 	return slices.Concat(kept...), err
+}
+
+// inCalls cuts runs into as many as one call may read the vacancies of. Most stripes of copies have only a few.
+func inCalls(runs []stripe.Extent) (calls [][]stripe.Extent) {
+	for len(runs) > 0 {
+		n, rows := 1, int(runs[0].Sharers)
+		for ; n < min(len(runs), spansPerCall) && rows+int(runs[n].Sharers) <= packsPerCall*stripe.MaxSharers; n++ {
+			rows += int(runs[n].Sharers)
+		}
+		calls, runs = append(calls, runs[:n]), runs[n:]
+	}
+	return calls
 }
 
 // forgetVacancies deletes those of the blob's dead stripes. Objects share only one of a blob's first attempts.
