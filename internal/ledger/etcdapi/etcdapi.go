@@ -8,7 +8,6 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -35,19 +34,11 @@ type server struct {
 	pb.UnimplementedWatchServer
 	ledger Ledger
 	reads  pace.Intake
-	bulk   chan struct{} // the bulk reads that are running
 }
-
-// A bulk read looks up so many keys that it keeps a processor for milliseconds. The background jobs send dozens at once. If those took
-// every processor, each step of applying the log would queue behind them, and so would all that waits for the log.
-const (
-	leastBulkOps      = 32
-	processorsPerBulk = 3
-)
 
 // Register adds the three services to a gRPC server.
 func Register(to grpc.ServiceRegistrar, l Ledger) {
-	s := &server{ledger: l, bulk: make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/processorsPerBulk))}
+	s := &server{ledger: l}
 	pb.RegisterKVServer(to, s)
 	pb.RegisterLeaseServer(to, s)
 	pb.RegisterWatchServer(to, s)
@@ -82,28 +73,16 @@ func (s *server) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnRespon
 			return nil, err
 		}
 	}
-	answer, shows, err := s.show(ctx, store, request, class != kv.Linearizable && len(request.GetSuccess()) >= leastBulkOps)
+	ticket, admitted := s.reads.Enter()
+	if !admitted {
+		return nil, rpctypes.ErrGRPCRequestTooManyRequests
+	}
+	answer, shows, err := store.Show(request)
+	s.reads.Leave(ticket)
 	if err == nil && shows > 0 {
 		err = s.ledger.AwaitSafe(ctx, shows)
 	}
 	return answer, err
-}
-
-func (s *server) show(ctx context.Context, store *kv.Store, request *pb.TxnRequest, bulk bool) (_ *pb.TxnResponse, shows uint64, _ error) {
-	if bulk {
-		select {
-		case s.bulk <- struct{}{}:
-			defer func() { <-s.bulk }()
-		case <-ctx.Done():
-			return nil, 0, ctx.Err()
-		}
-	}
-	ticket, admitted := s.reads.Enter()
-	if !admitted {
-		return nil, 0, rpctypes.ErrGRPCRequestTooManyRequests
-	}
-	defer s.reads.Leave(ticket)
-	return store.Show(request)
 }
 
 func (s *server) alone(ctx context.Context, op *pb.RequestOp) (*pb.ResponseOp, error) {
