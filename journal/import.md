@@ -19,6 +19,10 @@ The two listings are walked side by side, so a key that is done costs no call. A
 
 That listing may be hours old when a key's turn comes. `If-Match` would not do as the guard: a client may write the same bytes with other headers, and a delete marker has no ETag. So each change names the hash that it must follow, and the commit checks it. The same check makes a lost answer, and two runs at once, harmless.
 
+At first any hash that the source did not list was taken for a version that had been overwritten there. So importing a second bucket into the same one erased the first's objects of the same names. A copy now also has a hash of its server and bucket, which counts only in that case, so that a server's other name does no harm elsewhere.
+
+At first, too, tags and locks were taken from the headers of the GET. S3 leaves those out if the key may not read them, so locked versions arrived unlocked, with no error. Each is now asked for by itself, at one more request a version, or three in a bucket with Object Lock.
+
 ## Proof
 
 A whole object goes with its ETag as `Content-MD5`, so the gateway refuses other bytes. A multipart one is cut where `HEAD ?partNumber` says, and is completed only if its parts' MD5s give the ETag. The command itself hashes nothing and keeps no object in memory. Guessing a part's size where the source does not tell it was not built.

@@ -11,8 +11,9 @@ import (
 //
 // Its date is only shown. Restores, lifecycle rules, locks and undelete go by Modified, which is when the copy arrived.
 type Imported struct {
-	Date int64  `cbor:"1,keyasint"` // in Unix milliseconds
-	Mark uint64 `cbor:"2,keyasint"` // tells the original from its key's other versions, and is not zero
+	Date   int64  `cbor:"1,keyasint"` // in Unix milliseconds
+	Mark   uint64 `cbor:"2,keyasint"` // tells the original from its key's other versions, and is not zero
+	Source uint64 `cbor:"3,keyasint"` // tells its server and bucket from others
 }
 
 // Import is one step of an import: a version or a delete marker, and what it must follow.
@@ -24,13 +25,13 @@ type Import struct {
 // ImportHeader carries an Import to a gateway. It begins with x-amz, so that one which does not know it refuses the change.
 const ImportHeader = "X-Amz-Regrow-Import"
 
-const importFormat = "%d %x %x"
+const importFormat = "%d %x %x %x"
 
-func (i Import) String() string { return fmt.Sprintf(importFormat, i.Date, i.Mark, i.After) }
+func (i Import) String() string { return fmt.Sprintf(importFormat, i.Date, i.Mark, i.Source, i.After) }
 
 // ParseImport undoes String.
 func ParseImport(text string) (i Import, _ error) {
-	if _, err := fmt.Sscanf(text, importFormat, &i.Date, &i.Mark, &i.After); err != nil || i.Mark == 0 {
+	if _, err := fmt.Sscanf(text, importFormat, &i.Date, &i.Mark, &i.Source, &i.After); err != nil || i.Mark == 0 {
 		return Import{}, fmt.Errorf("%w: %s is malformed", ErrInvalid, ImportHeader)
 	}
 	return i, nil

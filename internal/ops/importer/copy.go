@@ -91,8 +91,7 @@ func (t transfer) whole(ctx context.Context, sum []byte) (byETag bool, _ error) 
 				return err
 			}
 		}
-		count, _ := strconv.Atoi(from.Get("X-Amz-Tagging-Count"))
-		kept, err := t.properties(ctx, from, count > 0)
+		kept, err := t.Source.properties(ctx, t.version, from)
 		if err != nil {
 			return err
 		}
@@ -193,7 +192,7 @@ func evenParts(size int64) (spans []span) {
 }
 
 func (t transfer) begin(ctx context.Context, from http.Header) (upload *string, _ error) {
-	kept, err := t.properties(ctx, from, true) // a HEAD need not count the tags
+	kept, err := t.Source.properties(ctx, t.version, from)
 	if err != nil {
 		return nil, err
 	}
@@ -321,34 +320,6 @@ func refusalIn(err error) error {
 		return nil // from a load balancer
 	}
 	return fmt.Errorf("the archive answered %s: %s", told.ErrorCode(), told.ErrorMessage())
-}
-
-var contentHeaders = []string{"Content-Type", "Content-Encoding", "Content-Disposition", "Content-Language", "Cache-Control", "Expires"}
-
-// properties gives the headers with which a new version gets those of the source's.
-func (t transfer) properties(ctx context.Context, from http.Header, mayHaveTags bool) (http.Header, error) {
-	kept := http.Header{}
-	for name, values := range from {
-		if slices.Contains(contentHeaders, name) || strings.HasPrefix(name, "X-Amz-Meta-") {
-			kept.Set(name, strings.Join(values, ","))
-		}
-	}
-	const mode, until, hold = "X-Amz-Object-Lock-Mode", "X-Amz-Object-Lock-Retain-Until-Date", "X-Amz-Object-Lock-Legal-Hold"
-	if date, err := time.Parse(time.RFC3339, from.Get(until)); from.Get(mode) != "" && (err != nil || date.After(time.Now())) {
-		kept.Set(mode, from.Get(mode))
-		kept.Set(until, from.Get(until))
-	}
-	if from.Get(hold) == string(types.ObjectLockLegalHoldStatusOn) {
-		kept.Set(hold, from.Get(hold))
-	}
-	if !mayHaveTags {
-		return kept, nil
-	}
-	tags, err := t.Source.tags(ctx, t.version)
-	if tags != "" {
-		kept.Set("X-Amz-Tagging", tags)
-	}
-	return kept, err
 }
 
 // checksumOf gives the header of a version's checksum, if it has one.

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -101,7 +102,7 @@ func (j *Job) Run(ctx context.Context, c *catalog.Catalog) error {
 	keys, working := errgroup.WithContext(ctx)
 	keys.SetLimit(keysAtOnce)
 	here := &cursor{catalog: c, bucket: j.Bucket, prefix: j.Prefix, passed: func(o *catalog.Object) {
-		if o.Headers.Imported.Mark != 0 && !o.DeleteMarker {
+		if o.Headers.Imported.Source == j.Source.mark() && !o.DeleteMarker {
 			keys.Go(func() error { return j.checkGone(working, o.Key) })
 		}
 	}}
@@ -139,7 +140,7 @@ func (j *Job) prepareBucket(ctx context.Context, c *catalog.Catalog) error {
 
 // importKey copies the versions that are missing, and stops at the first that fails, since their order must hold.
 func (j *Job) importKey(ctx context.Context, c *catalog.Catalog, source []version, newest *catalog.Object) error {
-	todo, err := missing(source, newest)
+	todo, err := missing(source, j.Source.mark(), newest)
 	if err == nil && len(todo) == 0 {
 		j.note(func(r *Report) { r.Unchanged++ })
 	}
@@ -148,14 +149,14 @@ func (j *Job) importKey(ctx context.Context, c *catalog.Catalog, source []versio
 		after = newest.Headers.Imported.Mark
 	}
 	for err == nil && len(todo) > 0 {
-		t := transfer{j, todo[0], catalog.Import{Imported: todo[0].imported(), After: after}}
+		t := transfer{j, todo[0], catalog.Import{Imported: todo[0].imported(j.Source.mark()), After: after}}
 		var byETag bool
 		byETag, err = t.run(ctx)
 		if errors.Is(err, errOvertook) { // by a client, another run, or our own try whose answer was lost
 			newest, err = newestOf(ctx, c, j.Bucket, t.Key)
 			if err == nil && newest == nil || err == nil && newest.Headers.Imported.Mark == after && after != 0 {
 				return errOvertook
-			} else if err == nil && newest.Headers.Imported != t.step.Imported {
+			} else if err == nil && newest.Headers.Imported.Mark != t.step.Mark {
 				return j.importKey(ctx, c, source, newest)
 			}
 		}
@@ -191,7 +192,7 @@ func (j *Job) settle(ctx context.Context, key string, outcome error) error {
 		r.NewerHere, r.NewerKeys = r.NewerHere+1, listed(r.NewerKeys, key)
 	default:
 		r.Failed, r.Failures = r.Failed+1, listed(r.Failures, Problem{key, outcome.Error()})
-		if outcome != errConflict && outcome != errWentBack && outcome != errSpoilt {
+		if !slices.Contains([]error{errConflict, errElsewhere, errWentBack, errSpoilt}, outcome) {
 			j.failures++
 		}
 	}

@@ -85,7 +85,7 @@ func TestVersionsComeOldestFirstWhereverPagesEnd(t *testing.T) {
 func TestOnlyWhatFollowsTheLastImportIsMissing(t *testing.T) {
 	source := history("k", "v1@10 m2@20 v3@20")
 	copyOf := func(text string) *catalog.Object {
-		return &catalog.Object{Modified: time.Unix(99, 0), Headers: catalog.Headers{Imported: history("k", text)[0].imported()}}
+		return &catalog.Object{Modified: time.Unix(99, 0), Headers: catalog.Headers{Imported: history("k", text)[0].imported(1)}}
 	}
 	for name, c := range map[string]struct {
 		here *catalog.Object
@@ -97,10 +97,12 @@ func TestOnlyWhatFollowsTheLastImportIsMissing(t *testing.T) {
 		"done":                       {copyOf("v3@20"), "", nil},
 		"erased there, and followed": {copyOf("v9@15"), "m2 v3", nil},
 		"erased there":               {copyOf("v9@30"), "", errWentBack},
+		"of another source":          {&catalog.Object{Headers: catalog.Headers{Imported: history("k", "v9@15")[0].imported(2)}}, "", errElsewhere},
+		"by another URL":             {&catalog.Object{Headers: catalog.Headers{Imported: source[0].imported(2)}}, "m2 v3", nil},
 		"written here since":         {&catalog.Object{Modified: time.Unix(21, 0)}, "", errNewerHere},
 		"written here before":        {&catalog.Object{Modified: time.Unix(19, 0)}, "", errConflict},
 	} {
-		if got, err := missing(source, c.here); ids(got) != c.want || err != c.err {
+		if got, err := missing(source, 1, c.here); ids(got) != c.want || err != c.err {
 			t.Errorf("%s: got %q, %v", name, ids(got), err)
 		}
 	}

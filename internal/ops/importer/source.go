@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -63,6 +64,11 @@ func (e *sourceError) passes() bool {
 func hasStatus(err error, status int) bool {
 	refusal, ok := errors.AsType[*sourceError](err)
 	return ok && refusal.status == status
+}
+
+func hasCode(err error, codes ...string) bool {
+	refusal, ok := errors.AsType[*sourceError](err)
+	return ok && slices.Contains(codes, refusal.Code)
 }
 
 // retry calls try again, after growing pauses, while its error may pass.
@@ -228,20 +234,4 @@ func (s *Source) get(ctx context.Context, v version, sp span) (*http.Response, e
 		return nil, &sourceError{status: answer.StatusCode, Message: fmt.Sprintf("with %d bytes in the place of %d from %d", answer.ContentLength, sp.length, sp.offset)}
 	}
 	return answer, err
-}
-
-// tags gives them as x-amz-tagging has them.
-func (s *Source) tags(ctx context.Context, v version) (string, error) {
-	var tagging struct {
-		Tags []struct{ Key, Value string } `xml:"TagSet>Tag"`
-	}
-	query, tags := v.query(), url.Values{}
-	query.Set("tagging", "")
-	if err := s.document(ctx, v.Key, query, &tagging); err != nil && !hasStatus(err, http.StatusNotImplemented) {
-		return "", fmt.Errorf("cannot read its tags: %w", err)
-	}
-	for _, t := range tagging.Tags {
-		tags.Set(t.Key, t.Value)
-	}
-	return tags.Encode(), nil
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -98,6 +99,15 @@ func TestABucketIsImportedFromMinIOWithItsHistory(t *testing.T) {
 	script, err := filepath.Abs("testdata/boto3_import.py")
 	x.Must(err)
 	x.run(nil, "python3", script, "fill", minio, "old")
+
+	hiding := x.spoiling(minio, func(r *http.Response) bool { // as from a key that may not read retentions
+		maps.DeleteFunc(r.Header, func(name string, _ []string) bool { return strings.HasPrefix(name, "X-Amz-Object-Lock") })
+		if r.Request.URL.Query().Has("retention") {
+			r.StatusCode = http.StatusForbidden
+		}
+		return false
+	})
+	x.imports("old", hiding, "versions 0 markers 0 unchanged 0 newer [] gone [] failed [a b+c/50% ü&=.txt deleted empty folder/ locked page scene]")
 
 	spoilt := x.spoiling(minio, func(r *http.Response) bool {
 		return strings.HasSuffix(r.Request.URL.Path, "/page") || strings.HasPrefix(r.Header.Get("Content-Range"), "bytes 5242881-")
