@@ -23,6 +23,8 @@
 //	q bucket blob        the queue of stripes that packing has yet to look at
 //	t bucket blob        the queue of packs that have left that one, and have lost objects since
 //	l blob               the log of released stripes, by time
+//	K blob offset date   a lock that a version was given after it was written
+//	X date blob offset   the same by its date, unless it is a hold
 //	e target 0 blob      an event that waits for its webhook
 //	E target             a gap: some of its events were dropped
 //	b bucket             this group's copy of the bucket's record
@@ -33,7 +35,7 @@
 //	M                    the operators' settings of the cluster map (group 0)
 //	N second time        some key was changed under a date in this second. Each change removes the earlier seconds
 //	N turn hash          the round that the writers of a hot key are in, or in which an upload is being ended
-//	N blind hash         the name of a hot key that a PUT has overwritten without a condition
+//	N blind hash         a hot key that a PUT has overwritten without a condition, and the revision which that had seen
 //	N deleted hash       a cell: the date of the last delete of any key with this hash of two bytes
 //	N refused hash       a cell for the aborts, and for the writes that were stored and then refused
 //	N gone hash          a key's own mark: the date of its last delete, abort or refusal
@@ -43,6 +45,7 @@
 //	N ended id           an access key that was revoked, and whose changes no longer apply
 //	N separated          every object that was set aside has references of its own
 //	N marks              the date since which the cells have every mark, if some were lost
+//	N lost date          the stripes from then until the date in the value may lack vacancies
 //	h lease              a Hold
 //	g                    the stamp: which group of how many this is
 //

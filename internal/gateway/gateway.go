@@ -94,6 +94,7 @@ type Gateway struct {
 	encrypting atomic.Bool // old data, as an operator has asked
 	leaders    failover.Sticky
 	saved      atomic.Pointer[report.Totals] // the totals that were last made durable for a status
+	lastBilled sync.Map                      // by site, the bill.Causes that it last gave for one
 }
 
 // New puts a gateway together.
@@ -162,7 +163,7 @@ func New(c Config) *Gateway {
 	protocol.Pack.HandleApart(g.server, m.Packs, g.archive.ServePack) // the packer has made room for each
 	protocol.Wanted.Handle(g.server, g.serveWanted)
 	protocol.Examine.Handle(g.server, g.doomed.Examine)
-	protocol.ExamineReleased.Handle(g.server, g.doomed.ExamineReleased)
+	protocol.ExamineAll.Handle(g.server, g.doomed.ExamineAll)
 	protocol.MergeRing.Handle(g.server, c.Ring.Serve)
 	protocol.Status.Handle(g.server, g.status)
 	protocol.Reach.Handle(g.server, g.serveReach)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/grey"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -18,7 +19,8 @@ var brief = grey.Options{Rate: 60, Before: 4 * time.Second, During: 10 * time.Se
 // The first ledger stores the log, through the first gateway of site a.
 func TestClientsFeelOneSlowPartForThreeSecondsAtMost(t *testing.T) {
 	t.Parallel()
-	for _, row := range []string{"site-late=450ms", "nodes-late=1500ms", "gateway-late=600ms@a", "ledger-late=350ms", "site-flaps"} {
+	for _, row := range []string{"site-late=450ms", "nodes-late=1500ms", "gateway-late=600ms@a", "ledger-late=350ms", "site-flaps", "ledger-starved",
+		"node-narrow=20KB", "site-disks-slow=12", "gateway-narrow=100KB@a"} {
 		t.Run(row, func(t *testing.T) {
 			labtest.Simulate(t, smallLab, func(t *testing.T, c *labtest.Cluster) {
 				if misses := measure(t, c, brief, row).Misses(); misses != nil {
@@ -67,4 +69,28 @@ func TestADistantSiteIsNotLate(t *testing.T) {
 
 func has(s *report.Status, kind, subject string) bool {
 	return slices.ContainsFunc(s.Problems, func(p report.Problem) bool { return string(p.Kind) == kind && p.Subject == subject })
+}
+
+func TestTheStatussBillDoesNotFallWhileASiteIsCutOff(t *testing.T) {
+	labtest.Simulate(t, fixture.TinySites, func(t *testing.T, c *labtest.Cluster) {
+		c.Must(c.At("d")[0].Put(t.Context(), load.Object{Key: "scene", Size: 5e6}))
+		time.Sleep(5 * time.Second)
+		before := c.Status().Billed.Total()
+		c.Lab("cut", "d")
+		time.Sleep(5 * time.Second)
+		if after := c.Status().Billed.Total(); after < before {
+			t.Errorf("it has fallen from %d bytes to %d", before, after)
+		}
+	})
+}
+
+// A write takes a disk several times as long as a read, and each site's healer sees that change at another moment.
+func TestABurstOfLargeWritesMakesNoSiteLate(t *testing.T) {
+	labtest.Simulate(t, smallLab, func(t *testing.T, c *labtest.Cluster) {
+		c.Fill(96e6, load.Sizes{Large: 4e6})
+		time.Sleep(2 * time.Second)
+		if n := c.Logged("a site answers late"); n > 0 {
+			t.Errorf("a site was found late %d times", n)
+		}
+	})
 }
