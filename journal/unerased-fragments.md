@@ -24,3 +24,10 @@ That was found by reading, and fits all that the run left. The run itself was no
 **The fix.** The map is not behind if it has given out a later id. Such a slot now goes into quarantine, and the status counts it. After the grace period its stripes are erased like any that nothing refers to, so a live or write-once one stays. If several of the site's nodes have the volume, it waits for `regrow reclaim resume`, since it may be of lost objects that the status cannot name.
 
 Keeping such a volume in the restored map was the other way. But then one node could fill the map.
+
+## A second way
+
+In `churn`, with seed 7123 and no restore, the target of a stopped repair kept its whole slot for 300 s. The state was gone before it could be read, so this cause is likely and not shown.
+
+The slot had the copy of a write-once stripe that had lost a race, and that the holders then erased after its warning. What the slot had left got a reprieve of its own, by silence. The gateways still had the stripe's labels in memory and called it a suspect again, so it waited for an operator and held up the slot.
+A gateway that read it anew would have found it torn. For silence they now do (`TestWhatIsLeftOfAnErasedSuspectAwaitsNoOperator`).

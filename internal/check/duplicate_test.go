@@ -125,6 +125,24 @@ func TestWriteOnceGarbageIsSilentOnlyIfItsKeyHasAProtectedCopy(t *testing.T) {
 	}
 }
 
+func TestWhatIsLeftOfAnErasedSuspectAwaitsNoOperator(t *testing.T) {
+	w, s, erased := start(t), make(shelf), false
+	e := s.write("refused", "abc")[0]
+	d := NewDoomed(w.Checker, func(ctx context.Context, q protocol.QuarantinedStripe, _ ...uint32) ([]stripe.Labelled, error) {
+		if erased {
+			return nil, stripe.ErrUnreadable
+		}
+		return s.Labels(ctx, q)
+	}, s)
+	for _, want := range []protocol.Finding{protocol.Unexplained, protocol.Harmless} {
+		if found, err := d.Examine(t.Context(), &protocol.QuarantinedStripe{Ref: e.Ref()}); err != nil || found.Finding != want {
+			t.Errorf("if erased is %t, a healer is told %+v: %v", erased, found, err)
+		}
+		w.lose(e.Stripe)
+		erased = true
+	}
+}
+
 func TestAnAbortedPartIsLookedForWhereItsBytesBelong(t *testing.T) {
 	write := func(part int, size uint32) catalog.Write {
 		return catalog.Write{Part: part, Extents: []stripe.Extent{{Length: size}}}

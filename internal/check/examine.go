@@ -126,7 +126,13 @@ func (d *Doomed) examine(ctx context.Context, all []*hearing, released bool) err
 		return nil
 	}
 	seen := new(digests)
-	eachAtOnce(all, examinedAtOnce, func(h *hearing) { h.read = d.readWhole(ctx, h.QuarantinedStripe, seen) })
+	eachAtOnce(all, examinedAtOnce, func(h *hearing) {
+		// Silence may be about what a node has kept of a stripe that was erased since it was read, after its warning.
+		if last, _ := d.read.Peek(h.QuarantinedStripe); !released && last.failed.IsZero() {
+			d.read.Remove(h.QuarantinedStripe)
+		}
+		h.read = d.readWhole(ctx, h.QuarantinedStripe, seen)
+	})
 	var runs []run
 	of := make(map[stripe.Ref][]*hearing) // several only if a healer has given several lengths
 	for _, h := range all {
