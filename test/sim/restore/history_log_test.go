@@ -7,10 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/catalog"
-	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
@@ -150,7 +147,10 @@ func (p *plot) secondBackup() {
 func (p *plot) loadBackup(file string) {
 	p.stop("destroy", p.names("ledger")...)
 	time.Sleep(5 * time.Second) // for any segment that is under way
-	fixture.FreeAsHealers(p.t, p.c, func(id stripe.ID, _ topology.SiteID, _ code.Position) bool { return id.Ledger() })
+	for astray := 1; astray > 0; time.Sleep(time.Second) { // a move may be copying them
+		astray = fixture.FreeTheLog(p.t, p.c)
+		p.c.Note("%d of the log's fragments were on other nodes than their holders", astray)
+	}
 	_, err := fixture.LoadBackup(p.t, p.c, file)
 	p.c.Must(err)
 	p.mend()
