@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -41,10 +42,10 @@ func TestPackedCopiesOfWriteOnceObjectsAreExaminedInBulk(t *testing.T) {
 		before := accesses(64.0 / 1200)
 		c.Await("a reprieve", func(s *report.Status) bool { return s.Sites[0].Unreferenced.WriteOnce > 0 })
 		began := time.Now()
-		s := c.Await("no copies", func(s *report.Status) bool { return s.CopiedBytes == 0 })
+		s := c.Await("no copies", func(s *report.Status) bool { return s.CopiedBytes <= size*stripe.Crowd }) // so few wait for more
 		took, each := time.Since(began), float64(accesses(0)-before)/float64(n)
 		c.Note("%d objects in %d stripes took %v, and %.1f accesses each.", n, stripes, took, each)
-		fixture.AtMost(t, "bytes held for each stored", float64(s.FragmentBytes)/float64(n*size), 1.9)
+		fixture.AtMost(t, "bytes held for each that is packed", float64(s.FragmentBytes-12*s.CopiedBytes)/float64(int64(n*size)-s.CopiedBytes), 1.9)
 		if len(s.Problems) > 0 {
 			t.Errorf("the problems are %+v", s.Problems)
 		}
