@@ -70,8 +70,11 @@ These twelve decisions shape the rest. In this order they take about two hours.
 | [versions-in-s3](versions-in-s3.md) | Only a bucket's owner erases a version. `undelete` removes markers where that is enough, and otherwise copies through S3. |
 | [versions-checked](versions-checked.md) | The outside check judges each key as a stack of versions. Its runs are listed. |
 | [s3-tests](s3-tests.md) | Which of Ceph's s3-tests pass, and why the others are left to fail. |
+| [site-out](site-out.md) | With a site out, a serpentine code, short turns and a scrub that gives way let the disks carry more of the peak. |
+| [heal-on-machines](heal-on-machines.md) | Whether real processors and networks carry a rack's heal. |
 | [shared-syncs](shared-syncs.md) | Writes go to a few volumes at a time, and are committed in rounds. |
 | [small-objects](small-objects.md) | Small objects are kept as whole copies, because coding them used most of the disks' time. |
+| [crowds](crowds.md) | In a busy bucket, chunks wait for a crowd and are coded at once, which saves a third of their bytes between sites. |
 | [packing](packing.md) | Small objects begin as copies, and are packed into large stripes, which are freed only when each of them is on record as gone. |
 | [small-put](small-put.md) | A small PUT takes about 3.5 round trips between sites. Three are the protocol's, and most of the rest is syncs that cannot be skipped. |
 | [parts](parts.md) | The parts of an upload that arrive together share one stripe. |
@@ -88,7 +91,7 @@ These twelve decisions shape the rest. In this order they take about two hours.
 | [overload](overload.md) | A gateway refuses excess requests at once, and admits as many as can finish in their usual time. |
 | [slow-peers](slow-peers.md) | One estimate of each peer's delay, from probes that need no disk, sends reads, writes and the log round late sites, gateways and ledgers. |
 | [recoding](recoding.md) | What was written on three sites during an outage is copied to four, one write at a time. |
-| [hot-keys](hot-keys.md) | A PUT that loses a race to another plain PUT counts as made just before it, and needs no second try. |
+| [hot-keys](hot-keys.md) | A PUT that loses a race to another plain PUT counts as made just before it, if that was still wanted. So none needs a third try. |
 
 ## Repair
 
@@ -209,6 +212,7 @@ These twelve decisions shape the rest. In this order they take about two hours.
 | entry | decision |
 |---|---|
 | [promise-checks](promise-checks.md) | Someone who did not write the code checks what clients saw against the promises. Every run is listed. |
+| [steady-hour](steady-hour.md) | The target's writes, deletes and reads for an hour on a billion records, and the ceilings that this showed. |
 | [steady-load](steady-load.md) | What levels off in half an hour of overwrites and deletes, and the worst day on 1,200 nodes. |
 | [changed-tests](changed-tests.md) | Every change to what a test demands, with a second person's verdict on it. |
 | [tests-put-back](tests-put-back.md) | Tests that had been loosened have their limits and their faults again. Three limits on speed stay loose. |
@@ -458,7 +462,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [lost-site-has-no-problem](bug-lost-site-has-no-problem.md) | fixed | A lost site had no problem of its own in the status's JSON. |
 | [cached-reads-hide-a-hung-disk](bug-cached-reads-hide-a-hung-disk.md) | fixed | Reads from the page cache can hide a hung disk for a minute. |
 | [other-calls-hide-a-hung-one](bug-other-calls-hide-a-hung-one.md) | fixed | A disk that still read could hide a hung write for a minute. |
-| [writes-hide-a-hung-read](bug-writes-hide-a-hung-read.md) | open | A disk that still writes and reads hides one hung read for a minute. |
+| [writes-hide-a-hung-read](bug-writes-hide-a-hung-read.md) | fixed | A disk that still writes and reads hides one hung read for a minute. |
 | [new-leader-pays-twice](bug-new-leader-pays-twice.md) | fixed | A restart of the leading healer makes a site's rebuild send more than its plan. |
 | [site-is-rebuilt-piecemeal](bug-site-is-rebuilt-piecemeal.md) | fixed | A site whose empty nodes started one by one cost more than its plan. |
 | [removed-gateway-leaves-no-gap](bug-removed-gateway-leaves-no-gap.md) | fixed | A search of the access log did not say that a removed gateway's entries are missing. |
@@ -810,7 +814,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [late-ledger-fails-its-sites-changes](bug-late-ledger-fails-its-sites-changes.md) | open | A ledger that answers half a second late fails some changes in its site. |
 | [late-site-slows-all-writes](bug-late-site-slows-all-writes.md) | open | A site that answers late slows writes in every site. |
 | [cut-link-holds-a-write](bug-cut-link-holds-a-write.md) | open | A cut link holds a write for 5 s. |
-| [own-etcds-hung-member-keeps-clients](bug-own-etcds-hung-member-keeps-clients.md) | open | A hung member of the user's own etcd keeps its clients. |
+| [own-etcds-hung-member-keeps-clients](bug-own-etcds-hung-member-keeps-clients.md) | fixed | A hung member of the user's own etcd keeps its clients. |
 | [healthy-outlasts-a-cut](bug-healthy-outlasts-a-cut.md) | fixed | The console says "Healthy" for seconds after a site is cut off. |
 | [stored-counts-failed-uploads](bug-stored-counts-failed-uploads.md) | fixed | "Stored" counts uploads that failed. |
 | [console-misleads](bug-console-misleads.md) | fixed | The console drew a thin margin in green, advised starting processes that ran, and hid warnings on a phone. |

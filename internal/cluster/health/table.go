@@ -16,6 +16,7 @@ const (
 	LargeRead
 	Run     // a read for repair, which queues behind clients by design
 	Segment // a write of the ledgers' log, to all the holders of a volume
+	Lookup  // of single keys in a ledger
 	calls
 )
 
@@ -24,6 +25,7 @@ var patience = [calls]struct{ least, most time.Duration }{
 	SmallRead: {60 * time.Millisecond, 6 * time.Second},
 	LargeRead: {150 * time.Millisecond, 15 * time.Second},
 	Run:       {10 * time.Second, 15 * time.Minute},
+	Lookup:    {100 * time.Millisecond, 6 * time.Second},
 	Segment:   {100 * time.Millisecond, 6 * time.Second},
 }
 
@@ -56,7 +58,6 @@ type Table struct {
 type record struct {
 	lateAt, failedAt time.Time // its last call that ended so
 
-	worst            worst
 	latency          Latency
 	answers, probing bool
 	askedAt, heardAt time.Time // when the last probe began, and when the last one ended
@@ -100,18 +101,23 @@ func (t *Table) Patience(kind Call) time.Duration {
 
 // ProbeLimit is how long a peer may take to answer a question that needs no disk, and its disk to finish any call.
 func (t *Table) ProbeLimit(now time.Time) time.Duration {
+	return absentAfter(t.noise(now), LeastProbeLimit)
+}
+
+// noise is the median of the worst delays of the peers that were lately probed.
+func (t *Table) noise(now time.Time) time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if now.Sub(t.judgedAt) >= probeGap {
 		worsts := []time.Duration{0} // so that one peer alone is no measure of itself
 		for _, p := range t.peers {
-			if now.Sub(p.worst.at) < 2*worstHalfLife {
-				worsts = append(worsts, p.worst.asOf(now))
+			if now.Sub(p.latency.probes.worst.at) < 2*worstHalfLife {
+				worsts = append(worsts, p.latency.Worst(now))
 			}
 		}
 		t.usualWorst, t.judgedAt = median(worsts), now
 	}
-	return patienceBeside(t.usualWorst, LeastProbeLimit)
+	return t.usualWorst
 }
 
 // Late takes in that a peer held up a read.
@@ -150,7 +156,6 @@ func (t *Table) Probed(now time.Time, peer string, o Observation, timedOut bool)
 	well := o.Answered && o.Stalled < t.ProbeLimit(now)
 	t.update(peer, func(p *record) {
 		if o.Answered {
-			p.worst.note(now, o.Took)
 			p.latency.Answered(now, o.Took)
 		} else if !timedOut {
 			p.latency.Refused()
@@ -176,6 +181,12 @@ func (t *Table) Latency(peer string) *Latency { return new(t.get(peer).latency) 
 // Waiting is for how long a peer has left probes waiting.
 func (t *Table) Waiting(now time.Time, peer string) time.Duration {
 	return t.Latency(peer).Waiting(now)
+}
+
+// Overdue says that a peer's latest probe alone is later than its peers' have been.
+func (t *Table) Overdue(now time.Time, peer string) bool {
+	l := t.Latency(peer)
+	return l.known && Outlying(max(l.Waiting(now), l.probes.last[0])-l.Usual(), t.noise(now))
 }
 
 // JudgeLatencies decides who is late, among the peers of some sites. Each is held against the median of the other sites,
