@@ -23,3 +23,7 @@ The first design trimmed by the backlogs' estimate. That extrapolates from sampl
 **Times.** In a lab of 32 nodes, on four cores of a busy machine, an event after a quiet spell came 29 to 942 ms after its PUT's answer (7 tries). A backlog of 20,160 went to a receiver on the same machine in 7.5 s, which is 2,700 a second for one webhook (one run).
 
 **Left open.** A gateway works its shards in turn, so with more webhooks than gateways one that hangs delays another by 10 s or more in each round.
+
+## With real clients
+
+On a lab, mc added, listed and removed a rule with a suffix, and OpenTofu with the AWS provider 6.46 applied one, planned no change and destroyed it. The receiver got the creation and the removal of each matching object, and nothing of the others. mc's default events include `get`, which is refused with a message that names it.

@@ -71,3 +71,15 @@ We ran `test_s3.py` at `5b39871`, with boto3 1.26.27, against a lab of 32 nodes:
 | 51 | pass, all those named `object_lock` among them |
 | 11 | need a bucket policy: `bucket_policy_*` (8), `get_tags_acl_public`, `put_tags_acl_public` and `delete_tags_obj_public` |
 | 2 | need form uploads: `post_object_tags_*` |
+
+## Locks, tags and lifecycle together
+
+The same were run again with those on lifecycle, on a lab of 20 nodes with `--lifecycle-day 10s`. Of 112, 83 pass and 12 skip themselves.
+
+| tests | need |
+|---:|---|
+| 11 | a bucket policy, as above |
+| 3 | `lifecycle_expiration_header_*`: a day of 24 hours, with which they [pass](lifecycle.md#with-real-clients) |
+| 1 | `post_object_tags_anonymous_request`: an ACL and form uploads |
+| 1 | `lifecycle_transition_set_invalid_date`: transitions |
+| 1 | `delete_marker_expiration`: Ceph's own `x-amz-delete-marker: false` on a 404. S3's documentation says that the header is absent then |

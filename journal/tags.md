@@ -33,4 +33,8 @@
 | a PUT with versioning | 204 ms | |
 | a PUT with a default retention, a tag and an event | 193 ms | |
 
+In virtual time, with sites 30 ms apart, the medians of seven small requests are exact (`TestLocksTagsAndEventsAddNoWait`): 122 ms for a PUT, with or without a lock, a tag and an event, and 91 ms to change tags, a retention or a hold. An event arrives as its PUT is answered. The first after a rule is put can take a second.
+
+**An in-place copy's ETag** was looked at again. S3 gives the copy of an object in parts the MD5 of its bytes, but its documentation also says that an ETag follows only the contents. That MD5 cannot be had without reading every byte, which is what such a copy is to avoid. So it stays.
+
 **Clients.** mc (`mirror --preserve`, `tag`, `retention`, `legalhold`, `event`) and OpenTofu 1.11 with the AWS provider 6.46 (apply, an empty plan, update, destroy) were tried by hand. The aws CLI and boto3 are in `TestRealClientsUseLocksTagsAndEvents`.

@@ -163,7 +163,11 @@ func (r *Reprieves) nextDue(grace time.Duration, limit int) (due []stripe.Ref, m
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	page := r.shelf.queue(r.passed, 1)
-	if len(page) == 1 && !r.waits(page[0], grace) {
+	if len(page) == 0 {
+		return nil, false
+	}
+	r.passed = page[0].turn - 1 // or each call would step over all that has been deleted before it
+	if !r.waits(page[0], grace) {
 		page = r.shelf.queue(r.passed, limit)
 	}
 	for _, q := range page {
