@@ -63,7 +63,7 @@ func (s *shelf) open() (err error) {
 	if s.dir == "" {
 		fs = vfs.NewMem()
 	}
-	options := &pebble.Options{CacheSize: 16 << 20, MemTableSize: 16 << 20}
+	options := &pebble.Options{CacheSize: 64 << 20, MemTableSize: 8 << 20} // which counts against the cache
 	if s.db, err = lsm.Open(fs, cmp.Or(s.dir, "reprieves"), slog.New(slog.DiscardHandler), options); err != nil {
 		return err
 	}
