@@ -35,3 +35,19 @@ A new leader also reads the last minute of the log again, for what its predecess
 For each object, each of two gateways read the copy's label and bytes, the pack's directory, label and bytes, and the pack's manifest on all 48 nodes.
 
 A healer now sends the stripes of ten seconds together. Those mostly lie side by side in one pack, which is read in runs of 2 MiB, and whose manifests are read once. A stripe of copies is read whole, with one access. The catalog is asked once for the batch, and the other three healers get the same answer from memory.
+
+## What it gains
+
+`TestPackedCopiesOfWriteOnceObjectsAreExaminedInBulk` packs a burst of 16 KiB objects in virtual time, with a grace period of 2 s. Its 64 modelled disks are as fast together as 1,200. "Before" is 5a7ec521, and the three seeds ran in turn.
+
+| 256 objects, a stripe each | before | now |
+|---|---|---|
+| disk accesses to examine and erase one | 127.7, 130.0, 129.4 | 5.8, 6.9, 7.2 |
+| seconds from the first reprieve seen to the last copy's end | 13.2, 13.5, 12.8 | 2.3, 1.9, 1.2 |
+| bytes held for each, once packed | 1.62 | 1.62 |
+
+At 2,000 a second, 129 accesses are more than all 1,200 disks have, and 5 are 7% of their time. One run with 2,048 objects in 712 stripes took 4.9 accesses each, and 5.2 s, which include the grace period and the time over which packing released them. The gains of the batches, of the reads in bulk and of the manifests were not measured apart.
+
+`BenchmarkReprieves` takes reprieves through their whole lives in a leader and a standby. With 200,000, on a busy machine, one took 50 bytes on disk and 100 µs for both healers together, where the target needs 1,200 a second. At first it took 330 µs, with 500,000: each look at the queue stepped over all that had been deleted, and the tables in memory left the cache no room.
+
+**Not shown:** a steady 2,000 a second, a database of 700 million, and the examination's bytes between sites at that rate. It still reads each pack over the links twice, within repair's budget.
