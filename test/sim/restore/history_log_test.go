@@ -146,7 +146,7 @@ func (p *plot) secondBackup() {
 // loadBackup first loses the ledgers' disks, and all of their files on the nodes.
 func (p *plot) loadBackup(file string) {
 	p.stop("destroy", p.names("ledger")...)
-	time.Sleep(5 * time.Second) // for any segment that is under way
+	time.Sleep(5 * time.Second)                            // for any segment that is under way
 	for astray := 1; astray > 0; time.Sleep(time.Second) { // a move may be copying them
 		astray = fixture.FreeTheLog(p.t, p.c)
 		p.c.Note("%d of the log's fragments were on other nodes than their holders", astray)
