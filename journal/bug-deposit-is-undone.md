@@ -37,4 +37,5 @@ Each case needs the loss of all ledgers before the third site has the change.
 - **Fix:** a segment counts only once every holder of one volume has synced it. With one of three sites out, that is a volume of two sites, which lets reads show a change and acknowledges nothing. A start stores the last segment again before it shows it, with no time limit. A store that differs from the archive is moved to `set-aside`.
 - **Deposits of 0.2.1** are stored again from the first that some holder lacks (`beforeDeposits`), and then merged and deleted like any segment.
 - **Tests:** those in `test/sim/ledger/two_sites_test.go` take the place of all that are named above. In `internal/ledger` there are `TestRestartedLedgersShowTheLastSegmentOnlyOnceItIsStoredAgain`, `TestTwoSitesShowAChangeAndThreeAcknowledgeIt` and `TestAStoreThatDiffersFromTheArchiveIsSetAsideWhereverThePowerIsCut`.
+- **On real processes,** the two cases that showed these losses can no longer get a change shown on ten nodes or fewer: it lay on 12, and sixty lay on 24. With all of those off and the ledgers empty, the catalog stayed closed.
 - **Cost:** after all ledgers restart, the keys of the last segment get 503 until some volume takes a write. With one of three sites out, so do the keys that were being changed, before `regrow upgrade finish` or if a site lacks the nodes for its half of a volume.

@@ -105,5 +105,5 @@ Seeds 1 and 2 had passed before those too, when deposits were already gone. So t
 [model/archive.pml](../model/README.md#the-log-on-the-nodes) has the same stories, and searches all their orders: 2.2 million states in five worlds. It breaks without each of 13 rules.
 Its first draft checked a log only when a later segment was acknowledged, and so missed the second backup, for which it had no file left. It now checks at each opening too.
 
-Of two whole histories with the stories, seed 2 passed and **seed 1 failed, which is not explained**. Its three rounds and two stories were judged sound. The second load of the backup was then refused, because a log had turned up since it began.
-That loses nothing. The guess is that a move or a repair brought back a file which the story had freed only on the holders in the map, but that was not checked.
+Of two whole histories with the stories, seed 2 passed and seed 1 failed: a load of the backup was refused, because the nodes had some of the log.
+**The story was at fault.** It freed the log's files only on the holders in the map, while two slots were being moved. Replayed to the same point, it found 45 fragments on other nodes, and the history passed once it freed those too. The refusal was right.
