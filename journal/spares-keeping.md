@@ -65,5 +65,7 @@ The peak's ingest needs about 4%, so it keeps up, and it was left there. Under t
 
 - A hostile node can claim spares that it lacks. A new leader would believe it, and drop the true ones. That loses no promised fragment. A poll that claims more than the node's capacity now counts for no spare, which leaves it 4% of the first spares of a full site of 300, as an empty node may honestly have. A bound by its share of the nodes would have refused such a node.
 - Ingest above about 1.5 times the peak outruns the making, until it falls.
-- A heal with clients in a site that is at its limit has not been timed, and nor has the processor time that making takes on fast disks.
+- The processor time that making takes on fast disks has not been timed.
+- A heal with clients in a site that reaches its limit was run once (`-nodes 30 -spares 2 -slots 54 -fragments 32 -full 79`). It made 18.4 MB/s a disk, and 20.3 in its middle, against 19.1 and 22.0 on empty disks with longer slots. Its short slots cost 6.5% of the disks in seals, and eviction seems to be the 1.5% booked to repair's small writes.
+  Reads' p99 went from 77 to 87 ms. A few batches met a full target and were sent again. 1,937 requests failed, which by the logs were writes at the limit, and some of those got their 507 only after 4 s.
 - The check for junk recomputes one stripe of a volume a day, so it finds a bad worker, and not one bad stripe. Repair finds that.

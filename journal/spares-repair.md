@@ -45,7 +45,9 @@ Eight nodes died. The survivors ended 92% full, and had dropped nine tenths of t
 | two half racks | 0.49 | 0.000 |
 | eight at random, in pairs | 0.43 | 0.030 |
 
-Eight of 60 take five fragments of a stripe less often than 40 of 300 do, so these are below the projection. They show that the spares which matter outlast the dropping. That was not run at 300 nodes.
+Eight of 60 take five fragments of a stripe less often than 40 of 300 do, so these are below the projection. They show that the spares which matter outlast the dropping. 
+At 300 nodes, in pairs, the scale test sent **0.060** for 40 at random (`-nodes 300 -spares 2 -load none -scenario random -dead 40 -slots 64 -fragments 4 -full 80`, seed 1). That is one run, of 31 minutes of a core and 19 GB. Only five of its 6,400 stripes lacked five fragments, so other seeds will differ.
+Two half racks of a site of 60 sent 0.000 on three seeds.
 
 In one more such run, in pairs, a whole site was erased with all its processes, and in another site a rack of eight and one more node. Ten seconds after those were dead, all 994 objects could be read, and no stripe was recorded as lost.
 
