@@ -60,6 +60,7 @@ func (s size) serve(t *testing.T, c *labtest.Cluster, images, small []load.Objec
 		c.Must(err)
 		from, to := <-readings, <-readings
 		t.Logf("%s\n%v\n%s\n%s\n%s", grey.Columns, score, byKind(score.Requests.Between(from.at, to.at)), a.table(from, to), busiest(from, to))
+		t.Log(bySecond(score.Requests, from.at.Add(-settling), to.at))
 	}
 }
 
@@ -74,6 +75,18 @@ func byKind(requests load.Record) string {
 	add("small PUTs", requests.Only(load.Write).Where(func(s load.Sample) bool { return !isImage(s) }))
 	add("images", requests.Only(load.Write).Where(isImage))
 	return strings.Join(lines, "\n")
+}
+
+// bySecond shows whether a fault's cost lasts, or is a backlog that drains.
+func bySecond(requests load.Record, from, to time.Time) string {
+	var reads, writes, failed strings.Builder
+	for at := from; at.Before(to); at = at.Add(time.Second) {
+		due := requests.Between(at, at.Add(time.Second))
+		fmt.Fprintf(&reads, " %5.0f", due.Only(load.Read).Summary().P99)
+		fmt.Fprintf(&writes, " %5.0f", due.Only(load.Write).Summary().P50)
+		fmt.Fprintf(&failed, " %5d", due.Summary().Failed)
+	}
+	return fmt.Sprintf("in each second:\n  reads' p99  %s\n  writes' p50 %s\n  failed      %s", &reads, &writes, &failed)
 }
 
 // busiest says how unevenly the disks worked between two readings.
