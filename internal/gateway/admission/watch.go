@@ -177,8 +177,10 @@ func JoinWrites(ctx context.Context) (stored func()) {
 	stored = func() {}
 	watched(ctx, func(g *Gate, w *Watch) {
 		if w.ticket.places() < mostPlaces && w.leave == nil {
-			joined := time.Now()
-			w.leave = w.join(w.ctx, g.writesHaveTheirShare(), lineOf(g.writes, w.kind(), w.limit()/2))
+			joined, l := time.Now(), lineOf(g.writes, w.kind(), w.limit()/2)
+			// The smallest share their syncs, so a few dozen cost the disks no more than two, and to refuse some would speed up none.
+			costly := w.kind().size > 0 || l.waiting >= g.floor()
+			w.leave = w.join(w.ctx, costly && g.writesHaveTheirShare(), l)
 			stored = func() {
 				if ctx.Err() == nil && time.Since(joined) > w.ticket.allowed() {
 					time.AfterFunc(w.ticket.allowed(), w.lateAgain)
