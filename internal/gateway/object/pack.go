@@ -21,6 +21,7 @@ const (
 	longLinger  = 150 * time.Millisecond // for one that most likely is
 	packWait    = time.Second            // for one that was, from the first one's arrival
 	packRuns    = 256
+	usualAtOnce = 10 // parts. The aws CLI and boto3 begin no more until one of them is answered
 	// An announcement is forgotten after this long if no part of its upload comes, since its gateway may have died.
 	announcedFor = time.Minute
 )
@@ -156,7 +157,7 @@ func (p *pack) linger(least int) time.Duration {
 		return 0
 	}
 	ended := slices.ContainsFunc(p.parts, func(other *part) bool { return other.label.Length != first.Length })
-	if !ended && (len(p.parts) > 1 || first.Part == 1) {
+	if !ended && len(p.parts) != usualAtOnce && (len(p.parts) > 1 || first.Part == 1) {
 		return longLinger
 	}
 	return shortLinger

@@ -123,3 +123,12 @@ func TestWhenAPackLeaves(t *testing.T) {
 		})
 	}
 }
+
+func TestTenPartsDoNotWaitLongForAnEleventh(t *testing.T) {
+	for parts, want := range map[int]time.Duration{9: longLinger, 10: shortLinger, 11: longLinger} {
+		p := &pack{parts: slices.Repeat([]*part{{label: stripe.Label{Part: 1, Length: 5}}}, parts)}
+		if got := p.linger(0); got != want {
+			t.Errorf("%d parts wait %v, not %v", parts, got, want)
+		}
+	}
+}
