@@ -43,17 +43,6 @@ func (s *shelf) take(size int, now time.Time) []byte {
 			return b.bytes
 		}
 	}
-	best := -1
-	for i, b := range s.buffers {
-		if c := cap(b.bytes); s.roomy.Load() && c > size && c <= 4*size && (best < 0 || c <= cap(s.buffers[best].bytes)) {
-			best = i
-		}
-	}
-	if best >= 0 {
-		b := s.buffers[best].bytes
-		s.buffers = slices.Delete(s.buffers, best, best+1)
-		return b
-	}
 	if s.dropped[size] > 0 && s.roomy.Load() {
 		s.dropped[size]--
 	} else {
