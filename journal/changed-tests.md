@@ -886,8 +886,8 @@ Four pages' budgets of words grew by 50 or 100, for new topics, and that of `doc
 
 | test | change, and its second reading |
 |---|---|
-| `TestATryThatFollowsALostRaceUndoesNoLaterChange` | Where a PUT loses twice, the second rival has `If-Match: *`. A blind one now [absorbs](hot-keys.md) it, and leaves no third try to hold back. `TestATryThatWasGivenUpUndoesNoPutThatLostToItsRound` covers the new path. |
-| `TestATryThatFollowsALostRaceUndoesNoLaterChange` | Where a PUT loses twice, the second rival has `If-Match: *`. A blind one now [absorbs](hot-keys.md) it, and leaves no third try to hold back. `TestATryThatWasGivenUpDoesNotLandOnAnAbsorbedPut` covers the new path. |
+| `TestATryThatFollowsALostRaceUndoesNoLaterChange` | Where a PUT loses twice, the second rival has `If-Match: *`. A blind one now [absorbs](hot-keys.md) it, and leaves no third try to hold back. `TestATryThatWasGivenUpUndoesNoPutThatLostToItsRound` covers the new path. Read by a second model: as strict. The try is still held back and must not land, and its rivals still write the key. |
+| `TestWritersOfOneKeyTakeTwoTriesAtMost` | New with absorbing, whose first form it held to 5.5 round trips. That form could lose a PUT. **The limit is now 9.5,** which is what the safe form promises. Its check of which write stays is unchanged. Read by a second model. |
 | `TestASmallObjectFromABackupNeedsNoReferenceToBeNamed` | It was marked as a bug, and asked for what `TestALossAfterABackupLooksLikeADeleteBeforeIt` shows to be impossible: it dropped the vacancies, as only a backup of 0.2 does. It now loses changes as today's backups do, with the same demand, and also demands silence where the vacancies are gone. |
 | `TestNoOneSitesGatewaysClearAStripe`, and two tests of saved reprieves | Gateways are asked about batches, and the database is closed before it is opened again. The first now also looks at stripes that have left memory. |
 | Two tests of locks in `later_locks_test.go` | Their marks as bugs are gone. The thief also tries to delete the lock's row. |

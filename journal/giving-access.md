@@ -28,6 +28,7 @@ Revoked keys stay as rows, so a row for each session would grow for ever, and co
 | **Answer an empty listing of a whole folder's name, with no marker** | It tells of a folder what HEAD tells of an object. |
 
 That is still more than before, so it holds only for what the command publishes from now on, and never for a bucket policy, which means what it says.
+Tried with xarray and s3fs, on cubes of Zarr 2 and 3 with an empty chunk: the consolidated ones open without `--list`, and all open with it.
 
 ## Keys that only upload
 
