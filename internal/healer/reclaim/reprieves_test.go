@@ -78,6 +78,18 @@ func TestAStandbyTakesEvidenceAndFindingsButCountsTheTimeItself(t *testing.T) {
 	}
 }
 
+func TestAReprieveThatCannotBeReadIsNoEvidence(t *testing.T) {
+	r := new(Reprieves)
+	defer r.Close()
+	s := reprieveOne(r, harmless)
+	if err := r.shelf.db.Delete(appendRef([]byte{harmlessSpace}, s.Ref), nil); err != nil {
+		t.Fatal(err)
+	}
+	if page, _ := r.Changes(t.Context(), &protocol.ReprievesRequest{Except: 1}); len(page.Changes) > 0 {
+		t.Errorf("a standby is told %+v", page.Changes)
+	}
+}
+
 func TestTheReprievesOfAnEarlierReleaseAreKept(t *testing.T) {
 	dir, s := t.TempDir(), protocol.QuarantinedStripe{Ref: stripe.Ref{ID: kept, Volume: 7}, Length: 64}
 	saved := savedReprieves{

@@ -81,7 +81,7 @@ func (r *Reprieves) Changes(_ context.Context, q *protocol.ReprievesRequest) (*p
 		page.Through = entry.turn
 		if entry.ended {
 			page.Changes = append(page.Changes, protocol.ReprieveChange{Ref: entry.ref, Ended: true})
-		} else if s, _ := r.shelf.get(entry.ref); s.source != q.Except && (!s.silent || s.finding == protocol.Harmless) {
+		} else if s, found := r.shelf.get(entry.ref); found && s.source != q.Except && (!s.silent || s.finding == protocol.Harmless) {
 			page.Changes = append(page.Changes, protocol.ReprieveChange{
 				Ref: entry.ref, Length: s.length, Released: !s.silent, Harmless: s.finding == protocol.Harmless,
 			})
