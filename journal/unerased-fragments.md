@@ -31,3 +31,10 @@ In `churn`, with seed 7123 and no restore, the target of a stopped repair kept i
 
 The slot had the copy of a write-once stripe that had lost a race, and that the holders then erased after its warning. What the slot had left got a reprieve of its own, by silence. The gateways still had the stripe's labels in memory and called it a suspect again, so it waited for an operator and held up the slot.
 A gateway that read it anew would have found it torn. For silence they now do (`TestWhatIsLeftOfAnErasedSuspectAwaitsNoOperator`).
+
+## Still unexplained
+
+Two simulations each failed once in a soak, with Go's ordinary scheduler, so neither replays. Both pass with their seeds and the seeded scheduler.
+
+- **`TestASiteThatHasGivenUpAWriteOnceShareDropsItInTheEnd`,** seed 1906935428: the returned node still had its slot a minute after the grace period, in a healthy cluster. The site may have taken the share back, or a missed poll may have begun the wait again. The log shows neither.
+- **`TestSpaceComesBack`,** seed 1916488035: its output is lost. With that seed the log, which the test counts, takes 1.8 MB of the 2.8 MB that it allows, and 2.1 MB were in use at the end. So a longer log is the guess.
