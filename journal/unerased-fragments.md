@@ -24,3 +24,17 @@ That was found by reading, and fits all that the run left. The run itself was no
 **The fix.** The map is not behind if it has given out a later id. Such a slot now goes into quarantine, and the status counts it. After the grace period its stripes are erased like any that nothing refers to, so a live or write-once one stays. If several of the site's nodes have the volume, it waits for `regrow reclaim resume`, since it may be of lost objects that the status cannot name.
 
 Keeping such a volume in the restored map was the other way. But then one node could fill the map.
+
+## A second way
+
+In `churn`, with seed 7123 and no restore, the target of a stopped repair kept its whole slot for 300 s. The state was gone before it could be read, so this cause is likely and not shown.
+
+The slot had the copy of a write-once stripe that had lost a race, and that the holders then erased after its warning. What the slot had left got a reprieve of its own, by silence. The gateways still had the stripe's labels in memory and called it a suspect again, so it waited for an operator and held up the slot.
+A gateway that read it anew would have found it torn. For silence they now do (`TestWhatIsLeftOfAnErasedSuspectAwaitsNoOperator`).
+
+## Still unexplained
+
+Two simulations each failed once in a soak, with Go's ordinary scheduler, so neither replays. Both pass with their seeds and the seeded scheduler.
+
+- **`TestASiteThatHasGivenUpAWriteOnceShareDropsItInTheEnd`,** seed 1906935428: the returned node still had its slot a minute after the grace period, in a healthy cluster. The site may have taken the share back, or a missed poll may have begun the wait again. The log shows neither.
+- **`TestSpaceComesBack`,** seed 1916488035: its output is lost. With that seed the log, which the test counts, takes 1.8 MB of the 2.8 MB that it allows, and 2.1 MB were in use at the end. So a longer log is the guess.
