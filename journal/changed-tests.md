@@ -898,3 +898,4 @@ Four pages' budgets of words grew by 50 or 100, for new topics, and that of `doc
 | `TestARestoreBringsBackNoPutThatWasToldToSlowDown` | It slows the disks of three sites, where it slowed one. Writes now [go round](slow-peers.md) one such site, so none was given up and the test failed on its premise. What it asserts is unchanged. |
 | `TestASegmentDoesNotWaitForASlowSiteOfFour` | It waits out `health.Memory`, which has taken the place of the hedge's own memory. |
 | `TestRandomHistories`, in its story of a second backup | It erases the log on every node that has some, and not only on the holders in the map. Its demands are the same. |
+| The catalog's harness, `TestObjectsThatComeWhileOthersAreStoredGoTogether` | Each follows a new field, with the same demands. Read by a second model, with the changes to freeing, pruning and crowds that they came with: as strict. |
