@@ -886,8 +886,8 @@ Four pages' budgets of words grew by 50 or 100, for new topics, and that of `doc
 
 | test | change, and its second reading |
 |---|---|
-| `TestATryThatFollowsALostRaceUndoesNoLaterChange` | Where a PUT loses twice, the second rival has `If-Match: *`. A blind one now [absorbs](hot-keys.md) it, and leaves no third try to hold back. `TestATryThatWasGivenUpUndoesNoPutThatLostToItsRound` covers the new path. |
-| `TestATryThatFollowsALostRaceUndoesNoLaterChange` | Where a PUT loses twice, the second rival has `If-Match: *`. A blind one now [absorbs](hot-keys.md) it, and leaves no third try to hold back. `TestATryThatWasGivenUpDoesNotLandOnAnAbsorbedPut` covers the new path. |
+| `TestATryThatFollowsALostRaceUndoesNoLaterChange` | Where a PUT loses twice, the second rival has `If-Match: *`. A blind one now [absorbs](hot-keys.md) it, and leaves no third try to hold back. `TestATryThatWasGivenUpUndoesNoPutThatLostToItsRound` covers the new path. Read by a second model: as strict. The try is still held back and must not land, and its rivals still write the key. |
+| `TestWritersOfOneKeyTakeTwoTriesAtMost` | New with absorbing, whose first form it held to 5.5 round trips. That form could lose a PUT. **The limit is now 9.5,** which is what the safe form promises. Its check of which write stays is unchanged. Read by a second model. |
 | `TestASmallObjectFromABackupNeedsNoReferenceToBeNamed` | It was marked as a bug, and asked for what `TestALossAfterABackupLooksLikeADeleteBeforeIt` shows to be impossible: it dropped the vacancies, as only a backup of 0.2 does. It now loses changes as today's backups do, with the same demand, and also demands silence where the vacancies are gone. |
 | `TestNoOneSitesGatewaysClearAStripe`, and two tests of saved reprieves | Gateways are asked about batches, and the database is closed before it is opened again. The first now also looks at stripes that have left memory. |
 | Two tests of locks in `later_locks_test.go` | Their marks as bugs are gone. The thief also tries to delete the lock's row. |
@@ -900,3 +900,4 @@ Four pages' budgets of words grew by 50 or 100, for new topics, and that of `doc
 | `TestRandomHistories`, in its story of a second backup | It erases the log on every node that has some, and not only on the holders in the map. Its demands are the same. |
 | `TestSparesGiveTheirRoomToRepairAndToClientsAndComeBack` | It fills the archive only once the replaced rack has been rebalanced; its assertions are the same. On one seed the ten older nodes filled first, so writes were refused 5% early while the status showed room. That is now a known issue. |
 | The scale test | With the new flag `-full`, writes may get 507. |
+| The catalog's harness, `TestObjectsThatComeWhileOthersAreStoredGoTogether` | Each follows a new field, with the same demands. Read by a second model, with the changes to freeing, pruning and crowds that they came with: as strict. |
