@@ -892,7 +892,7 @@ Four pages' budgets of words grew by 50 or 100, for new topics, and that of `doc
 | `TestNoOneSitesGatewaysClearAStripe`, and two tests of saved reprieves | Gateways are asked about batches, and the database is closed before it is opened again. The first now also looks at stripes that have left memory. |
 | Two tests of locks in `later_locks_test.go` | Their marks as bugs are gone. The thief also tries to delete the lock's row. |
 | `TestSparesOutlastASiteARackAndANode`, `TestASitesRebuildKeepsToItsPlanUnderANewLeader` | Stricter: the first no longer waits 65 s before it erases the ledgers, and the second has lost its mark. |
-| `TestRoomAndTheLoadWithASiteOutAgreeWithSumsDoneByHand`, `TestEncodeMatchesTheMatrix`, the rotation's tests | They follow the [serpentine](site-out.md) and a new signature, with the same limits. Every test of `code` that runs on each profile now runs on that shape too. |
+| `TestRoomAndTheLoadWithASiteOutAgreeWithSumsDoneByHand`, `TestEncodeMatchesTheMatrix`, the rotation's tests | They follow the [serpentine](site-out.md) and a new signature, with the same limits. Every test of `code` that runs on each profile now runs on that shape too. Second reading: as strict. The straight shapes keep their checks and their stored digests, and the sum by hand changes only where a helper now seeks once. Any ten losses are still decoded plane by plane, which winding only permutes. |
 | `TestThePackageHasThisReleaseAndUnitsThatSystemdAccepts` | It wants seven units, with `regrow-nodes`. |
 | `TestTheCallsOfEachReleaseAreUnderstood` | A check-in's answer now embeds the edition that it was. Its example is filled as before, and is still compared with the recordings. |
 | `TestARestoreBringsBackNoPutThatWasToldToSlowDown` | It slows the disks of three sites, where it slowed one. Writes now [go round](slow-peers.md) one such site, so none was given up and the test failed on its premise. What it asserts is unchanged. |

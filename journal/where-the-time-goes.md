@@ -105,9 +105,30 @@ On real processes, `bench heal --scenario rack --disk hdd --load tidewater --dat
 The machine's speed changed under us: the same work took 60% more processor time in the first run than in the fifth. So the last pair's fifth is the gain to believe, and it is what pairs should give. The goal of 14 is missed.
 No answer was wrong. In the first run with spares, 92 reads and 71 writes failed, and we did not keep their errors.
 
+## With helpers chosen by their backlogs
+
+The scale test at 30 nodes a site with two spares, under the peak, once a batch [left out the helpers that are furthest behind](helpers-backlogs.md). Each column is one run, of about db7a6ab0. A run at 300 nodes was begun, and given up for lack of processor time.
+
+| | empty disks | disks that reach their limit for writes |
+|---|---|---|
+| the heal took; streaming its bytes takes the mean disk | 28.4 s; 16.3 s | 30.1 s |
+| MB/s for each disk: whole, middle; the limit is 29.7 | 19.1, **22.0** | 18.4, **20.3** |
+| half, 90% and all had finished, s | 26.4, 27.8, 28.3 | |
+| reads' p99, quiet → middle, ms | 77 → 82 | 77 → 87 |
+| **the middle, % of a disk** | | |
+| repair's bytes | 66.1 | 62.2 |
+| its reads' seeks: 3.1 a second begin a run, and 6.9 return from a client | 8.0 | 8.7 |
+| its writes' seeks and syncs, and evictions | 2.9 | 4.8 |
+| clients' reads | 8.9 | 8.7 |
+| clients' writes, which share fewer syncs than at 300 nodes | 12.6 | 6.7 |
+| seals, new files, the index, the scrub | 1.2 | 8.1, mostly seals of its very short slots |
+| idle | 0.4 | 0.7 |
+
+So in the middle these disks are busy, and half of them finish in the last 2 s. What is left is seeks, and nearly all of those follow a client.
+
 ## What stands in the way
 
 - **Seeks.** In the middle of a heal, repair's reads make 9.7 accesses a second, and their runs need about 3.3. The rest return the arm after one of the clients' 13. Longer slices would save those, but the reads' p99 is already 1.11 to 1.15 times its quiet value, for a goal of 1.1.
 - **Idle disks,** 4 to 7%. A worker's memory holds two batches, so a busy helper keeps others waiting. [More memory](order-of-jobs.md) gained 2 to 4%.
 - **Processors, in a lab.** Its load was 1.6 to 2.7 for each core, and its rate followed the machine's speed.
-- **Starved machines.** Nothing names a node whose disk is well but whose processor or network is slow, and spares replace only one helper of a batch. The rate on sound machines at full size is still unmeasured.
+- **Starved machines.** Spares now stand in for two helpers that lag, but nothing goes round a starved target, and [a short trial](helpers-backlogs.md#what-failed) showed no gain.
