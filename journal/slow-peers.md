@@ -97,4 +97,4 @@ The last does little where the writes are themselves too many. In `load=3+disks-
 
 ## Left
 
-A starved etcd leader keeps leading, and the simulator cannot show it. The rows have not been run during a rack's heal, or at full size.
+[The next entry](late-by-real-calls.md) adds real calls, hedges and a starved etcd leader.

@@ -101,11 +101,11 @@ func (t *Table) Patience(kind Call) time.Duration {
 
 // ProbeLimit is how long a peer may take to answer a question that needs no disk, and its disk to finish any call.
 func (t *Table) ProbeLimit(now time.Time) time.Duration {
-	return absentAfter(t.noise(now), LeastProbeLimit)
+	return absentAfter(t.Noise(now), LeastProbeLimit)
 }
 
-// noise is the median of the worst delays of the peers that were lately probed.
-func (t *Table) noise(now time.Time) time.Duration {
+// Noise is the median of the worst delays of the peers that were lately probed.
+func (t *Table) Noise(now time.Time) time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if now.Sub(t.judgedAt) >= probeGap {
@@ -186,7 +186,7 @@ func (t *Table) Waiting(now time.Time, peer string) time.Duration {
 // Overdue says that a peer's latest probe alone is later than its peers' have been.
 func (t *Table) Overdue(now time.Time, peer string) bool {
 	l := t.Latency(peer)
-	return l.known && Outlying(max(l.Waiting(now), l.probes.last[0])-l.Usual(), t.noise(now))
+	return l.known && Outlying(max(l.Waiting(now), l.probes.last[0])-l.Usual(), t.Noise(now))
 }
 
 // JudgeLatencies decides who is late, among the peers of some sites. Each is held against the median of the other sites,

@@ -115,7 +115,12 @@ func (r *Relay) addDelays(c *topology.Cluster, views map[topology.SiteID]placeme
 		if len(delays) == 0 { // its last gateway has only just failed a probe
 			continue
 		}
-		view.Delay = max(slices.Min(delays), placement.DiskDelay(views, id)).Round(delayStep)
+		view.Delay = slices.Min(delays)
+		// Where processors are short, any disk's calls seem long.
+		if disks := placement.DiskDelay(views, id); health.Outlying(disks, r.table.Noise(time.Now())) {
+			view.Delay = max(view.Delay, disks)
+		}
+		view.Delay = view.Delay.Round(delayStep)
 		if was := r.views[id].Delay; was == 0 && view.Delay > 0 {
 			r.Log.Warn("a site answers late, so this gateway goes round it where it can", "site", c.Sites[id].Name, "by", view.Delay)
 			r.Silenced()
