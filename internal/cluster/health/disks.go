@@ -10,10 +10,10 @@ import (
 // since a site that heals has long queues, and going round it would send more between sites.
 
 const (
-	// quickAccess is the least that a sound spinning disk takes. A site that does better says nothing, and counts as taking that.
-	quickAccess    = 7 * time.Millisecond
+	// quickAccess is about what a sound spinning disk takes. A site that does better says nothing, and counts as taking that.
+	quickAccess    = 10 * time.Millisecond
 	slowSiteRatio  = 3  // less than for one disk, since a median has little noise
-	accessesWaited = 30 // by a change: its data's and its log's, and those that are ahead of each on the busiest of their disks
+	accessesWaited = 20 // by a change: its data's and its log's, and those that are ahead of each on the busiest of their disks
 )
 
 // SiteAccess is what the median disk of a group now takes for an access, or zero if that is quick. It is told what it gave last,

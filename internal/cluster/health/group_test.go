@@ -103,7 +103,7 @@ func TestASiteIsLateIfItsDisksAreSlowBesideOtherSites(t *testing.T) {
 	}{
 		"all its disks are slow":     {[3]time.Duration{80 * ms, 90 * ms, 70 * ms}, 0, true},
 		"one of them is":             {[3]time.Duration{8 * ms, 900 * ms, 9 * ms}, 0, false},
-		"it spins, and others don't": {[3]time.Duration{15 * ms, 30 * ms, 18 * ms}, 0, false},
+		"it spins, and others don't": {[3]time.Duration{25 * ms, 30 * ms, 25 * ms}, 0, false},
 		"all sites are as slow":      {[3]time.Duration{80 * ms, 90 * ms, 70 * ms}, 60 * ms, false},
 	} {
 		var group []*Peer

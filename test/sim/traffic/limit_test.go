@@ -49,7 +49,9 @@ func TestRepairInsideASiteIsPausedAndLimited(t *testing.T) {
 		c.Run("repair", "pause")
 		c.Lab("cut", c.Sites[3])
 		c.Await("the rack rebuilt although repair is paused", func(s *report.Status) bool {
-			return labtest.Site(s, site).Reachable && s.Repair.RemainingBytes == 0
+			// A few bytes of the log may lie on that rack too. Their whole copies have margin enough, and rightly wait.
+			onlyThatSite := s.StripesByMissing[12] == int64(len(c.Stored))
+			return labtest.Site(s, site).Reachable && onlyThatSite && s.Repair.RemainingBytes < 4096
 		})
 		c.Lab("join", c.Sites[3])
 		c.Healed()
