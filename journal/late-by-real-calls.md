@@ -43,9 +43,26 @@ In virtual time, 8565c926 and 43f9c96e in turn on seeds 0, 1 and 2. Each figure 
 | `site-late=600ms+ledger-late=400ms` | 1/2 | 1/2 | 103/555 | 99/549 | |
 | `site-late=1200ms`, of three sites | 1/16 | 1/16 | 100/7,252 | 87/7,479 | |
 
-Ten other rows of the earlier table met the goal on all three seeds. The last column is by reading, since each row has one fault.
+Nine other rows of late or cut parts met the goal on all three seeds. `node-starved`, and the row that includes it, each missed on one. The last column is by reading, since each row has one fault.
 
-MORE
+In those runs a starved ledger, and a starved etcd member, still missed the goal as badly as before. The rule for [bursts](#wrong-guesses) mended both. These are one run each, on seed 0:
+
+| row | bad seconds before that rule | after | p99 before | after |
+|---|---|---|---|---|
+| `ledger-starved@a` | 12/15 | 0/2 | 432/1,391 | 83/511 |
+| `etcd-starved` | 0/8 | 0/1 | 160/853 | 63/471 |
+
+It should mend `node-starved` too, but that was not run again. Nor were the rows of paused and killed parts, of overload, or any row on real processes.
+The outside check's `lagging` held on real processes for a narrow node, a starved node, a late gateway and a late ledger, on a machine so busy that a quiet write took seconds. It was stopped before its starved leader and its two late sites.
+
+## What stands in the way
+
+**A site whose disks are all four times slower is still waited for:** `site-disks-slow=4` has 15 bad seconds for PUTs, and a p99 of 240/1,795 ms. Lowering the bound from 30 ms an access to 21 changed nothing, so we took that back.
+We did not log what the site reports. Probably a queue's overlapping commits share their syncs, so that each access is counted as shorter than it is. Only the writes' whole times show such a site, and a healing site has the same.
+
+## Volumes kept open for each site
+
+They still gain nothing. We made a site 700 ms late three times in one cluster, so that only the first had to open volumes without it. The PUTs' p99 over the fault was 1,957 ms, and then 1,816 and 1,847, with 2, 2 and 1 bad seconds. The time goes in noticing, and in the writes that are under way.
 
 ## Hedges
 
