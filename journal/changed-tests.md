@@ -900,3 +900,4 @@ Four pages' budgets of words grew by 50 or 100, for new topics, and that of `doc
 | `TestRepairInsideASiteIsPausedAndLimited` | It wanted nothing left to rebuild under a pause, which held only while no segment of the log lay on the lost rack. One of 118 bytes now does, with a margin of 7, and rightly waits. It wants every object's stripe to lack only the cut site, and under 4 KiB left. |
 | `TestRandomHistories`, in its story of a second backup | It erases the log on every node that has some, and not only on the holders in the map. Its demands are the same. |
 | The catalog's harness, `TestObjectsThatComeWhileOthersAreStoredGoTogether` | Each follows a new field, with the same demands. Read by a second model, with the changes to freeing, pruning and crowds that they came with: as strict. |
+| The tests of lines, manifests and `Pieces.Pad`, with sealed payloads and bare pieces | They follow new signatures, and run on more versions and protocols. Read by a second model, with the transport, the pieces that are received in place, the proofs and the parallel encoding: no demand is weaker, and no way to a loss or a wrong answer was found. |
