@@ -71,7 +71,7 @@ These twelve decisions shape the rest. In this order they take about two hours.
 | [versions-checked](versions-checked.md) | The outside check judges each key as a stack of versions. Its runs are listed. |
 | [s3-tests](s3-tests.md) | Which of Ceph's s3-tests pass, and why the others are left to fail. |
 | [site-out](site-out.md) | With a site out, a serpentine code, short turns and a scrub that gives way let the disks carry more of the peak. |
-| [heal-on-machines](heal-on-machines.md) | Whether real processors and networks carry a rack's heal. |
+| [heal-on-machines](heal-on-machines.md) | Separate machines carried four fifths of the simulated rate of a rack's heal, and refused no request meanwhile. |
 | [shared-syncs](shared-syncs.md) | Writes go to a few volumes at a time, and are committed in rounds. |
 | [small-objects](small-objects.md) | Small objects are kept as whole copies, because coding them used most of the disks' time. |
 | [crowds](crowds.md) | In a busy bucket, chunks wait for a crowd and are coded at once, which saves a third of their bytes between sites. |

@@ -123,6 +123,19 @@ The others are `bench heal --scenario rack --disk hdd --load tidewater --node-ca
 
 So at five stripes a second, turns gain nothing and cost a little. These heals last six seconds, and their data was written in a few turns, so it probably lies on few volumes.
 
+## Gateways whose lists differ
+
+Each gateway counted round its own list of writable volumes. They hear of slow nodes and full volumes at different times, and two lists of different lengths agreed on nothing. In a model of 64 gateways and 50 volumes, half of which lacked one volume,
+4.9 volumes took writes in a turn where two should, and 11.3 if each lacked up to three. That model is the arithmetic alone: we did not make the real roles disagree.
+
+| option | |
+|---|---|
+| Draw lots by turn and id | All agree, but a batch of volumes fills unevenly. |
+| Count round the map's open volumes | Even, but each volume that fills moves all the others' turns, and it takes a pass over the map. |
+| **Seats by id, and lots for empty seats** | A batch fills evenly, and scattered ids within a half of the mean. Under three volumes take writes in the first case. |
+
+`TestAtThePeakWritesShareTheirSyncs` then counted 6.0 syncs for an image, and 0.21 for a small PUT. Whether this was the cause [on separate machines](where-the-time-goes.md#the-question-for-separate-machines) is still not shown.
+
 ## What failed, and what it costs
 
 - **Waiting only when three writes were under way** spared a client that streams two stripes at once. But each turn then began with about five syncs too many, and an image took 8.2. Stripes of one object are now told apart by their ids.

@@ -51,7 +51,7 @@ That gives 29.7 MB/s a disk. It allows repair no seek, and the clients' writes n
 The scale test has no processors and no network, and one machine cannot run 1,200 busy nodes. So: do real processors and networks carry the scale test's rate, with 1,200 node processes on
 modelled disks and the clients' p99 held? And what breaks first when the disks are faster or the load is higher?
 
-**These machines did not, and they could not say whether sound ones would.** There were 253 virtual machines with 1,648 cores, for 15 minutes and about 415 core-hours.
+**These machines did not, and they could not say whether sound ones would.** A [smaller cluster](heal-on-machines.md) later came near. There were 253 virtual machines with 1,648 cores, for 15 minutes and about 415 core-hours.
 
 | runs | machines | cores each |
 |---|---|---|
