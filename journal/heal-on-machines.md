@@ -11,7 +11,7 @@ Each machine is first tested for steal time under a burn, and starved ones are l
 ## The cluster
 
 Four sites of 40 nodes, 30 ms apart, on 84 virtual machines with 368 cores. Each node of the damaged site had four cores to itself, and the other sites' nodes ran eight to a machine. There were 24 gateways, each with its clients beside it.
-Disks were modelled, and booked each call to its cause. 288 GB of images lay in 50 volumes, in pairs and without spares. The images were mostly zeros, and were not encrypted. The build is b116cbee. All runs together took about 300 core-hours.
+Disks were modelled, and booked each call to its cause. 288 GB of images lay in 50 volumes, in pairs and without spares. The images were mostly zeros, and were not encrypted. The build is b116cbee. All runs together took about 280 core-hours.
 
 Three racks died in turn. Clients sent 100, 89 and 78% of the peak, so that each survivor had the same load.
 
@@ -49,7 +49,7 @@ Three racks died in turn. Clients sent 100, 89 and 78% of the peak, so that each
 **Nearly.** The middles made 79 to 87% of the 22.0 MB/s that the scale test gives at 30 nodes, and are within 1.7 of the limit. The reads' p99 was 0.93, 1.09 and 1.29 times its quiet value, though that value is itself 2.5 to 4 times the simulated one.
 
 Clients took the same share of a disk as in virtual time. The whole gap is idle time, 7 to 17% against under 1%, and in these three it followed the worst machine's steal time. A batch waits for the slowest of its ten helpers.
-No processor was full. So sound machines may well carry the whole rate, but these could not show it: a burn found 3 starved machines in 78, and minutes later others were starved, and others again in each run.
+No processor was full. So sound machines may well carry the whole rate, but these could not show it: a burn found only 3 of 78 that lost over 5%, and minutes later others were starved, and others again in each run.
 
 ## Pushing
 

@@ -21,8 +21,8 @@ The last two rows lasted 16 s and the others 10 or 12, so those weigh the backlo
 
 ## The limit
 
-Each of the remaining disks gets 6 × 4/3 × (0.75 + 0.25 × 30) = 66 accesses a second for ranges, which is 53% of its time, and 11% more for their bytes. Writes take 14% at this size, and by the model about 9% at 300 nodes.
-Small reads and upkeep take 3%. That is 81%, and we count 87% without the scrub. A read waits for the longest of 30 queues, so at that load it waits long.
+Each of the remaining disks gets 6 × 4/3 × (0.75 + 0.25 × 30) = 66 accesses a second for ranges, which is 53% of its time, and 11% more for their bytes. Writes take 13% at this size, and by the model about 9% at 300 nodes.
+Small reads and upkeep take 3%. That is 80%, and we count 87% without the scrub. A read waits for the longest of 30 queues, so at that load it waits long.
 
 ## What "any 10" allows
 
@@ -56,7 +56,7 @@ The same test, on 30 nodes a site, with the estimate [from real calls](slow-peer
 | `disk-slow=10`, in the middle of a rack's heal (`-healing`) | 0/1 | 84/1,629 | none |
 | `ledger-late=500ms`, at about the end of that heal | 0/0 | 93/1,574 | none |
 | `site-late=700ms` | **12/10** | **1,142/4,296** | none |
-| `site-cut`, as above | **16/15** | **1,426/4,703** | none |
+| `site-cut`, as above, before that estimate | **16/15** | **1,426/4,703** | none |
 
 So a late site costs no more than a lost one, and both miss for the disks' sake. At this load it would be quicker to wait 700 ms than to decode. The other rows were not run, for want of processor time: each takes four minutes.
 
