@@ -9,7 +9,7 @@ import (
 func TestALongLineRefusesTheSmallestWritesOnlyBeyondTheFloor(t *testing.T) {
 	for bytes, want := range map[int64]int{4 << 10: floor, 1 << 20: leastLine} {
 		inWorld(t, func(w *world) {
-			for waiting := 0; waiting <= floor; waiting++ {
+			for waiting := 0; waiting <= want; waiting++ {
 				w.overloadedAt = time.Time{}
 				ticket, _ := w.Enter(context.Background(), Request{Allowance: time.Minute, Bytes: bytes})
 				defer ticket.Leave()
