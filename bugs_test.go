@@ -13,9 +13,11 @@ import (
 var (
 	anyMark     = regexp.MustCompile(`(?m)^\s*bug\.Known\(`)
 	firstMark   = regexp.MustCompile(`(?m)^func Test\w+\(t \*testing\.T\) \{\n\tbug\.Known\(t, "(\w+)"\)$`)
-	bugLink     = regexp.MustCompile(`\(journal/(bug-[\w-]+\.md)\)`)
+	bugLink     = regexp.MustCompile(`\([./]*journal/(bug-[\w-]+\.md)\)`)
 	knownIssues = regexp.MustCompile(`(?s)\n## Known issues\n.*?\n## `)
 )
+
+const lesserIssues = "docs/known-issues.md"
 
 // markedBugs gives the journal entry of each bug that a test is marked with.
 func markedBugs(t *testing.T) []string {
@@ -48,10 +50,10 @@ func TestEachOpenBugHasAMarkedTestAnEntryAndALineInTheKnownIssues(t *testing.T) 
 			open = append(open, filepath.Base(path))
 		}
 	}
-	for _, link := range bugLink.FindAllStringSubmatch(knownIssues.FindString(document(t, "README.md")), -1) {
+	for _, link := range bugLink.FindAllStringSubmatch(knownIssues.FindString(document(t, "README.md"))+document(t, lesserIssues), -1) {
 		listed = append(listed, link[1])
 	}
-	for what, entries := range map[string][]string{"marked test": markedBugs(t), "line in the README's known issues": listed} {
+	for what, entries := range map[string][]string{"marked test": markedBugs(t), "line in the known issues": listed} {
 		for _, entry := range open {
 			if !slices.Contains(entries, entry) {
 				t.Errorf("journal/%s is open, and has no %s", entry, what)

@@ -72,6 +72,9 @@ func manualPages() []string {
 
 // manual leaves out the known issues, which take as many words as they need, and link to the journal.
 func manual(t *testing.T, page string) string {
+	if page == lesserIssues {
+		return ""
+	}
 	return knownIssues.ReplaceAllString(document(t, page), "\n## ")
 }
 
