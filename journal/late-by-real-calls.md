@@ -60,6 +60,11 @@ The outside check's `lagging` held on real processes for a narrow node, a starve
 **A site whose disks are all four times slower is still waited for:** `site-disks-slow=4` has 15 bad seconds for PUTs, and a p99 of 240/1,795 ms. Lowering the bound from 30 ms an access to 21 changed nothing, so we took that back.
 We did not log what the site reports. Probably a queue's overlapping commits share their syncs, so that each access is counted as shorter than it is. Only the writes' whole times show such a site, and a healing site has the same.
 
+**Where many machines are noisy, avoiding them has a price.** On separate machines under the peak, a node that was stopped 85% of the time was found slow, and no site was called late. But up to 8 of a site's 40 nodes were slow at once, from stolen processor time.
+Clients' reads then took 13 to 14% of a disk during a heal, against 9.5%, and 434 volumes were open, against 100. The heal made 14.7 MB/s a disk, against 17.3, in one run each. Nothing yet bounds the share of a site that may be slow.
+
+**At the full peak, going round a late site costs as much as losing it.** With a site 700 ms late the p99 was 1,142/4,296 ms, since each read of its data takes 30 disks. To wait would be cheaper there, and reads do not weigh that.
+
 ## Volumes kept open for each site
 
 They still gain nothing. We made a site 700 ms late three times in one cluster, so that only the first had to open volumes without it. The PUTs' p99 over the fault was 1,957 ms, and then 1,816 and 1,847, with 2, 2 and 1 bad seconds. The time goes in noticing, and in the writes that are under way.
