@@ -899,10 +899,9 @@ Four pages' budgets of words grew by 50 or 100, for new topics, and that of `doc
 | `TestASegmentDoesNotWaitForASlowSiteOfFour` | It waits out `health.Memory`, which has taken the place of the hedge's own memory. |
 | `TestRepairInsideASiteIsPausedAndLimited` | It wanted nothing left to rebuild under a pause, which held only while no segment of the log lay on the lost rack. One of 118 bytes now does, with a margin of 7, and rightly waits. It wants every object's stripe to lack only the cut site, and under 4 KiB left. |
 | `TestRandomHistories`, in its story of a second backup | It erases the log on every node that has some, and not only on the holders in the map. Its demands are the same. |
-| `TestSparesGiveTheirRoomToRepairAndToClientsAndComeBack` | It fills the archive only once the replaced rack has been rebalanced; its assertions are the same. On one seed the ten older nodes filled first, so writes were refused 5% early while the status showed room. That is now a known issue. |
 | The scale test | With the new flag `-full`, writes may get 507. |
 | The catalog's harness, `TestObjectsThatComeWhileOthersAreStoredGoTogether` | Each follows a new field, with the same demands. Read by a second model, with the changes to freeing, pruning and crowds that they came with: as strict. |
 | The tests of lines, manifests and `Pieces.Pad`, with sealed payloads and bare pieces | They follow new signatures, and run on more versions and protocols. Read by a second model, with the transport, the pieces that are received in place, the proofs and the parallel encoding: no demand is weaker, and no way to a loss or a wrong answer was found. |
 
 **Second reading of the tests of spares and of a new leader.** The two that lost a wait and a mark are stricter. The scale test allows 507 only under its new flag.
-`TestSparesGiveTheirRoomToRepairAndToClientsAndComeBack` is **narrower** with its wait for rebalancing. It failed because the product refused writes while the status showed room, which it still does, and no test now fills a site before it is rebalanced. That case should come back as a marked bug.
+`TestSparesGiveTheirRoomToRepairAndToClientsAndComeBack` is **narrower** with its wait for rebalancing. It failed because the product refused writes while the status showed room, which it still does, and no test now fills a site before it is rebalanced. That case should come back as a marked bug. So that change was taken back, and the test is as it was.
