@@ -189,6 +189,7 @@ These twelve decisions shape the rest. In this order they take about two hours.
 | [orders](orders.md) | A node stores fragments on another only under the healer's order, and a read can do without a whole site. |
 | [reprieves-at-scale](reprieves-at-scale.md) | Reprieves are kept on the healers' disks, copied between them, and examined a pack at a time. |
 | [write-once](write-once.md) | A site waits out the grace period before it erases write-once data, whatever the metadata says. |
+| [cost-of-a-byte](cost-of-a-byte.md) | Inside a site, ciphertext skips a second cipher, and is received where it belongs. Ranges stay off lines, and a read of 2 MB waits for packing. |
 | [transport](transport.md) | Data moves over plain TLS connections with one call at a time, in place of HTTP/1.1. |
 | [tls-handshakes](tls-handshakes.md) | Servers keep TLS sessions themselves, because stateless tickets cost more bytes than they saved. |
 

@@ -78,5 +78,7 @@ It was taken out again. `TestAHugeObjectStreamsThroughLittleMemory` passed with 
 
 ## Not built
 
+Both were [built later](cost-of-a-byte.md), and so was a wider window.
+
 - **Ciphertext beside TLS.** The spike saved 29% of a GET's processor time, but on all links. Links between sites keep TLS, which leaves about half of that. It also needs a second try under TLS before a node is blamed, and a way to tell which pieces are of old, plain stripes.
 - **BLAKE3 for the proofs.** The spike saved 1% of a PUT, for a new library and a new version of the manifest.
