@@ -105,7 +105,7 @@ var bugs = []bug{{
 }, {
 	name: "reclaim of a live stripe",
 	file: "internal/healer/reclaim/free.go",
-	old:  "dead, spared, err := r.settle(ctx, slices.Collect(maps.Keys(homes)), spareRenewedAfter)",
+	old:  "dead, spared, err := r.settle(ctx, slices.Collect(maps.Keys(homes)), spareRenewedAfter, why)",
 	new:  "dead, spared, err := slices.Collect(maps.Keys(homes)), []stripe.ID(nil), error(nil)",
 	pkg:  clusters, test: "TestAReleaseOfLiveStripesErasesNothing", says: "too few fragments",
 }}
