@@ -20,11 +20,11 @@ var timingBugs = slices.Concat(
 		"budget.Fill(ctx, q.Bytes,", "budget.Fill(ctx, 2*q.Bytes,",
 		"TestRepairKeepsToABudgetThatChangesLive", "left unused: .*, want at most"),
 	catchers("repair fetches its pieces twice", "internal/gateway/relay/relay.go",
-		"		pieces, err = protocol.Sum.Call(ctx, r.Client, lane, gateway, q)\n",
+		"		pieces, err = protocol.Sum.Call(ctx, r.Client, lane, gateway, q.Trimmed())\n",
 		`		if q.Batch.Class == pace.Repair {
-			protocol.Sum.Call(ctx, r.Client, lane, gateway, q)
+			protocol.Sum.Call(ctx, r.Client, lane, gateway, q.Trimmed())
 		}
-		pieces, err = protocol.Sum.Call(ctx, r.Client, lane, gateway, q)
+		pieces, err = protocol.Sum.Call(ctx, r.Client, lane, gateway, q.Trimmed())
 `,
 		"TestCrossSiteBytes/mbr", "cross-site bytes per byte rebuilt: .*, want at most",
 		"TestSeveralLossesCostWhatWasPlanned/mbr/rack", "cross-site bytes per byte rebuilt: .*, want at most",
