@@ -102,5 +102,5 @@ A status cannot count millions of rows, so a job does, and keeps an hour of coun
 ## What is left
 
 - **Write-once buckets** had room for only 3.5 stripes a second. That has [an entry of its own](reprieves-at-scale.md).
-- **An object of 256 KiB still sends 4.1 times its size** between sites until it is packed. Coding each site's fragments from its own copies would leave just over 3, but a pack is now encrypted anew. Coding such objects at once costs a sync on 48 disks.
-- **Nothing was run with a billion records, or at the full rate.** `regrow bench steady` is the load for that. It ran twice on a lab of 48 nodes, at 10 and 15 writes a second for about two minutes, on four cores that had other work. No request failed, and no answer was wrong. At 10 the backlogs came and went. At 15, `free` ended at its highest. The same load in virtual time stayed level for 150 s, with nothing in `free` older than 7 s, so that was probably the machine.
+- **An object of 256 KiB** sent 4.1 times its size between sites until it was packed. See [crowds](crowds.md).
+- **A billion records and the full rate** were [run later](steady-hour.md), and showed that freeing was far slower than these counts say. `regrow bench steady` is the load for that. It ran twice on a lab of 48 nodes, at 10 and 15 writes a second for about two minutes, on four cores that had other work. No request failed, and no answer was wrong. At 10 the backlogs came and went. At 15, `free` ended at its highest. The same load in virtual time stayed level for 150 s, with nothing in `free` older than 7 s, so that was probably the machine.
