@@ -908,3 +908,6 @@ Four pages' budgets of words grew by 50 or 100, for new topics, and that of `doc
 
 **Second reading of the three tests of slow parts.** The restore's test changed only its premise, and the segment's only the name of its wait. `TestRepairInsideASiteIsPausedAndLimited` now allows 4 KiB to be left, which is less than any of its objects' fragments, and newly counts those objects' stripes: as strict for what it is about.
 The hedges of reads and of lookups were read with them. A read's hedge waits for its call to end before it plans again, so no late answer lands in a buffer that is in use. No way to a loss or a wrong answer was found.
+| `TestAHealerThatIsBehindIsGivenAPackOnlyAtItsLastEntry` | A call's limit now counts the stripes that its entries name, so a limit of one reads one entry. The test asks for two, and still wants several pages in a call, and the pack once, at its last entry. |
+
+A second model read the tests that changed with the reprieves on disk, the later locks, the lost vacancies and the story of a second backup, and the erasing that they cover. They are as strict. The backup's test of a small object demands less than its marked form did, for the reason given above.

@@ -6,7 +6,7 @@ Do real S3 clients get 2,000 PUTs, 2,000 DELETEs and 9,000 GETs a second for an 
 
 One machine cannot answer it. The writes and reads alone took [75 cores](real-machines.md), with no deletes and no packing.
 
-**Not with ledgers of eight virtual cores.** No answer was wrong in TOTAL million requests. But at the full rate 3 to 30% were refused, by how much background work ran, and pruning never caught up.
+**Not with ledgers of eight virtual cores.** No answer was wrong in 33.5 million requests. But at the full rate 3 to 30% were refused, by how much background work ran, and pruning never caught up.
 The run found several ceilings, and most were lifted while it went on. So it is one hour of several builds and two rates, and every figure is from a single run.
 
 ## The set-up, and what was not real
@@ -28,7 +28,7 @@ Times are the median process's median and 99th percentile, in ms. The backlogs a
 
 | minutes | rate | what else went on | failed | GET | DELETE | backlogs |
 |---|---|---|---|---|---|---|
-| 0 to 9 | full | the first checkpoint; pruning rested after a failure | 8.7% | 113, 594 | 416, 1,103 | `free` four minutes behind |
+| 0 to 9 | full | two of the four fixes below; the first checkpoint; pruning rested after a failure | 8.7% | 113, 594 | 416, 1,103 | `free` four minutes behind |
 | 9 to 14 | full | pruning too | 26% | 133, 677 | 452, 1,339 | both grew |
 | 14 to 18 | half | the same, catching up | 6.5% | 95, 551 | 362, 1,014 | neither shrank |
 | 19 to 26 | half | a ledger erased; a limit on bulk reads | 1.1% | 77, 381 | 294, 793 | neither shrank in the worst site |
@@ -37,14 +37,14 @@ Times are the median process's median and 99th percentile, in ms. The backlogs a
 | 38 to 41 | full | the patrol and `references` too | 6.1% | 131, 593 | 455, 1,136 | the same |
 | 41 to 44 | full | packing too | 3.2% | 76, 418 | 304, 748 | |
 | 44 to 47 | full | all of them resumed, and catching up | 30% | 117, 680 | 495, 1,299 | `free` 1.5 minutes |
-| 49 to 60 | half | all running | HALF | 81, 612 | 304, 981 | `pack` and `free` level; `prune` an hour old |
+| 49 to 60 | half | all running | 3.7% | 81, 619 | 314, 989 | `pack` and `free` level; `prune` an hour old |
 
 Nearly all failures were `SlowDown`. The rest came of our restarting ledgers and a gateway. An earlier run, on 17 million records, had 0.4 to 1.4% refused in most minutes at the full rate, but neither freed nor pruned at that rate.
 
 - **The rack** was healed 28 s after it counted as dead: 1.1 GB, with no repair byte between sites.
-- **Memory was level.** A ledger stayed at its limit of 10.5 GB. Gateways stayed under 1.2 GB, nodes under 350 MB and healers under 100 MB. A ledger's disk grew from 15.1 to 17.3 GB, with up to 1.9 GB of its own log.
+- **Memory was level.** A ledger stayed at its limit of 10.3 GiB. Gateways stayed under 1.2 GiB, nodes under 350 MiB and healers under 100 MiB. A ledger's disk grew from 15.1 to 17.3 GB, with up to 1.9 GB of its own log.
 - **The first checkpoint** of 14 GB took about 13 minutes under the load.
-- **The erased ledger** fetched that in 95 s, and verified two billion rows in 230 s on eight cores. But the checkpoint was by then 25 minutes old. Replaying ran at one to two times the live log's pace, so CATCHUP
+- **The erased ledger** fetched that in 95 s, and verified two billion rows in 230 s on eight cores. But the checkpoint was by then 25 minutes old. Replaying ran at 0.9 to 2.1 times the live log's pace, so it caught up only 45 minutes after it was erased, when the load had ended. **At the full rate it hardly gained at all,** and a real archive may have nine hours of log to replay.
 
 ## Freeing could not keep up
 
@@ -69,10 +69,10 @@ Smaller changes, none of them timed alone:
 
 ## What lost
 
-**A limit on a ledger's bulk reads** (90bad4f4) let a third of its processors serve the background jobs. At half the load, refusals were 6.5% before it, 1.1% with it, and 4 to 5% after it, though other things changed too.
+**A limit on a ledger's bulk reads** (90bad4f4) let a third of its processors serve the background jobs. At half the load, refusals were 6.5% before it, 1.1% with it, and about 4% after it, though other things changed too.
 But the healer that shared its ledger with pruning then only just kept pace, where it made 1.8 without. On a small ledger with a real SSD, two reads at once would be too few for good. It moves the shortage and does not end it, so it was taken out.
 
-I also guessed that the patrol of the billion was the ledgers' extra load. Pausing it changed nothing.
+I also guessed that the patrol of the billion was the ledgers' extra load. Pausing it alone did not lower that.
 
 ## What stands in the way
 

@@ -228,13 +228,13 @@ func TestAHealerThatIsBehindIsGivenAPackOnlyAtItsLastEntry(t *testing.T) {
 	}
 	var given []int
 	for at := (Cursor{}); ; {
-		refs, next, err := w.Released(ctx, at, time.Now().Add(time.Hour), 1)
+		refs, next, err := w.Released(ctx, at, time.Now().Add(time.Hour), 2) // so a page has two entries
 		if w.must(err); slices.Equal(next, at) {
 			break
 		}
 		given, at = append(given, len(refs)), next
 	}
-	if !slices.Equal(given, []int{0, 0, 1}) {
+	if !slices.Equal(given, []int{0, 1}) {
 		t.Errorf("the calls give %v stripes", given)
 	}
 }
