@@ -392,7 +392,7 @@ func TestAPowerCutAtAnyStepOfAStartLosesNothing(t *testing.T) {
 		var mu sync.Mutex
 		var images []vfs.FS
 		config, r := m.config, rand.New(rand.NewPCG(1, 1))
-		config.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		config.FS = errorfs.Wrap(lockingAlone{disk, &mu}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpRename || op.Kind == errorfs.OpRemoveAll {
 				mu.Lock()
 				defer mu.Unlock()

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"errors"
+	"io"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -10,6 +11,18 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
+
+// lockingAlone keeps Lock apart from CrashClone. MemFS.Lock takes a read lock twice, and a clone that comes between them stops both.
+type lockingAlone struct {
+	vfs.FS
+	cloning *sync.Mutex
+}
+
+func (fs lockingAlone) Lock(name string) (io.Closer, error) {
+	fs.cloning.Lock()
+	defer fs.cloning.Unlock()
+	return fs.FS.Lock(name)
+}
 
 func TestAStoreThatDiffersFromTheArchiveIsSetAsideWhereverThePowerIsCut(t *testing.T) {
 	simulateVault(t, func(t *testing.T, v *vault) {
@@ -28,7 +41,7 @@ func TestAStoreThatDiffersFromTheArchiveIsSetAsideWhereverThePowerIsCut(t *testi
 		var mu sync.Mutex
 		config, r, disk := lone.config, rand.New(rand.NewPCG(1, 1)), lone.config.FS.(*vfs.MemFS)
 		images := []vfs.FS{disk}
-		config.FS = errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		config.FS = errorfs.Wrap(lockingAlone{disk, &mu}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpRename || op.Kind == errorfs.OpRemoveAll || op.Kind == errorfs.OpRemove {
 				mu.Lock()
 				defer mu.Unlock()
