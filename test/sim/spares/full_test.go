@@ -33,6 +33,8 @@ func TestSparesGiveTheirRoomToRepairAndToClientsAndComeBack(t *testing.T) {
 
 		c.Lab("start", rack...)
 		c.Healed()
+		// Until then the others fill up first: see TestASiteThatIsNotRebalancedRefusesWritesOnlyWithNoRoomShown.
+		c.Await("the new rack has its share", func(s *report.Status) bool { return s.Repair.MovedBytes > 0 && s.Repair.RemainingBytes == 0 })
 		for refused := false; !refused; time.Sleep(3 * time.Second) {
 			record := c.Clients.PutAll(t.Context(), c.Fresh(8e6, large), labtest.Batch)
 			c.Stored, refused = append(c.Stored, record.Acknowledged()...), record.Err() != nil
