@@ -859,3 +859,4 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [new-leaders-vet-and-starve-repair](bug-new-leaders-vet-and-starve-repair.md) | fixed | A repair all but stopped under short-lived leaders. |
 | [dry-search-says-data-may-be-lost](bug-dry-search-says-data-may-be-lost.md) | fixed | A dry search took stripes that were being erased for a loss. |
 | [rolling-restart-rebuilds-the-log](bug-rolling-restart-rebuilds-the-log.md) | open | An upgrade has repair rebuild a little. |
+| [room-on-too-few-nodes](bug-room-on-too-few-nodes.md) | open | Before rebalancing, a site refuses writes while the status shows room. |

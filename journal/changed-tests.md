@@ -904,7 +904,8 @@ Four pages' budgets of words grew by 50 or 100, for new topics, and that of `doc
 | The tests of lines, manifests and `Pieces.Pad`, with sealed payloads and bare pieces | They follow new signatures, and run on more versions and protocols. Read by a second model, with the transport, the pieces that are received in place, the proofs and the parallel encoding: no demand is weaker, and no way to a loss or a wrong answer was found. |
 
 **Second reading of the tests of spares and of a new leader.** The two that lost a wait and a mark are stricter. The scale test allows 507 only under its new flag.
-`TestSparesGiveTheirRoomToRepairAndToClientsAndComeBack` is **narrower** with its wait for rebalancing. It failed because the product refused writes while the status showed room, which it still does, and no test now fills a site before it is rebalanced. That case should come back as a marked bug. So that change was taken back, and the test is as it was.
+`TestSparesGiveTheirRoomToRepairAndToClientsAndComeBack` was **changed after it failed, and is narrower:** it waits for rebalancing before it fills the site, with the same assertions. The product still refuses writes while the status shows room,
+and that case is now [a marked bug](bug-room-on-too-few-nodes.md) with a test of its own. The wait was read by a second model, and the new test was not.
 
 **Second reading of the three tests of slow parts.** The restore's test changed only its premise, and the segment's only the name of its wait. `TestRepairInsideASiteIsPausedAndLimited` now allows 4 KiB to be left, which is less than any of its objects' fragments, and newly counts those objects' stripes: as strict for what it is about.
 The hedges of reads and of lookups were read with them. A read's hedge waits for its call to end before it plans again, so no late answer lands in a buffer that is in use. No way to a loss or a wrong answer was found.

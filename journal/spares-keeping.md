@@ -63,7 +63,7 @@ The peak's ingest needs about 4%, so it keeps up, and it was left there. Under t
 
 ## What is left
 
-- `TestSparesGiveTheirRoomToRepairAndToClientsAndComeBack` fails on seed 1906935428. After its rack is replaced, the ten older nodes fill before rebalancing begins, so writes are refused 5% early while the status shows room. With a wait for the rebalancing it passes, but the status should not count room that no stripe can use.
+- A site can [refuse writes before it is rebalanced](bug-room-on-too-few-nodes.md).
 - A hostile node can claim spares that it lacks. A new leader would believe it, and drop the true ones. That loses no promised fragment. A poll that claims more than the node's capacity now counts for no spare, which leaves it 4% of the first spares of a full site of 300, as an empty node may honestly have. A bound by its share of the nodes would have refused such a node.
 - Ingest above about 1.5 times the peak outruns the making, until it falls.
 - The processor time that making takes on fast disks has not been timed.
