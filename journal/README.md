@@ -466,6 +466,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [cached-reads-hide-a-hung-disk](bug-cached-reads-hide-a-hung-disk.md) | fixed | Reads from the page cache can hide a hung disk for a minute. |
 | [other-calls-hide-a-hung-one](bug-other-calls-hide-a-hung-one.md) | fixed | A disk that still read could hide a hung write for a minute. |
 | [writes-hide-a-hung-read](bug-writes-hide-a-hung-read.md) | fixed | A disk that still writes and reads hides one hung read for a minute. |
+| [first-read-waits-for-late-nodes](bug-first-read-waits-for-late-nodes.md) | open | The first read waits for a site whose nodes have just turned late. |
 | [new-leader-pays-twice](bug-new-leader-pays-twice.md) | fixed | A restart of the leading healer makes a site's rebuild send more than its plan. |
 | [site-is-rebuilt-piecemeal](bug-site-is-rebuilt-piecemeal.md) | fixed | A site whose empty nodes started one by one cost more than its plan. |
 | [removed-gateway-leaves-no-gap](bug-removed-gateway-leaves-no-gap.md) | fixed | A search of the access log did not say that a removed gateway's entries are missing. |

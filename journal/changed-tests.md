@@ -912,4 +912,4 @@ The hedges of reads and of lookups were read with them. A read's hedge waits for
 | `TestAHealerThatIsBehindIsGivenAPackOnlyAtItsLastEntry` | A call's limit now counts the stripes that its entries name, so a limit of one reads one entry. The test asks for two, and still wants several pages in a call, and the pack once, at its last entry. |
 
 A second model read the tests that changed with the reprieves on disk, the later locks, the lost vacancies and the story of a second backup, and the erasing that they cover. They are as strict. The backup's test of a small object demands less than its marked form did, for the reason given above.
-| `TestASlowSiteDelaysReadsWithoutMACsLittleMoreThanOthers` | It rounds its difference to 10 ms, which **allows 5 ms more.** Its limit is exactly one wait for the slow site. By the stripes' ids, one read now asks that site once and the other never does, so the network's ticks decided: 1.0004 s. A second wait would still fail it. |
+| `TestASlowSiteDelaysReadsWithoutMACsLittleMoreThanOthers` | It fails by 0.4 ms, and is marked as [an open bug](bug-first-read-waits-for-late-nodes.md), with its limit as it was. A form that rounded to 10 ms was taken back after its second reading. `TestAReadWithoutMACsWaitsForASlowSiteOnceMoreAtMost` counts the waits meanwhile. |

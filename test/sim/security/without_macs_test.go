@@ -7,6 +7,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/ops/admin"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -32,6 +33,20 @@ func TestDataWithoutMACsIsFetchedIntoTheCacheWhileASiteIsOut(t *testing.T) {
 }
 
 func TestASlowSiteDelaysReadsWithoutMACsLittleMoreThanOthers(t *testing.T) {
+	bug.Known(t, "first_read_waits_for_late_nodes")
+	besideASlowSite(t, func(t *testing.T, without, with float64) {
+		fixture.AtMost(t, "seconds more without MACs", without-with, 1)
+	})
+}
+
+func TestAReadWithoutMACsWaitsForASlowSiteOnceMoreAtMost(t *testing.T) {
+	besideASlowSite(t, func(t *testing.T, without, with float64) {
+		fixture.AtMost(t, "more waits without MACs", math.Floor(without)-math.Floor(with), 1)
+	})
+}
+
+// besideASlowSite gives check the seconds of a read without MACs and of one with, while a site's nodes are a second late.
+func besideASlowSite(t *testing.T, check func(t *testing.T, without, with float64)) {
 	labtest.Simulate(t, fixture.TinySites, func(t *testing.T, c *labtest.Cluster) {
 		without, with := load.Object{Key: "without", Size: 6e6}, load.Object{Key: "with", Size: 6e6}
 		uploadInParts(t, c, c.Clients[0], without)
@@ -43,8 +58,7 @@ func TestASlowSiteDelaysReadsWithoutMACsLittleMoreThanOthers(t *testing.T) {
 			c.Must(client.Get(t.Context(), o))
 			return time.Since(began).Seconds()
 		}
-		// It may wait for that site once more than the other does. Their own work differs by some ticks of the network, either way.
-		fixture.AtMost(t, "seconds more without MACs", math.Round(100*(seconds(without)-seconds(with)))/100, 1)
+		check(t, seconds(without), seconds(with))
 	})
 }
 
