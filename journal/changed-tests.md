@@ -913,3 +913,11 @@ The hedges of reads and of lookups were read with them. A read's hedge waits for
 
 A second model read the tests that changed with the reprieves on disk, the later locks, the lost vacancies and the story of a second backup, and the erasing that they cover. They are as strict. The backup's test of a small object demands less than its marked form did, for the reason given above.
 | `TestASlowSiteDelaysReadsWithoutMACsLittleMoreThanOthers` | It fails by 0.4 ms, and is marked as [an open bug](bug-first-read-waits-for-late-nodes.md), with its limit as it was. A form that rounded to 10 ms was taken back after its second reading. `TestAReadWithoutMACsWaitsForASlowSiteOnceMoreAtMost` counts the waits meanwhile. |
+
+| test | change |
+|---|---|
+| `TestRepairOfSmallCodedObjectsKeepsPromise5` | **Changed after it failed.** It wanted a healthy status 3 s after the loss. A coded log is now checked after a repair, which can last past that. So at 3 s it wants no fragment missing and no other error, and a healthy status afterwards. Its bound on bytes is the same. Starting that check at each swap made it later still, and was not kept. |
+| `TestAStoreThatDiffersFromTheArchiveIsSetAsideWhereverThePowerIsCut`, and the like test of a load | The first hung once, since Pebble's disk in memory deadlocks if it is cloned during a `Lock`. The two now take turns. |
+| Two planted bugs, and the tests of the known issues | They follow two changed calls, and the second page of known issues. |
+
+The tests that changed with policies, the seventh unit and the check-in's answer were read by a second model, and are as strict.
