@@ -916,7 +916,6 @@ A second model read the tests that changed with the reprieves on disk, the later
 
 | test | change |
 |---|---|
-| `TestRepairOfSmallCodedObjectsKeepsPromise5` | **Changed after it failed.** It wanted a healthy status 3 s after the loss. A coded log is now checked after a repair, which can last past that. So at 3 s it wants no fragment missing and no other error, and a healthy status afterwards. Its bound on bytes is the same. Starting that check at each swap made it later still, and was not kept. |
 | `TestAStoreThatDiffersFromTheArchiveIsSetAsideWhereverThePowerIsCut`, and the like test of a load | The first hung once, since Pebble's disk in memory deadlocks if it is cloned during a `Lock`. The two now take turns. |
 | Two planted bugs, and the tests of the known issues | They follow two changed calls, and the second page of known issues. |
 

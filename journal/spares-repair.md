@@ -93,3 +93,8 @@ At first a ledger stored the missing part again at its next comparison, and the 
 | **The healer records its doubt, and has a ledger tidy at once** | The status has the error `log-unchecked` from before the swap until a round has found the log whole. A new leader inherits the doubt. |
 
 `TestSparesOutlastASiteARackAndANode` now erases the ledgers as soon as the status is healthy, where it waited 65 s.
+
+## A doubt after every repair of a coded log
+
+At first each blind swap raised the doubt. With `copies_up_to: 0` most swaps are blind, so one node's loss left the status unhealthy, and the check sent 1.20 bytes between sites for each byte rebuilt, where 1.07 are allowed.
+Starting the check at each swap made the status later still. Now a coded volume raises no doubt if a witness vouches for its list and no segment was given up, which gives 1.00.

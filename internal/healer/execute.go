@@ -110,6 +110,8 @@ func (h *leader) swap(ctx context.Context, q core.Swap) error {
 		if err := h.Catalog.ExtendLog(ctx); err != nil {
 			return fmt.Errorf("%w: %w", core.ErrBlind, err)
 		}
+	}
+	if q.Doubtful {
 		if err := h.doubtLog(ctx); err != nil {
 			return err
 		}

@@ -140,6 +140,8 @@ type Swap struct {
 	// Blind says that the volume may have lost the end of the ledgers' log. Its holders pass for complete after the swap,
 	// so nothing would show that any more. The ledgers must first store a later end.
 	Blind bool
+	// Doubtful says that some of its files may be gone without a trace, so that a ledger must look.
+	Doubtful bool
 }
 
 // Record writes some nodes' standings to the map, if this healer still leads. Done answers it.

@@ -93,7 +93,9 @@ func (c *Core) excuse(j *job) {
 	for _, f := range p.failures {
 		if !f.spared && c.hopeless(j, f) && (j.order.Takeover() == nil || c.movesOverGaps()) {
 			p.findings.Add(p.volume, volume.Stripe{ID: f.ID, Length: f.Length}, f.wanted)
-			p.blind = p.blind || f.ID.Segment() // it may be the log's last segment
+			if f.ID.Segment() { // it may be the log's last
+				p.blind, p.doubtful = true, true
+			}
 			continue
 		}
 		left++

@@ -205,7 +205,7 @@ func (c *Core) advance(j *job) {
 			j.pass = nil // its cursor is past the stripes that are left, so it cannot resume
 		case idle:
 			c.enter(j, Swapping)
-			c.send(Swap{c.begin(j, new(call)), j.id, p.listed, p.findings, p.blind})
+			c.send(Swap{c.begin(j, new(call)), j.id, p.listed, p.findings, p.blind, p.doubtful})
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package traffic_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -30,10 +29,8 @@ func TestRepairOfSmallCodedObjectsKeepsPromise5(t *testing.T) {
 			c.Lab("start", node)
 			time.Sleep(3 * time.Second) // with no status call: one costs as much as 30 of these stripes, and more after each repair
 			end, after := meter(), c.Status()
-			// A repair of a coded log's volume is followed by a check of the log. The next Healed waits for that.
-			amiss := func(p report.Problem) bool { return p.Kind != "log-unchecked" && p.Severity == report.Error }
-			if len(after.StripesByMissing) != 1 || after.StripesByMissing[0] == 0 || slices.ContainsFunc(after.Problems, amiss) {
-				t.Fatalf("the repair has not ended: %v", after.Problems)
+			if !after.Healthy {
+				t.Fatal("the repair has not ended")
 			}
 			rebuilt = after.Repair.RebuiltBytes - before.RebuiltBytes
 			kept := max(0, rebuilt-(after.Repair.CrossSiteBytes-before.CrossSiteBytes)) // pieces that the gateway still had, from the last repair
@@ -45,7 +42,6 @@ func TestRepairOfSmallCodedObjectsKeepsPromise5(t *testing.T) {
 		crossedFew, few := repair()
 		c.Fill(3000*size, load.Sizes{Large: size})
 		crossedMany, many := repair()
-		c.Healed()
 		const optimum = 1
 		further := float64(crossedMany-crossedFew) / float64(many-few)
 		fixture.AtMost(t, "cross-site bytes for each further byte rebuilt", further, 1.05*optimum+0.02)
