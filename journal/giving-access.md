@@ -41,3 +41,8 @@ It signs a fixed list of parameters, which is older than `?retention` and `?lega
 ## Forms
 
 versitygw's parser takes the file's size from the request's length, which is wrong if a field follows it, as the button does in S3's own example. The standard library's reader is used instead, with versitygw's check of the policy. A form of up to 1 MiB is read whole, so that its object is stored as any small one. A longer one is streamed with no stated size, and its policy is judged again at the file's end, before the last stripe is stored.
+
+## What it costs
+
+Medians from one client to a default lab with sites 30 ms apart, in three runs. AssumeRole takes 1.7 to 1.8 ms. A small GET takes 35 to 36 ms, by a link of either version or with temporary credentials.
+A form of 10 kB takes 139 to 158 ms against a PUT's 138 to 154, and one of 60 MB 302 to 420 ms against 323 to 397.

@@ -29,6 +29,18 @@ A whole object goes with its ETag as `Content-MD5`, so the gateway refuses other
 
 The source is read without the SDK's client. That gives versions and delete markers in two lists, and S3's dates have whole seconds, so their order would be lost.
 
+## Speed
+
+From one MinIO into a default lab with uncapped links, on 32 cores, all in memory. Three runs of each in turn, on new data, and every copy was compared byte for byte. rclone wrote to the program of 5a7ec521, so the gateway's own gains are in these figures too.
+
+| | rclone, 16 transfers as in the guide | rclone, 128 | `regrow import` |
+|---|---|---|---|
+| 1,500 objects, half under 8 kB | 20.9 to 21.2 s | 3.7 to 3.9 s | 3.2 to 3.6 s |
+| the same again, with nothing to do | 7.2 to 7.5 s | not run | 0.4 s |
+| 20 objects of 30 to 90 MB, in parts of 8 MiB at the source | 2.5 to 3.6 s | not run | **4.9 to 5.5 s** |
+
+**Large objects take about twice as long as with rclone.** The likely cause is that only 16 parts go at once, while rclone had 16 whole objects under way. That was not tested, and a higher limit is the first thing to try.
+
 ## Left open
 
 A large object that is broken off begins again. Tags and locks that change later leave no trace in a listing, so a second run misses them. Keys that the source has lost are named and not deleted.
