@@ -23,7 +23,7 @@ type places struct {
 
 var (
 	// A lab is about a hundred processes, which mostly wait, but must not wait for a core. It takes up to two with no clients at all.
-	labs        = &places{kind: "lab", cores: 6}
+	labs        = &places{kind: "lab", cores: 10}
 	simulations = &places{kind: "simulation", cores: 1}
 )
 
