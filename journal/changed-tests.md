@@ -897,7 +897,7 @@ Four pages' budgets of words grew by 50 or 100, for new topics, and that of `doc
 | `TestTheCallsOfEachReleaseAreUnderstood` | A check-in's answer now embeds the edition that it was. Its example is filled as before, and is still compared with the recordings. |
 | `TestARestoreBringsBackNoPutThatWasToldToSlowDown` | It slows the disks of three sites, where it slowed one. Writes now [go round](slow-peers.md) one such site, so none was given up and the test failed on its premise. What it asserts is unchanged. |
 | `TestASegmentDoesNotWaitForASlowSiteOfFour` | It waits out `health.Memory`, which has taken the place of the hedge's own memory. |
-| `TestRepairInsideASiteIsPausedAndLimited` | It wanted nothing left to rebuild under a pause, which held only while no segment of the log lay on the lost rack. One of 118 bytes now does, with a margin of 7, and rightly waits. It wants every object's stripe to lack only the cut site, and under 4 KiB left. |
+| `TestRepairInsideASiteIsPausedAndLimited` | It wanted nothing left to rebuild under a pause, which held only while no segment of the log lay on the lost rack. One of 118 bytes now does, with a margin of 7, and rightly waits. It wants every object's stripe to lack only the cut site, and under 4 KiB left. It then wants every object whole, and resumes repair before it wants a healthy status. That last step had no second reading. |
 | `TestRandomHistories`, in its story of a second backup | It erases the log on every node that has some, and not only on the holders in the map. Its demands are the same. |
 | The scale test | With the new flag `-full`, writes may get 507. |
 | The catalog's harness, `TestObjectsThatComeWhileOthersAreStoredGoTogether` | Each follows a new field, with the same demands. Read by a second model, with the changes to freeing, pruning and crowds that they came with: as strict. |

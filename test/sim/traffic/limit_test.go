@@ -54,6 +54,8 @@ func TestRepairInsideASiteIsPausedAndLimited(t *testing.T) {
 			return labtest.Site(s, site).Reachable && onlyThatSite && s.Repair.RemainingBytes < 4096
 		})
 		c.Lab("join", c.Sites[3])
+		c.Await("every object whole although repair is paused", func(s *report.Status) bool { return s.StripesByMissing[0] == int64(len(c.Stored)) })
+		c.Run("repair", "resume") // for those bytes of the log
 		c.Healed()
 		c.Verify(c.Clients)
 	})
