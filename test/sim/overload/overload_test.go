@@ -189,7 +189,7 @@ func TestAStallIsNotTakenForOverload(t *testing.T) {
 	}
 }
 
-// One site's disks are slow, so PUTs are given up when the others have them already. Then the catalog is lost.
+// Three sites' disks are slow, so PUTs are given up when the others have them already. Then the catalog is lost.
 func TestARestoreBringsBackNoPutThatWasToldToSlowDown(t *testing.T) {
 	labtest.Simulate(t, fixture.SmallAndSlowToFree+" --gateways-per-site 1 --disk hdd --in-memory", func(t *testing.T, c *labtest.Cluster) {
 		ctx, client, backup := t.Context(), c.Clients[0], filepath.Join(t.TempDir(), "backup")
@@ -209,7 +209,7 @@ func TestARestoreBringsBackNoPutThatWasToldToSlowDown(t *testing.T) {
 			var puts sync.WaitGroup
 			for i := range cap(late) {
 				puts.Go(func() {
-					o, began := load.Object{Key: fmt.Sprint(round, "/", i), Size: 20e3}, time.Now()
+					o, began := load.Object{Key: fmt.Sprint(round, "/", i), Size: 100e3}, time.Now()
 					if load.Shed(client.Put(ctx, o)) && time.Since(began) > 3*time.Second {
 						late <- o
 					}
