@@ -895,7 +895,7 @@ Four pages' budgets of words grew by 50 or 100, for new topics, and that of `doc
 | `TestRoomAndTheLoadWithASiteOutAgreeWithSumsDoneByHand`, `TestEncodeMatchesTheMatrix`, the rotation's tests | They follow the [serpentine](site-out.md) and a new signature, with the same limits. Every test of `code` that runs on each profile now runs on that shape too. Second reading: as strict. The straight shapes keep their checks and their stored digests, and the sum by hand changes only where a helper now seeks once. Any ten losses are still decoded plane by plane, which winding only permutes. |
 | `TestThePackageHasThisReleaseAndUnitsThatSystemdAccepts` | It wants seven units, with `regrow-nodes`. |
 | `TestTheCallsOfEachReleaseAreUnderstood` | A check-in's answer now embeds the edition that it was. Its example is filled as before, and is still compared with the recordings. |
-| `TestARestoreBringsBackNoPutThatWasToldToSlowDown` | It slows the disks of three sites, where it slowed one. Writes now [go round](slow-peers.md) one such site, so none was given up and the test failed on its premise. What it asserts is unchanged. |
+| `TestARestoreBringsBackNoPutThatWasToldToSlowDown` | It slows the disks of three sites, where it slowed one. Writes now [go round](slow-peers.md) one such site, so none was given up and the test failed on its premise. Its PUTs have 100 kB, where they had 20, since the smallest are no longer given up. What it asserts is unchanged. The size had no second reading. |
 | `TestASegmentDoesNotWaitForASlowSiteOfFour` | It waits out `health.Memory`, which has taken the place of the hedge's own memory. |
 | `TestRepairInsideASiteIsPausedAndLimited` | It wanted nothing left to rebuild under a pause, which held only while no segment of the log lay on the lost rack. One of 118 bytes now does, with a margin of 7, and rightly waits. It wants every object's stripe to lack only the cut site, and under 4 KiB left. It then wants every object whole, and resumes repair before it wants a healthy status. That last step had no second reading. |
 | `TestRandomHistories`, in its story of a second backup | It erases the log on every node that has some, and not only on the holders in the map. Its demands are the same. |
