@@ -25,6 +25,7 @@ var (
 	// A lab is about a hundred processes, which mostly wait, but must not wait for a core. It takes up to two with no clients at all.
 	labs        = &places{kind: "lab", cores: 10}
 	simulations = &places{kind: "simulation", cores: 1}
+	races       = &places{kind: "race", cores: 1} // apart, since the simulations run in spare time and would keep them waiting
 )
 
 // Reserve makes the test parallel, and waits until there is room for one more lab. What the test then starts through this package

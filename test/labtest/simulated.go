@@ -30,7 +30,7 @@ func Simulate(t *testing.T, flags string, body func(*testing.T, *Cluster)) {
 		body(t, Start(t, strings.Fields(flags)...))
 		return
 	}
-	inBubble(t, func(t *testing.T) {
+	inBubble(t, simulations, func(t *testing.T) {
 		c := newCluster(t)
 		o := sim.Options{Seed: Seed(t)}
 		_, err := kong.Must(&o).Parse(append(unpackedUnlessAsked(strings.Fields(flags)), "--dir", c.Dir))

@@ -1,9 +1,11 @@
 // Package races forces the interleavings of writes, repair and reclaim, one by one.
 //
-// Each test runs real nodes, relays, archives, healers, a ledger's store and etcd in its own process. The
+// Each test runs real nodes, relays, archives, healers and a ledger's store in one process. The
 // product has no hooks for this: every process stands behind a proxy, which can hold, count or change
 // any call, and every etcd client can have a transaction held. The cluster has a single volume, and
 // timers so long that nothing happens, and no mistake is mended, unless the test asks for it.
+//
+// Time is virtual, and the network and etcd are package sim's. So no peer is taken for dead because the machine is busy.
 package races
 
 import (
@@ -28,13 +30,13 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/clustermap"
-	"github.com/regrow-archive/regrow/internal/etcd/etcdtest"
 	"github.com/regrow-archive/regrow/internal/healer"
-	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 	"github.com/regrow-archive/regrow/internal/node"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
+	"github.com/regrow-archive/regrow/internal/testbed/sim/network"
+	"github.com/regrow-archive/regrow/test/labtest"
 )
 
 const (
@@ -62,6 +64,8 @@ type cluster struct {
 	ctx     context.Context
 	dir     string
 	full    *topology.Cluster // with the nodes that have left the file
+	network *network.Network
+	ports   atomic.Int32 // that have been opened
 	etcd    *clientv3.Client
 	ledger  *clientv3.Client
 	catalog *catalog.Catalog
@@ -77,28 +81,32 @@ type cluster struct {
 	running map[string]func()
 }
 
-var clustersAtOnce = make(chan struct{}, 4)
+func simulate(t *testing.T, o options, race func(*testing.T, *cluster)) {
+	t.Helper()
+	labtest.Race(t, func(t *testing.T) { race(t, start(t, o)) })
+}
 
 func start(t *testing.T, o options) *cluster {
-	t.Parallel()
-	clustersAtOnce <- struct{}{}
-	t.Cleanup(func() { <-clustersAtOnce })
+	t.Cleanup(func() { time.Sleep(time.Hour) }) // a bubble may not end while anything waits for a timer
 	if o.shape == (code.Shape{}) {
 		o.shape = code.Shape{Profile: "mbr", Sites: 4, PerSite: 3}
 	}
 	c := &cluster{
-		t: t, ctx: t.Context(), dir: t.TempDir(), etcd: etcdtest.Start(t), ledger: ledgertest.Start(t), full: layOut(o),
+		t: t, ctx: t.Context(), dir: t.TempDir(), full: layOut(o),
 		want: map[string][]byte{}, running: map[string]func(){},
 	}
+	c.connect()
 	_, err := pki.Init(pki.Beside(filepath.Join(c.dir, "cluster.yaml")), c.full, false)
 	c.must(err)
 	listeners := map[*topology.Process]net.Listener{}
 	for _, p := range c.full.Processes() {
-		listeners[p] = c.listen()
+		listeners[p], _ = c.listen(p.Site)
 		p.Addr = listeners[p].Addr().String()
 	}
 	c.file.Store(c.full)
-	c.direct.Store(layOut(o)) // with no addresses yet, so that no proxy calls itself
+	direct := layOut(o) // with no addresses yet, so that no proxy calls itself
+	direct.Network = c.full.Network
+	c.direct.Store(direct)
 	c.admin = wire.NewClient(c.direct.Load, siteA, c.identity("admin"))
 	t.Cleanup(c.admin.Close)
 	t.Cleanup(c.stopAll)
@@ -220,35 +228,13 @@ func clones(processes []*topology.Process) (copies []*topology.Process) {
 	return copies
 }
 
-// listener can cut its connections, as the death of a process does.
-type listener struct {
-	net.Listener
-	dead context.Context
-	kill context.CancelFunc
-}
-
-func (c *cluster) listen() *listener {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	c.must(err)
-	dead, kill := context.WithCancel(context.Background())
-	context.AfterFunc(c.ctx, kill)
-	return &listener{l, dead, kill}
-}
-
-func (l *listener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err == nil {
-		context.AfterFunc(l.dead, func() { conn.Close() })
-	}
-	return conn, err
-}
-
 // run has f run under a name until it is stopped.
 func (c *cluster) run(name string, f func(context.Context) error) {
 	ctx, cancel := context.WithCancel(c.ctx)
 	var wg sync.WaitGroup
 	wg.Go(func() {
-		if err := f(ctx); err != nil {
+		err := f(ctx)
+		if killed := ctx.Err() != nil && errors.Is(err, net.ErrClosed); err != nil && !killed {
 			c.t.Errorf("%s: %v", name, err)
 		}
 	})
@@ -259,10 +245,10 @@ func (c *cluster) run(name string, f func(context.Context) error) {
 
 // serve runs a process behind its proxy.
 func (c *cluster) serve(name string, f func(context.Context, net.Listener) error) {
-	l := c.listen()
+	l, host := c.listen(c.full.Process(name).Site)
 	c.edit(&c.direct, func(d *topology.Cluster) { d.Process(name).Addr = l.Addr().String() })
 	c.run(name, func(ctx context.Context) error {
-		context.AfterFunc(ctx, l.kill)
+		context.AfterFunc(ctx, host.Kill)
 		return f(ctx, l)
 	})
 }
@@ -307,15 +293,10 @@ func (c *cluster) poll(name string) (state *protocol.NodeState) {
 	return state
 }
 
-// snapshot is the test's own look at the map. It may time out on a starved machine, and is then repeated.
 func (c *cluster) snapshot() *clustermap.Snapshot {
-	for start := time.Now(); ; {
-		s, err := clustermap.Load(c.ctx, c.etcd)
-		if !errors.Is(err, context.DeadlineExceeded) || time.Since(start) > waitLimit {
-			c.must(err)
-			return s
-		}
-	}
+	s, err := clustermap.Load(c.ctx, c.etcd)
+	c.must(err)
+	return s
 }
 
 func (c *cluster) volume() *volume.Volume { return c.snapshot().Volumes[theVolume] }

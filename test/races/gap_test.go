@@ -46,75 +46,78 @@ func (c *cluster) lostStripes(site topology.SiteID) (n int64) {
 }
 
 func TestOneBadStripeDoesNotTakeItsVolumeWithIt(t *testing.T) {
-	c := start(t, options{})
-	for i := range 25 {
-		c.put(fmt.Sprint("sound", i))
-	}
-	const last = 11
-	bad := c.put("bad")
-	c.erase(bad.stripe(), c.everywhere().Without(last))
-	for i := range code.Position(8) {
-		first, second := c.lose(i%6), c.lose(6+i%5)
-		first()
-		second()
-	}
-	if n := c.lostStripes(siteA); n != 1 {
-		t.Errorf("the healer reports %d stripes that it cannot rebuild", n)
-	}
-	if !c.lists(c.holder(last), last, bad.stripe()) {
-		t.Error("the bad stripe's last fragment is gone")
-	}
+	simulate(t, options{}, func(t *testing.T, c *cluster) {
+		for i := range 25 {
+			c.put(fmt.Sprint("sound", i))
+		}
+		const last = 11
+		bad := c.put("bad")
+		c.erase(bad.stripe(), c.everywhere().Without(last))
+		for i := range code.Position(8) {
+			first, second := c.lose(i%6), c.lose(6+i%5)
+			first()
+			second()
+		}
+		if n := c.lostStripes(siteA); n != 1 {
+			t.Errorf("the healer reports %d stripes that it cannot rebuild", n)
+		}
+		if !c.lists(c.holder(last), last, bad.stripe()) {
+			t.Error("the bad stripe's last fragment is gone")
+		}
 
-	c.delete("bad")
-	c.retrySoon()
-	c.eventually("the deleted stripe is forgotten", func() bool { return len(c.volume().Gaps) == 0 })
-	c.verify()
+		c.delete("bad")
+		c.retrySoon()
+		c.eventually("the deleted stripe is forgotten", func() bool { return len(c.volume().Gaps) == 0 })
+		c.verify()
+	})
 }
 
 func TestABadStripeIsMendedWhenAFormerHolderReturns(t *testing.T) {
-	c := start(t, options{})
-	bad := c.put("bad")
-	var erased code.Set // so many that position 0 is needed
-	for p := range c.everywhere().Without(0).All() {
-		if c.volume().Code().Decodable(erased.With(p)) {
-			erased = erased.With(p)
+	simulate(t, options{}, func(t *testing.T, c *cluster) {
+		bad := c.put("bad")
+		var erased code.Set // so many that position 0 is needed
+		for p := range c.everywhere().Without(0).All() {
+			if c.volume().Code().Decodable(erased.With(p)) {
+				erased = erased.With(p)
+			}
 		}
-	}
-	c.erase(bad.stripe(), erased)
-	former := c.full.Process(c.holder(0))
-	c.stop(former.Name)
-	c.edit(&c.file, func(f *topology.Cluster) { f.Sites[siteA].Nodes = f.Sites[siteA].Nodes[1:] })
-	c.moved(former.Name)
-	if named := c.volume().Named(); len(named) != 1 || named[0].ID != bad.stripe() {
-		t.Fatalf("the volume records %v", named)
-	}
+		c.erase(bad.stripe(), erased)
+		former := c.full.Process(c.holder(0))
+		c.stop(former.Name)
+		c.edit(&c.file, func(f *topology.Cluster) { f.Sites[siteA].Nodes = f.Sites[siteA].Nodes[1:] })
+		c.moved(former.Name)
+		if named := c.volume().Named(); len(named) != 1 || named[0].ID != bad.stripe() {
+			t.Fatalf("the volume records %v", named)
+		}
 
-	c.startNode(former.Name)
-	c.edit(&c.file, func(f *topology.Cluster) { f.Sites[siteA].Nodes = append(f.Sites[siteA].Nodes, former) })
-	c.settle()
-	c.retrySoon()
-	c.eventually("the stripe is mended", func() bool { return len(c.volume().Gaps) == 0 && c.lacking(bad.extents[0]).Empty() })
-	c.eventually("the former holder drops its slot", func() bool { return !c.lists(former.Name, 0, bad.stripe()) })
-	c.verify()
+		c.startNode(former.Name)
+		c.edit(&c.file, func(f *topology.Cluster) { f.Sites[siteA].Nodes = append(f.Sites[siteA].Nodes, former) })
+		c.settle()
+		c.retrySoon()
+		c.eventually("the stripe is mended", func() bool { return len(c.volume().Gaps) == 0 && c.lacking(bad.extents[0]).Empty() })
+		c.eventually("the former holder drops its slot", func() bool { return !c.lists(former.Name, 0, bad.stripe()) })
+		c.verify()
+	})
 }
 
 // They answer polls and lists, so only the failed batches say that they are away.
 func TestAStripeIsNotGivenUpWhileItsHelpersAreAway(t *testing.T) {
-	c := start(t, options{})
-	c.put("key")
-	back := refuse(c, protocol.Help, every)
-	var attempts atomic.Int32
-	intercept(c, protocol.Rebuild, every, func(_ *protocol.RebuildRequest, deliver func() (*protocol.Rebuilt, error)) (*protocol.Rebuilt, error) {
-		defer attempts.Add(1)
-		return deliver()
+	simulate(t, options{}, func(t *testing.T, c *cluster) {
+		c.put("key")
+		back := refuse(c, protocol.Help, every)
+		var attempts atomic.Int32
+		intercept(c, protocol.Rebuild, every, func(_ *protocol.RebuildRequest, deliver func() (*protocol.Rebuilt, error)) (*protocol.Rebuilt, error) {
+			defer attempts.Add(1)
+			return deliver()
+		})
+		lost := topology.NodeIDOf(c.holder(0))
+		finish := c.lose(0)
+		c.eventually("the repair has failed three times", func() bool { return attempts.Load() >= 3 })
+		if v := c.volume(); len(v.Gaps) > 0 || !slices.Contains(v.Nodes, lost) {
+			t.Fatalf("the stripe was given up: %+v", v)
+		}
+		back()
+		finish()
+		c.verify()
 	})
-	lost := topology.NodeIDOf(c.holder(0))
-	finish := c.lose(0)
-	c.eventually("the repair has failed three times", func() bool { return attempts.Load() >= 3 })
-	if v := c.volume(); len(v.Gaps) > 0 || !slices.Contains(v.Nodes, lost) {
-		t.Fatalf("the stripe was given up: %+v", v)
-	}
-	back()
-	finish()
-	c.verify()
 }

@@ -49,60 +49,63 @@ func TestPackedPartsAndSmallObjectsGiveExactBytes(t *testing.T) {
 		"msr with a cache of 3 blocks": {shape: code.Shape{Profile: "msr", Sites: 4, PerSite: 3}, cache: 50_000},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := start(t, o)
-			var writes []*future[*version]
-			sizes := around(1, stripe.BlockSize, stripe.Authenticated.Stride(), 2*stripe.BlockSize, topology.DefaultCopiesUpTo-1)
-			for _, size := range sizes {
-				writes = append(writes, later(func() (*version, error) { return c.tryWrite(fmt.Sprint(size), content(size)) }))
-			}
-			var versions []*version
-			if !o.copies {
-				a, b := c.packed(c.startUpload())
-				versions = append(c.writeParts(c.startUpload(), sizes...), a, b)
-			}
-			for _, w := range writes {
-				v, err := w.wait()
-				c.must(err)
-				versions = append(versions, v)
-			}
-			for _, v := range versions {
-				c.readRanges(siteC, v, append(around(stripe.BlockSize), 0, 1, 2*stripe.BlockSize, len(v.data)-1, len(v.data))...)
-			}
+			simulate(t, o, func(t *testing.T, c *cluster) {
+				var writes []*future[*version]
+				sizes := around(1, stripe.BlockSize, stripe.Authenticated.Stride(), 2*stripe.BlockSize, topology.DefaultCopiesUpTo-1)
+				for _, size := range sizes {
+					writes = append(writes, later(func() (*version, error) { return c.tryWrite(fmt.Sprint(size), content(size)) }))
+				}
+				var versions []*version
+				if !o.copies {
+					a, b := c.packed(c.startUpload())
+					versions = append(c.writeParts(c.startUpload(), sizes...), a, b)
+				}
+				for _, w := range writes {
+					v, err := w.wait()
+					c.must(err)
+					versions = append(versions, v)
+				}
+				for _, v := range versions {
+					c.readRanges(siteC, v, append(around(stripe.BlockSize), 0, 1, 2*stripe.BlockSize, len(v.data)-1, len(v.data))...)
+				}
+			})
 		})
 	}
 }
 
 func TestCachedBlocksAreNotFetchedAgain(t *testing.T) {
-	c := start(t, options{cache: 64 << 20})
-	v, err := c.tryWrite("key", content(20*stripe.BlockSize+1))
-	c.must(err)
-	for _, block := range []int{3, 4, 9, 20} { // so that the next read has holes to fill
-		c.readRanges(siteD, v, block*stripe.BlockSize, block*stripe.BlockSize+1)
-	}
-	c.readRanges(siteD, v, 0, len(v.data))
-	for _, site := range c.full.Sites[:siteD] {
-		refuse(c, protocol.Sum, func(to *topology.Process, q *protocol.SumRequest) bool {
-			return to.Site == site.ID && q.Batch.Class == pace.Foreground
-		})
-	}
-	c.readRanges(siteD, v, append(around(stripe.BlockSize, 9*stripe.BlockSize), 0, len(v.data))...)
+	simulate(t, options{cache: 64 << 20}, func(t *testing.T, c *cluster) {
+		v, err := c.tryWrite("key", content(20*stripe.BlockSize+1))
+		c.must(err)
+		for _, block := range []int{3, 4, 9, 20} { // so that the next read has holes to fill
+			c.readRanges(siteD, v, block*stripe.BlockSize, block*stripe.BlockSize+1)
+		}
+		c.readRanges(siteD, v, 0, len(v.data))
+		for _, site := range c.full.Sites[:siteD] {
+			refuse(c, protocol.Sum, func(to *topology.Process, q *protocol.SumRequest) bool {
+				return to.Site == site.ID && q.Batch.Class == pace.Foreground
+			})
+		}
+		c.readRanges(siteD, v, append(around(stripe.BlockSize, 9*stripe.BlockSize), 0, len(v.data))...)
+	})
 }
 
 // An HTTP body may give its last byte together with the end, and need not say how long it is.
 func TestStreamsAroundTheLengthOfAStripeGiveExactBytes(t *testing.T) {
-	c := start(t, options{})
-	all := content(stripe.MaxRun + 1)
-	for _, w := range []struct{ size, stated int }{
-		{0, -1}, {1, -1}, {object.ShortRun, -1}, {object.ShortRun + 1, -1}, {object.ShortRun + 1, object.ShortRun + 1},
-		{stripe.MaxRun + 1, stripe.MaxRun + 1},
-	} {
-		body := io.MultiReader(bytes.NewReader(all[:w.size/2]), iotest.DataErrReader(bytes.NewReader(all[w.size/2:w.size])))
-		written, err := c.sites[siteA].archive.Write(c.ctx, 0, stripe.Label{}, body, int64(w.stated))
-		c.must(err)
-		v := &version{data: all[:w.size], extents: written.Extents}
-		c.readRanges(siteB, v, 0, w.size)
-		if len(v.extents) > 1 {
-			c.readRanges(siteB, v, around(int(v.extents[0].Length))...)
+	simulate(t, options{}, func(t *testing.T, c *cluster) {
+		all := content(stripe.MaxRun + 1)
+		for _, w := range []struct{ size, stated int }{
+			{0, -1}, {1, -1}, {object.ShortRun, -1}, {object.ShortRun + 1, -1}, {object.ShortRun + 1, object.ShortRun + 1},
+			{stripe.MaxRun + 1, stripe.MaxRun + 1},
+		} {
+			body := io.MultiReader(bytes.NewReader(all[:w.size/2]), iotest.DataErrReader(bytes.NewReader(all[w.size/2:w.size])))
+			written, err := c.sites[siteA].archive.Write(c.ctx, 0, stripe.Label{}, body, int64(w.stated))
+			c.must(err)
+			v := &version{data: all[:w.size], extents: written.Extents}
+			c.readRanges(siteB, v, 0, w.size)
+			if len(v.extents) > 1 {
+				c.readRanges(siteB, v, around(int(v.extents[0].Length))...)
+			}
 		}
-	}
+	})
 }

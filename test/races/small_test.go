@@ -65,72 +65,75 @@ func TestTheCallsOfARepairOfSmallObjectsKeepPromise5(t *testing.T) {
 	t.Parallel()
 	for name, differ := range map[string]bool{"the lists agree": false, "one site has yet to free a stripe": true} {
 		t.Run(name, func(t *testing.T) {
-			c := start(t, options{brief: true})
-			c.putTiny(500)
-			intercept(c, protocol.List, func(to *topology.Process, q *protocol.ListRequest) bool {
-				return differ && to.Site == siteC && q.Epoch == 0 && !q.OnlySummary
-			}, func(_ *protocol.ListRequest, deliver func() (*protocol.Listing, error)) (*protocol.Listing, error) {
-				l, err := deliver()
-				if err == nil && len(l.Entries) > 1 {
-					dead := l.Entries[0]
-					dead.ID = dead.ID.Blob().Stripe(dead.ID.Seq() + 100)
-					l.Entries = slices.Insert(l.Entries, 1, dead)
+			simulate(t, options{brief: true}, func(t *testing.T, c *cluster) {
+				c.putTiny(500)
+				intercept(c, protocol.List, func(to *topology.Process, q *protocol.ListRequest) bool {
+					return differ && to.Site == siteC && q.Epoch == 0 && !q.OnlySummary
+				}, func(_ *protocol.ListRequest, deliver func() (*protocol.Listing, error)) (*protocol.Listing, error) {
+					l, err := deliver()
+					if err == nil && len(l.Entries) > 1 {
+						dead := l.Entries[0]
+						dead.ID = dead.ID.Blob().Stripe(dead.ID.Seq() + 100)
+						l.Entries = slices.Insert(l.Entries, 1, dead)
+					}
+					return l, err
+				})
+				var crossed atomic.Int64
+				meter(c, protocol.Sum, &crossed)
+				meter(c, protocol.BriefSum, &crossed)
+				meter(c, protocol.Hints, &crossed)
+				meter(c, protocol.Compare, &crossed)
+				meter(c, protocol.Inspect, &crossed)
+				c.lose(0)()
+				sent, rebuilt := crossed.Load(), c.poll(c.holder(0)).Slots[0].Bytes
+				const optimum = 1
+				each := float64(sent) / float64(rebuilt)
+				t.Logf("%d bytes crossed, and %d were rebuilt: %.3f", sent, rebuilt, each)
+				if each > 1.05*optimum+0.02 || each < optimum {
+					t.Error("that is outside promise 5, or the pieces were not counted")
 				}
-				return l, err
+				c.verify()
 			})
-			var crossed atomic.Int64
-			meter(c, protocol.Sum, &crossed)
-			meter(c, protocol.BriefSum, &crossed)
-			meter(c, protocol.Hints, &crossed)
-			meter(c, protocol.Compare, &crossed)
-			meter(c, protocol.Inspect, &crossed)
-			c.lose(0)()
-			sent, rebuilt := crossed.Load(), c.poll(c.holder(0)).Slots[0].Bytes
-			const optimum = 1
-			each := float64(sent) / float64(rebuilt)
-			t.Logf("%d bytes crossed, and %d were rebuilt: %.3f", sent, rebuilt, each)
-			if each > 1.05*optimum+0.02 || each < optimum {
-				t.Error("that is outside promise 5, or the pieces were not counted")
-			}
-			c.verify()
 		})
 	}
 }
 
 // 0.1.0 wrote no proofs, so what is rebuilt of its stripes is tested against the folds of all the other holders.
 func TestTheCallsOfARepairOfSmallStripesWithoutProofsKeepPromise5(t *testing.T) {
-	c := start(t, options{brief: true})
-	intercept(c, protocol.Write, every, func(q *protocol.WriteRequest, deliver func() (*protocol.Outcome, error)) (*protocol.Outcome, error) {
-		m, err := stripe.ParseManifest(q.Manifest)
-		if err != nil {
-			return nil, err
+	simulate(t, options{brief: true}, func(t *testing.T, c *cluster) {
+		intercept(c, protocol.Write, every, func(q *protocol.WriteRequest, deliver func() (*protocol.Outcome, error)) (*protocol.Outcome, error) {
+			m, err := stripe.ParseManifest(q.Manifest)
+			if err != nil {
+				return nil, err
+			}
+			m.Proofs = nil
+			q.Manifest = m.Marshal()
+			return deliver()
+		})
+		c.putTiny(500)
+		var crossed, folded atomic.Int64
+		meter(c, protocol.Sum, &crossed)
+		meter(c, protocol.BriefSum, &crossed)
+		meter(c, protocol.Hints, &crossed)
+		meter(c, protocol.Compare, &crossed)
+		meter(c, protocol.Inspect, &crossed)
+		meter(c, protocol.Fold, &folded)
+		c.lose(0)()
+		sent, rebuilt := crossed.Load()+folded.Load(), c.poll(c.holder(0)).Slots[0].Bytes
+		const optimum = 1
+		each := float64(sent) / float64(rebuilt)
+		t.Logf("%d bytes crossed, %d of them for folds, and %d were rebuilt: %.3f", sent, folded.Load(), rebuilt, each)
+		if each > 1.05*optimum+0.02 || each < optimum || folded.Load() == 0 {
+			t.Error("that is outside promise 5, or the pieces or the folds were not counted")
 		}
-		m.Proofs = nil
-		q.Manifest = m.Marshal()
-		return deliver()
+		c.verify()
 	})
-	c.putTiny(500)
-	var crossed, folded atomic.Int64
-	meter(c, protocol.Sum, &crossed)
-	meter(c, protocol.BriefSum, &crossed)
-	meter(c, protocol.Hints, &crossed)
-	meter(c, protocol.Compare, &crossed)
-	meter(c, protocol.Inspect, &crossed)
-	meter(c, protocol.Fold, &folded)
-	c.lose(0)()
-	sent, rebuilt := crossed.Load()+folded.Load(), c.poll(c.holder(0)).Slots[0].Bytes
-	const optimum = 1
-	each := float64(sent) / float64(rebuilt)
-	t.Logf("%d bytes crossed, %d of them for folds, and %d were rebuilt: %.3f", sent, folded.Load(), rebuilt, each)
-	if each > 1.05*optimum+0.02 || each < optimum || folded.Load() == 0 {
-		t.Error("that is outside promise 5, or the pieces or the folds were not counted")
-	}
-	c.verify()
 }
 
 func TestSmallStripesAreNamedInFullToAGatewayOfAnEarlierRelease(t *testing.T) {
-	c := start(t, options{})
-	c.putTiny(40)
-	c.lose(0)()
-	c.verify()
+	simulate(t, options{}, func(t *testing.T, c *cluster) {
+		c.putTiny(40)
+		c.lose(0)()
+		c.verify()
+	})
 }

@@ -89,8 +89,9 @@ func (w pausedWrite) finish() {
 // codedAndCopies runs a race with either kind of volume.
 func codedAndCopies(t *testing.T, race func(*cluster)) {
 	t.Parallel()
-	t.Run("coded", func(t *testing.T) { race(start(t, options{})) })
-	t.Run("copies", func(t *testing.T) { race(start(t, options{copies: true})) })
+	for name, o := range map[string]options{"coded": {}, "copies": {copies: true}} {
+		t.Run(name, func(t *testing.T) { simulate(t, o, func(_ *testing.T, c *cluster) { race(c) }) })
+	}
 }
 
 func TestAWriteIsNotAcknowledgedBeforeItsLastFragment(t *testing.T) {
@@ -117,19 +118,20 @@ func TestAWriteIsNotAcknowledgedBeforeItsLastFragment(t *testing.T) {
 }
 
 func TestAWriteIsNotSentAgainWhenAllItsNodesAreLate(t *testing.T) {
-	c := start(t, options{})
-	var writes atomic.Int32
-	intercept(c, protocol.Write, func(*topology.Process, *protocol.WriteRequest) bool { return true },
-		func(_ *protocol.WriteRequest, deliver func() (*protocol.Outcome, error)) (*protocol.Outcome, error) {
-			writes.Add(1)
-			time.Sleep(2 * time.Second) // longer than a write waits for one node
-			return deliver()
-		})
-	c.put("key")
-	if sent, fragments := int(writes.Load()), len(c.volume().Nodes); sent != fragments {
-		t.Fatalf("%d fragments took %d writes", fragments, sent)
-	}
-	c.verify()
+	simulate(t, options{}, func(t *testing.T, c *cluster) {
+		var writes atomic.Int32
+		intercept(c, protocol.Write, func(*topology.Process, *protocol.WriteRequest) bool { return true },
+			func(_ *protocol.WriteRequest, deliver func() (*protocol.Outcome, error)) (*protocol.Outcome, error) {
+				writes.Add(1)
+				time.Sleep(2 * time.Second) // longer than a write waits for one node
+				return deliver()
+			})
+		c.put("key")
+		if sent, fragments := int(writes.Load()), len(c.volume().Nodes); sent != fragments {
+			t.Fatalf("%d fragments took %d writes", fragments, sent)
+		}
+		c.verify()
+	})
 }
 
 // The old holder is only drained, so it would gladly take a late write that the new one never sees.
@@ -180,117 +182,124 @@ func TestAWriteIsCommittedAtEachStageOfARepair(t *testing.T) {
 }
 
 func TestAnOverwriteAndItsReclaimComeAtEachStageOfARepair(t *testing.T) {
-	c := start(t, options{})
-	c.reclaimAtOnce()
-	old := c.put("key")
-	for _, s := range stages {
-		next := c.write("key")
-		s.during(c, c.lose, func() {
-			c.commit(next)
-			c.freed(old.stripe(), c.everywhere().Without(0))
-		})
-		c.verify()
-		old = next
-	}
+	simulate(t, options{}, func(t *testing.T, c *cluster) {
+		c.reclaimAtOnce()
+		old := c.put("key")
+		for _, s := range stages {
+			next := c.write("key")
+			s.during(c, c.lose, func() {
+				c.commit(next)
+				c.freed(old.stripe(), c.everywhere().Without(0))
+			})
+			c.verify()
+			old = next
+		}
+	})
 }
 
 // A stripe that is freed after the listing no longer decodes, and must neither come back nor hold the swap up.
 func TestADeleteAndItsReclaimComeAtEachStageOfARepair(t *testing.T) {
-	c := start(t, options{})
-	c.reclaimAtOnce()
-	c.put("kept")
-	for i, s := range stages {
-		doomed := c.put(fmt.Sprint("key ", i))
-		s.during(c, c.lose, func() {
-			c.delete(doomed.key)
-			c.freed(doomed.stripe(), c.everywhere().Without(0))
-		})
-		c.verify()
-	}
+	simulate(t, options{}, func(t *testing.T, c *cluster) {
+		c.reclaimAtOnce()
+		c.put("kept")
+		for i, s := range stages {
+			doomed := c.put(fmt.Sprint("key ", i))
+			s.during(c, c.lose, func() {
+				c.delete(doomed.key)
+				c.freed(doomed.stripe(), c.everywhere().Without(0))
+			})
+			c.verify()
+		}
+	})
 }
 
 // A slow PUT has stripes that are whole long before it commits. A repair must carry them along.
 func TestACommitComesAfterARepairHasMendedItsStripe(t *testing.T) {
-	c := start(t, options{})
-	c.put("key")
-	rollBack := c.copyDisk(c.holder(1))
-	late := c.write("key")
-	rollBack()
-	c.settle()
-	c.commit(late)
-	c.verify()
+	simulate(t, options{}, func(t *testing.T, c *cluster) {
+		c.put("key")
+		rollBack := c.copyDisk(c.holder(1))
+		late := c.write("key")
+		rollBack()
+		c.settle()
+		c.commit(late)
+		c.verify()
+	})
 }
 
 // A holder that nobody doubts lacks the stripe, as after a write that the seal cut short. The repair must bury it to skip it.
 func TestACommitComesAfterARepairHasSkippedItsStripe(t *testing.T) {
-	c := start(t, options{})
-	c.put("key")
-	late := c.write("key")
-	c.erase(late.stripe(), code.SetOf(1))
-	c.lose(0)()
-	if err := c.tryCommit(late); !errors.Is(err, catalog.ErrAbandoned) {
-		t.Fatalf("committing a stripe that lacks a fragment: %v", err)
-	}
-	c.verify()
+	simulate(t, options{}, func(t *testing.T, c *cluster) {
+		c.put("key")
+		late := c.write("key")
+		c.erase(late.stripe(), code.SetOf(1))
+		c.lose(0)()
+		if err := c.tryCommit(late); !errors.Is(err, catalog.ErrAbandoned) {
+			t.Fatalf("committing a stripe that lacks a fragment: %v", err)
+		}
+		c.verify()
+	})
 }
 
 // All three nodes of the repairing site take it, so it is for the other sites to refuse.
 func TestAnOldDiskForgetsItsSealAndTakesALateWrite(t *testing.T) {
-	c := start(t, options{})
-	c.put("old")
-	var rollBacks []func()
-	site := []string{c.holder(0), c.holder(1), c.holder(2)}
-	for _, name := range site {
-		rollBacks = append(rollBacks, c.copyDisk(name))
-	}
-	w := c.pauseWrite("late", siteA, siteB, siteC, siteD)
-	c.drain(0)()
-	c.put("new")
+	simulate(t, options{}, func(t *testing.T, c *cluster) {
+		c.put("old")
+		var rollBacks []func()
+		site := []string{c.holder(0), c.holder(1), c.holder(2)}
+		for _, name := range site {
+			rollBacks = append(rollBacks, c.copyDisk(name))
+		}
+		w := c.pauseWrite("late", siteA, siteB, siteC, siteD)
+		c.drain(0)()
+		c.put("new")
 
-	c.stop("a-healer0")
-	for _, rollBack := range rollBacks {
-		rollBack()
-	}
-	w.open()
-	w.finish()
-	c.startHealer("a-healer0")
-	c.verify()
+		c.stop("a-healer0")
+		for _, rollBack := range rollBacks {
+			rollBack()
+		}
+		w.open()
+		w.finish()
+		c.startHealer("a-healer0")
+		c.verify()
+	})
 }
 
 // With fewer than would decode, every one of them might have lost a stripe or forget the seal.
 func TestARepairDoesNotSwapWhileTooFewNodesAreSealed(t *testing.T) {
-	c := start(t, options{})
-	c.put("old")
-	var comparisons atomic.Int32
-	reconnect := refuse(c, protocol.Compare, func(p *topology.Process, _ *protocol.CompareRequest) bool {
-		comparisons.Add(1)
-		return p.Site != siteB
+	simulate(t, options{}, func(t *testing.T, c *cluster) {
+		c.put("old")
+		var comparisons atomic.Int32
+		reconnect := refuse(c, protocol.Compare, func(p *topology.Process, _ *protocol.CompareRequest) bool {
+			comparisons.Add(1)
+			return p.Site != siteB
+		})
+		first, finish := c.holder(0), c.drain(0)
+		c.eventually("the repair has tried thrice, or swapped", func() bool { return comparisons.Load() >= 9 || c.holder(0) != first })
+		if c.holder(0) != first {
+			t.Fatal("the repair swapped with 5 of 12 nodes as its witnesses")
+		}
+		reconnect()
+		finish()
+		c.verify()
 	})
-	first, finish := c.holder(0), c.drain(0)
-	c.eventually("the repair has tried thrice, or swapped", func() bool { return comparisons.Load() >= 9 || c.holder(0) != first })
-	if c.holder(0) != first {
-		t.Fatal("the repair swapped with 5 of 12 nodes as its witnesses")
-	}
-	reconnect()
-	finish()
-	c.verify()
 }
 
 // No node of the site knows of the stripe, so only the other sites' lists can name it.
 func TestAWholeSiteComesBackWithOldDisks(t *testing.T) {
-	c := start(t, options{})
-	c.put("deleted")
-	var rollBacks []func()
-	for p := range code.Position(3) {
-		rollBacks = append(rollBacks, c.copyDisk(c.holder(p)))
-	}
-	c.put("new")
-	c.delete("deleted")
-	c.sweep()
-	c.stop("a-healer0")
-	for _, rollBack := range rollBacks {
-		rollBack()
-	}
-	c.startHealer("a-healer1")
-	c.verify()
+	simulate(t, options{}, func(t *testing.T, c *cluster) {
+		c.put("deleted")
+		var rollBacks []func()
+		for p := range code.Position(3) {
+			rollBacks = append(rollBacks, c.copyDisk(c.holder(p)))
+		}
+		c.put("new")
+		c.delete("deleted")
+		c.sweep()
+		c.stop("a-healer0")
+		for _, rollBack := range rollBacks {
+			rollBack()
+		}
+		c.startHealer("a-healer1")
+		c.verify()
+	})
 }

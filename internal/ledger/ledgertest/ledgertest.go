@@ -48,11 +48,17 @@ func Serve(t testing.TB, l etcdapi.Ledger) *clientv3.Client {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return ServeOn(t, l, listener)
+}
+
+// ServeOn is Serve on a listener that the options say how to reach.
+func ServeOn(t testing.TB, l etcdapi.Ledger, listener net.Listener, options ...grpc.DialOption) *clientv3.Client {
+	t.Helper()
 	server := grpc.NewServer(grpc.WaitForHandlers(true))
 	etcdapi.Register(server, l)
 	go server.Serve(listener)
 	t.Cleanup(server.Stop)
-	c, err := clientv3.New(clientv3.Config{Endpoints: []string{listener.Addr().String()}, Logger: zap.NewNop()})
+	c, err := clientv3.New(clientv3.Config{Endpoints: []string{listener.Addr().String()}, DialOptions: options, Logger: zap.NewNop()})
 	if err != nil {
 		t.Fatal(err)
 	}

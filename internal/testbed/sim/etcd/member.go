@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"net"
 	"slices"
 	"time"
 
@@ -51,19 +52,28 @@ func (g *Group) Serve(ctx context.Context, self *topology.Process, id *pki.Ident
 	if err != nil {
 		return err
 	}
-	m := &member{g: g, name: self.Name, site: self.Site, host: host, meter: meter, news: make(chan struct{})}
+	return g.serve(ctx, &member{name: self.Name, site: self.Site, host: host, meter: meter}, l,
+		grpc.Creds(credentials.NewTLS(&tls.Config{
+			Certificates: []tls.Certificate{pair}, ClientAuth: tls.RequireAnyClientCert, SessionTicketsDisabled: true,
+		})),
+		grpc.UnaryInterceptor(door{g, gates}.call), grpc.StreamInterceptor(door{g, gates}.stream))
+}
+
+// ServeAlone runs a group of one member in the first site, with no TLS and no rules, until ctx ends.
+func ServeAlone(ctx context.Context, n *network.Network, host *network.Host, l net.Listener) error {
+	return New(n, 1).serve(ctx, &member{name: "alone", host: host}, l)
+}
+
+func (g *Group) serve(ctx context.Context, m *member, l net.Listener, options ...grpc.ServerOption) error {
+	m.g, m.news = g, make(chan struct{})
 	g.mu.Lock()
 	m.applied = g.store.revision
 	g.members = append(slices.DeleteFunc(g.members, func(old *member) bool { return old.name == m.name }), m)
 	g.mu.Unlock()
 
-	server := grpc.NewServer(
-		grpc.Creds(credentials.NewTLS(&tls.Config{
-			Certificates: []tls.Certificate{pair}, ClientAuth: tls.RequireAnyClientCert, SessionTicketsDisabled: true,
-		})),
-		grpc.UnaryInterceptor(door{g, gates}.call), grpc.StreamInterceptor(door{g, gates}.stream),
+	server := grpc.NewServer(append(options,
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}),
-		grpc.InitialWindowSize(4<<20), grpc.InitialConnWindowSize(4<<20))
+		grpc.InitialWindowSize(4<<20), grpc.InitialConnWindowSize(4<<20))...)
 	pb.RegisterKVServer(server, m)
 	pb.RegisterWatchServer(server, m)
 	pb.RegisterLeaseServer(server, m)
