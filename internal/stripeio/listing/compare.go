@@ -107,7 +107,10 @@ func (list List) takeDistinct(ctx context.Context, q Query, slots []reply) Page 
 		}
 	}
 	page := union(lists, q)
-	page.known, page.Arrivals, page.Boots = known, arrivals(replies), boots(slices.Concat(slots, replies))
+	page.Arrivals, page.Boots = arrivals(replies), boots(slices.Concat(slots, replies))
+	if len(page.outvoted) == 0 { // or the page may have a wrong length, on which other sites must vote although their summaries match
+		page.known = known
+	}
 	return page
 }
 

@@ -155,3 +155,19 @@ func TestTheUnionHasEveryStripeOnceAndOnlyDifferencesCross(t *testing.T) {
 		})
 	}
 }
+
+// The two helpers of this site have a vote each, and the same summary as every other node.
+func TestOtherSitesDecideALengthOnWhichThisOneIsDivided(t *testing.T) {
+	all := entries(1)
+	wrong := slices.Clone(all)
+	wrong[0].Length++
+	for try := range 100 { // a tie falls by the order of a map
+		disks := map[topology.NodeID][]stripe.Entry{1: nil, 2: all, 3: all, 4: all, 5: all, 6: all}
+		liar := code.Position(1 + try%2)
+		disks[twoSites.Nodes[liar]] = wrong
+		got, _ := unionOf(t, disks)
+		if len(got) != 1 || got[0].Entry != all[0] || got[0].Has != code.SetOf(1, 2).Without(liar) {
+			t.Fatalf("with position %d lying, the union is %v", liar, got)
+		}
+	}
+}
