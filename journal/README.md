@@ -231,6 +231,7 @@ These twelve decisions shape the rest. In this order they take about two hours.
 | [seeds](seeds.md) | Every simulated process draws from a seed that follows from the test's name, and a seeded scheduler replays every message. New seeds are tried in a soak, outside the gate. |
 | [margins](margins.md) | Simulations that fail now and then are found by repeats, and by how near they come to their limits. |
 | [occasional-failures](occasional-failures.md) | New tests are repeated on their own seeds, on a starved machine. |
+| [races-in-virtual-time](races-in-virtual-time.md) | The forced races have no real timers. Other sites vote when two nodes disagree on a length. |
 | [steady-tests](steady-tests.md) | The race detector gets a lock around virtual timers. Unit tests and labs build their premises. |
 | [random-failures](random-failures.md) | Each test that failed now and then had its cause mended, and labs no longer run beside real etcd members. |
 | [reading-each-role](reading-each-role.md) | Readers deleted whatever they could not justify, which was little. |
