@@ -566,6 +566,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [only-server-vetoes-removal](bug-only-server-vetoes-removal.md) | fixed | A thief who had a site's only healer or gateway could keep it from being removed, by forging the map's stamp. |
 | [trailer-drops-presigned-pins](bug-trailer-drops-presigned-pins.md) | fixed | An unsigned header turned off the checksum and metadata that a presigned URL had pinned. |
 | [comma-widens-a-key](bug-comma-widens-a-key.md) | fixed | A comma in a grant's prefix silently made a second grant. |
+| [one-failed-call-breaks-a-read](bug-one-failed-call-breaks-a-read.md) | fixed | With no margin left, one failed call to a live node broke a read off. |
 | [one-key-fills-the-catalog](bug-one-key-fills-the-catalog.md) | fixed | One S3 key could fill the catalog for everybody. |
 | [continue-before-the-signature](bug-continue-before-the-signature.md) | fixed | A gateway asked for a body before it checked the signature. |
 | [strangers-use-up-connections](bug-strangers-use-up-connections.md) | fixed | Anyone could use up a gateway's connections. |

@@ -44,6 +44,7 @@ type Distrust struct {
 // Apply gives the task to run.
 func (d Distrust) Apply(t Task) Task {
 	t.Batch.Check, t.Unusable = d.Examine, t.Unusable.Union(d.Without)
+	t.Insist = t.Insist && d.Without.Empty() // its caller has other things to try
 	if plan, down := t.Plan, t.DownByNow; !d.IfDown.Empty() {
 		t.Plan = func(s code.Situation) (*code.Plan, error) {
 			s.Unusable = s.Unusable.Union(d.IfDown.Intersect(down()))
