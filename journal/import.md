@@ -12,6 +12,20 @@
 
 Conditional reads go by the date that is shown. The record already said until when a key may have shown a later date, so an import after a delete gives no false 304. Only the first key may set the field, since it backdates an object.
 
+### A key's date must not go back
+
+At first, an import after a delete set the key's date back, and the promise that it never does was given an exception. That was withdrawn.
+
+| option | |
+|---|---|
+| Keep the dates only in a bucket that the import has made | A client can still write and delete a key there, and a second run could not tell. |
+| Go by the key's cell, which dates the last delete of any key that shares it | Sound, and needs no further read. But a group has 65,536 cells, so on a cluster that deletes much every date would be lost. |
+| A row for each bucket that dates its last delete | Exact for a bucket without deletes, but it is a new stored row, and one more write in every delete. Not built. |
+| **Go by the key's own mark, and by the cell where that may have been swept** | One more read of the nearest ledger for a key's first version. A delete from before the bucket was made does not count. |
+
+The copy shows the later of its own date and that bound, and never an earlier one than the version below it, since S3 dates a multipart object by its upload's start.
+The price is paid in a bucket that is over a day old, once marks have been swept: a key whose cell has seen a delete in the bucket's life gets a recent date, although it never existed. The report does not count those.
+
 ## Where a run goes on
 
 A file of progress can be lost, or be of another bucket's life. So each copy has a hash of its original's id, ETag and date, and versions are copied oldest first: the newest one here says how far its key has come.

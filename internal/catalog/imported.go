@@ -2,8 +2,12 @@ package catalog
 
 import (
 	"cmp"
+	"context"
+	"encoding/binary"
 	"fmt"
 	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
 // Imported says which version of another store a version is the copy of. It is zero for what a client has written, and
@@ -11,7 +15,7 @@ import (
 //
 // Its date is only shown. Restores, lifecycle rules, locks and undelete go by Modified, which is when the copy arrived.
 type Imported struct {
-	Date   int64  `cbor:"1,keyasint"` // in Unix milliseconds
+	Date   int64  `cbor:"1,keyasint"` // in Unix milliseconds: the original's, unless that would set the key's date back
 	Mark   uint64 `cbor:"2,keyasint"` // tells the original from its key's other versions, and is not zero
 	Source uint64 `cbor:"3,keyasint"` // tells its server and bucket from others
 }
@@ -55,6 +59,51 @@ func (s *replacement) checkImport(h head) error {
 		return ErrPrecondition
 	}
 	return err
+}
+
+// lastDeleted gives a date that no deleted version of the key was after, and the conditions under which that stays so. It is zero
+// if the marks prove that the key has not been deleted in its bucket's life. See marks.go.
+func (s *replacement) lastDeleted(ctx context.Context, b bucketRecord, revision int64) (date int64, while []clientv3.Cmp, _ error) {
+	const marksSince, exactSince, cell, own, crowded = 0, 1, 2, 3, 4
+	rows := []span{
+		marksSince: one(marksSinceKey), exactSince: one(exactSinceKey),
+		cell: one(cellOf(s.bucket, s.key)), own: one(markOf(s.bucket, s.key)), crowded: one(crowdedCellOf(s.bucket, s.key)),
+	}
+	seen, err := s.c.groupOf(s.bucket, s.key).readSince(ctx, revision, rows...)
+	if err != nil {
+		return 0, nil, err
+	}
+	dateOf := func(row int) int64 {
+		switch kv := seen.first(row); {
+		case kv == nil:
+			return 0
+		case len(kv.Value) < 8: // 0.1.1 wrote no dates
+			return s.c.now().UnixMilli()
+		default:
+			return int64(binary.BigEndian.Uint64(kv.Value) >> 16)
+		}
+	}
+	same := func(row int) clientv3.Cmp { return unchanged(rows[row].from, seen.first(row)) }
+	date, while = dateOf(cell), []clientv3.Cmp{same(cell)}
+	if seen.first(exactSince) != nil {
+		date, while = min(date, max(dateOf(exactSince), dateOf(own), dateOf(crowded))), []clientv3.Cmp{same(own), same(crowded)}
+	}
+	if date = max(date, dateOf(marksSince)); date < b.Created-clocksDiffer.Milliseconds() {
+		date = 0
+	}
+	return date, while, nil
+}
+
+// dateImport moves a copy's date on if its key may have shown a later one. before is nil if the key has nothing.
+func (s *replacement) dateImport(o, before *Object) {
+	if s.cond.Import == (Import{}) {
+		return
+	}
+	shown := s.deleted
+	if before != nil {
+		shown = before.Date().UnixMilli()
+	}
+	o.Headers.Imported.Date = max(s.cond.Import.Date, shown)
 }
 
 // Date is what clients see as Last-Modified. It is never after Modified, so a later write has a later one.

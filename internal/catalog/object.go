@@ -221,6 +221,7 @@ type replacement struct {
 	keepsStripes bool      // the new version takes over those of the one that it replaces
 	creates      EventType // of the new version
 	expires      bool      // a lifecycle rule makes the delete
+	deleted      int64     // for a key's first import: see lastDeleted
 	tries        int
 	tried        *snapshot // what its last try saw
 	entrant
@@ -268,11 +269,18 @@ func (s *replacement) to(ctx context.Context, next *Object, b bucketRecord, seen
 	if next != nil {
 		next.rules = b.rulesOfVersions()
 	}
+	var notDeleted []clientv3.Cmp
+	if i := s.cond.Import; i.Mark != 0 && i.After == 0 {
+		if s.deleted, notDeleted, err = s.lastDeleted(ctx, b, seen.revision); err != nil {
+			return t, err
+		}
+	}
 	if b.Versioning == Unversioned {
 		t, err = s.replace(next, b, seen)
 	} else {
 		t, err = s.addVersion(ctx, next, b, seen)
 	}
+	t.when = append(t.when, notDeleted...)
 	// Without versioning, a delete that finds nothing changes nothing, unless it overtakes a write.
 	if err == nil && (next != nil || s.version != nil || seen.first(seenRecord) != nil || seen.first(seenRound) != nil) {
 		t, err = s.announced(ctx, t, b, next, s.version != nil)
@@ -305,6 +313,7 @@ func (s *replacement) replace(next *Object, b bucketRecord, seen snapshot) (t tx
 	date, t.when = cmp.Or(s.date, date), when
 	if next != nil {
 		next.Modified, next.VersionID, next.rank = fromMillis(date.UnixMilli()), "", 0
+		s.dateImport(next, old)
 		next.succeed(old, seen)
 		next.secondShared = s.sharesSecond(next, old, seen)
 		t.then = g.putListed(key, encodeObject(next))

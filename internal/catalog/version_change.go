@@ -140,6 +140,7 @@ func (s *replacement) addVersion(ctx context.Context, next *Object, b bucketReco
 			return t, err
 		}
 	}
+	s.dateImport(next, before)
 	next.succeed(before, seen)
 	next.secondShared = s.sharesSecond(next, before, seen)
 	if old != nil && old.rank == 0 {
