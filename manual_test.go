@@ -37,6 +37,8 @@ var budgets = map[string]int{
 	"docs/events.md":     550,
 	"docs/tags.md":       325,
 
+	"docs/old-releases.md": 500,
+
 	"docs/glossary.md":    750,
 	"docs/performance.md": 1150,
 	"docs/promises.md":    1900,
