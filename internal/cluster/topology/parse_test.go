@@ -92,6 +92,7 @@ func TestErrorsNameTheLineAndTheFix(t *testing.T) {
 		{"version: 1", "", ":2:", "add one, such as version: 1"},
 		{"profile: mbr", "profil: mbr", ":3:", `unknown setting "profil"`},
 		{"profile: mbr", "profile: raid", ":3:", "hybrid"},
+		{"profile: mbr", "profile: MBR", ":3: no profile is called", "choose one of"},
 		{"profile: mbr", "name: again", ":3:", "set twice"},
 		{"profile: mbr", "repair_share: 50", ":3:", "such as 0.5"},
 		{"profile: mbr", "timing: {dead_after: 15}", ":3:", "such as 30s"},

@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 
@@ -40,7 +41,10 @@ func (p *parser) checkProfile(profile value, sites []value) {
 		profile.errorf("profile %s is only for small objects; choose one of %s", c.Profile, strings.Join(code.Profiles(), ", "))
 		return
 	}
-	if err := shape.Check(); err != nil {
+	if err := shape.Check(); err != nil && !slices.Contains(code.Profiles(), c.Profile) {
+		profile.errorf("%v", err)
+		return
+	} else if err != nil {
 		profile.errorf("change profile, fragments_per_site, local_parities, fragments_per_word or the number of sites: %v", err)
 		return
 	}

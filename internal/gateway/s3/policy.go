@@ -92,6 +92,16 @@ func policyFault(format string, args ...any) error {
 	return malformedPolicy(fmt.Sprintf(format, args...))
 }
 
+// undecodable says where the decoder has stopped, if it knows.
+func undecodable(text []byte, err error) error {
+	if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
+		return policyFault("is not JSON on line %d: %v", 1+bytes.Count(text[:min(int(syntax.Offset), len(text))], []byte("\n")), err)
+	} else if err == io.EOF {
+		return policyFault("is empty")
+	}
+	return policyFault("is not the JSON of one: %s", strings.TrimPrefix(err.Error(), "json: "))
+}
+
 // parsePolicy has check judge each statement too. code is the name of the error for a malformed one.
 func parsePolicy(text []byte, code string, check func(statement, catalog.Permit) error) (permits catalog.Permits, err error) {
 	defer func() {
@@ -103,7 +113,7 @@ func parsePolicy(text []byte, code string, check func(statement, catalog.Permit)
 	if !utf8.Valid(text) {
 		return nil, policyFault("is not in UTF-8")
 	} else if err := decodeStrictly(text, &p); err != nil {
-		return nil, policyFault("is not the JSON of one: %s", strings.TrimPrefix(err.Error(), "json: "))
+		return nil, undecodable(text, err)
 	} else if name := repeatedName(json.NewDecoder(bytes.NewReader(text))); name != "" {
 		return nil, policyFault("has %s twice in one place", name)
 	} else if len(p.Statement) == 0 {
@@ -129,7 +139,7 @@ func (s statement) permit() (p catalog.Permit, _ error) {
 	case s.Effect == "Deny":
 		return p, notImplemented("policies that deny, but only those that allow")
 	case s.Effect != "Allow":
-		return p, policyFault("needs the Effect Allow in each statement")
+		return p, policyFault("needs the Effect \"Allow\" in each statement, and has %.50q", s.Effect)
 	case s.NotPrincipal != nil || s.NotAction != nil || s.NotResource != nil:
 		return p, notImplemented("policies with NotPrincipal, NotAction or NotResource")
 	case len(s.Action) == 0 || len(s.Resource) == 0:

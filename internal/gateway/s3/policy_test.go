@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"html"
 	"strings"
 	"testing"
 
@@ -93,4 +94,16 @@ func TestABucketPolicyGrantsPublicReadsOrIsRefused(t *testing.T) {
 	f.answers(root, 204, "DELETE ?policy", "DELETE ?policy")
 	f.answers(anyone, 403, "GET /a/k.png")
 	f.answers(root, 404, "GET ?policy")
+}
+
+func TestAMistypedPolicyIsToldWhatIsWrong(t *testing.T) {
+	for text, want := range map[string]string{
+		" \n": "is empty",
+		"{\n\"Statement\": [\n{\"Effect\": \"Allow\",}\n]}": "on line 3",
+		`{"Statement": {"Effect": "allow "}}`:               `has "allow "`,
+	} {
+		if _, err := parseBucketPolicy([]byte(text), bucket); err == nil || !strings.Contains(html.UnescapeString(err.Error()), want) {
+			t.Errorf("%q: %v, and not %s", text, err, want)
+		}
+	}
 }
