@@ -87,7 +87,7 @@ func (l *Ledger) tidy(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		due, err := l.tidyOnce(ctx, safe, size)
+		due, err := l.tidying.inTurn(ctx, func() (bool, error) { return l.config.Archive.Tidy(ctx, l.log, safe, size) })
 		err = cmp.Or(err, l.config.Archive.Undeleted())
 		// After an outage several ledgers tidy once, and only one should go on to store a checkpoint.
 		if due && !stuck && !l.tidying.rests() {
@@ -113,11 +113,12 @@ func (l *Ledger) tidy(ctx context.Context) error {
 	return nil
 }
 
-func (l *Ledger) tidyOnce(ctx context.Context, safe, storeBytes uint64) (checkpointDue bool, _ error) {
+// inTurn runs one round at a time.
+func (t *tidying) inTurn(ctx context.Context, round func() (checkpointDue bool, _ error)) (bool, error) {
 	select {
-	case l.tidying.round <- struct{}{}:
-		defer func() { <-l.tidying.round }()
-		return l.config.Archive.Tidy(ctx, l.log, safe, storeBytes)
+	case t.round <- struct{}{}:
+		defer func() { <-t.round }()
+		return round()
 	case <-ctx.Done():
 		return false, ctx.Err()
 	}
@@ -130,12 +131,8 @@ func (l *Ledger) MendArchive(ctx context.Context) error {
 	if !closed(l.ready) || !l.Connected() || safe == 0 {
 		return ErrNotReady
 	}
-	size, err := l.store.DiskBytes()
-	if err != nil {
-		return err
-	}
-	due, err := l.tidyOnce(ctx, safe, size)
-	if !due {
+	lacking, err := l.tidying.inTurn(ctx, func() (bool, error) { return l.config.Archive.Mend(ctx, l.log, safe) })
+	if !lacking {
 		return err
 	}
 	if !l.tidying.rests() {

@@ -64,6 +64,23 @@ func TestALedgerMendsWhateverTheArchiveLoses(t *testing.T) {
 	}
 }
 
+func TestALogThatHasOnlyGrownLacksNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 22)
+	for !w.mustTidy() {
+		w.grow(40)
+	}
+	if lacking, err := w.Mend(t.Context(), w, w.store.Applied().Index); lacking || err != nil {
+		t.Errorf("with a checkpoint due, it gave %v and %v", lacking, err)
+	}
+	w.lose(w.named(mergedKind)[1])
+	for _, want := range []bool{true, false} {
+		if lacking, err := w.Mend(t.Context(), w, w.store.Applied().Index); lacking != want || err != nil {
+			t.Errorf("after a loss it gave %v and %v, want %v", lacking, err, want)
+		}
+	}
+}
+
 func TestAGapBehindAMergedSegmentIsFilledAtOnce(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 21)

@@ -37,16 +37,35 @@ type Log interface {
 // deletes what the last two checkpoints make needless, and says whether another is due. All that it stores is from the
 // ledger's own log. One Tidy may run at a time.
 func (a *Archive) Tidy(ctx context.Context, log Log, safe, storeBytes uint64) (checkpointDue bool, _ error) {
+	found, err := a.tidy(ctx, log, safe)
+	return found.lacking || found.crowded || found.bytes >= min(max(storeBytes/2, leastLogBytes), mostLogBytes), err
+}
+
+// Mend is Tidy for a caller who doubts the archive. It says that something was lacking, which may take a checkpoint. One that is due
+// only because the log has grown does not count, since it may take hours, and a busy cluster is seldom without one.
+func (a *Archive) Mend(ctx context.Context, log Log, safe uint64) (lacking bool, _ error) {
+	found, err := a.tidy(ctx, log, safe)
+	return found.lacking, err
+}
+
+// findings are the reasons for a checkpoint.
+type findings struct {
+	lacking bool   // a kept checkpoint is not sound, or the log since the last has a gap
+	crowded bool   // the archive has no room, and no merge helps
+	bytes   uint64 // of that log
+}
+
+func (a *Archive) tidy(ctx context.Context, log Log, safe uint64) (findings, error) {
 	reached, err := log.Position(max(safe, log.Trimmed()))
 	if err != nil {
-		return false, err
+		return findings{}, err
 	}
 	own := GenerationOf(reached.Epoch, log.Root())
 	listed, err := a.listFor(ctx, own, reached.Index)
 	if err != nil || safe == 0 {
-		return false, err
+		return findings{}, err
 	} else if err := listed.overtaken(); err != nil {
-		return false, err
+		return findings{}, err
 	}
 	files := listed.listing
 	a.audit.findUndeleted(files)
@@ -54,7 +73,7 @@ func (a *Archive) Tidy(ctx context.Context, log Log, safe, storeBytes uint64) (c
 	files = a.audit.discount(files)
 	through, err := a.keepEnd(ctx, log, files, safe)
 	if err != nil {
-		return false, err
+		return findings{}, err
 	}
 	mergeErr := a.merge(ctx, log, files, through)
 	sound, pruneErr := a.prune(ctx, files, through)
@@ -64,9 +83,8 @@ func (a *Archive) Tidy(ctx context.Context, log Log, safe, storeBytes uint64) (c
 	if joined < min(through, log.Trimmed()) {
 		gapErr = fmt.Errorf("%w after entry %d, until the next checkpoint is stored", ErrGap, joined)
 	}
-	crowded := a.Room() <= 0 && slices.ContainsFunc(files.segments, func(f file) bool { return f.Whole && f.last() <= log.Trimmed() }) // and no merge helps
-	due := !sound || crowded || joined < through || bytes >= min(max(storeBytes/2, leastLogBytes), mostLogBytes)
-	return due, errors.Join(gapErr, mergeErr, pruneErr)
+	crowded := a.Room() <= 0 && slices.ContainsFunc(files.segments, func(f file) bool { return f.Whole && f.last() <= log.Trimmed() })
+	return findings{lacking: !sound || joined < through, crowded: crowded, bytes: bytes}, errors.Join(gapErr, mergeErr, pruneErr)
 }
 
 // keepEnd stores the safe entry again if no whole file has it, so that a lost end of the log becomes a gap like any other.
