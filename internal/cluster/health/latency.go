@@ -136,6 +136,19 @@ func (l *Latency) Worst(now time.Time) time.Duration {
 // Noise is Worst, with the answer that is awaited.
 func (l *Latency) Noise(now time.Time) time.Duration { return max(l.Worst(now), l.Delay(now)) }
 
+// UsualNoise is the median Noise of some peers, or zero if there are none.
+func UsualNoise(now time.Time, peers []*Latency) time.Duration {
+	noises := make([]time.Duration, max(1, len(peers)))
+	for i, l := range peers {
+		noises[i] = l.Noise(now)
+	}
+	return median(noises)
+}
+
+// Noisy says that most peers have lately been late, as where processors are short. What a process times is then mostly its own
+// wait for a processor, or its peer's, so it shows nothing of one disk or port, and to act on it would only add to the load.
+func Noisy(usualNoise time.Duration) bool { return usualNoise > Noticeable }
+
 // Outlying says that a delay is well above the Noise that is usual among peers.
 func Outlying(delay, noise time.Duration) bool { return delay > Noticeable+2*noise }
 

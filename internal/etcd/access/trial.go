@@ -29,3 +29,9 @@ func AsMending(ctx context.Context) context.Context {
 func IsMending(ctx context.Context) bool {
 	return len(metadata.ValueFromIncomingContext(ctx, mendHeader)) > 0
 }
+
+// SetsWork says that a read with this context of the caller's has a ledger do more than look keys up.
+func SetsWork(ctx context.Context) bool {
+	headers, _ := metadata.FromOutgoingContext(ctx)
+	return len(headers[trialHeader])+len(headers[mendHeader]) > 0
+}

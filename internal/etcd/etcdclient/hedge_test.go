@@ -7,6 +7,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/regrow-archive/regrow/internal/etcd/access"
 )
 
 func TestALookupThatIsOverdueIsAnsweredByAnotherLedger(t *testing.T) {
@@ -25,6 +27,17 @@ func TestALookupThatIsOverdueIsAnsweredByAnotherLedger(t *testing.T) {
 			if took := time.Since(began); took < time.Second/4 != c.hedged || answer.Count != 1 {
 				t.Errorf("a %s gave %v after %v", name, answer, took)
 			}
+		}
+	})
+}
+
+func TestOnlyOneLedgerIsAskedToMendTheLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, members := laggingRouter(t, 2, true)
+		members[0].readLag.Store(int64(time.Minute))
+		must(pb.NewKVClient(r).Range(access.AsMending(t.Context()), &pb.RangeRequest{Key: []byte("a")}))
+		if members[1].reads.Load() > 0 {
+			t.Error("the other was asked too")
 		}
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/etcd/access"
 	"github.com/regrow-archive/regrow/internal/etcd/etcdport"
 )
 
@@ -24,7 +25,7 @@ func (r *router) Invoke(ctx context.Context, method string, req, reply any, opts
 	began := time.Now()
 	ordered := func() { r.noteOrdered(k, began) }
 	call := r.call
-	if r.ledgers && isLookup(req) {
+	if r.ledgers && isLookup(req) && !access.SetsWork(ctx) {
 		call = r.lookUp
 	}
 	for giveUp := began.Add(resendFor); ; {

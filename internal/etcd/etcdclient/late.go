@@ -26,10 +26,17 @@ func (r *router) noteLatency(e *endpoint, h health, took time.Duration) {
 	r.judge(e)
 }
 
-// judge needs the lock.
+// judge holds a member against what the others have lately shown. A client that is starved finds them all late in turn, and each
+// move would break off its reads and watches. It needs the lock.
 func (r *router) judge(e *endpoint) {
 	now := time.Now()
-	if was := e.latency.Late(now); e.latency.Judge(now, 0) > 0 && was == 0 { // chooseInTime holds it against its peers
+	var others []*estimate.Latency
+	for _, other := range r.endpoints {
+		if other != e {
+			others = append(others, &other.latency)
+		}
+	}
+	if was := e.latency.Late(now); e.latency.Judge(now, estimate.UsualNoise(now, others)) > 0 && was == 0 {
 		r.news.end()
 	}
 }
