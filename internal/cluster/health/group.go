@@ -135,11 +135,14 @@ func (m *member) acquit(now time.Time, took, excess time.Duration) {
 	}
 }
 
-// Trials gives those that are due, of at most so many bytes. The caller sends each, and then calls Tried.
-// It is told what is excused in each, or that the peer is not worth trying.
+// Trials gives those that are due, of at most so many bytes, and none while the calls are Noisy. The caller sends each,
+// and then calls Tried. It is told what is excused in each, or that the peer is not worth trying.
 func (g *Group[Peer]) Trials(now time.Time, mostBytes int, excuse func(Trial[Peer]) (_ time.Duration, worth bool)) (due []Trial[Peer]) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if Noisy(g.noise) {
+		return nil
+	}
 	var doubted []Peer
 	room := mostTrials
 	for peer, m := range g.peers {

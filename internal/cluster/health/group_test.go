@@ -84,6 +84,22 @@ func TestNoPeerIsLateForItsDiskOrWhenAllAre(t *testing.T) {
 	}
 }
 
+func TestNoTrialAddsToTheLoadWhileAllPeersAreLateNowAndThen(t *testing.T) {
+	var c calling
+	calls := 0
+	starved := func(peer, bytes int) time.Duration {
+		if calls++; calls%5 == 0 {
+			return 300 * ms
+		}
+		return sound(peer, bytes)
+	}
+	c.rounds(5, starved, idle)
+	before := c.trials
+	if late := c.rounds(40, starved, idle); late != nil || c.trials > before {
+		t.Errorf("%v are late, and %d trials were sent", late, c.trials-before)
+	}
+}
+
 func TestCallsThatMeetOneHitchTogetherMakeNoPeerLate(t *testing.T) {
 	var c calling
 	c.rounds(2, sound, idle)

@@ -115,6 +115,32 @@ func TestADiskIsWeakOnlyBesideItsPeers(t *testing.T) {
 	}
 }
 
+// A node that waits for a processor reads slowly and holds calls up. To drain its disk, or open volumes without it, takes more processor time.
+func TestNeitherRatesNorBlamesCountWhileAllPollsAreNoisy(t *testing.T) {
+	group, now := []*Peer{New(Standing{}), New(Standing{}), New(Standing{}), New(Standing{})}, time.Unix(1, 0)
+	group[1].Blame(true)
+	rounds := func(n int, hitch time.Duration) []State {
+		for round := range n {
+			now = now.Add(pollEvery)
+			for i, rate := range []float64{40e6, 70e6, 70e6, 70e6} {
+				o := Observation{Answered: true, Took: 101 * time.Millisecond, Access: 100 * time.Millisecond, Rate: rate} // slow disks are no noise
+				if round%8 == i {
+					o.Took += hitch
+				}
+				group[i].Observe(now, o, deadAfter)
+			}
+			Judge(now, group, deadAfter)
+		}
+		return []State{group[0].State(), group[1].State()}
+	}
+	if states := rounds(40, 300*time.Millisecond); !slices.Equal(states, []State{Up, Up}) {
+		t.Errorf("while all are late now and then, the two are %v", states)
+	}
+	if states := rounds(60, 0); !slices.Equal(states, []State{Weak, Slow}) {
+		t.Errorf("half a minute later they are %v", states)
+	}
+}
+
 func TestADiskStaysWeakUntilItIsClearlyWell(t *testing.T) {
 	group, now := []*Peer{New(Standing{}), New(Standing{}), New(Standing{})}, time.Unix(1, 0)
 	for _, step := range []struct {
