@@ -68,9 +68,10 @@ func (r *Relay) sendTrials(ctx context.Context, wg *sync.WaitGroup) {
 			r.near.Nodes.Tried(time.Now(), t, refused)
 		})
 	}
-	// One whose probes show it to be late needs no trial, which would be billed.
+	// These are billed. None is needed where probes show a gateway to be late, and none shows much while all probes are noisy.
+	noisy := health.Noisy(r.table.Noise(time.Now()))
 	prompt := func(t health.Trial[string]) (time.Duration, bool) {
-		if c.Process(t.Peer) == nil || !r.Answers(t.Peer) || r.lateBy(t.Peer) > 0 {
+		if noisy || c.Process(t.Peer) == nil || !r.Answers(t.Peer) || r.lateBy(t.Peer) > 0 {
 			return 0, false
 		}
 		return r.crossing(c.Process(t.Peer), t.Bytes), true
@@ -84,9 +85,17 @@ func (r *Relay) sendTrials(ctx context.Context, wg *sync.WaitGroup) {
 	}
 }
 
+// countTrial counts what a trial sends over a link with the clients' bytes, since their calls have set it off.
+func (r *Relay) countTrial(peer string, bytes int) {
+	if p := r.Cluster().Process(peer); p != nil && p.Site != r.Site {
+		r.links[p.Site].sent[pace.Foreground].Add(int64(bytes))
+	}
+}
+
 func (r *Relay) try(ctx context.Context, peer *topology.Process, bytes int) (refused bool) {
 	ctx, cancel := context.WithTimeout(ctx, reachLimit)
 	defer cancel()
+	r.countTrial(peer.Name, bytes)
 	answer, err := protocol.Trial.Call(ctx, r.Client, wire.Bulk, peer, protocol.NewBallast(bytes))
 	if err == nil {
 		answer.Release()

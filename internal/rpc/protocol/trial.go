@@ -24,11 +24,14 @@ var zeros [MostBallast]byte
 // NewBallast gives up to MostBallast bytes.
 func NewBallast(bytes int) *Ballast { return &Ballast{wire.Payload{Chunks: [][]byte{zeros[:bytes]}}} }
 
-// AnswerTrials has a server give as many bytes as it gets.
-func AnswerTrials(server *wire.Server) {
-	Trial.HandleApart(server, trialMemory, func(_ context.Context, q *Ballast) (*Ballast, error) {
+// AnswerTrials has a server give as many bytes as it gets. Before that it tells sending, unless that is nil.
+func AnswerTrials(server *wire.Server, sending func(caller string, bytes int)) {
+	Trial.HandleApart(server, trialMemory, func(ctx context.Context, q *Ballast) (*Ballast, error) {
 		if q.Len() > MostBallast {
 			return nil, fmt.Errorf("a trial of %d bytes is too large", q.Len())
+		}
+		if sending != nil {
+			sending(wire.Caller(ctx), q.Len())
 		}
 		return NewBallast(q.Len()), nil
 	})
