@@ -141,6 +141,18 @@ func TestNeitherRatesNorBlamesCountWhileAllPollsAreNoisy(t *testing.T) {
 	}
 }
 
+func TestAmongNoisyPollsADiskIsSlowOnlyIfItsAccessesAreLongerThanTheNoise(t *testing.T) {
+	for access, want := range map[time.Duration]State{90 * ms: Up, 400 * ms: Slow} {
+		group, now := []*Peer{New(Standing{}), New(Standing{}), New(Standing{})}, time.Unix(1, 0)
+		for i, access := range []time.Duration{access, 0, 0} {
+			group[i].Observe(now, Observation{Answered: true, Took: 300*ms + access, Access: access}, deadAfter)
+		}
+		if Judge(now, group, deadAfter); group[0].State() != want {
+			t.Errorf("with accesses of %v it is %v", access, group[0].State())
+		}
+	}
+}
+
 func TestADiskStaysWeakUntilItIsClearlyWell(t *testing.T) {
 	group, now := []*Peer{New(Standing{}), New(Standing{}), New(Standing{})}, time.Unix(1, 0)
 	for _, step := range []struct {
