@@ -65,7 +65,11 @@ func (r *Reclaimer) freeUnasked(ctx context.Context, refs []stripe.Ref) error {
 	for id, files := range byVolume {
 		frees.Go(func() error {
 			if v := r.Map.Snapshot().Volumes[id]; v != nil && v.Touches(r.Self.Site) {
-				r.free(ctx, v.SeenBy(r.Self.Site), files, r.Site.Permits(), byRecord)
+				if !r.free(ctx, v.SeenBy(r.Self.Site), files, r.Site.Permits(), byRecord).byAll {
+					for _, file := range files {
+						r.leftovers.Add(stripe.Ref{ID: file, Volume: id}, struct{}{})
+					}
+				}
 			}
 			return nil
 		})
@@ -78,8 +82,12 @@ func withoutFiles(ids []stripe.ID) []stripe.ID {
 }
 
 // abandonedFile says that most of the sound holders lack a file, so that its write failed or it is being freed.
-func abandonedFile(v *volume.Volume, s listing.Stripe, sound code.Set) bool {
-	return !s.Possible(v.Code()) || 2*sound.Minus(s.Has).Len() > sound.Len()
+//
+// One is enough for a leftover, since the holder that was away may be one of only two sound ones. But not none: a ledger may
+// have stored the same file again.
+func (r *Reclaimer) abandonedFile(v *volume.Volume, s listing.Stripe, sound code.Set) bool {
+	lacking := sound.Minus(s.Has).Len()
+	return !s.Possible(v.Code()) || 2*lacking > sound.Len() || lacking > 0 && r.leftovers.Contains(stripe.Ref{ID: s.ID, Volume: v.ID})
 }
 
 // abandonedFiles gives the files among some stripes that could not be read even if every silent holder had them, or that most holders lack.

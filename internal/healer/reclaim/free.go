@@ -185,6 +185,7 @@ func (r *Reclaimer) erase(
 // freeing is what became of some stripes on a volume's nodes in this site.
 type freeing struct {
 	byMost  bool
+	byAll   bool
 	refused bool // by some, for an outdated permit
 	spared  bool // some may not be buried yet
 }
@@ -286,7 +287,7 @@ func (r *Reclaimer) free(ctx context.Context, v *volume.Volume, dead []stripe.ID
 		})
 	}
 	wg.Wait()
-	outcome := freeing{byMost: 2*int(done.Load()) > v.Width(), refused: refused.Load()}
+	outcome := freeing{byMost: 2*int(done.Load()) > v.Width(), byAll: int(done.Load()) == v.Width(), refused: refused.Load()}
 	if outcome.byMost && r.Freed != nil {
 		r.Freed(ctx, v, dead)
 	}

@@ -128,6 +128,8 @@ type Reclaimer struct {
 	unlogged  *lru.Cache[stripe.ID, time.Time] // some that it had not, up to that time
 	searching chan struct{}                    // taken for a search of the log
 
+	leftovers *lru.Cache[stripe.Ref, struct{}] // what was freed without asking the catalog, while a holder missed that
+
 	mu          sync.Mutex
 	progress    progress
 	loaded      time.Time          // when progress.Served was as the last leader left it
@@ -168,11 +170,12 @@ func New(c Config) *Reclaimer {
 	}
 	released, _ := lru.New[stripe.ID, struct{}](mostRemembered) // fails only for a size below 1
 	unlogged, _ := lru.New[stripe.ID, time.Time](mostRemembered)
+	leftovers, _ := lru.New[stripe.Ref, struct{}](protocol.MostFiles)
 	return &Reclaimer{
 		Config: c, list: listing.OverWire(c.Client, wire.Control), whose: whose, vouch: vouch, order: order,
 		needless: make(chan []sighting), failed: make(chan stripe.Ref, mostFailed), burials: make(map[topology.NodeID]burials),
 		unfreed: make(map[volume.ID]bool), released: released, unlogged: unlogged, searching: make(chan struct{}, 1),
-		missedSlots: missedSlots{make(map[volume.ID][]missedSlot), make(map[volume.ID]bool)},
+		missedSlots: missedSlots{make(map[volume.ID][]missedSlot), make(map[volume.ID]bool)}, leftovers: leftovers,
 	}
 }
 

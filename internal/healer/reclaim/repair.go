@@ -29,7 +29,7 @@ func (r *Reclaimer) Sift(ctx context.Context, v *volume.Volume, lacking []listin
 		shared[s.ID] = s.Has.Len() > 1
 		switch torn := !sound.Minus(s.Has).Empty() || !s.Possible(c); {
 		case s.ID.Ledger():
-			if abandonedFile(v, s, sound) {
+			if r.abandonedFile(v, s, sound) {
 				files = append(files, s.ID)
 			}
 		case torn && s.ID.Reserved():
