@@ -207,6 +207,7 @@ These twelve decisions shape the rest. In this order they take about two hours.
 | [logbook](logbook.md) | Each gateway keeps the access log in its own files, and one command searches them all. |
 | [background-jobs](background-jobs.md) | The gateways' background work shares one runner, which chooses owners by who answers. |
 | [releases](releases.md) | Tests keep the data and the calls of each release, so that later ones stay compatible. |
+| [freed-segments-come-back](freed-segments-come-back.md) | An upgrade rebuilt segments that a restarting rack had failed to free. The healer now remembers those, but that of 0.2.1 does not. |
 | [release-check](release-check.md) | The package, the guides and the upgrade from 0.1 were tried by hand. A migrated cluster may now drop its spare etcd members. |
 | [formats-that-grow](formats-that-grow.md) | Records and messages have keyed fields, old layouts are migrated as they are read, and a cluster has one format version. |
 | [console](console.md) | The server renders the console, from the same code as `regrow status`. |

@@ -23,7 +23,7 @@ The scenario `upgrade` now finishes the upgrade, and encrypts the old data. No r
 | a5f6d6e7, 9004 | 420 to 900 | Repair rebuilt 300 kB. And beside the job that encrypts, `check --read` called objects degraded for 300 s while the status was healthy. |
 | 19de0f34, 9004 | 120 to 590 | Repair rebuilt 251 kB. |
 
-We take the rebuilt bytes for [the log's](bug-rolling-restart-rebuilds-the-log.md), and did not check that. A check counts a node that is too slow to answer as missing, which may explain the degraded objects. That was not shown either.
+We take the rebuilt bytes for [the log's](bug-rolling-restart-rebuilds-the-log.md), which [later runs](freed-segments-come-back.md) bore out. A check counts a node that is too slow to answer as missing, which may explain the degraded objects. That was not shown either.
 
 ## Not tried
 

@@ -69,3 +69,12 @@ The refusals were for names outside `a-z0-9-`, a misspelt profile, a missing nam
 
 In a fresh clone of 678bf892, held to two cores, the demo passed, and so did the simulations and unit tests, in 20 minutes. **Then `TestPromisesHoldUnderFaultsAndALightLoad` failed:** its cluster was still healing after three minutes. Nothing was lost or wrong.
 Other labs shared those cores for a part of that time, so we do not know whether two are too few. The remaining labs were not waited for.
+
+## Again for 0.3.0
+
+Each of the four published programs filled a lab with 82 to 88 objects and versions of up to 66 MiB, some in parts, copied or deleted, beside a write-once bucket, a limited key and an open upload.
+The build after 656f8f6f opened each lab. Every byte, a range, the headers and the listings were the same after the restart, after `regrow upgrade finish`, and without a site and two more nodes. No read needed a second try, `regrow check --read` found nothing, and the restart rebuilt nothing.
+
+The package was installed with `apt install`, in private namespaces. The guide's commands then made a cluster of 91 processes on loopback, from the example file. Each ran its unit's command line as its user, and could write only where its unit allows.
+It was healthy in 5 s, and served HTTPS and the console. An ext4 disk was swapped under `regrow-nodes` by the guide, with its line in `/etc/fstab`, and was filled again. Another node died and was rebuilt elsewhere. Neither sent a byte between sites.
+The guide needed no change. **systemd itself still did not run,** so its filter of system calls is untried.

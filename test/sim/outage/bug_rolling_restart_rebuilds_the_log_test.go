@@ -9,7 +9,7 @@ import (
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
-// This is what an upgrade does, and the demand is that of the outside check.
+// This is an upgrade without maintenance, and the demand is that of the outside check.
 func TestRacksThatRestartInTurnNeedNothingRebuilt(t *testing.T) {
 	bug.Known(t, "rolling_restart_rebuilds_the_log")
 	labtest.Simulate(t, "--dead-after 1h", func(t *testing.T, c *labtest.Cluster) {
