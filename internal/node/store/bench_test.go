@@ -116,3 +116,14 @@ func BenchmarkRead(b *testing.B) {
 		})
 	}
 }
+
+// A lone object of 2 MB has such fragments, whose many short blocks cost more than their bytes.
+func BenchmarkReadShortBlocks(b *testing.B) {
+	const length = benchParts * 1044
+	s, f, dst := open(b, b.TempDir(), options(nil, 1<<30)), benchFragment(length), make([]byte, length)
+	must(b, s.Install(b.Context(), f))
+	b.ReportAllocs()
+	for b.Loop() {
+		must(b, s.Read(dst, f.Slot, f.Stripe, length, []Span{{0, length}}))
+	}
+}
