@@ -22,6 +22,7 @@ type pending struct {
 	keys    *btreemap.BTreeMap[string, uint64]
 	ranges  map[span]uint64 // only from Recall, so later views share it
 	bytes   int
+	kept    int // its bytes when it was last rid of the settled keys
 }
 
 func newPending(settled, unknown uint64) pending {
@@ -35,8 +36,9 @@ func (p *pending) add(s span, entry uint64) {
 	}
 	earlier := p.ranges[s]
 	if s.single() {
-		_, earlier, _ = p.keys.Get(s.from)
-		p.keys.ReplaceOrInsert(s.from, max(earlier, entry))
+		if _, earlier, _ = p.keys.ReplaceOrInsert(s.from, entry); earlier > entry {
+			p.keys.ReplaceOrInsert(s.from, earlier)
+		}
 	} else {
 		p.ranges[s] = max(earlier, entry)
 	}
@@ -49,9 +51,11 @@ func (p *pending) add(s span, entry uint64) {
 }
 
 // next gives what is pending after some more events. It leaves p as it is, for the readers of an earlier view.
+//
+// Dropping the settled keys means copying all the others. So that waits until their bytes have doubled, or room is short.
 func (p pending) next(settled uint64, events []event) pending {
 	next := p
-	if settled == p.settled {
+	if settled == p.settled || p.bytes < min(2*p.kept, mostPendingBytes/2) {
 		next.keys = p.keys.Clone()
 	} else {
 		next = newPending(settled, p.unknown)
@@ -61,6 +65,7 @@ func (p pending) next(settled uint64, events []event) pending {
 		for s, entry := range p.ranges {
 			next.add(s, entry)
 		}
+		next.kept = next.bytes
 	}
 	for _, e := range events {
 		next.add(span{from: string(e.key)}, e.entry)
