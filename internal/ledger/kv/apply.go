@@ -7,7 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 	"github.com/regrow-archive/regrow/internal/ledger/lsm"
 )
 
@@ -17,43 +16,18 @@ type Result struct {
 	Lease    Lease // as a LeaseCommand left it
 	Err      error // the command changed nothing
 	Revision int64 // of the store after it
-	digest   uint64
 }
 
 // batch is the store while commands are applied: a view, and what has changed since.
 type batch struct {
 	state
 	base          *view
-	prefetched    map[span][]*row // all of the view's rows in each
+	prefetched    map[span][]*row // for the entry that runs: all of the view's rows in each
 	written       tree
 	events        []event
 	leases        leases
 	leasesChanged bool
 	fault         error // of this ledger's disk, so no result can be trusted
-}
-
-// run runs commands in order, and notes that the store then reflects the log through an entry.
-func (s *Store) run(commands []Command, through consensus.Prefix) ([]Result, error) {
-	v, err := s.acquire()
-	if err != nil {
-		return nil, err
-	}
-	defer s.release(v)
-	b := &batch{state: v.state, base: v, written: newTree(), leases: v.leases}
-	b.Applied = through
-	b.prefetch(commands)
-	results := make([]Result, len(commands))
-	for i, c := range commands {
-		results[i] = b.apply(c)
-	}
-	if b.fault != nil {
-		return nil, b.fault
-	}
-	if err := b.save(s.db); err != nil {
-		return nil, err
-	}
-	s.publish(b)
-	return results, nil
 }
 
 func (b *batch) apply(c Command) (result Result) {
@@ -68,13 +42,13 @@ func (b *batch) apply(c Command) (result Result) {
 			b.written.ReplaceOrInsert(string(e.key), e.before)
 		}
 		b.events, b.leases = slices.Delete(b.events, first, len(b.events)), leases
-		return Result{Err: t.err, Revision: b.Revision, digest: b.digest()}
+		return Result{Err: t.err, Revision: b.Revision}
 	}
 	for _, e := range b.events[first:] {
 		b.Rows += e.after.hash() - e.before.hash()
 	}
 	b.Revision = t.revision()
-	result.Revision, result.digest = b.Revision, b.digest()
+	result.Revision = b.Revision
 	return result
 }
 

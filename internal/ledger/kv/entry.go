@@ -2,11 +2,8 @@ package kv
 
 import (
 	"fmt"
-	"runtime"
-	"slices"
 
 	"github.com/klauspost/compress/zstd"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 )
@@ -87,37 +84,32 @@ type Outcome struct {
 // entry is damaged, out of turn or from a later release. To skip that would make this copy differ from the others.
 func (s *Store) Apply(entries []consensus.Entry) ([]Outcome, error) {
 	entries = firstFew(entries)
-	through, digest := s.Applied(), s.Digest()
-	commands := make([][]Command, len(entries))
-	var unpackers errgroup.Group
-	unpackers.SetLimit(runtime.GOMAXPROCS(0))
-	for i, e := range entries {
-		previous := through.Position
-		through = through.With(e)
-		unpackers.Go(func() (err error) {
-			if !e.Follows(previous) {
-				return fmt.Errorf("%v is damaged, or does not follow %v", e.Position, previous)
-			}
-			if commands[i], err = s.unpack(e); err != nil {
-				return fmt.Errorf("%v: %w", e.Position, err)
-			}
-			return nil
-		})
-	}
-	if err := unpackers.Wait(); err != nil {
-		return nil, err
-	}
-	results, err := s.run(slices.Concat(commands...), through)
+	v, err := s.acquire()
 	if err != nil {
 		return nil, err
 	}
+	defer s.release(v)
+	all, wait := s.prepare(v, entries)
+	defer wait()
+	b := &batch{state: v.state, base: v, written: newTree(), leases: v.leases}
 	outcomes := make([]Outcome, len(entries))
-	for i := range outcomes {
-		n := len(commands[i])
-		if n > 0 {
-			digest = results[n-1].digest
+	for i, e := range entries {
+		p := &all[i]
+		if <-p.done; p.err != nil {
+			return nil, p.err
 		}
-		outcomes[i], results = Outcome{results[:n], digest}, results[n:]
+		results := make([]Result, len(p.commands))
+		b.Applied, b.prefetched = b.Applied.With(e), p.rows
+		for j, c := range p.commands {
+			results[j] = b.apply(c)
+		}
+		outcomes[i] = Outcome{results, b.digest()}
 	}
+	if b.fault != nil {
+		return nil, b.fault
+	} else if err := b.save(s.db); err != nil {
+		return nil, err
+	}
+	s.publish(b)
 	return outcomes, nil
 }

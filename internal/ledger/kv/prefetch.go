@@ -1,41 +1,87 @@
 package kv
 
 import (
-	"cmp"
-	"slices"
+	"fmt"
+	"runtime"
+	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 )
 
-// Commands run one after another, and a read from an SSD takes ten times as long as the rest of one. So all that they
-// may look at is read first, side by side.
+// Commands run one after another, but to unpack one and to read its rows from an SSD takes ten times as long as to run it. So
+// that is done side by side, for the later entries while the earlier run. It reads the view that the batch began with,
+// which the batch's own writes hide. See journal/apply-loop.md.
 const (
 	mostPrefetchers    = 32
-	spansPerPrefetcher = 16 // at least
+	spansPerPrefetcher = 16
 	mostPrefetchedRows = 16 // in one span. A larger one is read when its turn comes
 )
 
-func (b *batch) prefetch(commands []Command) {
+// prepared is an entry that is ready to run, once done is closed.
+type prepared struct {
+	done     chan struct{}
+	commands []Command
+	rows     map[span][]*row // all of the view's in each
+	err      error
+}
+
+// prepare begins on the entries that follow a view, in their order. The view is in use until wait has returned.
+func (s *Store) prepare(v *view, entries []consensus.Entry) (all []prepared, wait func()) {
+	all = make([]prepared, len(entries))
+	for i := range all {
+		all[i].done = make(chan struct{})
+	}
+	var feeder sync.WaitGroup
+	feeder.Go(func() {
+		var preparers errgroup.Group
+		defer preparers.Wait()
+		preparers.SetLimit(max(mostPrefetchers, runtime.GOMAXPROCS(0)))
+		prefetchers := make(chan struct{}, mostPrefetchers)
+		position := v.Applied.Position
+		for i, e := range entries {
+			p, previous := &all[i], position
+			position = e.Position
+			preparers.Go(func() error {
+				defer close(p.done)
+				if !e.Follows(previous) {
+					p.err = fmt.Errorf("%v is damaged, or does not follow %v", e.Position, previous)
+				} else if p.commands, p.err = s.unpack(e); p.err != nil {
+					p.err = fmt.Errorf("%v: %w", e.Position, p.err)
+				} else {
+					p.rows, p.err = v.prefetch(p.commands, prefetchers)
+				}
+				return nil
+			})
+		}
+	})
+	return all, feeder.Wait
+}
+
+// prefetch reads what commands may look at. Each of its goroutines holds a place in the channel.
+func (v *view) prefetch(commands []Command, places chan struct{}) (map[span][]*row, error) {
 	var spans []span
+	rows := make(map[span][]*row, 8*len(commands))
 	for _, c := range commands {
 		eachSpan(c.Txn, func(from, end []byte) {
-			if !b.base.isResident(spanOf(from, end)) {
-				spans = append(spans, spanOf(from, end))
+			if _, listed := rows[span{string(from), string(end)}]; listed {
+				return
+			}
+			if s := spanOf(from, end); !v.isResident(s) {
+				spans, rows[s] = append(spans, s), nil
 			}
 		})
 	}
-	// Neighbours share blocks, so one prefetcher should have them all.
-	slices.SortFunc(spans, func(a, b span) int { return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.end, b.end)) })
-	spans = slices.Compact(spans)
-
 	found := make([][]*row, len(spans))
-	share := max(spansPerPrefetcher, len(spans)/mostPrefetchers+1)
 	var prefetchers errgroup.Group
-	for first := 0; first < len(spans); first += share {
+	for first := 0; first < len(spans); first += spansPerPrefetcher {
+		places <- struct{}{}
 		prefetchers.Go(func() (err error) {
-			for i := first; i < min(first+share, len(spans)) && err == nil; i++ {
-				err = b.base.scan(spans[i], func(r *row) bool {
+			defer func() { <-places }()
+			for i := first; i < min(first+spansPerPrefetcher, len(spans)) && err == nil; i++ {
+				err = v.scan(spans[i], func(r *row) bool {
 					found[i] = append(found[i], r)
 					return len(found[i]) <= mostPrefetchedRows
 				})
@@ -43,13 +89,15 @@ func (b *batch) prefetch(commands []Command) {
 			return err
 		})
 	}
-	b.fault = prefetchers.Wait()
-	b.prefetched = make(map[span][]*row, len(spans))
+	err := prefetchers.Wait()
 	for i, s := range spans {
-		if len(found[i]) <= mostPrefetchedRows {
-			b.prefetched[s] = found[i]
+		if len(found[i]) > mostPrefetchedRows {
+			delete(rows, s)
+		} else if len(found[i]) > 0 {
+			rows[s] = found[i]
 		}
 	}
+	return rows, err
 }
 
 // eachSpan visits the keys of a transaction's conditions, those that it reads if they hold, and those that it may write.
