@@ -162,5 +162,5 @@ func beyond(prefix string) string { return clientv3.GetPrefixRangeEnd(prefix) }
 // BusiestSpaces begin the few keys that nearly every change reads or writes. Ledgers keep all of them in memory,
 // so none may grow with the number of objects, as goneSpace does.
 func BusiestSpaces() []string {
-	return []string{secondSpace, cellSpace, refusalSpace, crowdedSpace, roundSpace, endedSpace, floorSpace, copySpace, stampKey}
+	return []string{secondSpace, cellSpace, refusalSpace, crowdedSpace, roundSpace, endedSpace, exactSinceKey, floorSpace, copySpace, stampKey}
 }

@@ -3,6 +3,7 @@ package kv
 import (
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -52,6 +53,22 @@ func (b *batch) apply(c Command) (result Result) {
 	return result
 }
 
+// commit saves a batch, and shows it to readers.
+func (s *Store) commit(b *batch) error {
+	if b.fault != nil {
+		return b.fault
+	}
+	var unsettled pending
+	var noting sync.WaitGroup // which takes as long as saving, and the next batch waits for both
+	noting.Go(func() { unsettled = b.base.pending.next(s.settled.Load(), b.events) })
+	err := b.save(s.db)
+	noting.Wait()
+	if err == nil {
+		s.publish(b, unsettled)
+	}
+	return err
+}
+
 func (b *batch) save(db *lsm.DB) (err error) {
 	to := db.NewBatch()
 	defer to.Close()
@@ -79,13 +96,11 @@ func (b *batch) save(db *lsm.DB) (err error) {
 	return db.Commit(to, pebble.NoSync)
 }
 
-// publish shows readers a batch that has been saved.
-func (s *Store) publish(b *batch) {
+func (s *Store) publish(b *batch, unsettled pending) {
 	old := b.base
 	v := &view{
 		state: b.state, disk: s.db.NewSnapshot(), leases: b.leases, superseded: make(chan struct{}),
-		resident: tree{old.resident.Clone()}, residentSpans: old.residentSpans,
-		pending: old.pending.next(s.settled.Load(), b.events),
+		resident: tree{old.resident.Clone()}, residentSpans: old.residentSpans, pending: unsettled,
 	}
 	v.users.Add(1)
 	for _, keys := range v.residentSpans {

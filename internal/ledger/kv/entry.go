@@ -105,11 +105,8 @@ func (s *Store) Apply(entries []consensus.Entry) ([]Outcome, error) {
 		}
 		outcomes[i] = Outcome{results, b.digest()}
 	}
-	if b.fault != nil {
-		return nil, b.fault
-	} else if err := b.save(s.db); err != nil {
+	if err := s.commit(b); err != nil {
 		return nil, err
 	}
-	s.publish(b)
 	return outcomes, nil
 }

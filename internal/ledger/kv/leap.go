@@ -26,11 +26,5 @@ func (s *Store) Leap(to consensus.Prefix, time int64, commands ...Command) error
 			return err
 		}
 	}
-	if b.fault != nil {
-		return b.fault
-	} else if err := b.save(s.db); err != nil {
-		return err
-	}
-	s.publish(b)
-	return nil
+	return s.commit(b)
 }

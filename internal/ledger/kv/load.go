@@ -105,10 +105,9 @@ func (s *Store) Begin(ctx context.Context, at consensus.Prefix, count func(key [
 	}
 	b.Applied = at
 	b.Applied.Hash = consensus.Entry{Position: at.Position, Data: binary.BigEndian.AppendUint64(nil, b.digest())}.HashAfter(consensus.Hash{})
-	if err := b.save(s.db); err != nil {
+	if err := s.commit(b); err != nil {
 		return 0, 0, err
 	}
-	s.publish(b)
 	return rows, counted, nil
 }
 

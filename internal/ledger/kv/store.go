@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -109,7 +110,10 @@ func (v *view) load(resident []string) error {
 			return err
 		}
 	}
-	for _, prefix := range resident {
+	for _, prefix := range slices.Sorted(slices.Values(resident)) {
+		if v.isResident(under(prefix)) {
+			continue
+		}
 		v.residentSpans = append(v.residentSpans, under(prefix))
 		err := v.scanDisk(under(prefix), func(r *row) bool {
 			v.resident.ReplaceOrInsert(string(r.Key), r)

@@ -2,7 +2,7 @@ package kv
 
 import (
 	"errors"
-	"slices"
+	"sort"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,7 +15,7 @@ type view struct {
 	state
 	disk          *pebble.Snapshot
 	resident      tree   // a copy of the rows in residentSpans
-	residentSpans []span // from Options.Resident
+	residentSpans []span // from Options.Resident, in order. None is within another
 	leases        leases
 	pending       pending
 
@@ -30,7 +30,8 @@ func (v *view) drop() {
 }
 
 func (v *view) isResident(s span) bool {
-	return slices.ContainsFunc(v.residentSpans, func(resident span) bool { return resident.covers(s) })
+	later := sort.Search(len(v.residentSpans), func(i int) bool { return v.residentSpans[i].from > s.from })
+	return later > 0 && v.residentSpans[later-1].covers(s)
 }
 
 func (v *view) get(key string) (*row, error) {
