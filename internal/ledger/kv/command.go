@@ -42,8 +42,7 @@ func decode(joined []byte) (commands []Command, _ error) {
 		var err error
 		switch kind := joined[0]; kind {
 		case txnCommand:
-			c.Txn = new(pb.TxnRequest)
-			err = proto.Unmarshal(content, c.Txn)
+			c.Txn, err = unmarshalTxn(content)
 		case leaseCommand:
 			c.Lease = new(LeaseCommand)
 			err = format.Decode(content, c.Lease)
