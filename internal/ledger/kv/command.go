@@ -42,7 +42,8 @@ func decode(joined []byte) (commands []Command, _ error) {
 		var err error
 		switch kind := joined[0]; kind {
 		case txnCommand:
-			c.Txn, err = unmarshalTxn(content)
+			c.Txn = new(pb.TxnRequest)
+			err = proto.Unmarshal(content, c.Txn)
 		case leaseCommand:
 			c.Lease = new(LeaseCommand)
 			err = format.Decode(content, c.Lease)
