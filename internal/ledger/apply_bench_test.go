@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/gob"
 	"flag"
+	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -11,9 +12,11 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
+	"github.com/regrow-archive/regrow/internal/ledger/kv"
 	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 )
 
@@ -94,4 +97,37 @@ func recordSteady(b *testing.B, stocked, logged string) {
 	must(b, err)
 	defer file.Close()
 	must(b, gob.NewEncoder(file).Encode(r))
+}
+
+// BenchmarkPrunedPages deletes a queue in pages, each by a range from the queue's start, as pruning does its marks.
+func BenchmarkPrunedPages(b *testing.B) {
+	const pages, page = 40, 8000
+	store := openSteady(b, vfs.Default, b.TempDir(), 4<<30) // as in a ledger of 12 GiB
+	defer store.Close()
+	log := ledgertest.NewLog(consensus.Position{})
+	apply := func(t *pb.TxnRequest) *pb.TxnResponse {
+		outcomes, err := store.Apply([]consensus.Entry{log.Append(kv.Command{Txn: t})})
+		must(b, err)
+		must(b, outcomes[0].Results[0].Err)
+		return outcomes[0].Results[0].Txn
+	}
+	for first := 0; first < pages*page; first += 100 {
+		var puts []any
+		for i := range 100 {
+			puts = append(puts, ledgertest.Put(fmt.Sprintf("m%016d", first+i), "done"))
+		}
+		apply(ledgertest.Txn(puts...))
+	}
+	_, err := store.Flush(b.Context())
+	must(b, err)
+	measure(b, "page", pages, func() {
+		for i := range pages {
+			from, end := []byte("m"), fmt.Appendf(nil, "m%016d", (i+1)*page)
+			t := ledgertest.Txn(&pb.DeleteRangeRequest{Key: from, RangeEnd: end})
+			t.Compare = []*pb.Compare{{Key: from, RangeEnd: end, Target: pb.Compare_MOD, Result: pb.Compare_GREATER}}
+			if deleted := apply(t).Responses[0].GetResponseDeleteRange().Deleted; deleted != page {
+				b.Fatalf("a page had %d rows", deleted)
+			}
+		}
+	})
 }

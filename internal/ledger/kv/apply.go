@@ -23,7 +23,8 @@ type Result struct {
 type batch struct {
 	state
 	base          *view
-	prefetched    map[span][]*row // for the entry that runs: all of the view's rows in each
+	prefetched    map[span][]*row // for the entry that runs: the view's first rows in each
+	readInTurn    int             // spans, from Pebble
 	written       tree
 	events        []event
 	leases        leases

@@ -77,6 +77,9 @@ func firstFew(entries []consensus.Entry) []consensus.Entry {
 type Outcome struct {
 	Results []Result // of its commands
 	Digest  uint64   // of the store after it
+
+	// The keys and ranges that it had Pebble look up, beside other entries or while all of them waited. These depend on the options.
+	ReadAhead, ReadInTurn int
 }
 
 // Apply runs the log's next entries, or as many of the first as suit its memory, and gives an outcome for each of those.
@@ -99,11 +102,11 @@ func (s *Store) Apply(entries []consensus.Entry) ([]Outcome, error) {
 			return nil, p.err
 		}
 		results := make([]Result, len(p.commands))
-		b.Applied, b.prefetched = b.Applied.With(e), p.rows
+		b.Applied, b.prefetched, b.readInTurn = b.Applied.With(e), p.rows, 0
 		for j, c := range p.commands {
 			results[j] = b.apply(c)
 		}
-		outcomes[i] = Outcome{results, b.digest()}
+		outcomes[i] = Outcome{results, b.digest(), len(p.rows), b.readInTurn}
 	}
 	if err := s.commit(b); err != nil {
 		return nil, err

@@ -17,14 +17,14 @@ import (
 const (
 	mostPrefetchers    = 32
 	spansPerPrefetcher = 16
-	mostPrefetchedRows = 16 // in one span. A larger one is read when its turn comes
+	mostPrefetchedRows = 16 // in one span. Any more are read when its turn comes
 )
 
 // prepared is an entry that is ready to run, once done is closed.
 type prepared struct {
 	done     chan struct{}
 	commands []Command
-	rows     map[span][]*row // all of the view's in each
+	rows     map[span][]*row // the view's first in each
 	err      error
 }
 
@@ -83,7 +83,7 @@ func (v *view) prefetch(commands []Command, places chan struct{}) (map[span][]*r
 			for i := first; i < min(first+spansPerPrefetcher, len(spans)) && err == nil; i++ {
 				err = v.scan(spans[i], func(r *row) bool {
 					found[i] = append(found[i], r)
-					return len(found[i]) <= mostPrefetchedRows
+					return len(found[i]) < mostPrefetchedRows
 				})
 			}
 			return err
@@ -91,9 +91,7 @@ func (v *view) prefetch(commands []Command, places chan struct{}) (map[span][]*r
 	}
 	err := prefetchers.Wait()
 	for i, s := range spans {
-		if len(found[i]) > mostPrefetchedRows {
-			delete(rows, s)
-		} else if len(found[i]) > 0 {
+		if len(found[i]) > 0 {
 			rows[s] = found[i]
 		}
 	}
@@ -130,19 +128,32 @@ func (b *batch) getBase(key string) (r *row) {
 		return rows[0]
 	}
 	if !prefetched && b.fault == nil {
+		b.noteRead(span{from: key})
 		r, b.fault = b.base.get(key)
 	}
 	return r
 }
 
+// scanBase goes on from the last row that was prefetched. The start of a queue that is being pruned lies behind all
+// that was deleted from it lately, and Pebble steps over each of those keys.
 func (b *batch) scanBase(s span, visit func(*row) bool) {
 	rows, prefetched := b.prefetched[s]
-	if !prefetched && b.fault == nil {
-		b.fault = b.base.scan(s, visit)
-	}
 	for _, r := range rows {
 		if !visit(r) {
 			return
 		}
+	}
+	if len(rows) == mostPrefetchedRows {
+		s.from, prefetched = string(rows[len(rows)-1].Key)+"\x00", false
+	}
+	if !prefetched && b.fault == nil {
+		b.noteRead(s)
+		b.fault = b.base.scan(s, visit)
+	}
+}
+
+func (b *batch) noteRead(s span) {
+	if !b.base.isResident(s) {
+		b.readInTurn++
 	}
 }
