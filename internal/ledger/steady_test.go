@@ -57,7 +57,9 @@ func (f txnFunc) Txn(_ context.Context, q *pb.TxnRequest, _ ...grpc.CallOption) 
 }
 
 func catalogOver(do func(*pb.TxnRequest) (*pb.TxnResponse, error), now *time.Time) *catalog.Catalog {
-	return catalog.New([]*clientv3.Client{{KV: ledgerapi.NewKV(txnFunc{do: do}, nil, "")}}).WithClock(clock{now})
+	c := catalog.New([]*clientv3.Client{{KV: ledgerapi.NewKV(txnFunc{do: do}, nil, "")}}).WithClock(clock{now})
+	c.SetPatience(time.Hour) // or a busy machine would log some changes twice
+	return c
 }
 
 func runIn(b stripe.Blob, i, sharers int, o *catalog.Object) []stripe.Extent {
@@ -152,7 +154,6 @@ func (s steady) live(t testing.TB, store *kv.Store, rounds int) []kv.Command {
 	defer close(g.waiting)
 	now, ctx := steadyStart, t.Context()
 	c := catalogOver(g.txn, &now)
-	c.SetPatience(time.Hour) // or a busy machine would log some twice
 	must(t, c.Format(ctx))
 	must(t, c.CreateBucket(ctx, bucket, false))
 	doomed := rand.New(rand.NewPCG(1, 1)).Perm(s.objects)

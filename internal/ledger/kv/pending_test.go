@@ -130,3 +130,36 @@ func TestTooManyPendingKeysCountAsAllKeys(t *testing.T) {
 		t.Errorf("once all is settled, a read shows entry %d", shows)
 	}
 }
+
+func TestSettledKeysNeverCrowdOutThePendingOnes(t *testing.T) {
+	s := empty(t)
+	s.do(put("old", "1"))
+	for i := range uint64(80) {
+		s.Settle(max(i, 41) - 40) // which leaves over half the room in use
+		s.do(put(fmt.Sprint(i, strings.Repeat("k", 1<<20)), ""))
+		if _, shows, err := s.Show(txn(&pb.RangeRequest{Key: []byte("old")})); err != nil || shows != 0 {
+			t.Fatalf("after %d MiB of keys, a read of another shows entry %d (%v)", i, shows, err)
+		}
+	}
+}
+
+func TestSettlingAnEntryDoesNotCopyAllPendingKeys(t *testing.T) {
+	const entries, keysInEach = 200, 100
+	s := empty(t)
+	for e := range entries {
+		var puts []any
+		for i := range keysInEach {
+			puts = append(puts, put(fmt.Sprint(e, "/", i), ""))
+		}
+		s.do(puts...)
+	}
+	var settled uint64
+	allocations := testing.AllocsPerRun(entries/4, func() {
+		settled++
+		s.Settle(settled)
+		s.do(put("k", ""))
+	})
+	if allocations > entries*keysInEach/20 {
+		t.Errorf("an entry of one key takes %.0f allocations", allocations)
+	}
+}
