@@ -23,8 +23,8 @@ type Result struct {
 type batch struct {
 	state
 	base          *view
-	prefetched    map[span][]*row // for the entry that runs: the view's first rows in each
-	readInTurn    int             // spans, from Pebble
+	prefetched    prefetched // for the entry that runs
+	readInTurn    int        // spans, from Pebble
 	written       tree
 	events        []event
 	leases        leases

@@ -92,17 +92,21 @@ func (s *Store) Apply(entries []consensus.Entry) ([]Outcome, error) {
 		return nil, err
 	}
 	defer s.release(v)
-	all, wait := s.prepare(v, entries)
-	defer wait()
+	all := s.prepare(v, entries)
+	defer func() {
+		for i := range all {
+			_ = all[i].wait() // after an error, later entries may still be reading the view
+		}
+	}()
 	b := &batch{state: v.state, base: v, written: newTree(), leases: v.leases}
 	outcomes := make([]Outcome, len(entries))
 	for i, e := range entries {
 		p := &all[i]
-		if <-p.done; p.err != nil {
-			return nil, p.err
+		if err := p.wait(); err != nil {
+			return nil, err
 		}
 		results := make([]Result, len(p.commands))
-		b.Applied, b.prefetched, b.readInTurn = b.Applied.With(e), p.rows, 0
+		b.Applied, b.prefetched, b.readInTurn = b.Applied.With(e), p.prefetched, 0
 		for j, c := range p.commands {
 			results[j] = b.apply(c)
 		}

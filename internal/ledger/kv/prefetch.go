@@ -1,9 +1,8 @@
 package kv
 
 import (
+	"cmp"
 	"fmt"
-	"runtime"
-	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/errgroup"
@@ -15,87 +14,99 @@ import (
 // that is done side by side, for the later entries while the earlier run. It reads the view that the batch began with,
 // which the batch's own writes hide. See journal/apply-loop.md.
 const (
+	mostPreparers      = 4 // entries. With more, the first would be ready no sooner than the last
 	mostPrefetchers    = 32
 	spansPerPrefetcher = 16
 	mostPrefetchedRows = 16 // in one span. Any more are read when its turn comes
 )
 
-// prepared is an entry that is ready to run, once done is closed.
-type prepared struct {
-	done     chan struct{}
-	commands []Command
-	rows     map[span][]*row // the view's first in each
-	err      error
+// prefetched has a view's first rows in some spans.
+type prefetched struct {
+	places map[span]int // in rows
+	rows   [][]*row
 }
 
-// prepare begins on the entries that follow a view, in their order. The view is in use until wait has returned.
-func (s *Store) prepare(v *view, entries []consensus.Entry) (all []prepared, wait func()) {
-	all = make([]prepared, len(entries))
-	for i := range all {
-		all[i].done = make(chan struct{})
+func (p prefetched) in(s span) (_ []*row, found bool) {
+	if i, found := p.places[s]; found {
+		return p.rows[i], true
 	}
-	var feeder sync.WaitGroup
-	feeder.Go(func() {
-		var preparers errgroup.Group
-		defer preparers.Wait()
-		preparers.SetLimit(max(mostPrefetchers, runtime.GOMAXPROCS(0)))
-		prefetchers := make(chan struct{}, mostPrefetchers)
+	return nil, false
+}
+
+// prepared is an entry that may run once wait has returned.
+type prepared struct {
+	prefetched
+	commands []Command
+	err      error
+	begun    chan struct{} // closed once it is unpacked, and all its reads are under way
+	reads    errgroup.Group
+}
+
+func (p *prepared) wait() error {
+	<-p.begun
+	return cmp.Or(p.err, p.reads.Wait())
+}
+
+// prepare begins on the entries that follow a view, in their order. The view is in use until all have been waited for.
+func (s *Store) prepare(v *view, entries []consensus.Entry) []prepared {
+	all := make([]prepared, len(entries))
+	for i := range all {
+		all[i].begun = make(chan struct{})
+	}
+	go func() {
+		preparers, prefetchers := make(semaphore, mostPreparers), make(semaphore, mostPrefetchers)
 		position := v.Applied.Position
 		for i, e := range entries {
 			p, previous := &all[i], position
 			position = e.Position
-			preparers.Go(func() error {
-				defer close(p.done)
+			preparers.acquire()
+			go func() {
+				defer preparers.release()
+				defer close(p.begun)
 				if !e.Follows(previous) {
 					p.err = fmt.Errorf("%v is damaged, or does not follow %v", e.Position, previous)
 				} else if p.commands, p.err = s.unpack(e); p.err != nil {
 					p.err = fmt.Errorf("%v: %w", e.Position, p.err)
 				} else {
-					p.rows, p.err = v.prefetch(p.commands, prefetchers)
+					p.prefetch(v, prefetchers)
 				}
-				return nil
-			})
+			}()
 		}
-	})
-	return all, feeder.Wait
+	}()
+	return all
 }
 
-// prefetch reads what commands may look at. Each of its goroutines holds a place in the channel.
-func (v *view) prefetch(commands []Command, places chan struct{}) (map[span][]*row, error) {
+type semaphore chan struct{}
+
+func (s semaphore) acquire() { s <- struct{}{} }
+func (s semaphore) release() { <-s }
+
+// prefetch begins to read what the commands may look at.
+func (p *prepared) prefetch(v *view, prefetchers semaphore) {
 	var spans []span
-	rows := make(map[span][]*row, 8*len(commands))
-	for _, c := range commands {
+	p.places = make(map[span]int)
+	for _, c := range p.commands {
 		eachSpan(c.Txn, func(from, end []byte) {
-			if _, listed := rows[span{string(from), string(end)}]; listed {
-				return
-			}
-			if s := spanOf(from, end); !v.isResident(s) {
-				spans, rows[s] = append(spans, s), nil
+			s := spanOf(from, end)
+			if _, listed := p.places[s]; !listed && !v.isResident(s) {
+				p.places[s], spans = len(spans), append(spans, s)
 			}
 		})
 	}
-	found := make([][]*row, len(spans))
-	var prefetchers errgroup.Group
+	p.rows = make([][]*row, len(spans))
 	for first := 0; first < len(spans); first += spansPerPrefetcher {
-		places <- struct{}{}
-		prefetchers.Go(func() (err error) {
-			defer func() { <-places }()
+		prefetchers.acquire()
+		p.reads.Go(func() (err error) {
+			defer prefetchers.release()
 			for i := first; i < min(first+spansPerPrefetcher, len(spans)) && err == nil; i++ {
 				err = v.scan(spans[i], func(r *row) bool {
-					found[i] = append(found[i], r)
-					return len(found[i]) < mostPrefetchedRows
+					p.rows[i] = append(p.rows[i], r)
+					return len(p.rows[i]) < mostPrefetchedRows
 				})
 			}
 			return err
 		})
 	}
-	err := prefetchers.Wait()
-	for i, s := range spans {
-		if len(found[i]) > 0 {
-			rows[s] = found[i]
-		}
-	}
-	return rows, err
 }
 
 // eachSpan visits the keys of a transaction's conditions, those that it reads if they hold, and those that it may write.
@@ -123,7 +134,7 @@ func eachSpan(request *pb.TxnRequest, visit func(from, end []byte)) {
 }
 
 func (b *batch) getBase(key string) (r *row) {
-	rows, prefetched := b.prefetched[span{from: key}]
+	rows, prefetched := b.prefetched.in(span{from: key})
 	if len(rows) > 0 {
 		return rows[0]
 	}
@@ -137,7 +148,7 @@ func (b *batch) getBase(key string) (r *row) {
 // scanBase goes on from the last row that was prefetched. The start of a queue that is being pruned lies behind all
 // that was deleted from it lately, and Pebble steps over each of those keys.
 func (b *batch) scanBase(s span, visit func(*row) bool) {
-	rows, prefetched := b.prefetched[s]
+	rows, prefetched := b.prefetched.in(s)
 	for _, r := range rows {
 		if !visit(r) {
 			return

@@ -1,10 +1,16 @@
 package kv_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
@@ -48,5 +54,39 @@ func TestAConditionThatALargeRangesFirstRowFailsWaitsForNoRead(t *testing.T) {
 	allAbsent := &pb.TxnRequest{Compare: []*pb.Compare{{Key: []byte("k"), RangeEnd: []byte("l")}}}
 	if o := s.apply(s.log.Append(kv.Command{Txn: allAbsent}))[0]; o.Results[0].Txn.Succeeded || o.ReadAhead != 1 || o.ReadInTurn != 0 {
 		t.Errorf("it gives %+v", o)
+	}
+}
+
+// A quiet archive's log has one command in each entry, and a ledger that replays it must not wait for each read in turn.
+func TestTheReadsOfManySmallEntriesWaitForTheDiskTogether(t *testing.T) {
+	const entries, together = 64, 16
+	var held atomic.Bool
+	var waiting atomic.Int64
+	gate, openGate := context.WithTimeout(t.Context(), time.Minute) // which only a failure waits for
+	defer openGate()
+	s := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && held.Load() {
+			if waiting.Add(1) == together {
+				openGate()
+			}
+			<-gate.Done()
+		}
+		return nil
+	})), kv.Options{})
+	var puts []any
+	for i := range entries {
+		puts = append(puts, put(fmt.Sprint("k", i), strings.Repeat("v", 16<<10))) // a block for each
+	}
+	s.do(puts...)
+	s.reopen()
+	s.get(&pb.RangeRequest{Key: []byte("k0")}) // so that the table's index is in the cache
+	var log []consensus.Entry
+	for i := range entries {
+		log = append(log, s.log.Append(kv.Command{Txn: txn(put(fmt.Sprint("k", i), ""))}))
+	}
+	held.Store(true)
+	s.apply(log...)
+	if !errors.Is(gate.Err(), context.Canceled) {
+		t.Errorf("of %d reads, fewer than %d were under way at once", waiting.Load(), together)
 	}
 }
