@@ -217,6 +217,7 @@ These twelve decisions shape the rest. In this order they take about two hours.
 |---|---|
 | [promise-checks](promise-checks.md) | Someone who did not write the code checks what clients saw against the promises. Every run is listed. |
 | [steady-hour](steady-hour.md) | The target's writes, deletes and reads for an hour on a billion records, and the ceilings that this showed. |
+| [apply-loop](apply-loop.md) | A ledger reads ahead for later entries while it runs the earlier ones. |
 | [steady-load](steady-load.md) | What levels off in half an hour of overwrites and deletes, and the worst day on 1,200 nodes. |
 | [changed-tests](changed-tests.md) | Every change to what a test demands, with a second person's verdict on it. |
 | [tests-put-back](tests-put-back.md) | Tests that had been loosened have their limits and their faults again. Three limits on speed stay loose. |

@@ -59,4 +59,4 @@ In the second row the processors were short, and even the clients fell behind th
 ## What was tried for speed
 
 Every read went through the code that merges a range with the batch's own writes, whose closures were allocated each time. A direct path for one key took a commit from 81, 73 and 82 µs to 67, 61 and 65 (100,000 objects, in turns).
-Before that, a profile at 1.5 million objects gave 32 µs to compaction, 25 to reading ahead, 21 to decoding, and 27 to the part that runs on one goroutine. Reading ahead does not yet overlap the batch before.
+Before that, a profile at 1.5 million objects gave 32 µs to compaction, 25 to reading ahead, 21 to decoding, and 27 to the part that runs on one goroutine. [Later work](apply-loop.md) has those steps overlap.

@@ -88,7 +88,7 @@ One with clients took 4.5 of its 8, and the tunnel over one more. Every commit a
 | unpacking and running the transactions | 12% |
 
 Nearly half the time of those reads comes after Pebble has met a key's tombstone, when it goes on through the lower levels. Built without cgo, it also makes a new zstd decoder for each block, which was a third of all bytes allocated.
-The next steps are to unpack and prefetch one batch while another runs, and to repeat the run on larger ledgers.
+The loop was [shortened later](apply-loop.md). The run has not been repeated.
 
 **Pruning has no margin at that latency.** It cleared 2,650 marks and 5,000 references a second, in pages of 8,000 marks that each take three writes in a row. The full load makes about 2,700 marks a second: a receipt for each delete, and a tombstone for each stripe.
 Trimming the log of releases takes further time. It still runs in one gateway. More would not help here, since its writes wait for the same loop. The goal of 4,000 objects a second is not shown.
