@@ -144,7 +144,9 @@ func (h *leader) reportProcesses(r *protocol.SiteReport, asked time.Time, detail
 	space := h.core.Space()
 	width := h.cluster.Shape(placement.FullWidth(h.cluster)).Width()
 	coded := placement.CodedLimit(site, width, func(id topology.NodeID) bool { return h.core.Node(id).Dead })
-	r.Site.Room = max(0, min(space.Limit, coded)-space.Needed)
+	if !h.core.View().StopsAllWrites(h.cluster, h.site) { // or what is free lies on too few nodes for a stripe
+		r.Site.Room = max(0, min(space.Limit, coded)-space.Needed)
+	}
 	r.Site.RoomSeconds = h.growth.Lasts(r.Site.Room)
 	slots := make(map[topology.NodeID]int)
 	for _, v := range h.snapshot.Volumes {

@@ -17,28 +17,37 @@ import (
 // measureEvery is cut to dead_after, if that is less. An answer has about ten bytes for each volume.
 const measureEvery = time.Minute
 
-// measurer gives the task that tells the core how large the volumes are in which this site has no share.
+// measurer gives the task that tells the core how large the volumes are in which this site has no share, or has lost all of it.
 func (h *leader) measurer() func(context.Context) error {
 	var last time.Time
+	var lastUnsized int
 	sizes := make(map[volume.ID]int64)
 	return func(ctx context.Context) error {
 		c := h.Cluster()
 		mayMove := len(c.LiveSites()) > c.Width()
-		if time.Since(last) < min(measureEvery, c.Timing.DeadAfter) || !mayMove {
+		h.lock()
+		unsized := h.core.Unsized()
+		h.mu.Unlock()
+		lastUnsized = min(lastUnsized, unsized)
+		due := time.Since(last) >= min(measureEvery, c.Timing.DeadAfter) && (mayMove || unsized > 0)
+		if !due && unsized == lastUnsized {
 			return nil
 		}
 		said := h.askSizes(ctx)
 		if said == nil {
 			return nil
 		}
-		last, sizes = time.Now(), maps.Clone(sizes)
+		last, lastUnsized, sizes = time.Now(), unsized, maps.Clone(sizes)
 		for id, all := range said { // the median, since any one site may have lost its disks, or lie
 			slices.Sort(all)
 			sizes[id] = max(0, all[len(all)/2])
 		}
 		h.lock()
 		defer h.mu.Unlock()
-		h.step(core.Measured{SlotBytes: sizes})
+		h.step(core.SizedElsewhere{SlotBytes: sizes})
+		if mayMove {
+			h.step(core.Measured{SlotBytes: sizes})
+		}
 		return nil
 	}
 }
@@ -88,7 +97,7 @@ func (h *leader) sizesFor(asker topology.SiteID) *map[volume.ID]int64 {
 	defer h.mu.Unlock()
 	sizes := make(map[volume.ID]int64)
 	for id, v := range h.snapshot.Volumes {
-		if bytes := h.core.Fullest(v).Bytes; v.Index(asker) < 0 && bytes > 0 {
+		if bytes := h.core.Fullest(v).Bytes; (v.Index(asker) < 0 || v.IntentOf(asker) != nil) && bytes > 0 {
 			sizes[id] = bytes
 		}
 	}

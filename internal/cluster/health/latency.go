@@ -112,6 +112,11 @@ func (l *Latency) Served(now time.Time, took, excess time.Duration) {
 // Usual is how long a probe takes while all is well.
 func (l *Latency) Usual() time.Duration { return min(l.quickest[0], l.quickest[1], farthest) }
 
+// Steady is the delay that both of the last two answers to probes had. Unlike Delay, it does not grow while a peer hangs.
+func (l *Latency) Steady() time.Duration {
+	return max(0, min(l.probes.last[0], l.probes.last[1])-l.Usual())
+}
+
 // Waiting is for how long the peer has left probes unanswered.
 func (l *Latency) Waiting(now time.Time) time.Duration { return l.probes.waited(now) }
 

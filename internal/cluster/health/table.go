@@ -178,11 +178,6 @@ func (t *Table) Answers(peer string) bool { return t.get(peer).answers }
 // Latency is the estimate for a peer, from its probes.
 func (t *Table) Latency(peer string) *Latency { return new(t.get(peer).latency) }
 
-// Waiting is for how long a peer has left probes waiting.
-func (t *Table) Waiting(now time.Time, peer string) time.Duration {
-	return t.Latency(peer).Waiting(now)
-}
-
 // Overdue says that a peer's latest probe alone is later than its peers' have been.
 func (t *Table) Overdue(now time.Time, peer string) bool {
 	l := t.Latency(peer)

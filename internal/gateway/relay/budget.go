@@ -26,6 +26,9 @@ func (r *Relay) paced(ctx context.Context, to topology.SiteID, size int, forRela
 		if err := r.AwaitSettled(ctx); err != nil {
 			return err
 		}
+		if sent == 0 { // the head goes first. Were it not reckoned with, the last few bytes would queue for the budget once more
+			size += n
+		}
 		if budget := r.budget(to); budget > 0 && sent+n > spent {
 			upTo := max(sent+n, min(size, sent+int(float64(budget)*(spendAhead+r.ownerLateBy(to)).Seconds())))
 			if err := r.spend(ctx, &protocol.SpendRequest{To: to, Bytes: upTo - max(spent, sent), ForRelay: forRelay}); err != nil {

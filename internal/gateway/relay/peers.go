@@ -110,16 +110,16 @@ func (r *Relay) probe(ctx context.Context, p *peer) {
 	r.refresh()
 }
 
-// awaitAsker delays repair's bytes while the gateway that asked for them is late. If it hangs, its sockets would
-// still take megabytes, which are paid for and lost. To wait costs nothing, so this begins long before it counts as silent.
+// awaitAsker delays repair's bytes while a probe of the gateway that asked for them is overdue. If it hangs, its sockets would
+// still take megabytes, which are paid for and lost. So this begins long before it counts as silent.
 func (r *Relay) awaitAsker(ctx context.Context, asker string) error {
 	for {
-		late := r.table.Waiting(time.Now(), asker)
-		gone := late > awaitLimit && !r.Answers(asker)
+		probes := r.table.Latency(asker)
+		waited := probes.Waiting(time.Now())
 		switch {
-		case gone:
+		case waited > awaitLimit && !r.Answers(asker):
 			return errSilent
-		case late < lateAfter:
+		case waited < lateAfter+probes.Steady():
 			return nil
 		}
 		if err := pace.Sleep(ctx, lateAfter/20); err != nil {

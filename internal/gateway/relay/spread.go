@@ -115,7 +115,7 @@ func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, m *stripe.
 	sick := func(node topology.NodeID) bool {
 		gone, first := r.nodeGone(ctx, node, began, q.ExtraWait), firstEnded.Load()
 		if first != nil && time.Since(*first) >= firstLook {
-			r.near.Nodes.Doubt(time.Now(), node, len(fragments)/len(q.Nodes))
+			r.near.Nodes.Doubt(time.Now(), node, len(fragments[0]))
 		}
 		behind := first != nil && time.Since(*first) >= r.table.ProbeLimit(time.Now())
 		return gone && behind || r.view().Nodes[node].Absent || q.Class == pace.Foreground && r.lost(began)

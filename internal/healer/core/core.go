@@ -35,6 +35,8 @@ type Core struct {
 	keepers    map[stripe.ID]*node // see kept.go
 	slotBytes  int64               // at which a volume has had its share
 
+	sizedElsewhere map[volume.ID]int64 // see SizedElsewhere
+
 	// What it is doing.
 	jobs      map[volume.ID]*job
 	salvages  map[volume.ID][]*salvage

@@ -244,7 +244,7 @@ func (c *Core) swapped(j *job, err error) {
 func (c *Core) entry(j *job) report.Job {
 	entry := report.Job{
 		Site: c.world.Cluster.Sites[c.site].Name, Volume: uint32(j.id), Missing: j.order.Missing.Len(), Margin: j.order.Margin,
-		Bytes: j.order.Bytes, State: j.waits,
+		Bytes: c.bytesLeft(j), State: j.waits,
 	}
 	if entry.State == "" {
 		entry.State = "running"

@@ -39,11 +39,12 @@ func (c *Core) earn(elapsed time.Duration) {
 func (c *Core) SecondsLeft(estimate float64) float64 {
 	var least float64
 	for _, j := range c.queue {
-		if c.paused(j) && j.order.Bytes > 0 {
+		left := c.bytesLeft(j)
+		if c.paused(j) && left > 0 {
 			return 0
 		}
 		if limit := c.limitOf(j); limit > 0 {
-			least += float64(j.order.Bytes) / float64(limit)
+			least += float64(left) / float64(limit)
 		}
 	}
 	if least > 0 && c.HeldBack() {

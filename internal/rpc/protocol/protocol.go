@@ -117,7 +117,7 @@ var (
 	Reprieves = endpoint[ReprievesRequest, ReprievesPage]("reprieves", healer) // which a standby answers too
 	// VouchOf has a leader put a Vouch to one of its site's nodes. No gateway passes it on, since a stolen one could answer for junk.
 	VouchOf = endpoint[VouchOfRequest, map[stripe.ID]Fingerprint]("vouch-of", healer, farHealer)
-	// Sizes is answered by a leader, with the bytes in one slot of each of its volumes in which the given site has no share.
+	// Sizes is answered by a leader, with the bytes in one slot of each of its volumes in which the given site has no share, or has an intent.
 	Sizes = endpoint[topology.SiteID, map[volume.ID]int64]("sizes", healer, farHealer)
 	// Strays is answered by a leader, with its site's nodes that have a slot of another site's share of a volume.
 	Strays = endpoint[volume.ID, []Holder]("strays", healer, farHealer)

@@ -37,7 +37,8 @@ type Comparison struct {
 // is nothing to repair, and the page is empty and reaches to the End.
 func (list List) Compare(ctx context.Context, c Comparison) Page {
 	slots := list.summarize(ctx, c.Query)
-	if !c.Thorough && len(slots) > 0 && !slices.ContainsFunc(slots, func(s reply) bool { return !s.matches(slots[0]) }) {
+	// An empty page's digest costs no more to send than a summary, and saves asking twice for a site that has lost everything.
+	if !c.Thorough && len(slots) > 0 && !slots[0].empty() && !slices.ContainsFunc(slots, func(s reply) bool { return !s.matches(slots[0]) }) {
 		page := Page{Reached: positions(slots), Boots: boots(slots), Through: End, after: c.After, known: []protocol.Summary{*slots[0].Summary}}
 		if differ := page.consult(ctx, c, nil); !differ {
 			return page

@@ -5,13 +5,11 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
 
 // The pause stands for the days that rebalancing takes on real disks.
 func TestASiteThatIsNotRebalancedRefusesWritesOnlyWithNoRoomShown(t *testing.T) {
-	bug.Known(t, "room_on_too_few_nodes")
 	labtest.Simulate(t, sites+" --sites 3 --node-capacity 8MiB --dead-after 2s --spares 0", func(t *testing.T, c *labtest.Cluster) {
 		fill := func() {
 			for refused := false; !refused; time.Sleep(time.Second) {
