@@ -133,7 +133,7 @@ These twelve decisions shape the rest. In this order they take about two hours.
 | [rack-verdict](rack-verdict.md) | With all of 0.2.0's changes, the projected heals meet their goals, and the lab's rate and read p99 do not. |
 | [last-figures](last-figures.md) | On ledgers a rack heals 23% faster than in 0.1.1, and a short heal sends slightly more between sites. |
 | [repair-processor](repair-processor.md) | Half of repair's processor time is TLS and sockets, and no small change made it less. |
-| [late-site-rebuild](late-site-rebuild.md) | Beside a late site, steps, calls for budget and batches overlap by its delay. |
+| [late-site-rebuild](late-site-rebuild.md) | Beside a late site, steps, calls for budget and batches overlap by its delay. A message queues for the budget once. |
 | [relays](relays.md) | The survivors take turns to add up a lost site's shares, so that nine links carry them and not three. |
 | [streaming](streaming.md) | Each slot has its own files, and repair reads them in long runs. |
 | [time-that-clients-leave](time-that-clients-leave.md) | Longer runs and reused buffers let repair use the disk time that clients leave. |
@@ -862,4 +862,5 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [new-leaders-vet-and-starve-repair](bug-new-leaders-vet-and-starve-repair.md) | fixed | A repair all but stopped under short-lived leaders. |
 | [dry-search-says-data-may-be-lost](bug-dry-search-says-data-may-be-lost.md) | fixed | A dry search took stripes that were being erased for a loss. |
 | [rolling-restart-rebuilds-the-log](bug-rolling-restart-rebuilds-the-log.md) | open | An upgrade has repair rebuild a little. |
-| [room-on-too-few-nodes](bug-room-on-too-few-nodes.md) | open | Before rebalancing, a site refuses writes while the status shows room. |
+| [room-on-too-few-nodes](bug-room-on-too-few-nodes.md) | fixed | Before rebalancing, a site refused writes while the status showed room. |
+| [emptied-site-has-no-bytes-left](bug-emptied-site-has-no-bytes-left.md) | fixed | The status had no bytes left to rebuild in a site whose disks were all emptied. |

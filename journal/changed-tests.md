@@ -922,3 +922,5 @@ A second model read the tests that changed with the reprieves on disk, the later
 The tests that changed with policies, the seventh unit and the check-in's answer were read by a second model, and are as strict.
 
 **Every lab has [ten cores](suite-time.md#ten-cores-for-a-lab) where it had six, after four fault runs failed.** That had no second reading.
+
+`TestASiteThatIsNotRebalancedRefusesWritesOnlyWithNoRoomShown` lost its mark with [the fix](bug-room-on-too-few-nodes.md), and is otherwise the same.

@@ -94,6 +94,6 @@ Raft keeps a leader that gets one heartbeat out each second. Each member now tim
 | lead | outcome |
 |---|---|
 | `billed_bytes` fell while a link flapped | A silent site was left out of the sum. A gateway now keeps each site's last figure. |
-| `remaining_bytes` was 0 during a rebuild beside a late site | **Still so,** with or without a late site, when all of a site's disks are emptied at once. A demand for it in `TestASiteIsRebuiltBesideALateOneInThriceTheTime` failed on the merged code, and was taken out again. |
+| `remaining_bytes` was 0 during a rebuild beside a late site | [Mended later](bug-emptied-site-has-no-bytes-left.md). It was so with or without a late site, when all of a site's disks are emptied at once. A demand for it in `TestASiteIsRebuiltBesideALateOneInThriceTheTime` failed on the merged code, and was taken out again. |
 | With all of a site's nodes 3 s late, nothing was rebuilt, for want of "room" | They are past a poll's limit, so they count as absent, and the site as out. The status now says that no node that answers has room. |
 | Packing sent 2.3 times the writes under overwrites | By reading: with `pack_after` at 4 s, packs lost a quarter of their objects within seconds, and were packed again. We did not measure it again. |

@@ -24,4 +24,24 @@ All three follow the delay that the gateways have already judged, so nothing cha
 **The price,** while a site is late: its answers no longer leave in the order of their batches' age, and a relay that dies may hold more steps' sums. We did not measure the second.
 A window that grew with each step's own time would need no word from the healer. We did not build it, since a step that queues for a busy link looks the same, and more steps would then only raise what a death costs.
 
-**What is left.** Of the 37 s, 6 go on sealing and listing, and a batch still takes 7 to 20 s. New connections to the late site pay the delay three times. A sender also pauses whenever its asker's probe is 400 ms overdue, which a late relay's mostly is. We did not separate those.
+**What was left.** Of the 37 s, 6 go on sealing and listing, and a batch still takes 7 to 20 s. New connections to the late site pay the delay three times. A sender also pauses whenever its asker's probe is 400 ms overdue, which a late relay's mostly is. We did not separate those.
+
+## From three times to twice
+
+The test then stood at 2.98 for a bound of 3. A trace of each batch, and of each answer's waits for memory, for its pieces and for the link, showed three wastes.
+These are the seconds from the loss until the healer had no repair left, on seeds 0, 1 and 2. Each row adds to those above it.
+
+| | seconds |
+|---|---|
+| as it was | 30.0, 34.4, 34.6 |
+| A sender pauses only for a probe that is 400 ms later than the asker's last two. | 30.3, 30.2, 29.0 |
+| A message's head counts in what it asks of the budget. | 24.5, 26.8, 26.1 |
+| A site whose slots are empty sends its digests with the first comparison. | **22.6, 23.8, 24.0** |
+
+The second was the largest, and we had not guessed it. An answer asked for its payload's size, but its head went first. So its last few bytes needed a second call to the late owner, and queued behind every other answer.
+All that were under way then ended together, and the relays' next links stood idle until they did. Without a late site it saves a call too: 14.1 s became 13.8.
+
+The test gives 13.8 and 28.7 s, which is 2.07. Its figure is coarse: beside the late site a status takes 3.6 s, and the first that is healthy up to 7.2.
+
+**The limit** is about 19 s: 12 on the links, 3.6 for the one listing, and 3.6 for the first piece, which waits for the late site's gateway, its nodes and its link's owner.
+The healer still books too little in the first seconds, until a gateway has found that site's nodes late as well.
