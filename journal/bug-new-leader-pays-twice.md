@@ -44,3 +44,17 @@ Batches that were partly fetched, or waited for their witnesses, could still hol
 A worker keeps each stripe that came out right from other sites' pieces, for two minutes, in the memory for batches (`node/kept.go`). Any batch that needs that memory takes it.
 The leader sends those stripes to that worker again (`healer/core/kept.go`), which tests them as if they had just come, since the witnesses of the first try may have been cut short. What is only partly fetched is the latest, and so is what the gateways keep.
 Polls name them from `regrow upgrade finish` on.
+
+## A second chance for half-fetched stripes
+
+The test still had no margin: after [other changes](late-site-rebuild.md#from-three-times-to-twice) it failed on one seed in six. A trace of the pieces that crossed twice showed two causes, of up to 4 MB each.
+The first step of a half-fetched stripe was pushed out by pieces of stripes that were already installed. And a relay went on fetching for an asker that had gone, whose stripe the new leader then sent by the other relay.
+
+| for a bound of 1.42 | meter |
+|---|---|
+| before those changes, six seeds | 1.34 to 1.40 |
+| after them, six seeds | 1.34 to 1.45 |
+| A stripe's pieces get a second chance while its latest piece is not its last; twelve seeds | 1.34 to 1.43 |
+| **Each piece gets one, unless an asker has since been given its stripe's end;** twelve seeds | **1.34 to 1.38** |
+
+The first of those gained nothing. By reading, the witnesses' small pieces come last, and so every stripe seemed unfinished. The relay's waste remains: it cannot tell an asker that gave up from one that died and will be back.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
+	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
@@ -21,11 +22,13 @@ const (
 // replaced before it has installed them, or their batch has to wait for a helper or a new leader, they need not cross again.
 //
 // Far more may have been asked for than fits, since batches queue for the links. So a piece takes room only once it has come, and
-// one that nobody waits for any more is still fetched only if it could be kept.
+// one that nobody waits for any more is still fetched only if it could be kept. A worker keeps the stripes that it has whole,
+// so the pieces of the others get a second chance.
 type recentPieces struct {
 	mu          sync.Mutex
-	pieces      map[uint64]*recentPiece // by the hash of one cut
-	order       []*recentPiece          // those that have come
+	pieces      map[uint64]*recentPiece      // by the hash of one cut
+	order       []*recentPiece               // those that have come
+	unfinished  map[stripe.ID][]*recentPiece // those that came after an asker was last given their stripe's end
 	fetches     []*fetching
 	size, limit int
 	askedAt     time.Time // for any piece
@@ -33,6 +36,8 @@ type recentPieces struct {
 
 type recentPiece struct {
 	hash           uint64
+	stripe         stripe.ID
+	secondChance   bool
 	size           int
 	arrived        chan struct{}
 	rows, manifest []byte            // nil if it did not come
@@ -46,7 +51,7 @@ type fetching struct {
 }
 
 func newRecentPieces(limit int) *recentPieces {
-	return &recentPieces{pieces: make(map[uint64]*recentPiece), limit: limit}
+	return &recentPieces{pieces: make(map[uint64]*recentPiece), unfinished: make(map[stripe.ID][]*recentPiece), limit: limit}
 }
 
 type fetcher func(context.Context, *protocol.SumRequest) (*protocol.Pieces, error)
@@ -87,7 +92,23 @@ func (k *recentPieces) through(ctx context.Context, q *protocol.SumRequest, fetc
 			answer.Manifests, answer.Givers = append(answer.Manifests, e.manifest), append(answer.Givers, e.giver...)
 		}
 	}
+	if ctx.Err() == nil {
+		k.given(q.Batch.Cuts)
+	}
 	return answer, nil
+}
+
+func (k *recentPieces) given(cuts []protocol.Cut) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for _, cut := range cuts {
+		if cut.Offset+cut.Length == cut.PartSize {
+			for _, e := range k.unfinished[cut.Stripe] {
+				e.secondChance = false
+			}
+			delete(k.unfinished, cut.Stripe)
+		}
+	}
 }
 
 // claim gives an entry for each cut, and says which are new and so the caller's to fill.
@@ -103,7 +124,7 @@ func (k *recentPieces) claim(q *protocol.SumRequest) (entries []*recentPiece, fr
 		}
 		e := k.pieces[hash]
 		if e == nil || q.Batch.Check {
-			e = &recentPiece{hash: hash, size: rows*int(cut.Length) + keptOverhead, arrived: make(chan struct{})}
+			e = &recentPiece{hash: hash, stripe: cut.Stripe, size: rows*int(cut.Length) + keptOverhead, arrived: make(chan struct{})}
 			k.pieces[hash] = e
 			fresh = append(fresh, i)
 		}
@@ -125,9 +146,15 @@ func (k *recentPieces) expire(deadAfter time.Duration) {
 
 func (k *recentPieces) trim(limit int) {
 	for k.size > limit {
-		k.forget(k.order[0])
-		k.size -= k.order[0].size
+		e := k.order[0]
 		k.order[0], k.order = nil, k.order[1:]
+		if e.secondChance {
+			k.order, e.secondChance = append(k.order, e), false
+			continue
+		}
+		k.forget(e)
+		k.size -= e.size
+		delete(k.unfinished, e.stripe)
 	}
 }
 
@@ -183,6 +210,7 @@ func (k *recentPieces) fill(
 				k.forget(e)
 			} else {
 				k.order, k.size = append(k.order, e), k.size+e.size
+				k.unfinished[e.stripe], e.secondChance = append(k.unfinished[e.stripe], e), true
 			}
 			close(entries[i].arrived)
 		}

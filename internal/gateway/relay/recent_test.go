@@ -57,3 +57,36 @@ func TestWhatHasBeenPaidForOutlastsALongQueueOfAskersThatDie(t *testing.T) {
 		}
 	})
 }
+
+// There is room for four pieces. One stripe has had its first half when two others pass whole.
+func TestAHalfFetchedStripeOutlastsThoseThatTheirWorkersHaveWhole(t *testing.T) {
+	const half = 100_000
+	c, err := code.New(code.Shape{Profile: "local", Sites: 3, PerSite: 4})
+	if err != nil {
+		t.Fatal(err)
+	}
+	source, _ := c.Sample(0).MarshalBinary()
+	question := func(id byte, offset uint32) *protocol.SumRequest {
+		cut := protocol.Cut{Stripe: stripe.ID{id}, PartSize: 2 * half, Offset: offset, Length: half}
+		return &protocol.SumRequest{Batch: protocol.Batch{Parts: c.Parts(), Cuts: []protocol.Cut{cut}}, Source: source}
+	}
+	sent := 0
+	fetch := func(_ context.Context, q *protocol.SumRequest) (*protocol.Pieces, error) {
+		sent++
+		pieces := &protocol.Pieces{RequestHash: q.Batch.RequestHash(q.Source)}
+		pieces.Chunks = [][]byte{make([]byte, answerBytes(q))}
+		return pieces, nil
+	}
+	k := newRecentPieces(4 * (answerBytes(question(0, 0)) + keptOverhead))
+	for _, q := range []*protocol.SumRequest{question(0, 0), question(1, 0), question(1, half), question(2, 0), question(2, half), question(0, 0)} {
+		if _, err := k.through(t.Context(), q, fetch); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if sent != 5 {
+		t.Errorf("five pieces took %d fetches", sent)
+	}
+	if k.trim(0); len(k.pieces)+len(k.unfinished)+len(k.order) > 0 {
+		t.Error("something stays in memory when all is given up")
+	}
+}
