@@ -115,11 +115,12 @@ func (r *Relay) probe(ctx context.Context, p *peer) {
 func (r *Relay) awaitAsker(ctx context.Context, asker string) error {
 	for {
 		probes := r.table.Latency(asker)
-		waited := probes.Waiting(time.Now())
+		late := probes.Waiting(time.Now())
+		gone := late > awaitLimit && !r.Answers(asker)
 		switch {
-		case waited > awaitLimit && !r.Answers(asker):
+		case gone:
 			return errSilent
-		case waited < lateAfter+probes.Steady():
+		case late < lateAfter+probes.Steady():
 			return nil
 		}
 		if err := pace.Sleep(ctx, lateAfter/20); err != nil {
