@@ -112,6 +112,11 @@ func (l *Latency) Served(now time.Time, took, excess time.Duration) {
 // Usual is how long a probe takes while all is well.
 func (l *Latency) Usual() time.Duration { return min(l.quickest[0], l.quickest[1], farthest) }
 
+// Steady is the delay that both of the last two answers to probes had. Unlike Delay, it does not grow while a peer hangs.
+func (l *Latency) Steady() time.Duration {
+	return max(0, min(l.probes.last[0], l.probes.last[1])-l.Usual())
+}
+
 // Waiting is for how long the peer has left probes unanswered.
 func (l *Latency) Waiting(now time.Time) time.Duration { return l.probes.waited(now) }
 
@@ -135,6 +140,19 @@ func (l *Latency) Worst(now time.Time) time.Duration {
 
 // Noise is Worst, with the answer that is awaited.
 func (l *Latency) Noise(now time.Time) time.Duration { return max(l.Worst(now), l.Delay(now)) }
+
+// UsualNoise is the median Noise of some peers, or zero if there are none.
+func UsualNoise(now time.Time, peers []*Latency) time.Duration {
+	noises := make([]time.Duration, max(1, len(peers)))
+	for i, l := range peers {
+		noises[i] = l.Noise(now)
+	}
+	return median(noises)
+}
+
+// Noisy says that most peers have lately been late, as where processors are short. What a process times is then mostly its own
+// wait for a processor, or its peer's, so it shows nothing of one disk or port, and to act on it would only add to the load.
+func Noisy(usualNoise time.Duration) bool { return usualNoise > Noticeable }
 
 // Outlying says that a delay is well above the Noise that is usual among peers.
 func Outlying(delay, noise time.Duration) bool { return delay > Noticeable+2*noise }

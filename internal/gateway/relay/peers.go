@@ -110,16 +110,17 @@ func (r *Relay) probe(ctx context.Context, p *peer) {
 	r.refresh()
 }
 
-// awaitAsker delays repair's bytes while the gateway that asked for them is late. If it hangs, its sockets would
-// still take megabytes, which are paid for and lost. To wait costs nothing, so this begins long before it counts as silent.
+// awaitAsker delays repair's bytes while a probe of the gateway that asked for them is overdue. If it hangs, its sockets would
+// still take megabytes, which are paid for and lost. So this begins long before it counts as silent.
 func (r *Relay) awaitAsker(ctx context.Context, asker string) error {
 	for {
-		late := r.table.Waiting(time.Now(), asker)
+		probes := r.table.Latency(asker)
+		late := probes.Waiting(time.Now())
 		gone := late > awaitLimit && !r.Answers(asker)
 		switch {
 		case gone:
 			return errSilent
-		case late < lateAfter:
+		case late < lateAfter+probes.Steady():
 			return nil
 		}
 		if err := pace.Sleep(ctx, lateAfter/20); err != nil {
