@@ -2,11 +2,8 @@ package kv
 
 import (
 	"fmt"
-	"runtime"
-	"slices"
 
 	"github.com/klauspost/compress/zstd"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 )
@@ -80,6 +77,9 @@ func firstFew(entries []consensus.Entry) []consensus.Entry {
 type Outcome struct {
 	Results []Result // of its commands
 	Digest  uint64   // of the store after it
+
+	// The keys and ranges that it had Pebble look up, beside other entries or while all of them waited. These depend on the options.
+	ReadAhead, ReadInTurn int
 }
 
 // Apply runs the log's next entries, or as many of the first as suit its memory, and gives an outcome for each of those.
@@ -87,37 +87,33 @@ type Outcome struct {
 // entry is damaged, out of turn or from a later release. To skip that would make this copy differ from the others.
 func (s *Store) Apply(entries []consensus.Entry) ([]Outcome, error) {
 	entries = firstFew(entries)
-	through, digest := s.Applied(), s.Digest()
-	commands := make([][]Command, len(entries))
-	var unpackers errgroup.Group
-	unpackers.SetLimit(runtime.GOMAXPROCS(0))
-	for i, e := range entries {
-		previous := through.Position
-		through = through.With(e)
-		unpackers.Go(func() (err error) {
-			if !e.Follows(previous) {
-				return fmt.Errorf("%v is damaged, or does not follow %v", e.Position, previous)
-			}
-			if commands[i], err = s.unpack(e); err != nil {
-				return fmt.Errorf("%v: %w", e.Position, err)
-			}
-			return nil
-		})
-	}
-	if err := unpackers.Wait(); err != nil {
-		return nil, err
-	}
-	results, err := s.run(slices.Concat(commands...), through)
+	v, err := s.acquire()
 	if err != nil {
 		return nil, err
 	}
-	outcomes := make([]Outcome, len(entries))
-	for i := range outcomes {
-		n := len(commands[i])
-		if n > 0 {
-			digest = results[n-1].digest
+	defer s.release(v)
+	all := s.prepare(v, entries)
+	defer func() {
+		for i := range all {
+			_ = all[i].wait() // after an error, later entries may still be reading the view
 		}
-		outcomes[i], results = Outcome{results[:n], digest}, results[n:]
+	}()
+	b := &batch{state: v.state, base: v, written: newTree(), leases: v.leases}
+	outcomes := make([]Outcome, len(entries))
+	for i, e := range entries {
+		p := &all[i]
+		if err := p.wait(); err != nil {
+			return nil, err
+		}
+		results := make([]Result, len(p.commands))
+		b.Applied, b.prefetched, b.readInTurn = b.Applied.With(e), p.prefetched, 0
+		for j, c := range p.commands {
+			results[j] = b.apply(c)
+		}
+		outcomes[i] = Outcome{results, b.digest(), len(p.rows), b.readInTurn}
+	}
+	if err := s.commit(b); err != nil {
+		return nil, err
 	}
 	return outcomes, nil
 }
