@@ -2,7 +2,7 @@
 
 **Fixed.** With a site and two nodes lost, a read needs every node that is left. It ended in a 503, or a broken connection, if one call to such a node failed. No answer was wrong.
 
-- **Found by:** `TestSeveralLossesCostWhatWasPlanned/mbr/rack/real`, on starved cores.
+- **Found by:** `TestSeveralLossesCostWhatWasPlanned/mbr/rack/real`, on starved cores. One more run of the old code on three cores read every object, so the cause below comes from reading the code.
 - **Cause:** a read gave a helper up for good after one failed call, or after it had twice been found silent. That suits a read which has others to ask.
   And once it needed any helper that it had missed, it planned with all that were down, so it first waited for the site that was known to be cut off.
 - **Fix:** a client's read that is left without a plan takes back those that it gave up, up to three times, after 50 ms, 250 ms and 1 s (gather/insist.go). It asks those that the healers count as present before the others, and waits for late ones.
@@ -13,6 +13,23 @@
 | Every helper, after any failed call | Each read would call a node that has just died several times, although it can go round it. Not built. |
 | All that were given up, as a last resort | A read beyond the code's tolerance would hold its memory for up to half a minute, for as long as the outage lasts. Not built. |
 | Those that the healers now count as present | Where processors are short, a live node is called silent in just those moments. Not built. |
-| **All but those that were down when the read began, and still are** | Only reads that meet the fault as it happens fail later: by 1.3 s if nodes refuse, and by about 20 s if they are silent. |
+| **All but those that were down when the read began, and still are** | Only reads that meet the fault as it happens fail later: by 1.3 s if nodes refuse, and by 20 to 30 s if they are silent. |
 
-**Limits.** A node that fails every probe is still given up after five calls, or after one if it was known to be down all along. The reads that confirm a block, or search for a forger, do not ask again, since each has something else to try.
+## In virtual time
+
+One site of four is cut off, and four nodes of another fail, so a GET of 12 MB cannot do without them. Each cell is one read.
+
+| those nodes | before | after |
+|---|---|---|
+| pause for 3 s as the read begins | read in 12.7 s | the same |
+| for 15 s | read in 15.5 s | the same |
+| for 25 s, and for 40 | an error after 19.3 s | read in 25.0 and 40.9 s |
+| for 25 s, having been paused for 5 | an error after 17.9 s | the same |
+| answer 2 s late | read in 14.9 s | read in 9.6 s |
+| answer 8 s late | an error after 23.9 s | an error after 51.1 s |
+
+**What is left.** A node that answers nothing for about 6 s on each try still counts as gone, and one that was called absent before the read gets only one try.
+The first row waits for the site that is cut off, because the paused nodes are called absent too. To ask single nodes before whole sites should mend that, and was not tried.
+The reads that confirm a block, or search for a forger, do not ask again, since each has something else to try.
+
+**A wrong guess:** that it was enough to ask again when no plan is left. A test showed that the read then tried the site that is cut off first.

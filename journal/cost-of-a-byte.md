@@ -104,3 +104,39 @@ One run of 24ed3ea5, with 16 clients up to 20 MB and four above. Copies had half
 - **An upload in parts is one stripe at a time,** since eight of the client's ten parts fill it. Each takes 165 ms, of which the one disk needs about 60. Shorter stripes would overlap, but cost spinning disks more syncs. Sealing blocks as they arrive would save about 5 ms, and was not built.
 - **TLS between sites** is about a quarter of a gateway's time in a GET.
 - **Two copies remain in a read:** the node's, which takes out its checksums, and the gateway's, which takes out the tags. Each is about 5% of its process. Both would need reads or writes of many pieces at once, which the store's files and the HTTP server do not offer.
+
+## What a GET of 2 MB touches
+
+Counted on a lab on three cores, with two clients. It makes 30 calls to nodes and two to other sites, and the servers read 2.73 bytes for each that they serve.
+The least for this layout is 2.67: one from the disks, one from the nodes, and two thirds from the links. **We had guessed that it asked more nodes or read more bytes than it needs, and it does not.**
+It took about 17 ms, nearly half of that on the nodes. The profiles are flat:
+
+| | share of its process |
+|---|---|
+| node: Go's monitor thread, which each call wakes | 13% |
+| node: the index | 8% |
+| node: opening the file, which is ten system calls of a call's sixteen | 7% |
+| gateway: writing to sockets | 14% |
+| gateway: AES | 10% |
+| gateway: HTTP/2's copies, on the shared connection between sites | 5% |
+| gateway: growing the stacks of new goroutines | 4% |
+| gateway: the copy that takes out the tags | 3% |
+
+A stripe of 2 MB has 1,920 parts of a kilobyte, so work for each part counts. Two such wastes were removed. These are three runs in turn of `BenchmarkReadShortBlocks` and `BenchmarkReadOfTwoMB`, on one core of a busy machine:
+
+| | before | after |
+|---|---|---|
+| A node sums a fragment's key once and not for each block, and sizes its list of blocks once | 96 allocations, 12 kB; 28.7, 28.5, 27.9 µs | 27 and 6 kB; 21.3, 22.0, 21.6 |
+| A gateway passes plain pieces on whole, and sizes its list of rows once | 776 kB; 422, 423, 419 µs | 520 kB; 345, 345, 346 |
+
+That is 0.3 ms a GET, or 2%. On the lab it is lost in the noise: with `--spares 0`, 16.6, 17.4 and 17.6 ms became 14.6, 17.0 and 15.0.
+Of the garbage that is left, 370 kB are a matrix that the Reed-Solomon library allocates for each call.
+
+Not built:
+
+- **Keeping files open.** A full disk has too many segments for that to hit, and the checks around each open are what tells an unmounted disk from lost fragments.
+- **A line for a range whenever one is still warm.** Lines become warm only through calls that pay for a slow start, and a lab cannot show that price.
+- **One write for an answer's head and payload.** The product does that already. A lab's listener, which can delay a connection, splits it in two, so labs overstate short calls a little.
+
+**Saturated processors cost more than all of this.** With 32 clients on those three cores, calls seemed late and reads were hedged. A range then took 6.6 ms and read 5.6 bytes for each, against 4.5 and 3.0 with two clients.
+With 16 clients a GET of 2 MB took 24 ms, and new plans were 11% of the gateways' time. Those are single runs. The hedges' budget allows a burst of 500 calls, which is much of so short a run.
