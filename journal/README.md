@@ -133,7 +133,7 @@ These twelve decisions shape the rest. In this order they take about two hours.
 | [rack-verdict](rack-verdict.md) | With all of 0.2.0's changes, the projected heals meet their goals, and the lab's rate and read p99 do not. |
 | [last-figures](last-figures.md) | On ledgers a rack heals 23% faster than in 0.1.1, and a short heal sends slightly more between sites. |
 | [repair-processor](repair-processor.md) | Half of repair's processor time is TLS and sockets, and no small change made it less. |
-| [late-site-rebuild](late-site-rebuild.md) | Beside a late site, steps, calls for budget and batches overlap by its delay. |
+| [late-site-rebuild](late-site-rebuild.md) | Beside a late site, steps, calls for budget and batches overlap by its delay. A message queues for the budget once. |
 | [relays](relays.md) | The survivors take turns to add up a lost site's shares, so that nine links carry them and not three. |
 | [streaming](streaming.md) | Each slot has its own files, and repair reads them in long runs. |
 | [time-that-clients-leave](time-that-clients-leave.md) | Longer runs and reused buffers let repair use the disk time that clients leave. |
@@ -218,6 +218,7 @@ These twelve decisions shape the rest. In this order they take about two hours.
 |---|---|
 | [promise-checks](promise-checks.md) | Someone who did not write the code checks what clients saw against the promises. Every run is listed. |
 | [steady-hour](steady-hour.md) | The target's writes, deletes and reads for an hour on a billion records, and the ceilings that this showed. |
+| [apply-loop](apply-loop.md) | A ledger reads ahead for later entries while it runs the earlier ones. |
 | [steady-load](steady-load.md) | What levels off in half an hour of overwrites and deletes, and the worst day on 1,200 nodes. |
 | [changed-tests](changed-tests.md) | Every change to what a test demands, with a second person's verdict on it. |
 | [tests-put-back](tests-put-back.md) | Tests that had been loosened have their limits and their faults again. Three limits on speed stay loose. |
@@ -864,4 +865,5 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [new-leaders-vet-and-starve-repair](bug-new-leaders-vet-and-starve-repair.md) | fixed | A repair all but stopped under short-lived leaders. |
 | [dry-search-says-data-may-be-lost](bug-dry-search-says-data-may-be-lost.md) | fixed | A dry search took stripes that were being erased for a loss. |
 | [rolling-restart-rebuilds-the-log](bug-rolling-restart-rebuilds-the-log.md) | open | An upgrade has repair rebuild a little. |
-| [room-on-too-few-nodes](bug-room-on-too-few-nodes.md) | open | Before rebalancing, a site refuses writes while the status shows room. |
+| [room-on-too-few-nodes](bug-room-on-too-few-nodes.md) | fixed | Before rebalancing, a site refused writes while the status showed room. |
+| [emptied-site-has-no-bytes-left](bug-emptied-site-has-no-bytes-left.md) | fixed | The status had no bytes left to rebuild in a site whose disks were all emptied. |
