@@ -924,3 +924,5 @@ The tests that changed with policies, the seventh unit and the check-in's answer
 **Every lab has [ten cores](suite-time.md#ten-cores-for-a-lab) where it had six, after four fault runs failed.** That had no second reading.
 
 All of `test/races` [runs in virtual time](races-in-virtual-time.md), with the same limits and assertions. Its look at the map is no longer repeated after a timeout.
+
+`TestRevisionsRiseWhenOneBackupIsLoadedTwice` shares its steps with a new test. It writes the same keys and makes the same comparison.

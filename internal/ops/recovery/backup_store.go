@@ -58,7 +58,11 @@ func (c Cluster) StoreOf(ctx context.Context, b *backup.File, dir string, progre
 	if err != nil {
 		return nil, 0, err
 	}
-	return store, copies.Unreadable, store.Leap(store.Applied(), 0, append(followed, held...)...)
+	latest, err := c.latestToken(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	return store, copies.Unreadable, store.Leap(store.Applied(), int64(latest.Reached()), append(followed, held...)...)
 }
 
 // replayed gives a store that has all of an archive's log.

@@ -18,6 +18,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/catalog"
+	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/clustermap"
@@ -146,18 +147,26 @@ func (c Cluster) Leap(ctx context.Context, survey *archive.Survey, store *kv.Sto
 	if err != nil {
 		return err
 	}
-	history, err := clustermap.FenceOf(c.Map).Read(ctx, nil)
+	latest, err := c.latestToken(ctx)
 	if err != nil {
-		return fmt.Errorf("reading the map's history: %w", err)
+		return err
 	}
 	var at consensus.Prefix
 	if c.File.Edition.ClusterFormat() < release.ThirdFormat && !survey.Claimed.IsGeneration() {
-		at.Position = survey.UntaggedSuccessor(c.Now(ctx), history.Head)
-	} else if at, err = survey.Succeed(ctx, history.Head); err != nil {
+		at.Position = survey.UntaggedSuccessor(c.Now(ctx), latest)
+	} else if at, err = survey.Succeed(ctx, latest); err != nil {
 		return err
 	}
 	at.Members = consensus.Members{Index: at.Index, Voters: nodes.Voters(c.File)}
-	return store.Leap(at, int64(history.Head.Reached()), append(deletes, commands...)...)
+	return store.Leap(at, int64(latest.Reached()), append(deletes, commands...)...)
+}
+
+func (c Cluster) latestToken(ctx context.Context) (lineage.Token, error) {
+	history, err := clustermap.FenceOf(c.Map).Read(ctx, nil)
+	if err != nil {
+		return lineage.Token{}, fmt.Errorf("reading the map's history: %w", err)
+	}
+	return history.Head, nil
 }
 
 // heldBack gives the commands of catalog.HoldBack.

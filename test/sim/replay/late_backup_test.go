@@ -25,28 +25,44 @@ func eraseLedgersAndLog(t *testing.T, c *labtest.Cluster) {
 	time.Sleep(20 * time.Second)
 }
 
-// An event's sequencer is its change's revision.
+// loadAndWrite loses the catalog, loads a backup, stores some keys, and gives the revision of the last. An event's sequencer is
+// its change's revision.
+func loadAndWrite(t *testing.T, c *labtest.Cluster, backup string, keys ...string) (revision int64) {
+	eraseLedgersAndLog(t, c)
+	_, err := fixture.LoadBackup(t, c, backup)
+	c.Must(err)
+	for _, key := range keys {
+		c.Eventually("an object is stored", func() error { return c.Clients[0].Put(t.Context(), load.Object{Key: key, Size: 10}) })
+	}
+	fixture.EditCatalog(c, func(cat *catalog.Catalog) error {
+		o, err := cat.Lookup(t.Context(), labtest.Bucket, keys[len(keys)-1])
+		c.Must(err)
+		revision = o.Revision
+		return nil
+	})
+	return revision
+}
+
 func TestRevisionsRiseWhenOneBackupIsLoadedTwice(t *testing.T) {
 	labtest.Simulate(t, fixture.SmallSites, func(t *testing.T, c *labtest.Cluster) {
-		backup, client := filepath.Join(t.TempDir(), "backup"), c.Clients[0]
+		backup := filepath.Join(t.TempDir(), "backup")
 		c.Run("backup", backup)
-		var last int64
-		for _, keys := range [][]string{{"a", "b", "c", "d", "e", "f", "g", "h", "k"}, {"k"}} {
-			eraseLedgersAndLog(t, c)
-			_, err := fixture.LoadBackup(t, c, backup)
-			c.Must(err)
-			for _, key := range keys {
-				c.Eventually("an object is stored", func() error { return client.Put(t.Context(), load.Object{Key: key, Size: 10}) })
-			}
-			fixture.EditCatalog(c, func(cat *catalog.Catalog) error {
-				o, err := cat.Lookup(t.Context(), labtest.Bucket, "k")
-				c.Must(err)
-				if o.Revision <= last {
-					t.Errorf("revision %x follows %x", o.Revision, last)
-				}
-				last = o.Revision
-				return nil
-			})
+		first := loadAndWrite(t, c, backup, "a", "b", "c", "d", "e", "f", "g", "h", "k")
+		if second := loadAndWrite(t, c, backup, "k"); second <= first {
+			t.Errorf("revision %x follows %x", second, first)
+		}
+	})
+}
+
+func TestRevisionsRiseWhenAnOlderBackupFollowsANewer(t *testing.T) {
+	labtest.Simulate(t, fixture.SmallSites, func(t *testing.T, c *labtest.Cluster) {
+		older, newer := filepath.Join(t.TempDir(), "older"), filepath.Join(t.TempDir(), "newer")
+		c.Run("backup", older)
+		first := loadAndWrite(t, c, older, "a")
+		c.Run("backup", newer)
+		second := loadAndWrite(t, c, newer, "k")
+		if third := loadAndWrite(t, c, older, "k"); second <= first || third <= second {
+			t.Errorf("the revisions are %x, %x and %x", first, second, third)
 		}
 	})
 }
