@@ -35,6 +35,8 @@ That listing may be hours old when a key's turn comes. `If-Match` would not do a
 
 At first any hash that the source did not list was taken for a version that had been overwritten there. So importing a second bucket into the same one erased the first's objects of the same names. A copy now also has a hash of its server and bucket, which counts only in that case, so that a server's other name does no harm elsewhere.
 
+If the last copy's original is gone, a run goes on from its date. For a while that was the date that is shown, which a delete here may have raised. The run then silently left out the source's older versions, or said that the source had gone back. The record now has both dates.
+
 At first, too, tags and locks were taken from the headers of the GET. S3 leaves those out if the key may not read them, so locked versions arrived unlocked, with no error. Each is now asked for by itself, at one more request a version, or three in a bucket with Object Lock.
 
 ## Proof

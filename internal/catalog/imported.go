@@ -15,9 +15,11 @@ import (
 //
 // Its date is only shown. Restores, lifecycle rules, locks and undelete go by Modified, which is when the copy arrived.
 type Imported struct {
-	Date   int64  `cbor:"1,keyasint"` // in Unix milliseconds: the original's, unless that would set the key's date back
+	Date   int64  `cbor:"1,keyasint"` // the original's, in Unix milliseconds
 	Mark   uint64 `cbor:"2,keyasint"` // tells the original from its key's other versions, and is not zero
 	Source uint64 `cbor:"3,keyasint"` // tells its server and bucket from others
+	// Later is shown in the place of a Date that would set the key's date back.
+	Later int64 `cbor:"4,keyasint,omitzero"`
 }
 
 // Import is one step of an import: a version or a delete marker, and what it must follow.
@@ -103,13 +105,17 @@ func (s *replacement) dateImport(o, before *Object) {
 	if before != nil {
 		shown = before.Date().UnixMilli()
 	}
-	o.Headers.Imported.Date = max(s.cond.Import.Date, shown)
+	i := &o.Headers.Imported
+	if i.Date, i.Later = s.cond.Import.Date, 0; shown > i.Date {
+		i.Later = shown
+	}
 }
 
 // Date is what clients see as Last-Modified. It is never after Modified, so a later write has a later one.
 func (o *Object) Date() time.Time {
-	if i := o.Headers.Imported; i.Mark != 0 && i.Date < o.Modified.UnixMilli() {
-		return fromMillis(i.Date)
+	i := o.Headers.Imported
+	if shown := max(i.Date, i.Later); i.Mark != 0 && shown < o.Modified.UnixMilli() {
+		return fromMillis(shown)
 	}
 	return o.Modified
 }

@@ -52,3 +52,15 @@ func TestAnImportOfVersionsSetsNoDateBack(t *testing.T) {
 		t.Errorf("it is of %v", got)
 	}
 }
+
+// A later run goes on from that date if the original is gone from the source.
+func TestAnImportThatShowsALaterDateKeepsTheOriginals(t *testing.T) {
+	w := start(t, 1)
+	w.put(key, "a client's")
+	w.must(w.Delete(ctx, bucket, key, Condition{}))
+	shown := w.imports(longAgo, 1, 0)
+	o, err := w.Lookup(ctx, bucket, key)
+	if w.must(err); !shown.After(longAgo) || o.Headers.Imported.Date != longAgo.UnixMilli() {
+		t.Errorf("it shows %v, and has %+v", shown, o.Headers.Imported)
+	}
+}
