@@ -55,7 +55,11 @@ From one MinIO into a default lab with uncapped links, on 32 cores, all in memor
 | the same again, with nothing to do | 7.2 to 7.5 s | not run | 0.4 s |
 | 20 objects of 30 to 90 MB, in parts of 8 MiB at the source | 2.5 to 3.6 s | not run | **4.9 to 5.5 s** |
 
-**Large objects take about twice as long as with rclone.** The likely cause is that only 16 parts go at once, while rclone had 16 whole objects under way. That was not tested, and a higher limit is the first thing to try.
+**Large objects took about twice as long as with rclone.** The limit was 16 requests, whatever their size. So import had 128 MiB of parts under way where rclone had 16 whole objects, and the 160 or so parts took ten rounds, each with its trips between sites, where rclone took two.
+
+A request now counts by its length, from 16 to 64 MiB, against a total of 1 GiB. So 64 short parts go at once, and the most that a gateway is asked to hold is as before. In virtual time, 20 objects of eight parts take 3 rounds where they took 10 (`TestMoreShortPartsGoAtOnceThanLongOnes`). The table's runs were not repeated.
+
+Sending a multipart object in one request would spare its commits too. But its ETag depends on where it was cut, so the gateway would have to be told that.
 
 ## Left open
 

@@ -29,9 +29,17 @@ import (
 // Bytes go from the source's answer straight into a request to a gateway, which takes their MD5. No version is published until
 // that has been compared with the source's ETag, or with a second reading where the ETag is no MD5.
 
+// A large object or part counts for about as much as a gateway holds of it, so that clients keep their share of that memory.
 const (
-	largeAtOnce   = 16 // objects or parts, so that a gateway keeps most of its memory for clients
-	largeBytes    = 1 << 20
+	largeBytes  = 1 << 20
+	leastSeat   = 16 << 20
+	mostSeat    = 64 << 20 // a longer one is stored while it arrives
+	bytesAtOnce = 16 * mostSeat
+	partsAtOnce = bytesAtOnce / leastSeat
+)
+
+const (
+	headsAtOnce   = 16
 	longestPut    = 5 << 30
 	shortestPart  = 5 << 20
 	ownPartBytes  = 64 << 20 // where the source does not tell its own
@@ -126,7 +134,7 @@ func (t transfer) inParts(ctx context.Context, sum []byte, count int) (byETag bo
 	}
 	parts, sums := make([]types.CompletedPart, len(spans)), make([][]byte, len(spans))
 	copies, copying := errgroup.WithContext(ctx)
-	copies.SetLimit(largeAtOnce)
+	copies.SetLimit(partsAtOnce)
 	for i, sp := range spans {
 		copies.Go(func() (err error) {
 			sums[i], err = t.part(copying, upload, i+1, sp, !byETag)
@@ -155,7 +163,7 @@ func (t transfer) inParts(ctx context.Context, sum []byte, count int) (byETag bo
 func (t transfer) sourceParts(ctx context.Context, count int) ([]span, error) {
 	spans := make([]span, count)
 	heads, asking := errgroup.WithContext(ctx)
-	heads.SetLimit(largeAtOnce)
+	heads.SetLimit(headsAtOnce)
 	for i := range spans {
 		heads.Go(func() error {
 			part, err := t.Source.head(asking, t.version, i+1)
@@ -268,10 +276,11 @@ func (t transfer) sumOf(ctx context.Context, sp span) ([]byte, error) {
 // send opens some bytes at the source anew for each try at a gateway.
 func (t transfer) send(ctx context.Context, sp span, put func(*s3.Client, http.Header, io.Reader) error) error {
 	if sp.length >= largeBytes {
-		if err := t.seats.Acquire(ctx, 1); err != nil {
+		seat := min(max(sp.length, leastSeat), mostSeat)
+		if err := t.seats.Acquire(ctx, seat); err != nil {
 			return err
 		}
-		defer t.seats.Release(1)
+		defer t.seats.Release(seat)
 	}
 	err := t.call(ctx, func(client *s3.Client) error {
 		answer, err := t.open(ctx, sp)

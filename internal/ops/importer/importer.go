@@ -92,7 +92,7 @@ func listed[T any](list []T, one T) []T {
 
 // Run works through the source. After an error it may be called again, and then judges every key anew.
 func (j *Job) Run(ctx context.Context, c *catalog.Catalog) error {
-	j.seats = semaphore.NewWeighted(largeAtOnce)
+	j.seats = semaphore.NewWeighted(bytesAtOnce)
 	j.note(func(r *Report) {
 		*r = Report{Versions: r.Versions, Markers: r.Markers, Bytes: r.Bytes, ReadTwice: r.ReadTwice, NewerKeys: []string{}, GoneKeys: []string{}, Failures: []Problem{}}
 	})
