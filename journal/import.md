@@ -57,7 +57,8 @@ From one MinIO into a default lab with uncapped links, on 32 cores, all in memor
 
 **Large objects took about twice as long as with rclone.** The limit was 16 requests, whatever their size. So import had 128 MiB of parts under way where rclone had 16 whole objects, and the 160 or so parts took ten rounds, each with its trips between sites, where rclone took two.
 
-A request now counts by its length, from 16 to 64 MiB, against a total of 1 GiB. So 64 short parts go at once, and the most that a gateway is asked to hold is as before. In virtual time, 20 objects of eight parts take 3 rounds where they took 10 (`TestMoreShortPartsGoAtOnceThanLongOnes`). The table's runs were not repeated.
+A request now counts by its length, from 16 to 64 MiB, against a total of 1 GiB. So 64 short parts go at once, and the most that a gateway is asked to hold is as before. In virtual time, 20 objects of eight parts take 3 rounds where they took 10 (`TestMoreShortPartsGoAtOnceThanLongOnes`). The table's runs were not repeated, so it is not shown that the gap is closed.
+On two cores of a busy machine, with gateways of the least memory, 12 objects of 48 MiB took 7.8 to 9.4 s before and 8.0 to 8.6 s after, in three runs each in turn. That shows no gain, but also that such a gateway copes: no key failed, and the last copy compared equal.
 
 Sending a multipart object in one request would spare its commits too. But its ETag depends on where it was cut, so the gateway would have to be told that.
 
