@@ -126,9 +126,42 @@ The scale test at 30 nodes a site with two spares, under the peak, once a batch 
 
 So in the middle these disks are busy, and half of them finish in the last 2 s. What is left is seeks, and nearly all of those follow a client.
 
+## At full size with the defaults
+
+`-nodes 300 -spares 2` at 656f8f6f: pairs, two spares and 1.87× held, under the peak. It is one run in virtual time, and took 37 minutes of a core and at least 24 GB. No spare counts as rebuilt, and the limit is counted as above.
+
+| | without spares, as at the top | the defaults |
+|---|---|---|
+| **the heal took, and the limit** | 17.0 s, 8.5 | **14.6 s**, 8.4 |
+| over the limit: whole, middle | 2.0, 1.3 | 1.7, 1.26 |
+| MB/s for each disk: whole, middle; the goal is 22 | 14.6, 22.9 | 17.0, **23.5** |
+| hours at the middle's rate for 600 TB, and for 499; the goals are 28.5 and 24 | 28.0, 23.3 | **27.2, 22.6** |
+| **seconds until half, 90% and all of the disks had** | | |
+| begun to read | 0.3, 0.3, 0.7 | 0.4, 0.5, 1.4 |
+| read all their runs | 10.7, 13.0, 16.2 | 11.0, 12.2, 14.3 |
+| finished | 13.7, 15.6, 16.9 | 12.1, 13.5, 14.5 |
+| **requests: median and p99 in ms, quiet → healing** | | |
+| reads | 40, 71 → 40, 84; 79 in the middle | 40, 72 → 40, 91; **83** in the middle |
+| small PUTs | 531, 1,019 → 703, 1,272 | 489, 865 → 673, 1,549 |
+| images | 1,370, 2,342 → 1,767, 4,301 | 1,378, 3,062 → 1,998, 4,077 |
+| **a surviving disk's time until 90% had finished, %;** in brackets, the middle | | |
+| repair's bytes | 47.5 (68.5) | 54.5 (70.6) |
+| repair's seeks and syncs | 7.6 (10.4) | 8.6 (10.3) |
+| clients | 15.9 (15.6) | 15.8 (15.6) |
+| seals, new files, the index, the scrub | 6.6 (1.2) | 6.8 (1.5) |
+| idle: before its first run | 0.6 | 0.6 |
+| idle: between runs | 12.5 (4.3) | 5.6 (1.9) |
+| idle: finished, while others worked | 9.6 | 7.9 |
+
+The last four were 83 to 87% busy. Two had 1.15 times the mean's reads, and two were targets, with 1.08 and 1.45 times its writes. No request failed, and repair sent nothing between sites.
+
+**The rate's goals are met, and that for reads is missed:** their p99 is 1.15 times its quiet value in the middle, for a goal of 1.1. The small PUTs' p99 rises 1.8 times, where it had risen 1.25. We did not find out why.
+
+We changed nothing on this table. In the middle the disks are 98% busy. The largest waste is the 7.8% in which repair's reads seek, 9.8 times a second, mostly after a client. Only making clients wait longer would save much of it.
+
 ## What stands in the way
 
 - **Seeks.** In the middle of a heal, repair's reads make 9.7 accesses a second, and their runs need about 3.3. The rest return the arm after one of the clients' 13. Longer slices would save those, but the reads' p99 is already 1.11 to 1.15 times its quiet value, for a goal of 1.1.
-- **Idle disks,** 4 to 7%. A worker's memory holds two batches, so a busy helper keeps others waiting. [More memory](order-of-jobs.md) gained 2 to 4%.
+- **Idle disks,** 2 to 7%. A worker's memory holds two batches, so a busy helper keeps others waiting. [More memory](order-of-jobs.md) gained 2 to 4%.
 - **Processors, in a lab.** Its load was 1.6 to 2.7 for each core, and its rate followed the machine's speed.
 - **Starved machines.** Spares now stand in for two helpers that lag, but nothing goes round a starved target, and [a short trial](helpers-backlogs.md#what-failed) showed no gain.
