@@ -925,3 +925,5 @@ The tests that changed with policies, the seventh unit and the check-in's answer
 
 `TestASiteThatIsNotRebalancedRefusesWritesOnlyWithNoRoomShown` lost its mark with [the fix](bug-room-on-too-few-nodes.md), and is otherwise the same.
 All of `test/races` [runs in virtual time](races-in-virtual-time.md), with the same limits and assertions. Its look at the map is no longer repeated after a timeout.
+
+`TestRevisionsRiseWhenOneBackupIsLoadedTwice` shares its steps with a new test. It writes the same keys and makes the same comparison.
