@@ -16,7 +16,7 @@ func TestDeletesGoOnWhenTheirLogOutgrowsAFullArchivesRoom(t *testing.T) {
 	outgrowTheRoom(t, 130*time.Second) // two rounds of merges and checkpoints
 }
 
-// It fails in about one run of thirty.
+// It fails with about one seed in five.
 func TestAFullArchiveOfTinyDisksDeletesWithoutWaitingToBeTidied(t *testing.T) {
 	bug.Known(t, "deletes_wait_for_tidying")
 	outgrowTheRoom(t, 5*time.Second)
