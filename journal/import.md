@@ -35,6 +35,8 @@ That listing may be hours old when a key's turn comes. `If-Match` would not do a
 
 At first any hash that the source did not list was taken for a version that had been overwritten there. So importing a second bucket into the same one erased the first's objects of the same names. A copy now also has a hash of its server and bucket, which counts only in that case, so that a server's other name does no harm elsewhere.
 
+If the last copy's original is gone, a run goes on from its date. For a while that was the date that is shown, which a delete here may have raised. The run then silently left out the source's older versions, or said that the source had gone back. The record now has both dates.
+
 At first, too, tags and locks were taken from the headers of the GET. S3 leaves those out if the key may not read them, so locked versions arrived unlocked, with no error. Each is now asked for by itself, at one more request a version, or three in a bucket with Object Lock.
 
 ## Proof
@@ -53,7 +55,12 @@ From one MinIO into a default lab with uncapped links, on 32 cores, all in memor
 | the same again, with nothing to do | 7.2 to 7.5 s | not run | 0.4 s |
 | 20 objects of 30 to 90 MB, in parts of 8 MiB at the source | 2.5 to 3.6 s | not run | **4.9 to 5.5 s** |
 
-**Large objects take about twice as long as with rclone.** The likely cause is that only 16 parts go at once, while rclone had 16 whole objects under way. That was not tested, and a higher limit is the first thing to try.
+**Large objects took about twice as long as with rclone.** The limit was 16 requests, whatever their size. So import had 128 MiB of parts under way where rclone had 16 whole objects, and the 160 or so parts took ten rounds, each with its trips between sites, where rclone took two.
+
+A request now counts by its length, from 16 to 64 MiB, against a total of 1 GiB. So 64 short parts go at once, and the most that a gateway is asked to hold is as before. In virtual time, 20 objects of eight parts take 3 rounds where they took 10 (`TestMoreShortPartsGoAtOnceThanLongOnes`). The table's runs were not repeated, so it is not shown that the gap is closed.
+On two cores of a busy machine, with gateways of the least memory, 12 objects of 48 MiB took 7.8 to 9.4 s before and 8.0 to 8.6 s after, in three runs each in turn. That shows no gain, but also that such a gateway copes: no key failed, and the last copy compared equal.
+
+Sending a multipart object in one request would spare its commits too. But its ETag depends on where it was cut, so the gateway would have to be told that.
 
 ## Left open
 
