@@ -91,14 +91,15 @@ func (e *endpoint) stuck(now time.Time) bool {
 }
 
 // chooseInTime is choose, but leaves a late member for one that is as well and answers in under half its time. So it stays when
-// the others are as late, or are further away than it is late.
+// the others are as late now and then, or are further away than it is late.
 func chooseInTime(now time.Time, endpoints []*endpoint, current *endpoint) *endpoint {
 	best := choose(endpoints, current)
 	if best == nil || best.latency.Late(now) == 0 {
 		return best
 	}
 	quicker := slices.DeleteFunc(slices.Clone(endpoints), func(e *endpoint) bool {
-		return e.health < best.health || 2*e.latency.Expected(now) >= best.latency.Expected(now)
+		asNoisy := !estimate.Outlying(best.latency.Late(now), e.latency.Noise(now))
+		return e.health < best.health || asNoisy || 2*e.latency.Expected(now) >= best.latency.Expected(now)
 	})
 	if len(quicker) == 0 {
 		return best

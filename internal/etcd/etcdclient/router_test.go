@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -34,6 +35,7 @@ type lagging struct {
 
 	readLag atomic.Int64 // besides
 	reads   atomic.Int32
+	probes  atomic.Int32
 }
 
 func (m *lagging) wait(ctx context.Context) error {
@@ -41,6 +43,7 @@ func (m *lagging) wait(ctx context.Context) error {
 }
 
 func (m *lagging) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResponse, error) {
+	m.probes.Add(1)
 	if m.lost.Load() {
 		return &pb.StatusResponse{}, m.wait(ctx)
 	}
@@ -161,23 +164,24 @@ func TestAPromptMemberElsewhereComesBeforeAStarvedOne(t *testing.T) {
 	})
 }
 
-// Each move breaks off the client's reads and watches.
-func TestAClientStaysInItsSiteWhileAllMembersAreLateNowAndThen(t *testing.T) {
+// As where processors are short, and more probes would only add to that.
+func TestAClientKeepsToItsSiteWhileAllMembersAreLateNowAndThen(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client, members := laggingGroup(t, 5)
-		const rounds = 600
-		for round := range rounds {
+		const rounds = 1200
+		rng := rand.New(rand.NewPCG(1, 0))
+		for range rounds {
 			for i := range members {
-				members[i].lag.Store(0)
-				if (round+i)%len(members) < 3 {
-					members[i].lag.Store(int64(300 * time.Millisecond))
-				}
+				members[i].lag.Store(int64(rng.ExpFloat64() * float64(100*time.Millisecond)))
 			}
 			go client.Put(t.Context(), &pb.PutRequest{})
 			time.Sleep(etcdport.ProbeEvery)
 		}
-		if n := members[0].puts.Load(); n < rounds*8/10 {
+		if n := members[0].puts.Load(); n < rounds*3/4 {
 			t.Errorf("only %d of %d writes went to the member in its site", n, rounds)
+		}
+		if near, far := members[0].probes.Load(), members[4].probes.Load(); far > near/2 {
+			t.Errorf("that one had %d probes, and one in another site %d", near, far)
 		}
 	})
 }
