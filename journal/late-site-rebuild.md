@@ -41,7 +41,7 @@ These are the seconds from the loss until the healer had no repair left, on seed
 The second was the largest, and we had not guessed it. An answer asked for its payload's size, but its head went first. So its last few bytes needed a second call to the late owner, and queued behind every other answer.
 All that were under way then ended together, and the relays' next links stood idle until they did. Without a late site it saves a call too: 14.1 s became 13.8.
 
-The test gives 13.8 and 28.7 s, which is 2.07. Its figure is coarse: beside the late site a status takes 3.6 s, and the first that is healthy up to 7.2.
+The test gave 13.8 and 28.7 s, which is 2.07. With other changes merged, it gave 1.76, 1.90 and 1.98 on those seeds. Its figure is coarse: beside the late site a status takes 3.6 s, and the first that is healthy up to 7.2.
 
 **The limit** is about 19 s: 12 on the links, 3.6 for the one listing, and 3.6 for the first piece, which waits for the late site's gateway, its nodes and its link's owner.
 The healer still books too little in the first seconds, until a gateway has found that site's nodes late as well.
