@@ -144,7 +144,7 @@ The libraries are compiled once for the race detector before the steps that need
 ## Ten cores for a lab
 
 With peers judged by their real calls, four of the fault runs broke **heals** on six cores (19de0f34), on a machine that also ran simulations. None lost data or gave a wrong answer. Their cores were saturated, and nodes were called slow or silent in turn.
-**That is a regression, and its cause was not found.** These are single runs of `bench faults --rate=50 --seed=9 --profile=local --rounds=2`, the first three side by side:
+**That was a regression, and [some of its causes were found later](saturated-processors.md).** These are single runs of `bench faults --rate=50 --seed=9 --profile=local --rounds=2`, the first three side by side:
 
 | build | cores | outcome |
 |---|---|---|
