@@ -56,7 +56,7 @@ func printExposure(w io.Writer, x *admin.Exposure) {
 	row(w, "to encrypt", fmt.Sprintf("%s, in %s of %s", units.Bytes(x.Bytes), units.Count(x.Exposed), units.Plural(x.Versions, "object version")))
 	row(w, "between sites", fmt.Sprintf("about %s, for %s", units.Bytes(x.CrossSiteBytes), units.Dollars(x.Dollars)))
 	if x.Asked {
-		fmt.Fprintln(w, "\nThe job recode is writing it again, whenever all sites are in. Run this again to see what is left.")
+		fmt.Fprintln(w, "\nThe job recode writes it again, once all sites have been in for six times `dead_after`. Run this again to see what is left.")
 	} else {
 		fmt.Fprintln(w, "\nNothing was changed. To write it again, add --start.")
 	}
