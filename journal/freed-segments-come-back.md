@@ -25,11 +25,20 @@ Nothing was at risk, and the next merge freed them again. `TestRacksInMaintenanc
 ## From 0.2.1 this does not help
 
 The guide restarts the nodes first, so the healers that decide are still those of 0.2.1. No change to this release can reach them.
-A run that restarted the healers first rebuilt nothing. The guide keeps its order all the same, since every earlier trial had that one, and the gain is some kilobytes inside a site.
+Two runs that restarted the healers first rebuilt nothing. The guide keeps its order all the same. New healers would lead old nodes and gateways for the longest step, and no run has had a fault in that state. The gain is under a megabyte.
 
 | build, seed | order | verdict |
 |---|---|---|
 | 656f8f6f, 9004 | the guide's | Broken only by 244,581 bytes, all of them the log's. None of the 20,526 requests during the upgrade failed. |
+| ac178a16, with the fix, 9007 | the guide's | Broken only by 761,420 bytes, all of them the log's, and all before a healer was upgraded. Two of the fragments had 213 kB each, and were not traced. None of 21,206 requests failed. |
 | with the fix, 9005 | healers first, in a copy of the check | Held. |
+| ac178a16, 9007 | likewise | Held. |
 
 Each is a single run on six cores of a busy machine.
+
+## The degraded objects did not come back
+
+An earlier run's `check --read` had [kept calling objects degraded](attacks-on-access-and-hot-keys.md#upgrades-from-021-under-load). None of these did.
+One more run encrypted the data of 0.2.1 under three rounds of faults, and printed every check. One of ten named an object, and a node had dropped its rotten fragment during that check. The next was clean. So the earlier case is still unexplained.
+
+In a quiet lab, `regrow encrypt --start` seemed to hang. Its job waits until all sites have been in for six times `dead_after`, which begins again when a gateway restarts. The command and the guide now say so.
