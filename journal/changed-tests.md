@@ -927,3 +927,5 @@ The tests that changed with policies, the seventh unit and the check-in's answer
 All of `test/races` [runs in virtual time](races-in-virtual-time.md), with the same limits and assertions. Its look at the map is no longer repeated after a timeout.
 
 `TestRevisionsRiseWhenOneBackupIsLoadedTwice` shares its steps with a new test. It writes the same keys and makes the same comparison.
+
+A second model read `test/races` in virtual time and `TestRevisionsRiseWhenOneBackupIsLoadedTwice`. Both are as strict. The races now pass over one error, a closed listener in a process that the test has killed.
