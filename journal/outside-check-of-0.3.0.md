@@ -30,8 +30,8 @@ Each of these 57 scripts starts a lab and tries one bug that was once found. The
 | A site is rebuilt while another is 1.2 s late | **It sent 1.124 times the plan, past promise 5,** beside other labs and a build. On 7bf88996, which [changed that rebuild](late-site-rebuild.md), and with less load, it sent 1.003. The cause was not traced, and one run of each cannot say which difference mattered. |
 | Two that need a change which lies on ten nodes or fewer | [No such change is shown any more.](bug-deposit-is-undone.md#the-end-of-deposits) |
 | One holder of the log is on an old disk, the others are off, and the ledgers are empty | Twice the log did not keep to the one volume that the script expects. A form that takes whichever nodes changed held: the catalog stayed closed, and was whole when they returned. |
-| A search for lost objects, after a backup is loaded, undoes deletes | Twice the load was refused, since part of the log was left and the ledgers were off. With those started, as the refusal asks, it held. A first try of that form, on starved cores, did not store its checkpoint within the script's 30 s. |
-| Two that fill the ledgers' disks, and one that deletes 300,000 objects | They did not get that far on shared cores, and were not run again. |
+| A search for lost objects, after a backup is loaded, undoes deletes | Twice the load was refused, since part of the log was left and the ledgers were off. With those started, as the refusal asks, it held, on 44690c57 too. A first try of that form, on starved cores, did not store its checkpoint within the script's 30 s. |
+| Two that fill the ledgers' disks, and one that deletes 300,000 objects | They did not get that far on shared cores. One that fills them then held on 44690c57, with the cores to itself. The other two were not run again. |
 
 ## What reading found
 
