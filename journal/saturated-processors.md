@@ -45,11 +45,11 @@ The second row was a wrong guess: a member that has not been probed looks perfec
 
 ## The outcome
 
-These are single runs on a machine whose other cores were busy, and whose speed varied by about two to one. They are no benchmark. Only the run of 136 s had every change, and the machine was quieter by then, so these do not show by how much the cliff has moved.
+These are single runs on a machine whose other cores were busy, and whose speed varied by about two to one. They are no benchmark. Only the runs of 136 and 124 s had every change, and the machine was quieter by then, so these do not show by how much the cliff has moved.
 
 | cores | 5a7ec521 | 656f8f6f | mended |
 |---|---|---|---|
-| 4 | held in 139 s | stopped unhealed at 240 s; stopped near its end at 200 s | held in 230 s; held in 136 s |
+| 4 | held in 139 s | stopped unhealed at 240 s; stopped near its end at 200 s | held in 230 s, 136 s and 124 s |
 | 3, with `GOMAXPROCS=4` | stopped unhealed at 300 s | the same | held in 214 s; broke **heals** after 414 s; stopped unhealed at 300 s |
 
 **The cliff is still there.** Three cores here are about six of the machine on which the runs first failed, so a lab keeps its ten.
