@@ -929,3 +929,5 @@ All of `test/races` [runs in virtual time](races-in-virtual-time.md), with the s
 `TestRevisionsRiseWhenOneBackupIsLoadedTwice` shares its steps with a new test. It writes the same keys and makes the same comparison.
 
 A second model read `test/races` in virtual time and `TestRevisionsRiseWhenOneBackupIsLoadedTwice`. Both are as strict. The races now pass over one error, a closed listener in a process that the test has killed.
+
+`TestAClientKeepsToItsSiteWhileAllMembersAreLateNowAndThen` replaced a test that was an hour old. Its lags are random where they had taken turns, it asks for 75% of writes at home and not 80%, and it also counts probes. The second reader could not call it as strict.

@@ -21,4 +21,4 @@ The two planted bugs that these tests must catch are still caught. A pass takes 
 
 `TestAMalformedListStopsNoRepair` failed once in four passes. A site had two helpers left, and one listed a stripe with a wrong length. That is a tie, which the other sites should break. But they list only if their slots' summaries are unknown to the asker, and the liar's summary was true.
 So the order of a map decided, and chose the liar eight times running. The healer then blamed the target. On real sockets the liar's answer had come last, which favoured the truth.
-A page on which lengths disagree now vouches for no summary, so the other sites compare their digests and vote. That costs nothing unless a node lies.
+A page on which lengths disagree now vouches for no summary, so the other sites compare their digests and vote. That costs nothing unless a node lies. Twelve passes in a row then had no failure.

@@ -87,3 +87,9 @@ Any change to the code draws other numbers. So a pass predicts CI for the same c
 
 `TestADrainKeepsNoPlantedJunkThatHasTheTrueDigest` at 026db943 passed, and then used a core for 13 minutes while it stopped its cluster. gRPC tries a call again without waiting, for as long as its picker offers a connection that has closed. Go's own scheduler preempts that, but here the goroutine kept its turn, so the one that updates the picker never ran.
 A goroutine now loses its turn once it has made 100,000 channels in it, since each try makes one. That count replays, where time would not. The same commit and seed then ended in 8.5 s.
+
+## The soak before 0.3.0
+
+There was time for four of the 19 packages of simulations: `gc` and `metadata` at 5ee349f5 with seed 7700401, and `ledger` and most of `repair` at ac178a16 with seed 7700402. One of 193 tests failed.
+In `TestRecodingIsSharedOutAndNotStarvedByALongHeal`, the site that had been out sent 505 kB to each other site, and site b sent none. So the one site that must fetch every byte had done recoding. All objects read back, and the cluster healed.
+The cause was not traced. Just before, the gateways had called that site 10.7 s late. The seed is not in the suite, since nothing is mended.

@@ -154,4 +154,4 @@ With peers judged by their real calls, four of the fault runs broke **heals** on
 | 4200fbf2 | 10 | held in 138 s, and waited 39 s at most |
 
 The profile was flat. Processes changed their etcd member or ledger three times as often as before, and in one run the status had `log-unchecked` for over a minute. No etcd leader handed over.
-A lab now gets ten cores, so three run at once on 32. No limit, load or seed changed, but **the suite no longer shows how a cluster fares on six.** The 45 minutes in the manual are an estimate.
+A lab now gets ten cores, so three run at once on 32. No limit, load or seed changed, but **the suite no longer shows how a cluster fares on six.** The suite then took 39 minutes on one machine, and 31 on a quicker one. [Part of the cause](saturated-processors.md) was found later.
