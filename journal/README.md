@@ -134,6 +134,7 @@ These twelve decisions shape the rest. In this order they take about two hours.
 | [store](store.md) | Fragments are appended to a log, and the index can be rebuilt from it. |
 | [rack-verdict](rack-verdict.md) | With all of 0.2.0's changes, the projected heals meet their goals, and the lab's rate and read p99 do not. |
 | [last-figures](last-figures.md) | On ledgers a rack heals 23% faster than in 0.1.1, and a short heal sends slightly more between sites. |
+| [figures-of-0.3.0](figures-of-0.3.0.md) | With spares a rack heals 41% faster than in 0.2.1, and misses its goal. One overloaded run of `local` gave 0.99 between sites. |
 | [repair-processor](repair-processor.md) | Half of repair's processor time is TLS and sockets, and no small change made it less. |
 | [late-site-rebuild](late-site-rebuild.md) | Beside a late site, steps, calls for budget and batches overlap by its delay. A message queues for the budget once. |
 | [relays](relays.md) | The survivors take turns to add up a lost site's shares, so that nine links carry them and not three. |
