@@ -64,7 +64,7 @@ To settle it, run two labs at once and compare `counted_cross_site_per_rebuilt`.
 
 ## Slow parts
 
-`regrow bench slow` ran once, with seed 7202 and the seven rows of [the manual's table](../docs/slow-parts.md#measuring-it). All met the goal, and none of 39,111 requests failed.
+`regrow bench slow` ran once, with seed 7202 and the seven rows of [the manual's table](../docs/slow-parts.md#measuring-it). All met the goal, and none of 39,211 requests failed.
 Two were at its edge, with three bad seconds for PUTs: the slow disk and the cut link. With the first 3 s included, the PUTs' p99 was 0.8 to 2.8 s, and 13 s for the narrow port.
 
 ## Serving, beside 0.2.1
@@ -91,7 +91,7 @@ Each cell is a run's rate, and the servers' processor time: MB/s and seconds a G
 | one upload in parts | 136/42, 159/28, 266/23 | 181/42, 425/18, 341/20 | above |
 | one download in parts | 1694/9.0, 923/11, 1522/8.8 | 2400/6.0, 2558/6.0, 2469/6.2 | **every run above** |
 
-Ranges are 15% slower. One upload and a listing take more processor time, by their medians.
+Ranges are 15% slower. They, one upload and a listing take more processor time, by their medians.
 
 ## Not renewed
 
