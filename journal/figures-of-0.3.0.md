@@ -57,8 +57,10 @@ There were no spares. To save time, in all rows but the first the node's lab and
 
 **The 0.988 is unexplained.** No read was offloaded, the quiet p99 was 159 ms where it is 48 alone, and the host wait was 69 s. We did not keep repair's own count, which would decide between two guesses:
 
-- The meter's figure is what is left after an estimate of the clients' traffic. In so short a heal that traffic is about as large as what is rebuilt, so a disturbed estimate could give this.
-- Or repair did cross the links, to go round nodes that seemed slow.
+- Repair crossed the links, to go round nodes that seemed slow.
+- Or other work did, such as recoding writes that had gone round a late site. The meter charges repair with all that it cannot explain.
+
+Mere noise is unlikely, since the clients' payload is counted, and only their overhead is estimated.
 
 To settle it, run two labs at once and compare `counted_cross_site_per_rebuilt`.
 
