@@ -62,7 +62,8 @@ There were no spares. To save time, in all rows but the first the node's lab and
 
 Mere noise is unlikely, since the clients' payload is counted, and only their overhead is estimated.
 
-To settle it, run two labs at once and compare `counted_cross_site_per_rebuilt`.
+We then ran seeds 7203 and 7204 at once on ten cores that other labs also used, which is far worse. Both had not healed after three minutes, and were stopped. By then repair had rebuilt 120 and 25 MB, and counted 0 and 158 bytes between sites.
+Gateways had called sites late, and 48 and 44 MB lay on three sites, awaiting recoding. That favours the second guess, but the meter was not read. Either way, saturated processors cost bytes between sites.
 
 ## Slow parts
 
