@@ -53,7 +53,7 @@ These twelve decisions shape the rest. In this order they take about two hours.
 | [unerased-fragments](unerased-fragments.md) | One node kept ten fragments after an outside run, because a restore had left their volume out of the map. |
 | [attacks-on-the-new-log](attacks-on-the-new-log.md) | What an outside tester found in the log's new design, and what was not tried. |
 | [attacks-on-0-3-0](attacks-on-0-3-0.md) | What an outside tester found in encryption, locks, lifecycle rules and spare parities, and what was not tried. |
-| [outside-check-of-0.3.0](outside-check-of-0.3.0.md) | What an outside tester ran and read before 0.3.0, the two promises that broke, and what was not tried. |
+| [outside-check-of-0.3.0](outside-check-of-0.3.0.md) | What an outside tester ran and read before 0.3.0, each check that failed, and what was not tried. |
 | [attacks-on-access-and-hot-keys](attacks-on-access-and-hot-keys.md) | What an outside tester found in events, hot keys, temporary keys and imports, and three upgrades that did not hold. |
 | [folders-of-the-metadata](folders-of-the-metadata.md) | The catalog, the map and etcd's client are packages apart from the servers, and commands fetch the topology once. |
 | [encryption](encryption.md) | Blocks and labels are sealed before they are coded, with a salt beside each block. A missing key is no damage. |
