@@ -48,6 +48,8 @@ Three cores allow 18,000, so this shows only a part of the gain. **The processor
 - **The last costs about 7%** against letting only four entries read at once. But a quiet archive's log has one command in an entry, so its replay would then have four reads under way. On a disk that takes 1 ms, that is 4,000 a second.
 - **Preparing 32 entries at once** made the first as late as the last. With 1,200 transactions at a time it gave 14,600 and 15,000 a second, where four at once gave 16,900 and 18,500.
 
+On a quiet machine with `GOMAXPROCS=8`, a92b028d made 11,262, 11,035 and 10,483 transactions a second, and fb01c86a in turn 18,753, 18,999 and 18,198. That is 1.7 times as many, for 9% more processor time each. We had computed twice or more.
+
 ## What lost
 
 - **A parser for transactions without reflection** (234d7c95) gave 14,559, 17,175 and 14,516 beside the fourth row, and 300 allocations. It saved about 4% of the processors' time, for 150 lines in which any difference from protobuf would split the ledgers.

@@ -65,6 +65,21 @@ Mere noise is unlikely, since the clients' payload is counted, and only their ov
 We then ran seeds 7203 and 7204 at once on ten cores that other labs also used, which is far worse. Both had not healed after three minutes, and were stopped. By then repair had rebuilt 120 and 25 MB, and counted 0 and 158 bytes between sites.
 Gateways had called sites late, and 48 and 44 MB lay on three sites, awaiting recoding. That favours the second guess, but the meter was not read. Either way, saturated processors cost bytes between sites.
 
+### `local` alone, beside 0.2.1
+
+The one run above was the best that we got, so the README has the worst of it and these. The host wait was under 4 s, repair itself counted no byte between sites, and no request failed.
+
+| | 0.2.1 | 0.3.0 |
+|---|---|---|
+| a node, seeds 7311 to 7313: between sites | 0.0023, 0.0022, 0.0034 | 0.0041, 0.0022, 0.0019 |
+| the heal, s | 0.64, 0.56, 0.70 | 0.71, 0.50, 1.20 |
+| read p99, quiet → healing, ms | 54 → 58, 49 → 66, 48 → 76 | 55 → 55, 47 → 50, 46 → 50 |
+| a rack, seeds 7301 to 7303: between sites | 0.0029, 0.0022, 0.0021 | 0.0030, 0.0023, 0.0015 |
+| the heal, s | 1.48, 2.21, 1.39 | 1.10, 1.75, 1.42 |
+| read p99, quiet → healing, ms | 58 → 99, 49 → 79, 48 → 60 | 48 → 73, 52 → 64, 47 → 66 |
+
+The bytes and the heal's time are unchanged.
+
 ## Slow parts
 
 `regrow bench slow` ran once, with seed 7202 and the seven rows of [the manual's table](../docs/slow-parts.md#measuring-it). All met the goal, and none of 39,211 requests failed.
@@ -99,4 +114,3 @@ Ranges are 15% slower. They, one upload and a listing take more processor time, 
 ## Not renewed
 
 `bench costs`, the catalog's table, the projections, the random loss, packing and the moves of sites keep their older figures, which the manual marks. The lab's rows for skewed keys, an aged store, slow nodes and no clients were dropped, with the projections of a rack.
-The ledger's [apply loop](apply-loop.md) was not timed on eight cores: its recording outlasted the two minutes that we allowed.
