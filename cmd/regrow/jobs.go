@@ -94,6 +94,7 @@ func printBacklogs(w io.Writer, backlogs []report.Backlog) {
 func jobState(j report.BackgroundJob) string {
 	failing := slices.IndexFunc(j.Shards, func(s report.Shard) bool { return s.Failure != "" })
 	ownerless := slices.IndexFunc(j.Shards, func(s report.Shard) bool { return s.Owner == "" })
+	skipping := slices.IndexFunc(j.Shards, func(s report.Shard) bool { return s.Skipped > 0 })
 	switch {
 	case j.Paused:
 		return "paused"
@@ -101,6 +102,8 @@ func jobState(j report.BackgroundJob) string {
 		return fmt.Sprintf("failed at %s: %.60q", j.Shards[failing].FailedAt, j.Shards[failing].Failure)
 	case ownerless >= 0:
 		return "no gateway answers for " + j.Shards[ownerless].Name
+	case skipping >= 0:
+		return fmt.Sprintf("on, but skipped %s, such as %.120q", units.Count(j.Shards[skipping].Skipped), j.Shards[skipping].FirstSkipped)
 	case len(j.Shards) == 0:
 		return "nothing to do"
 	}

@@ -69,16 +69,32 @@ func (rules Rules) allowedIn(b bucketRecord) error {
 func (c *Catalog) SetLifecycle(ctx context.Context, name string, config LifecycleConfiguration) error {
 	row, ref := clientv3.OpDelete(lifecycleSpace+name), lifecycleRef{}
 	if len(config.Rules) > 0 {
-		if err := cmp.Or(c.requireThirdFormat(), c.room(c.home().id)); err != nil {
+		value := encode(config)
+		if err := cmp.Or(c.requireThirdFormat(), c.roomForRules(ctx, name, len(value))); err != nil {
 			return err
 		}
-		value := encode(config)
 		row, ref.Digest = clientv3.OpPut(lifecycleSpace+name, value), digestOfRules([]byte(value))
 	}
 	return c.editBucket(ctx, name, func(b *bucketRecord) error {
 		b.Lifecycle = ref
 		return config.Rules.allowedIn(*b)
 	}, row)
+}
+
+// rulesAlwaysFit is the size of a dozen rules. A full catalog takes no new bucket, so this much for each is bounded.
+const rulesAlwaysFit = 4 << 10
+
+// roomForRules lets a full catalog take the rules that would empty it, if they are few or take no more room than the bucket's last.
+func (c *Catalog) roomForRules(ctx context.Context, bucket string, size int) error {
+	full := c.room(c.home().id)
+	if full == nil || size <= rulesAlwaysFit {
+		return nil
+	}
+	seen, err := c.home().read(ctx, linearizable, one(lifecycleSpace+bucket))
+	if err != nil || size <= len(seen.first(0).GetValue()) {
+		return err
+	}
+	return full
 }
 
 func digestOfRules(row []byte) uint64 {

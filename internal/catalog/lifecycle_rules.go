@@ -21,7 +21,7 @@ type Rule struct {
 	Date        int64 `cbor:"8,keyasint,omitempty"` // from which they all do, in Unix milliseconds
 	LoneMarkers bool  `cbor:"9,keyasint,omitempty"` // go at any age
 	OldDays     int   `cbor:"10,keyasint,omitempty"`
-	KeepOld     int   `cbor:"11,keyasint,omitempty"` // the newest so many old versions stay, whatever their age
+	KeepOld     int   `cbor:"11,keyasint,omitempty"` // the newest so many old versions with data stay, whatever their age
 	UploadDays  int   `cbor:"12,keyasint,omitempty"`
 }
 
@@ -92,10 +92,10 @@ func (rules Rules) ofCurrent(o *Object, day Day) Expiration {
 	})
 }
 
-// ofOld is for a version that has had a newer one since a time, and has so many now.
-func (rules Rules) ofOld(o *Object, since time.Time, newer int, day Day) Expiration {
+// ofOld is for a version that has had a newer one since a time. So many old versions with data lie above it.
+func (rules Rules) ofOld(o *Object, since time.Time, above int, day Day) Expiration {
 	return rules.earliest(func(r *Rule) int64 {
-		if !r.selects(o) || newer <= r.KeepOld {
+		if !r.selects(o) || above < r.KeepOld {
 			return 0
 		}
 		return day.after(since, r.OldDays)
@@ -168,7 +168,7 @@ type keyJudge struct {
 	rules  Rules
 	day    Day
 	now    time.Time
-	newest []*Object // as many as a rule may keep, and the current one
+	newest []*Object // the current version, and as many old ones with data as a rule may keep
 	last   *Object
 	seen   int
 }
@@ -177,16 +177,17 @@ type keyJudge struct {
 func (j *keyJudge) next(o *Object) (e Expiry, due bool) {
 	switch {
 	case j.seen > 0:
-		e = Expiry{Expiration: j.rules.ofOld(o, j.last.Modified, j.seen, j.day), Kind: OldVersion, Object: o}
+		e = Expiry{Expiration: j.rules.ofOld(o, j.last.Modified, len(j.newest)-1, j.day), Kind: OldVersion, Object: o}
 		if e.passed(j.now) {
 			e.newer = j.newest[:1+j.rules.named(e.Rule).KeepOld]
 		}
 	case !o.DeleteMarker:
 		e = Expiry{Expiration: j.rules.ofCurrent(o, j.day), Kind: CurrentVersion, Object: o}
 	}
-	if j.last, j.seen = o, j.seen+1; j.seen <= 1+MostKeptOld {
+	if j.seen == 0 || !o.DeleteMarker && len(j.newest) <= MostKeptOld {
 		j.newest = append(j.newest, o)
 	}
+	j.last, j.seen = o, j.seen+1
 	return e, e.passed(j.now)
 }
 

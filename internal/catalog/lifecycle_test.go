@@ -147,6 +147,36 @@ func TestTheMostOldVersionsCanBeKeptWhileWritesGoOn(t *testing.T) {
 	}
 }
 
+func TestDeleteMarkersAreNotAmongTheOldVersionsThatARuleKeeps(t *testing.T) {
+	t.Parallel()
+	for history, want := range map[string]string{"k--": "- - k", "kk--": "- - k", "k-k-k": "k - k", "k--k": "k - - k"} {
+		w := startVersioned(t, 1)
+		for _, step := range history {
+			if step == '-' {
+				w.must(w.Delete(ctx, bucket, "k", Condition{}))
+			} else {
+				w.put("k", "")
+			}
+		}
+		l := w.setRules(Rule{OldDays: 1, KeepOld: 1})
+		if w.expire(w.Catalog, l, w.due(l, 2*aDay)); w.spelt() != want {
+			t.Errorf("of %s, %q are left, want %q", history, w.spelt(), want)
+		}
+	}
+}
+
+func TestAFullCatalogTakesRulesThatNeedLittleNewRoom(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	ofSize := func(n int) LifecycleConfiguration {
+		return LifecycleConfiguration{Rules: Rules{{Enabled: true, Days: 1}}, Document: make([]byte, n)}
+	}
+	w.must(w.crowded().SetLifecycle(ctx, bucket, ofSize(1000)))
+	w.want(w.crowded().SetLifecycle(ctx, bucket, ofSize(10_000)), ErrFull)
+	w.must(w.SetLifecycle(ctx, bucket, ofSize(20_000)))
+	w.must(w.crowded().SetLifecycle(ctx, bucket, ofSize(10_000)))
+}
+
 // Each change comes before the expiry reads, and then between its read and its transaction.
 func TestNothingExpiresThatHasChangedSinceItWasSeen(t *testing.T) {
 	t.Parallel()

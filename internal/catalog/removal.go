@@ -52,8 +52,8 @@ func (cond Condition) mayReplace(b bucketRecord) error {
 	return nil
 }
 
-// mayOvertake says that the change does not depend on which version its key holds. rewrites says that it would remove that version
-// or move its record, and not only add another on top.
+// mayOvertake says that the change does not depend on which version its key holds. rewrites says that it would remove that version,
+// and not only add another on top.
 func (s *replacement) mayOvertake(b bucketRecord, rewrites bool) bool {
 	cond := s.cond
 	cond.BypassGovernance = false

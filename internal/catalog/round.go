@@ -16,6 +16,8 @@ import (
 // removes the row as it commits. So while the row that a try saw is there, only members have changed the key. They all began before that
 // try last asked whether it was wanted, and it may overtake them.
 //
+// So every change that a client can make to a key keeps to its rounds, also one of its tags, retention or hold.
+//
 // The others wait while members are still trying, and are members of the next round. Only fairness depends on that wait, or on any clock.
 
 const (
@@ -110,6 +112,28 @@ func (s *replacement) inRound(t txn, b bucketRecord, seen snapshot) (txn, error)
 	}
 	s.tries++
 	return t, nil
+}
+
+// inTurn makes a change that overtakes nobody keep to the rounds in a row. Its first lost race opens one.
+func (c *Catalog) inTurn(ch change, row string) change {
+	var e entrant
+	tries, decide, at := 0, ch.decide, len(ch.reads)
+	ch.reads = append(ch.reads, one(row))
+	ch.decide = func(ctx context.Context, b bucketRecord, seen snapshot) (txn, error) {
+		round := seen.first(at)
+		if err := e.await(ctx, ch.group, c.now, seen, round); err != nil {
+			return txn{}, err
+		}
+		t, err := decide(ctx, b, seen)
+		if err != nil {
+			return t, err
+		} else if tries++; tries > mostStrictTries {
+			return txn{}, ErrContended
+		}
+		t.otherwise = []clientv3.Op{e.openRound(row, c.now())}
+		return e.keepTo(t, row, round), nil
+	}
+	return ch
 }
 
 // openRound is for a try that has lost. It opens a round in this row, or prolongs one of which the change is a member.

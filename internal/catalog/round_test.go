@@ -3,6 +3,7 @@ package catalog
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -60,6 +61,9 @@ func (w *world) hotChanges() map[string]func(context.Context, *Catalog) error {
 		"replace": func(ctx context.Context, c *Catalog) error {
 			return c.Commit(ctx, bucket, w.object(key, "", 1), Condition{IfMatch: "*"})
 		},
+		"tag": func(ctx context.Context, c *Catalog) error {
+			return failure(c.SetTags(ctx, Name{Bucket: bucket, Key: key}, Tags{{Key: "state", Value: "keep"}}))
+		},
 		"erase": func(ctx context.Context, c *Catalog) error {
 			_, err := c.DeleteVersion(ctx, bucket, key, w.Peek(ctx, bucket, key).id(), Condition{})
 			return err
@@ -75,7 +79,8 @@ func TestATryThatFollowsALostRaceUndoesNoLaterChange(t *testing.T) {
 		for _, c := range []struct {
 			late, later string
 			lost        int
-		}{{"put", "put", 1}, {"put", "put", 2}, {"put", "delete", 1}, {"put", "replace", 1}, {"put", "erase", 1}, {"delete", "put", 1}, {"replace", "put", 1}} {
+		}{{"put", "put", 1}, {"put", "put", 2}, {"put", "delete", 1}, {"put", "replace", 1}, {"put", "erase", 1}, {"delete", "put", 1}, {"replace", "put", 1},
+			{"put", "tag", 1}, {"put", "tag", 2}, {"replace", "tag", 1}, {"delete", "tag", 1}} {
 			t.Run(fmt.Sprint(versioning, c), func(t *testing.T) {
 				t.Parallel()
 				w := newWorld(t, etcd, 1).with(versioning)
@@ -164,6 +169,53 @@ func TestChangesThatBeginLaterStarveNoWriter(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAmendmentsTakeTurnsWithEveryOtherChange(t *testing.T) {
+	t.Parallel()
+	etcd := ledgertest.Start(t)
+	for _, versioning := range versionings {
+		for _, c := range [][2]string{{"tag", "tag"}, {"tag", "put"}, {"put", "tag"}, {"delete", "tag"}, {"erase", "tag"}} {
+			t.Run(fmt.Sprint(versioning, c), func(t *testing.T) {
+				t.Parallel()
+				w := newWorld(t, etcd, 1).with(versioning)
+				w.put(key, "first")
+				w.put(key, "second")
+				near := func(ctx context.Context, rival *Catalog) error {
+					if err := w.hotChanges()[c[1]](ctx, rival); !errors.Is(err, ErrNoSuchKey) {
+						return err
+					}
+					return nil
+				}
+				w.must(w.againstLaterRivals(w.hotChanges()[c[0]], near, 0, 3))
+			})
+		}
+	}
+}
+
+func TestTagsStarveNoDeleteOfAnOldVersion(t *testing.T) {
+	t.Parallel()
+	w := startVersioned(t, 1)
+	old := w.put(key, "old")
+	w.put(key, "current")
+	erase := func(ctx context.Context, c *Catalog) error {
+		_, err := c.DeleteVersion(ctx, bucket, key, old.VersionID, Condition{})
+		return err
+	}
+	tag := func(ctx context.Context, c *Catalog) error {
+		if _, err := c.SetTags(ctx, named(old), nil); !errors.Is(err, ErrNoSuchVersion) {
+			return err
+		}
+		return nil
+	}
+	w.must(w.againstLaterRivals(erase, tag, 0, 3))
+}
+
+func TestChangesOfABucketsTagsTakeTurns(t *testing.T) {
+	t.Parallel()
+	tag := func(ctx context.Context, c *Catalog) error { return c.SetBucketTags(ctx, bucket, Tags{{Key: "a"}}) }
+	w := start(t, 1)
+	w.must(w.againstLaterRivals(tag, tag, 0, 2))
 }
 
 func TestLaterDeletesInItsCellStarveNoNewKey(t *testing.T) {

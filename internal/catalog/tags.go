@@ -63,13 +63,14 @@ func (c *Catalog) SetBucketTags(ctx context.Context, name string, tags Tags) err
 		return err
 	}
 	row := tagSpace + name
-	return c.apply(ctx, change{
+	ch := change{
 		group: c.home(), bucket: name, reads: []span{one(row)},
 		decide: func(_ context.Context, b bucketRecord, seen snapshot) (txn, error) {
 			put := putTags(name, b.Created, tags) // even of none, which stops a change that was given up
 			return txn{when: []clientv3.Cmp{unchanged(row, seen.first(0))}, then: []clientv3.Op{put}}, nil
 		},
-	})
+	}
+	return c.apply(ctx, c.inTurn(ch, roundOf(name, tagSpace)))
 }
 
 // MayTag says whether the cluster can store these tags yet.

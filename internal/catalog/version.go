@@ -64,8 +64,8 @@ func (c *Catalog) LookupVersion(ctx context.Context, bucket, key, id string) (*O
 }
 
 func (c *Catalog) lookupVersion(ctx context.Context, n Name) (_ *Object, b bucketRecord, _ error) {
-	bucket, key, id := n.Bucket, n.Key, n.Version
-	if err := checkVersionID(id); err != nil {
+	bucket, key := n.Bucket, n.Key
+	if err := checkVersionID(n.Version); err != nil {
 		return nil, b, err
 	}
 	ctx, cancel := c.bound(ctx)
@@ -74,26 +74,35 @@ func (c *Catalog) lookupVersion(ctx context.Context, n Name) (_ *Object, b bucke
 	if err != nil {
 		return nil, b, err
 	}
-	g, record, absent := c.groupOf(bucket, key), seen.first(0), ErrNoSuchKey
-	if id != "" {
+	o, _, err := c.groupOf(bucket, key).resolveName(ctx, n, b, seen)
+	if err != nil {
+		return nil, b, err
+	}
+	return b.shown(o), b, nil
+}
+
+// resolveName finds the version with a name, and the row that it was read from. The first span of seen is the key's record under o.
+func (g *group) resolveName(ctx context.Context, n Name, b bucketRecord, seen snapshot) (_ *Object, record *keyValue, err error) {
+	record, absent := seen.first(0), ErrNoSuchKey
+	if n.Version != "" {
 		absent = ErrNoSuchVersion
 		record, err = g.findVersion(ctx, seen.revision, n, record)
 	} else if record == nil && b.Versioning != Unversioned {
 		var h head
-		h, err = g.readHead(ctx, seen.revision, bucket, key)
-		record = h.newest
+		h, err = g.readHead(ctx, seen.revision, n.Bucket, n.Key)
+		record = cmp.Or(h.current, h.newest)
 	}
 	if err != nil {
-		return nil, b, err
+		return nil, nil, err
 	}
-	o, err := decodeObject(key, record)
+	o, err := decodeObject(n.Key, record)
 	switch {
 	case o == nil:
-		return nil, b, cmp.Or(err, absent)
+		return nil, nil, cmp.Or(err, absent)
 	case o.DeleteMarker:
-		return nil, b, &MarkerError{o}
+		return nil, nil, &MarkerError{o}
 	}
-	return b.shown(o), b, nil
+	return o, record, nil
 }
 
 // shown completes a version's record, for a client, with what its bucket says.

@@ -114,8 +114,9 @@ func (s *replacement) addVersion(ctx context.Context, next *Object, b bucketReco
 	}
 	id, fresh := s.chooseID(next, b)
 	inRound := s.tries > 0 && seen.first(seenRound) != nil
-	rewrites := identityOf(h.newest.GetValue()).Version == id || old != nil && old.rank == 0
-	overtakes := inRound && h.newest != nil && h.newest.ModRevision != s.triedOn && s.mayOvertake(b, rewrites)
+	rewrites := identityOf(h.newest.GetValue()).Version == id
+	moves := old != nil && old.rank == 0 // cover writes the record as it was read, which would undo an amendment
+	overtakes := inRound && !moves && h.newest != nil && h.newest.ModRevision != s.triedOn && s.mayOvertake(b, rewrites)
 	before, _ := decodeObject(s.key, cmp.Or(h.newest, h.current))
 	rank := s.bid(h, before)
 	if newest := identityOf(h.newest.GetValue()); newest.Version == id {
@@ -284,11 +285,15 @@ func (s *replacement) removeVersion(ctx context.Context, id string, b bucketReco
 		return t, err
 	}
 	t.then = append(t.then, s.c.markDeleted(s.bucket, s.key, o))
-	if id == NullVersion || key == string(h.newest.GetKey()) { // no write could undo the delete of another
+	// No write could undo the delete of any other version, which needs a turn only once it has lost a race.
+	if id == NullVersion || key == string(h.newest.GetKey()) || s.tries > 0 {
 		if err := s.awaitTurn(ctx, seen); err != nil {
 			return t, err
 		}
 		t = s.keepToRound(t, seen)
+	}
+	if s.tries++; s.tries > 1 {
+		t.otherwise = []clientv3.Op{s.openRound(roundOf(s.bucket, s.key), s.c.now())}
 	}
 	if h.second != nil { // which keeps the conditions cheap, however many versions there are
 		all.to = after(string(h.second.Key))

@@ -224,7 +224,7 @@ func (g *Gateway) Sent(to topology.SiteID) (foreground, repair int64) {
 // Run serves other processes on inside and clients on outside, until ctx ends.
 func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
 	defer g.client.Close()
-	// The clients' last requests need everything else, so that stops after them.
+	// The clients' last requests and the jobs' last changes need everything else, such as the logbook, so the rest stops after them.
 	rest, stopRest := context.WithCancel(context.WithoutCancel(ctx))
 	var wg sync.WaitGroup
 	defer wg.Wait()
@@ -244,13 +244,15 @@ func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
 	}
 	servers, ctx := errgroup.WithContext(ctx)
 	wg.Go(func() { g.doomed.Run(ctx) })
-	wg.Go(func() { g.runJobs(ctx) })
+	var jobs sync.WaitGroup
+	jobs.Go(func() { g.runJobs(ctx) })
 	wg.Go(func() { g.followEncryption(ctx) })
 	wg.Go(func() { g.lifecycle.Watch(ctx) })
 	wg.Go(func() { g.disputes.Run(ctx, g.patrol.Inspect, g.Log) })
 	servers.Go(func() error { return g.server.Serve(rest, inside, g.Identity, g.Log) })
 	servers.Go(func() error {
 		defer stopRest()
+		defer jobs.Wait()
 		return s3.Serve(ctx, outside, g.S3)
 	})
 	return servers.Wait()

@@ -21,8 +21,11 @@ func (g *Gateway) lifecycleJob() jobs.Job {
 }
 
 // logExpiry lets an operator find out which rule has removed an object.
-func (g *Gateway) logExpiry(bucket string, e catalog.Expiry) {
+func (g *Gateway) logExpiry(bucket string, e catalog.Expiry, certain bool) {
 	entry := logbook.Entry{Who: "rule " + e.Rule, Op: "DeleteObject", Bucket: bucket, Key: e.Key(), Status: http.StatusNoContent, Result: "OK"}
+	if !certain { // as for a client's delete that the catalog did not confirm
+		entry.Status, entry.Result = http.StatusServiceUnavailable, "ServiceUnavailable"
+	}
 	switch e.Kind {
 	case catalog.StaleUpload:
 		entry.Op = "AbortMultipartUpload"

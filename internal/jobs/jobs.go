@@ -14,7 +14,9 @@
 package jobs
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -51,6 +53,22 @@ type Progress struct {
 	Finished bool          // the pass
 	Busy     time.Duration // how long it has used what its Rate is meant to spare
 	Idle     time.Duration // for which it will have nothing to do
+	Skipped  Skipped
+}
+
+// Skipped counts items that failed for reasons of their own. A step goes on past such an item, and the next pass tries it again.
+type Skipped struct {
+	Count int64  `cbor:"1,keyasint,omitempty"`
+	First string `cbor:"2,keyasint,omitempty"` // the item, and why
+}
+
+// Add counts one item.
+func (s *Skipped) Add(item string, why error) {
+	*s = s.plus(Skipped{1, fmt.Sprintf("%s: %v", item, why)})
+}
+
+func (s Skipped) plus(more Skipped) Skipped {
+	return Skipped{s.Count + more.Count, cmp.Or(s.First, more.First)}
 }
 
 // Owner is the first candidate that answers, or empty.

@@ -2,6 +2,7 @@ package jobs
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -41,7 +42,13 @@ type state struct {
 	Finished int64  `cbor:"3,keyasint,omitempty"` // the last pass, in Unix milliseconds
 	Failure  string `cbor:"4,keyasint,omitempty"` // of the last step
 	FailedAt string `cbor:"5,keyasint,omitempty"` // the gateway
+
+	Skipped     Skipped `cbor:"6,keyasint,omitzero"` // in this pass
+	LastSkipped Skipped `cbor:"7,keyasint,omitzero"` // in the last
 }
+
+// skipped is what the status shows: the last pass's items, until this pass has some of its own.
+func (s state) skipped() Skipped { return cmp.Or(s.Skipped, s.LastSkipped) }
 
 func stateKey(job, shard string) string { return "jobs/state/" + job + "/" + shard }
 
@@ -163,18 +170,19 @@ func (t *task) advance(p Progress, failure error, r Rate, gateway string, now ti
 		return max(rest, min(t.passRest, time.Duration(t.failures)*firstRetry))
 	case p.Finished:
 		t.passRest = r.afterPass(t.passRest, t.Done+p.Done)
-		t.state = state{Finished: now.UnixMilli()}
+		t.state = state{Finished: now.UnixMilli(), LastSkipped: t.Skipped.plus(p.Skipped)}
 	default:
-		t.state = state{Cursor: p.Cursor, Done: t.Done + p.Done, Finished: t.Finished}
+		t.state = state{Cursor: p.Cursor, Done: t.Done + p.Done, Finished: t.Finished, Skipped: t.Skipped.plus(p.Skipped), LastSkipped: t.LastSkipped}
 		return rest
 	}
 	return max(rest, t.passRest)
 }
 
-// save lets progress wait, but not the news that a shard has begun or ceased to fail.
+// save lets progress wait, but not the news that a shard has begun or ceased to fail, or to skip items.
 func (w *worker) save(ctx context.Context, s Shard, t *task) error {
 	moved := !bytes.Equal(t.Cursor, t.saved.Cursor) || t.Finished != t.saved.Finished || t.Failure != t.saved.Failure
-	due := t.FailedAt != t.saved.FailedAt || moved && time.Since(t.savedAt) >= saveEvery
+	news := t.FailedAt != t.saved.FailedAt || (t.skipped().Count == 0) != (t.saved.skipped().Count == 0)
+	due := news || moved && time.Since(t.savedAt) >= saveEvery
 	if !due {
 		return nil
 	}

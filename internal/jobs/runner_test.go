@@ -218,3 +218,15 @@ func TestALongPassGoesOnSoonAfterAFailure(t *testing.T) {
 		t.Errorf("the rests are %v", rests)
 	}
 }
+
+func TestSkippedItemsAreShownUntilAPassHasNone(t *testing.T) {
+	var shard task
+	var shown []string
+	for _, p := range []Progress{{Skipped: Skipped{2, "a"}}, {Skipped: Skipped{1, "b"}, Finished: true}, {}, {Finished: true}} {
+		shard.advance(p, nil, Every(time.Second), "one", time.Now())
+		shown = append(shown, fmt.Sprint(shard.skipped()))
+	}
+	if fmt.Sprint(shown) != "[{2 a} {3 a} {3 a} {0 }]" {
+		t.Errorf("the status shows %v", shown)
+	}
+}

@@ -48,6 +48,7 @@ func (r *Runner) Shards(ctx context.Context, job string) ([]report.Shard, error)
 		}
 		shards = append(shards, report.Shard{
 			Name: s.Name, Owner: r.owner(s), Done: saved.Done, Finished: saved.Finished, Failure: saved.Failure, FailedAt: saved.FailedAt,
+			Skipped: saved.skipped().Count, FirstSkipped: saved.skipped().First,
 		})
 	}
 	return shards, nil

@@ -20,6 +20,9 @@ type Shard struct {
 	Finished int64  `json:"last_finished_ms,omitempty"` // the pass before, in Unix milliseconds
 	Failure  string `json:"failure,omitempty"`          // of its last step
 	FailedAt string `json:"failed_at,omitempty"`        // the gateway
+
+	Skipped      int64  `json:"skipped,omitempty"`       // items that failed and were left to the next pass
+	FirstSkipped string `json:"first_skipped,omitempty"` // one of them, and why
 }
 
 // ShardsOf gives those of one background job.

@@ -5,6 +5,7 @@ package lifecycle
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -36,7 +37,8 @@ type Job struct {
 	Now     func() time.Time // the sites' median
 	// MayRemove is asked before each batch.
 	MayRemove func(context.Context) error
-	Removed   func(bucket string, _ catalog.Expiry)
+	// Removed is told of each removal, and of each that may have been made. It is called from many goroutines at once.
+	Removed func(bucket string, _ catalog.Expiry, certain bool)
 
 	buckets atomic.Pointer[map[string]uint64]
 	// Only the runner's one goroutine uses these.
@@ -105,7 +107,7 @@ func (j *Job) step(ctx context.Context, bucket string, cursor []byte) (jobs.Prog
 	if err == nil {
 		err = b.flush(ctx)
 	}
-	progress := jobs.Progress{Done: b.removed, Finished: p.At.Done, Busy: time.Since(began) - b.took}
+	progress := jobs.Progress{Done: b.removed, Skipped: b.skipped, Finished: p.At.Done, Busy: time.Since(began) - b.took}
 	if err != nil {
 		return progress, err
 	} else if p.At.Done {
@@ -121,6 +123,7 @@ type batch struct {
 	rules   *catalog.Lifecycle
 	due     []catalog.Expiry
 	removed int64
+	skipped jobs.Skipped
 	took    time.Duration
 }
 
@@ -142,13 +145,30 @@ func (b *batch) flush(ctx context.Context) (failure error) {
 	}
 	var mu sync.Mutex
 	b.Catalog.InBulk(len(due), func(i int) {
-		removed, err := b.Catalog.Expire(ctx, b.rules, due[i])
+		removed, err := b.expire(ctx, due[i])
 		mu.Lock()
 		defer mu.Unlock()
-		if failure = cmp.Or(failure, err); removed {
+		switch {
+		case removed:
 			b.removed++
-			b.Removed(b.rules.Bucket, due[i])
+		case errors.Is(err, catalog.ErrUnavailable), errors.Is(err, catalog.ErrUnknown), ctx.Err() != nil:
+			failure = cmp.Or(failure, err)
+		case err != nil: // as when a full catalog has no room for a delete marker, while later keys have versions to erase
+			b.skipped.Add(b.rules.Bucket+"/"+due[i].Key(), err)
 		}
 	})
 	return failure
+}
+
+// expire sees a removal through once it has begun, also if the job is paused, so that the access log can say what was removed.
+// The catalog bounds the wait.
+func (b *batch) expire(ctx context.Context, e catalog.Expiry) (removed bool, _ error) {
+	if err := ctx.Err(); err != nil {
+		return false, err
+	}
+	removed, err := b.Catalog.Expire(context.WithoutCancel(ctx), b.rules, e)
+	if removed || errors.Is(err, catalog.ErrUnknown) {
+		b.Removed(b.rules.Bucket, e, removed)
+	}
+	return removed, err
 }
