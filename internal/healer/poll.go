@@ -16,7 +16,11 @@ import (
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
 
-const pollEvery = 500 * time.Millisecond
+const (
+	pollEvery  = 500 * time.Millisecond
+	trialEvery = time.Second
+	trialLimit = time.Minute
+)
 
 // polled is one of the site's nodes or gateways, with what its polls bring besides news for the core.
 type polled struct {
@@ -47,6 +51,9 @@ func (h *leader) enrol(ctx context.Context) {
 			ctx, stop := context.WithCancel(ctx)
 			h.polled[p.Name], w.stop = w, stop
 			h.tasks.Go(func() { h.watch(ctx, w) })
+			if p.Role == topology.Gateway {
+				h.tasks.Go(func() { pace.Every(ctx, trialEvery, func() { h.tryGateway(ctx, p) }) })
+			}
 		}
 	}
 	maps.DeleteFunc(h.polled, func(name string, w *polled) bool {
@@ -155,6 +162,28 @@ func (h *leader) pollGateway(ctx context.Context, w *polled) {
 		w.gateway, e.Answered, e.Views, e.LateNodes = *state, true, state.Views, state.LateNodes
 	}
 	h.step(e)
+}
+
+// tryGateway times a gateway with a call of some size, if the core wants that.
+func (h *leader) tryGateway(ctx context.Context, gateway *topology.Process) {
+	h.lock()
+	wanted := h.core.WantsTrials()
+	if wanted {
+		h.step(core.TrialBegun{Gateway: gateway.Name})
+	}
+	h.mu.Unlock()
+	if !wanted {
+		return
+	}
+	limited, cancel := context.WithTimeout(ctx, trialLimit)
+	defer cancel()
+	answer, err := protocol.Trial.Call(limited, h.client, wire.Bulk, gateway, protocol.NewBallast(protocol.MostBallast))
+	if err == nil {
+		answer.Release()
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.step(core.TrialEnded{Gateway: gateway.Name, Refused: err != nil && limited.Err() == nil})
 }
 
 // noteOutcome says whether a poll was answered.

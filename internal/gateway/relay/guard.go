@@ -37,7 +37,13 @@ func guard(ctx context.Context, gone func() bool) (context.Context, context.Canc
 
 func (r *Relay) guardRead(ctx context.Context, node topology.NodeID, extraWait time.Duration) (context.Context, context.CancelFunc) {
 	began := time.Now()
-	return guard(ctx, func() bool { return r.nodeGone(ctx, node, began, extraWait) || r.lost(began) })
+	return guard(ctx, func() bool {
+		wait := extraWait
+		if wait > 0 { // the read has no other plan
+			wait += r.lastResortWait(node)
+		}
+		return r.nodeGone(ctx, node, began, wait) || r.lost(began)
+	})
 }
 
 func (r *Relay) lost(began time.Time) bool {

@@ -71,6 +71,7 @@ func (r *Relay) Run(ctx context.Context) {
 		}
 		r.mu.Unlock()
 		r.probeNodes(ctx, started)
+		r.timeAbsent(ctx, &wg)
 		r.refresh()
 		if m.Revision != 0 && time.Since(started) >= settleTime {
 			settle()

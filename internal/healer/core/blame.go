@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -58,6 +59,18 @@ func (c *Core) weigh(j *job, b *batch, e Rebuilt) {
 	case e.Err == nil && j.failedAttempts > c.tuning.Postponements: // it may be the worker that reaches no helper
 		j.unfit = append(without(j.unfit, b.worker), b.worker)
 	}
+}
+
+// failingTargets gives the positions whose targets have failed a job themselves. Any worker may restart, so one batch that was
+// not delivered says nothing. Two in a row have only their holders in common.
+func (c *Core) failingTargets(j *job, v *volume.Volume) (failing code.Set) {
+	destined := v.Destined(c.site)
+	for p := range v.Positions(c.site).All() {
+		if j.failedBatches > 1 || j.blames[destined[p]].failures > 0 {
+			failing = failing.With(p)
+		}
+	}
+	return failing
 }
 
 // unfitFor gives the nodes that are not to work on a batch. If that would leave none, all get another chance.

@@ -127,6 +127,7 @@ func (e MapChanged) applyTo(c *Core) {
 func (Tick) applyTo(c *Core) {
 	c.stale = false
 	c.judge()
+	c.judgeGateways()
 	c.noteReturns()
 	// Until each peer has been polled, it would look absent, and the last leader's targets would be given up.
 	c.history.begun = c.history.begun || c.allPolled()

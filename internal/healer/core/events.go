@@ -73,6 +73,15 @@ type GatewayPolled struct {
 	LateNodes []topology.NodeID // those of this site that it finds late
 }
 
+// TrialBegun says that a gateway has been sent a trial. See Core.WantsTrials.
+type TrialBegun struct{ Gateway string }
+
+// TrialEnded says that the trial was answered, or has timed out.
+type TrialEnded struct {
+	Gateway string
+	Refused bool // so it shows nothing
+}
+
 // Unled lists the sites in which no healer leads now.
 type Unled struct{ Sites []topology.SiteID }
 

@@ -50,6 +50,8 @@ type job struct {
 	trouble   string // its last failed attempt
 	postponed int    // how many of its failed attempts a helper caused that seemed well
 
+	failedBatches int // how many of its failed attempts were a batch that its worker did not deliver
+
 	awaited      code.Set // the positions whose absence would explain the last of those
 	blames       map[topology.NodeID]blame
 	givenUp      []topology.NodeID // until its swap, after which they are tried again

@@ -30,7 +30,8 @@ type node struct {
 	spares  []Usage
 	blames  []topology.NodeID // for being late
 
-	owed, askedSince int64 // see backlog
+	owed, askedSince int64     // see backlog
+	missedAt         time.Time // when its last absence began
 
 	kept      []stripe.ID
 	keptBytes int64
@@ -61,6 +62,12 @@ type gateway struct {
 	timedOut    bool // the last one too
 	mayHaveLost Call
 	giveUp      time.Time
+
+	// See gateways.go.
+	trial     trial
+	lags      bool
+	lagsSince time.Time
+	mayHold   Call // the last call from before then
 }
 
 // enrol follows the cluster file.
@@ -101,6 +108,7 @@ func (e NodePolled) applyTo(c *Core) {
 	n.blames = e.LateNodes
 	switch {
 	case n.Missed() && !missed:
+		n.missedAt = c.now
 		c.warn("a node is absent", "node", n.Name, "fault", n.Fault())
 	case missed && !n.Missed():
 		c.info("a node is back", "node", n.Name, "was", was)
@@ -170,11 +178,10 @@ func (c *Core) noteSlots(n *node, slots []Usage) {
 }
 
 func (e GatewayPolled) applyTo(c *Core) {
-	i := slices.IndexFunc(c.gateways, func(g *gateway) bool { return g.name == e.Gateway })
-	if i < 0 {
+	g := c.gatewayNamed(e.Gateway)
+	if g == nil {
 		return
 	}
-	g := c.gateways[i]
 	missed := g.Missed()
 	g.Observe(c.now, e.Observation, c.deadAfter())
 	c.stale = c.stale || !c.history.begun || !maps.EqualFunc(g.views, e.Views, placement.View.Equal)
@@ -237,10 +244,10 @@ func (c *Core) abandoned(site topology.SiteID) bool {
 	return u != nil && c.now.Sub(u.since) >= c.deadAfter()
 }
 
-// lostByGateway says whether a call should be given up because a gateway hung while it was under way.
+// lostByGateway says whether a call should be given up because a gateway hung or lagged while it was under way.
 func (c *Core) lostByGateway(k *call) bool {
 	return k.batch != nil && slices.ContainsFunc(c.gateways, func(g *gateway) bool {
-		return k.id <= g.mayHaveLost && !c.now.Before(g.giveUp)
+		return k.id <= g.mayHaveLost && !c.now.Before(g.giveUp) || c.heldUp(k, g)
 	})
 }
 

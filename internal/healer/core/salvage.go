@@ -13,6 +13,8 @@ import (
 // rebuilt, so that copy may be the last, and its node may not stay long. Hence it needs those two nodes and nothing
 // else: no intent, no seal, no helper and no place in the schedule. It proves nothing, so it never leads to a swap.
 //
+// It also hands what a former target has got on to the next one, if those bytes would otherwise cross the links again.
+//
 // It has one call under way at a time, and keeps its place when a call fails or a node is absent.
 type salvage struct {
 	volume   *volume.Volume // as of the last Tick
@@ -73,6 +75,10 @@ func (c *Core) tendSalvages(v *volume.Volume) {
 			c.wantSalvage(v, at, n)
 		}
 	}
+	for _, f := range c.formerTargets(v) {
+		c.wantSalvage(v, f.Position, c.byID[f.Node])
+		lacking = lacking.With(f.Position)
+	}
 	var kept []*salvage
 	for _, s := range c.salvages[v.ID] {
 		s.volume = v
@@ -89,6 +95,33 @@ func (c *Core) tendSalvages(v *volume.Volume) {
 	}
 }
 
+// formerTargets gives the nodes that may have part of a lost slot whose rebuilding needs the links.
+func (c *Core) formerTargets(v *volume.Volume) (former []volume.Former) {
+	j := c.jobs[v.ID]
+	if j == nil || !j.order.Crosses || v.IntentOf(c.site) == nil {
+		return nil
+	}
+	for _, f := range v.Former {
+		if v.Positions(c.site).Has(f.Position) && j.order.Unusable.Has(f.Position) {
+			former = append(former, f)
+		}
+	}
+	return former
+}
+
+// awaitsSalvage says that a job should first let a former target's fragments be copied. That node is waited for as any helper is: not
+// by an urgent job, and not once it has failed so often. But one that is absent has had its time already.
+func (c *Core) awaitsSalvage(j *job) bool {
+	return j.order.Crosses && !j.order.Urgent && slices.ContainsFunc(c.salvages[j.id], func(s *salvage) bool {
+		former := j.order.Unusable.Has(s.at) && slices.Contains(s.volume.Former, volume.Former{Position: s.at, Node: s.from.ID})
+		return former && !s.done() && c.ready(s) && s.failedAttempts < c.tuning.Postponements
+	})
+}
+
+func (c *Core) ready(s *salvage) bool {
+	return c.possible(s) && c.present(s.from.ID) && c.present(s.to.ID) && !s.to.unmendable(s.volume.ID)
+}
+
 // reviewSalvage takes in what has happened to the two nodes. Where messages are lost, they are often absent for a moment
 // while their calls go on. So a call is given up only once it has also had its time.
 func (c *Core) reviewSalvage(s *salvage) {
@@ -103,8 +136,7 @@ func (c *Core) reviewSalvage(s *salvage) {
 
 // pursue makes a salvage's next call, if it can.
 func (c *Core) pursue(s *salvage) {
-	ready := c.possible(s) && c.present(s.from.ID) && c.present(s.to.ID) && !s.to.unmendable(s.volume.ID)
-	if s.call != nil || !ready || c.now.Before(s.retry) {
+	if s.call != nil || !c.ready(s) || c.now.Before(s.retry) {
 		return
 	}
 	if len(s.wanted) > 0 {

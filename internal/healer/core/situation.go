@@ -85,7 +85,7 @@ func (c *Core) situation(elsewhere troubles) *schedule.Site {
 		rate, _ := n.Rates()
 		s.Nodes = append(s.Nodes, schedule.Node{
 			ID: n.ID, Rack: n.Rack, Machine: n.Machine(), State: n.State(), Leaving: c.leaving(n), Flapping: c.leaving(n) && !c.retiring(n),
-			Room: n.room, Capacity: n.Capacity, Rate: rate * max(1-n.clients, leastShare),
+			Room: n.room, Capacity: n.Capacity, Rate: rate * max(1-n.clients, leastShare), LongAbsent: n.Missed() && c.now.Sub(n.missedAt) >= c.deadAfter(),
 		})
 	}
 	volumes := c.volumes()
@@ -108,7 +108,7 @@ func (c *Core) situation(elsewhere troubles) *schedule.Site {
 		sv.Due, sv.Spares = c.gapDue(v, j), c.spareNodes(v, (*node).present).Set()
 		if j != nil {
 			sv.Due, sv.Failing = sv.Due || j.state.underWay(), j.failedAttempts > 0
-			sv.Unreached, sv.GivenUp = j.unreached, j.givenUp
+			sv.Unreached, sv.GivenUp, sv.Blamed = j.unreached, j.givenUp, c.failingTargets(j, v)
 			if j.pass != nil {
 				sv.Delivered = j.pass.delivered
 				j.pass.unheard = max(j.pass.unheard, c.unheardOutside(v))

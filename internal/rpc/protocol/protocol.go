@@ -62,7 +62,7 @@ var (
 
 	// These are from release.ThirdFormat on. Store takes the place of Write, and gateways answer Trial too.
 	Store = endpoint[WriteRequest, Written]("store", gateway)
-	Trial = endpoint[Ballast, Ballast]("trial", gateway)
+	Trial = endpoint[Ballast, Ballast]("trial", gateway, healer)
 
 	// So are these. The slots of spare parities are listed, read and freed like any other.
 	MakeSpares = endpoint[SparesRequest, SparesMade]("make-spares", healer)
