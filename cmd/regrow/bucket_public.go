@@ -65,9 +65,9 @@ func (c *bucketPublicCmd) Run(ctx context.Context) error {
 		}
 		open := describePublication(k)
 		return c.print(map[string]any{"name": bucket, "public": true, "public_read": open.Read, "public_listing": open.Listed}, func(w io.Writer) {
-			fmt.Fprintf(w, "Within a few seconds, anyone can read %s", strings.Join(open.Read, " and "))
+			fmt.Fprintf(w, "Within a few seconds, anyone can read %s", cell(strings.Join(open.Read, " and ")))
 			if open.Listed != nil {
-				fmt.Fprintf(w, ", and list %s", strings.Join(open.Listed, " and "))
+				fmt.Fprintf(w, ", and list %s", cell(strings.Join(open.Listed, " and ")))
 			}
 			fmt.Fprintf(w, ". `regrow bucket private %s` ends that.\n", bucket)
 		})

@@ -70,7 +70,7 @@ func (c *keyConfirmCmd) Run(ctx context.Context) error {
 	return c.confirm(ctx, c.Keys, c.All, func(cat *catalog.Catalog) (ids []string, _ error) {
 		keys, err := cat.AccessKeys(ctx)
 		for _, k := range keys {
-			if !strings.HasPrefix(k.ID, catalog.PublicKey("")) { // the name may have gone to another bucket
+			if !catalog.IsPublicKey(k.ID) { // the name may have gone to another bucket
 				ids = append(ids, k.ID)
 			}
 		}

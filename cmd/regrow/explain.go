@@ -48,7 +48,7 @@ func (c *explainCmd) Run(ctx context.Context) error {
 }
 
 func (c *explainCmd) printObject(w io.Writer, o *explain.Object) {
-	fmt.Fprintf(w, "%s/%s: %s, ETag %s\n", o.Bucket, o.Key, units.Bytes(o.Size), o.ETag)
+	fmt.Fprintf(w, "%s/%s: %s, ETag %s\n", o.Bucket, cell(o.Key), units.Bytes(o.Size), o.ETag)
 	if len(o.Volumes) == 0 {
 		fmt.Fprintln(w, "It is empty, so the catalog has all of it.")
 		return

@@ -87,6 +87,13 @@ func (k keyInfo) state() string {
 	return "works"
 }
 
+func (k keyInfo) row() string {
+	list := func(names []string) string { return cell(kong.JoinEscaped(names, ',')) }
+	return strings.Join([]string{
+		k.AccessKey, k.state(), list(k.Read), list(k.Add), list(k.Write), list(k.Upload), k.Created.Format(time.DateOnly), cell(k.Note),
+	}, "\t")
+}
+
 type keyCreateCmd struct {
 	clusterFlags
 	Read    []string       `help:"What the key may read and list; '*' for all." placeholder:"BUCKET[/PREFIX]" sep:"none"`
@@ -200,8 +207,7 @@ func (c *keyListCmd) Run(ctx context.Context) error {
 		return c.print(map[string]any{"keys": infos}, func(w io.Writer) {
 			fmt.Fprintln(w, "KEY\tSTATE\tREAD-ONLY\tADD-ONLY\tREAD-WRITE\tUPLOAD-ONLY\tCREATED\tNOTE")
 			for _, k := range infos {
-				fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", k.AccessKey, k.state(), kong.JoinEscaped(k.Read, ','),
-					kong.JoinEscaped(k.Add, ','), kong.JoinEscaped(k.Write, ','), kong.JoinEscaped(k.Upload, ','), k.Created.Format(time.DateOnly), k.Note)
+				fmt.Fprintln(w, k.row())
 			}
 		})
 	})

@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"os/user"
-	"strconv"
 	"strings"
 	"time"
 
@@ -96,9 +95,8 @@ func (f logFlags) show(ctx context.Context, q logbook.Query, heading string, cel
 		fmt.Fprintf(w, "TIME\t%s\n", heading)
 		for _, e := range found.Entries {
 			line := []string{e.Time}
-			for _, cell := range cells(e) {
-				quoted := strconv.Quote(cmp.Or(cell, "-")) // clients chose some of them, and they go to a terminal
-				line = append(line, quoted[1:len(quoted)-1])
+			for _, text := range cells(e) {
+				line = append(line, cell(cmp.Or(text, "-")))
 			}
 			fmt.Fprintln(w, strings.Join(line, "\t"))
 		}

@@ -7,8 +7,10 @@ import (
 	"io"
 	"os"
 	"regexp"
+	"strconv"
 	"strings"
 	"text/tabwriter"
+	"unicode"
 	"unicode/utf8"
 )
 
@@ -31,6 +33,31 @@ func paragraph(w io.Writer, lead, text string) {
 // row writes one line of a table.
 func row(w io.Writer, cells ...string) { io.WriteString(w, "  "+strings.Join(cells, "\t")+"\n") }
 
+// cell escapes all in a text that a terminal would obey or hide. It is for what users have chosen, which may have tabs and line breaks too.
+func cell(text string) string { return escape(text, "") }
+
+// terminal escapes all that is written but tabs and line breaks, so that no text from the cluster moves the cursor or erases a line.
+type terminal struct{ io.Writer }
+
+func (t terminal) Write(p []byte) (int, error) {
+	_, err := io.WriteString(t.Writer, escape(string(p), "\t\n"))
+	return len(p), err
+}
+
+func escape(text, kept string) string {
+	var out strings.Builder
+	for text != "" {
+		c, size := utf8.DecodeRuneInString(text)
+		if unicode.IsGraphic(c) && c != utf8.RuneError || strings.ContainsRune(kept, c) {
+			out.WriteRune(c)
+		} else {
+			out.WriteString(strings.Trim(strconv.Quote(text[:size]), `"`))
+		}
+		text = text[size:]
+	}
+	return out.String()
+}
+
 // outputFlags chooses between printing for a person and for a program.
 type outputFlags struct {
 	JSON bool `help:"Print JSON."`
@@ -45,7 +72,7 @@ func (f outputFlags) print(result any, human func(w io.Writer)) error {
 	}
 	out := bufio.NewWriter(os.Stdout)
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	human(table)
+	human(terminal{table})
 	return errors.Join(table.Flush(), out.Flush())
 }
 

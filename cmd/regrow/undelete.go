@@ -106,7 +106,7 @@ func (c *undeleteCmd) Run(ctx context.Context) error {
 
 func printChange(c undelete.Change) {
 	if c.Error != "" {
-		fmt.Printf("%-8s  %q: %s\n", "failed", c.Key, c.Error)
+		fmt.Printf("%-8s  %q: %s\n", "failed", c.Key, cell(c.Error))
 	} else {
 		fmt.Printf("%-8s  %q\n", c.Action, c.Key)
 	}

@@ -17,8 +17,17 @@ func TestPatternsMatchAsRegularExpressionsDo(t *testing.T) {
 	for range 5000 {
 		pattern, text := draw("a", "é", "/", "*", "?"), draw("a", "é", "/", "*", "\n")
 		naive := regexp.MustCompile("(?s)^" + strings.NewReplacer("*", ".*", "?", ".").Replace(pattern) + "$")
-		if got := matches(pattern, text); got != naive.MatchString(text) {
+		if got := (&subject{text: text}).matches(pattern); got != naive.MatchString(text) {
 			t.Fatalf("%q matches %q: %v", pattern, text, got)
 		}
+	}
+}
+
+// BenchmarkTheDearestMatch has the longest key, and a session's policy that would make a matcher go back at every character.
+func BenchmarkTheDearestMatch(b *testing.B) {
+	pattern := "*" + strings.Repeat("a?", 256) + "b"
+	permits, key := Permits{{Actions: []string{"*"}, Resources: []string{pattern, pattern, pattern, pattern}}}, strings.Repeat("a", 1024)
+	for b.Loop() {
+		permits.Allow(GetObject, key, nil)
 	}
 }

@@ -11,8 +11,14 @@ import (
 )
 
 // PublicKey is the id of the access key that stands for everybody in a public bucket. Being a key, it is revoked,
-// cached, saved and restored as the others are. Nobody is told its secret.
+// cached, saved and restored as the others are. It signs nothing, since its grant is the whole bucket and only its Permits narrow that.
 func PublicKey(bucket string) string { return "public/" + bucket }
+
+// IsPublicKey says whether an id is some bucket's PublicKey.
+func IsPublicKey(id string) bool { return strings.HasPrefix(id, PublicKey("")) }
+
+// noSecret is a PublicKey's Sealed. No key of the ring opens it, and a record with no secret at all would count as revoked.
+var noSecret = []byte{0}
 
 // Publish lets anyone read a bucket's objects and nothing else, until its PublicKey is revoked or the bucket is deleted.
 func (c *Catalog) Publish(ctx context.Context, bucket string) error {
@@ -95,8 +101,7 @@ func (c *Catalog) readPublication(ctx context.Context, bucket string) (b bucketR
 func (c *Catalog) publish(ctx context.Context, bucket string, next func(*AccessKey) (_ Permits, document string)) error {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
-	k := NewAccessKey("anyone, with no signature", map[string]Access{bucket: ReadOnly})
-	k.ID = PublicKey(bucket)
+	k := &AccessKey{ID: PublicKey(bucket), Sealed: noSecret, Note: "anyone, with no signature", Grants: map[string]Access{bucket: ReadOnly}}
 	defer c.accessKeys.Remove(k.ID)
 	for key := accessSpace + k.ID; ; {
 		b, row, old, err := c.readPublication(ctx, bucket)

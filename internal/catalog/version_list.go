@@ -80,7 +80,7 @@ func (c *Catalog) olderOfSameSecond(ctx context.Context, bucket string, o *Objec
 // rank of the newest of them.
 func (c *Catalog) resume(ctx context.Context, bucket string, q Query) (start string, newest int64, _ error) {
 	all, g := versionsOf(bucket, q.After), c.groupOf(bucket, q.After)
-	if q.AfterVersion == "" {
+	if q.AfterVersion == "" || !strings.HasPrefix(q.After, q.Prefix) { // the caller may have no right to know whether that key exists
 		return all.to, 0, nil
 	}
 	if rank, ok := parsePosition(q.AfterVersion); ok {

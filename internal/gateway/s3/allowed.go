@@ -21,6 +21,9 @@ func (r *request) allowed(op *operation) bool {
 
 var publicOperations = []string{"GetObject", "HeadObject", "ListObjects", "ListObjectsV2", "HeadBucket", "GetBucketLocation"}
 
+// namingPrefixes are the settings of a bucket that may have the names of any objects in it.
+var namingPrefixes = []string{"policy", "lifecycle", "notification"}
+
 func (r *request) granted(op *operation) bool {
 	switch {
 	case op.target == onService:
@@ -31,6 +34,8 @@ func (r *request) granted(op *operation) bool {
 		return r.may(op.needs, r.query("prefix"))
 	case op.name == "HeadBucket" || op.name == "GetBucketLocation": // which tools ask before they upload
 		return r.caller.AllowsSome(r.bucket, read) || r.caller.AllowsSome(r.bucket, add)
+	case op.needs == read && slices.Contains(namingPrefixes, op.selector):
+		return r.may(read, "")
 	case op.needs == read || op.selector == "delete":
 		return r.caller.AllowsSome(r.bucket, op.needs)
 	}

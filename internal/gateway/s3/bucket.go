@@ -57,6 +57,8 @@ func (s *server) createBucket(r *request) error {
 		return err
 	} else if len(tags) > 0 && !r.ownsBucket() {
 		return errNotOwner
+	} else if named := r.named(); len(tags) > 0 && !r.permitsOn("s3:PutBucketTagging", named) && !r.permitsOn("s3:TagResource", named) {
+		return errAccessDenied
 	}
 	// The second is for its delete, which is never refused.
 	if err := cmp.Or(s.rationBytes(r, tags.Bytes()), s.ration(r, "")); err != nil {

@@ -22,6 +22,7 @@ type credential struct {
 	who        string // the key's id, by which requests are logged, billed and admitted
 	key        *catalog.AccessKey
 	permits    catalog.Permits
+	ends       time.Time // of temporary credentials; zero for a key
 }
 
 var rootKey = &catalog.AccessKey{Grants: map[string]catalog.Access{catalog.AnyBucket: catalog.ReadWrite}}
@@ -30,7 +31,9 @@ func (s *server) rootCredential() credential {
 	return credential{id: s.RootAccess, secret: s.RootSecret, who: s.RootAccess, key: rootKey}
 }
 
-func (r *request) actAs(c credential) { r.who, r.caller, r.permits = c.who, c.key, c.permits }
+func (r *request) actAs(c credential) {
+	r.who, r.caller, r.permits, r.sessionEnds = c.who, c.key, c.permits, c.ends
+}
 
 // findCredential proves nothing: a signature has still to be checked with its secret.
 func (s *server) findCredential(id, token string) (credential, error) {
@@ -38,6 +41,8 @@ func (s *server) findCredential(id, token string) (credential, error) {
 		return s.findSession(id, token)
 	} else if id == s.RootAccess {
 		return s.rootCredential(), nil
+	} else if catalog.IsPublicKey(id) { // earlier releases stored a secret with it, in plain text
+		return credential{}, s3err.GetInvalidAccessKeyIdErr(id)
 	}
 	key, err := s.Catalog.AccessKey(s.forReading(s.ctx), id)
 	if err == catalog.ErrNoSuchAccessKey { // one that has expired says so
@@ -94,6 +99,6 @@ func (s *server) findSession(id, token string) (credential, error) {
 	if _, unknown := errors.AsType[s3err.InvalidAccessKeyIdError](err); unknown {
 		return c, s3err.GetInvalidAccessKeyIdErr(id)
 	}
-	c.id, c.secret, c.permits = id, sessionSecret(c, token), held.Permits
+	c.id, c.secret, c.permits, c.ends = id, sessionSecret(c, token), held.Permits, time.Unix(held.Expires, 0)
 	return c, err
 }

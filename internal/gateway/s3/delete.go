@@ -106,11 +106,16 @@ func (d deletion) ifMatch() string {
 	return unquoted(*d.ETag)
 }
 
+// check judges the names first, since matching a policy takes longer the longer they are.
 func (d deletion) check(r *request) error {
-	switch {
+	switch err := cmp.Or(checkNames(r.bucket, d.Key), checkVersion(d.version())); {
+	case err != nil:
+		return err
 	case d.Key == "":
 		return invalidArgument("The key is empty.")
 	case !r.may(write, d.Key) || !r.permitsOn("s3:DeleteObject", objectName{r.bucket, d.Key, d.version()}):
+		return errAccessDenied
+	case d.ETag != nil && !r.mayRead(objectName{r.bucket, d.Key, d.version()}): // as for If-Match
 		return errAccessDenied
 	case d.Size != "" || d.LastModifiedTime != "":
 		return notImplemented("deletes on condition of a size or a date")
@@ -119,7 +124,7 @@ func (d deletion) check(r *request) error {
 	case d.VersionID != nil && d.version() == "": // an id that was lost must not become a plain delete
 		return errVersionID
 	}
-	return cmp.Or(checkNames(r.bucket, d.Key), checkVersion(d.version()))
+	return nil
 }
 
 func (s *server) deleteObjects(r *request) error {
@@ -205,7 +210,8 @@ func (s *server) deleteAll(r *request, keys []deletion) ([]catalog.Deletion, []e
 	var down atomic.Bool
 	bypass := make([]bool, len(keys))
 	for i, d := range keys {
-		errs[i], bypass[i] = d.check(r), r.bypassesGovernance(d.Key)
+		errs[i] = d.check(r)
+		bypass[i] = errs[i] == nil && r.bypassesGovernance(d.Key)
 	}
 	s.Catalog.InBulk(len(keys), func(i int) {
 		if errs[i] != nil {

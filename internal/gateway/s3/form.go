@@ -107,10 +107,15 @@ func (f *form) skipRest() error {
 		}
 		if err != nil {
 			return f.fault(err)
-		} else if part.FileName() != "" {
+		} else if part.FileName() != "" || strings.EqualFold(part.FormName(), "file") && !isEmpty(part) {
 			return invalidArgument("A form can bring only one file.")
 		}
 	}
+}
+
+func isEmpty(part io.Reader) bool {
+	n, _ := io.CopyN(io.Discard, part, 1) // the next part reports an error
+	return n == 0
 }
 
 // authenticateForm reads up to the file, checks the signature and the policy, and puts the fields in the place of the headers.

@@ -135,7 +135,7 @@ func (r *lifecycleRule) expiration(rule *catalog.Rule) error {
 		return positive("Days", e.Days, &rule.Days)
 	case e.Date != nil:
 		date, err := time.Parse(time.RFC3339, strings.TrimSpace(*e.Date))
-		if err != nil || date.Unix() <= 0 || !date.Equal(date.Truncate(24*time.Hour)) {
+		if err != nil || date.Unix() <= 0 || date.After(lastDate) || !date.Equal(date.Truncate(24*time.Hour)) {
 			return invalidArgument("Date must be a midnight in UTC, such as 2030-01-31T00:00:00Z.")
 		}
 		rule.Date, *e.Date = date.UnixMilli(), xmlTime(date)
@@ -259,13 +259,13 @@ func (s *server) describeExpiration(r *request, o *catalog.Object) {
 		return
 	}
 	if e := s.Catalog.ExpirationOf(r.ctx, r.bucket, o, s.Day()); e.Rule != "" {
-		r.set("x-amz-expiration", fmt.Sprintf(`expiry-date="%s", rule-id="%s"`, e.Date.UTC().Format(http.TimeFormat), url.PathEscape(e.Rule)))
+		r.set("x-amz-expiration", fmt.Sprintf(`expiry-date="%s", rule-id="%s"`, tellable(e.Date).Format(http.TimeFormat), url.PathEscape(e.Rule)))
 	}
 }
 
 func (s *server) describeAbort(r *request, u *catalog.Upload) {
 	if e := s.Catalog.AbortOf(r.ctx, u, s.Day()); e.Rule != "" {
-		r.set("x-amz-abort-date", e.Date.UTC().Format(http.TimeFormat))
+		r.set("x-amz-abort-date", tellable(e.Date).Format(http.TimeFormat))
 		r.set("x-amz-abort-rule-id", url.PathEscape(e.Rule))
 	}
 }

@@ -71,7 +71,7 @@ func (asked retention) parse(refuse refuser) (none catalog.Retention, _ error) {
 		return none, refuse("A retention needs a date with its zone, as in 2035-01-31T00:00:00Z.")
 	}
 	const roundUp = time.Millisecond - 1 // a lock is never shorter than was asked
-	return catalog.Retention{Mode: asked.Mode, Until: until.Add(roundUp).UnixMilli()}, nil
+	return catalog.Retention{Mode: asked.Mode, Until: tellable(until.Add(roundUp)).UnixMilli()}, nil
 }
 
 // headerLock reads the lock that a write asks for.
@@ -88,17 +88,19 @@ func (r *request) headerLock() (l catalog.Lock, err error) {
 	return l, nil
 }
 
-// describeProperties tells a reader with a key about a version's lock and tags.
+// describeProperties tells a reader with a key about a version's lock and tags. As in S3, a policy must allow each.
 func (r *request) describeProperties(o *catalog.Object) {
 	if !r.signed() {
 		return
 	}
-	if o.Lock.Mode != "" {
+	if o.Lock.Mode != "" && r.permitsOn("s3:GetObjectRetention", r.named()) {
 		r.set(lockModeHeader, string(o.Lock.Mode))
-		r.set(lockUntilHeader, o.Lock.Date().Format(xmlMillis))
+		r.set(lockUntilHeader, tellable(o.Lock.Date()).Format(xmlMillis))
 	}
-	r.set(legalHoldHeader, string(o.Lock.Hold))
-	if len(o.Tags) > 0 {
+	if o.Lock.Hold != "" && r.permitsOn("s3:GetObjectLegalHold", r.named()) {
+		r.set(legalHoldHeader, string(o.Lock.Hold))
+	}
+	if len(o.Tags) > 0 && r.permitsOn("s3:GetObjectTagging", r.named()) {
 		r.set("x-amz-tagging-count", strconv.Itoa(len(o.Tags)))
 	}
 }
@@ -116,7 +118,7 @@ func (s *server) getRetention(r *request) error {
 	} else if o.Lock.Mode == "" {
 		return errNoLockSetting
 	}
-	return r.writeXML("Retention", retention{o.Lock.Mode, o.Lock.Date().Format(xmlMillis)})
+	return r.writeXML("Retention", retention{o.Lock.Mode, tellable(o.Lock.Date()).Format(xmlMillis)})
 }
 
 func (s *server) putRetention(r *request) error {

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/versity/versitygw/s3err"
+	"golang.org/x/net/http/httpguts"
 
 	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
@@ -148,6 +149,11 @@ func (s *server) open(ctx context.Context, n objectName, choose chooser, accepte
 func (r *request) chooser() (chooser, error) {
 	conditions, byteRange, ifRange := r.preconditions(""), r.header("Range"), r.header("If-Range")
 	version := r.named().version
+	for _, f := range contentHeaders(new(catalog.Headers)) {
+		if !httpguts.ValidHeaderFieldValue(r.query(f.override)) {
+			return nil, invalidArgument("%s has a control character, which no header can hold.", f.override)
+		}
+	}
 	var part int
 	if r.query("partNumber") != "" {
 		var err error
@@ -244,7 +250,7 @@ func (r *request) describe(o *catalog.Object, sp span) {
 		r.set(f.name, cmp.Or(r.query(f.override), *f.value))
 	}
 	for name, value := range h.User {
-		r.response.Header.Set("x-amz-meta-"+name, value)
+		r.response.Header.Set("x-amz-meta-"+name, headerValue(value))
 	}
 	r.describeProperties(o)
 	if r.query("partNumber") != "" && len(o.Parts) > 0 {

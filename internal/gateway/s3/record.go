@@ -26,10 +26,12 @@ func (s *server) record(r *request, id, result string, took time.Duration) {
 	}
 	if r.response.IsBodyStream() {
 		e.Bytes = int64(r.response.Header.ContentLength())
+	} else if r.form != nil {
+		e.Bytes = r.form.size
 	}
 	var changes, others []logbook.Entry
 	add := func(e logbook.Entry) {
-		if r.began && mayHaveApplied(e.Status) {
+		if r.began && mayHaveApplied(e) {
 			changes = append(changes, e)
 		} else {
 			others = append(others, e)
@@ -50,7 +52,7 @@ func (s *server) record(r *request, id, result string, took time.Duration) {
 }
 
 // mayHaveApplied is false for a refusal. Those cost nothing to provoke, and must not push out the record of a change.
-func mayHaveApplied(status int) bool {
-	return status < 300 || status == errClientGone.HTTPStatusCode ||
-		status == http.StatusInternalServerError || status == http.StatusServiceUnavailable
+func mayHaveApplied(e logbook.Entry) bool {
+	return e.Result == succeeded || e.Status == errClientGone.HTTPStatusCode ||
+		e.Status == http.StatusInternalServerError || e.Status == http.StatusServiceUnavailable
 }

@@ -53,3 +53,17 @@ func TestEveryRequestIsRecordedBeforeItsAnswer(t *testing.T) {
 	f.answers(anyone, 403, logbook.Gap+" /k")
 	want("reads ROOT PutObject images copy 412 PreconditionFailed", "reads Other images k 403 AccessDenied")
 }
+
+func TestAFormThatRedirectsIsRecordedAsAChange(t *testing.T) {
+	lines := make(chan string, 1)
+	f := start(t, func(o *Options) {
+		o.Record = func(kind logbook.Kind, e ...logbook.Entry) {
+			lines <- fmt.Sprint(kind, " ", e[0].Status, " ", e[0].Bytes)
+		}
+	})
+	next := "http://" + f.addr + "/healthz" // which is not recorded
+	f.send(f.form(signedFields(root, time.Hour, `{"key": "k"}, {"success_action_redirect": "`+next+`"}`, "key", "k", "success_action_redirect", next), []byte("five!")))
+	if got := <-lines; got != "changes 303 5" {
+		t.Errorf("it is recorded as %q", got)
+	}
+}

@@ -20,6 +20,7 @@ import (
 	"github.com/valyala/fasthttp"
 	"github.com/versity/versitygw/s3api/utils"
 	"github.com/versity/versitygw/s3err"
+	"golang.org/x/net/http/httpguts"
 
 	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/bill"
@@ -53,6 +54,7 @@ type request struct {
 	bucket, key string
 	caller      *catalog.AccessKey // the parent, if the credentials are temporary
 	permits     catalog.Permits    // which narrow its grants
+	sessionEnds time.Time          // zero unless they are temporary
 	form        *form              // once its signature has been checked
 	stream      io.Reader          // under body
 	body        payload
@@ -188,7 +190,9 @@ func (s *server) answer(r *request) (err error) {
 			return err
 		}
 	}
-	if !r.allowed(op) {
+	if n := len(r.query("prefix")); r.permits != nil && n > maxKeyBytes+len("/") { // before a policy is matched against it
+		return s3err.GetKeyTooLongErr(int64(n), maxKeyBytes)
+	} else if !r.allowed(op) {
 		return errAccessDenied
 	}
 	defer r.conn.stopWatching()
@@ -233,9 +237,11 @@ func (s *server) answer(r *request) (err error) {
 	return r.checkForetold()
 }
 
-// stillWanted asks for the key again, since a body may take days, and a revocation must not wait for it.
+// stillWanted asks for the key again, since a body may take days, and neither a revocation nor a session's end must wait for it.
 func (s *server) stillWanted(r *request) error {
-	if r.caller != rootKey {
+	if !r.sessionEnds.IsZero() && !s.Catalog.Now().Before(r.sessionEnds) {
+		return errExpiredToken
+	} else if r.caller != rootKey {
 		if _, err := s.Catalog.AccessKey(s.ctx, r.caller.ID); err != nil {
 			return err
 		}
@@ -353,8 +359,21 @@ func parseCount(name, text string, most int) (int, error) {
 // set adds a header to the answer, unless its value is empty.
 func (r *request) set(name, value string) {
 	if value != "" {
-		r.response.Header.Set(name, value)
+		r.response.Header.Set(name, headerValue(value))
 	}
+}
+
+// headerValue puts spaces in the place of control characters, for which clients refuse a whole answer. A stored value may have some.
+func headerValue(text string) string {
+	if httpguts.ValidHeaderFieldValue(text) {
+		return text
+	}
+	return strings.Map(func(c rune) rune {
+		if c == 0x7f {
+			return ' '
+		}
+		return max(c, ' ')
+	}, text)
 }
 
 func (r *request) noContent() error {

@@ -1,10 +1,12 @@
 package s3
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
+	"encoding/json"
 	"encoding/xml"
 	"fmt"
 	"io"
@@ -26,7 +28,7 @@ import (
 
 const (
 	maxSTSBytes           = 16 << 10
-	maxSessionPolicyBytes = 2048 // as in STS, and without white space. The token goes with every request
+	maxSessionPolicyBytes = 2048 // as in STS, and without the white space around JSON's values. The token goes with every request
 	defaultSession        = time.Hour
 	longestSession        = 12 * time.Hour
 	stsSpace              = "https://sts.amazonaws.com/doc/2011-06-15/"
@@ -129,11 +131,11 @@ func parseAssumeRole(body string) (lasts time.Duration, permits catalog.Permits,
 	if !asked.Has("Policy") {
 		return lasts, nil, nil
 	}
-	policy := asked.Get("Policy")
-	if size := len(strings.Join(strings.Fields(policy), "")); size > maxSessionPolicyBytes {
-		return 0, nil, refusal(http.StatusBadRequest, "PackedPolicyTooLarge", "The policy has %d bytes, and may have %d.", size, maxSessionPolicyBytes)
+	policy, packed := []byte(asked.Get("Policy")), new(bytes.Buffer)
+	if json.Compact(packed, policy) == nil && packed.Len() > maxSessionPolicyBytes { // the parser words any error
+		return 0, nil, refusal(http.StatusBadRequest, "PackedPolicyTooLarge", "The policy has %d bytes, and may have %d.", packed.Len(), maxSessionPolicyBytes)
 	}
-	permits, err = parseSessionPolicy([]byte(policy))
+	permits, err = parseSessionPolicy(policy)
 	return lasts, permits, err
 }
 

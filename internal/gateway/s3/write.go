@@ -252,8 +252,8 @@ func (r *request) objectHeaders() (h catalog.Headers, err error) {
 		if size > maxMetadataBytes {
 			return h, s3err.GetMetadataTooLargeErr(size, maxMetadataBytes)
 		}
-		if !utf8.ValidString(*f.value) {
-			return h, invalidArgument("%s is not UTF-8.", f.name)
+		if !utf8.ValidString(*f.value) || !httpguts.ValidHeaderFieldValue(*f.value) { // a link's parameter has passed no parser of headers
+			return h, invalidArgument("%s must be in UTF-8, with no control characters.", f.name)
 		}
 	}
 	// aws-chunked describes the request, not the object.
@@ -389,6 +389,10 @@ func (s *server) copyOnce(r *request, from objectName, keep kept, checksum claim
 		p.Headers = was.Headers.Own()
 	}
 	if keep.tags {
+		if len(was.Tags) > 0 && !(r.permitsOn("s3:GetObjectTagging", from) && r.permitsOn("s3:PutObjectTagging", r.named())) {
+			return nil, refusal(http.StatusForbidden, "AccessDenied", "The source has tags, and to copy those the policy must allow "+
+				"s3:GetObjectTagging and s3:PutObjectTagging. With x-amz-tagging-directive: REPLACE they are left out.")
+		}
 		p.Tags = was.Tags
 	}
 	checksum.algorithm = cmp.Or(checksum.algorithm, was.Checksum.Algorithm)

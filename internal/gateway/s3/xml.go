@@ -94,8 +94,19 @@ func (r *request) writeXML(root string, document any) error {
 	return errors.Join(e.EncodeElement(document, xml.StartElement{Name: name}), e.Close())
 }
 
+// lastDate is the last that a year of four digits can say. Clients fail on an answer with a later one.
+var lastDate = time.Date(9999, time.December, 31, 23, 59, 59, 999e6, time.UTC)
+
+// tellable gives a date in UTC, and no later than lastDate.
+func tellable(t time.Time) time.Time {
+	if t.After(lastDate) {
+		return lastDate
+	}
+	return t.UTC()
+}
+
 // xmlTime keeps whole seconds only, so that listings agree with Last-Modified.
-func xmlTime(t time.Time) string { return t.UTC().Truncate(time.Second).Format(xmlMillis) }
+func xmlTime(t time.Time) string { return tellable(t).Truncate(time.Second).Format(xmlMillis) }
 
 const (
 	xmlMillis = "2006-01-02T15:04:05.000Z"
