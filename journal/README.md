@@ -572,6 +572,13 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [only-server-vetoes-removal](bug-only-server-vetoes-removal.md) | fixed | A thief who had a site's only healer or gateway could keep it from being removed, by forging the map's stamp. |
 | [trailer-drops-presigned-pins](bug-trailer-drops-presigned-pins.md) | fixed | An unsigned header turned off the checksum and metadata that a presigned URL had pinned. |
 | [comma-widens-a-key](bug-comma-widens-a-key.md) | fixed | A comma in a grant's prefix silently made a second grant. |
+| [public-row-signs](bug-public-row-signs.md) | fixed | A ledger's disk opened a whole bucket that had one public prefix. |
+| [policy-burns-processor](bug-policy-burns-processor.md) | fixed | One batch delete took a gateway's core for 25 s. |
+| [narrow-key-learns-too-much](bug-narrow-key-learns-too-much.md) | fixed | A narrow key or session learned of things outside its grant. |
+| [upload-outlasts-session](bug-upload-outlasts-session.md) | fixed | An upload outlasted its temporary credentials. |
+| [stored-value-breaks-clients](bug-stored-value-breaks-clients.md) | fixed | A stored date or header made an object unreadable to clients. |
+| [policy-writes-to-terminal](bug-policy-writes-to-terminal.md) | fixed | A bucket's policy could erase and forge rows of `regrow key list`. |
+| [redirected-form-is-no-change](bug-redirected-form-is-no-change.md) | fixed | An upload by a form that redirects was logged as a read. |
 | [one-failed-call-breaks-a-read](bug-one-failed-call-breaks-a-read.md) | fixed | With no margin left, one failed call to a live node broke a read off. |
 | [one-key-fills-the-catalog](bug-one-key-fills-the-catalog.md) | fixed | One S3 key could fill the catalog for everybody. |
 | [continue-before-the-signature](bug-continue-before-the-signature.md) | fixed | A gateway asked for a body before it checked the signature. |
