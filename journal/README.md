@@ -671,7 +671,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [parts-starve-an-abort](bug-parts-starve-an-abort.md) | fixed | Parts that kept arriving starved an abort or a completion. |
 | [ledger-restart-fails-a-put](bug-ledger-restart-fails-a-put.md) | fixed | A ledger's restart could fail a PUT of a key that others were overwriting. |
 | [one-part-sent-by-many-starves](bug-one-part-sent-by-many-starves.md) | fixed | Clients that kept sending the same part could get 503 from a sound cluster. |
-| [old-gateways-parts-starve-an-abort](bug-old-gateways-parts-starve-an-abort.md) | open | During an upgrade, parts through an old gateway can starve an abort. |
+| [old-gateways-parts-starve-an-abort](bug-old-gateways-parts-starve-an-abort.md) | fixed | During an upgrade, parts through an old gateway can starve an abort. |
 | [parts-starve-a-bucket-delete](bug-parts-starve-a-bucket-delete.md) | fixed | Parts and deletes of absent keys starved the delete of an empty bucket. |
 | [settings-starve-changes](bug-settings-starve-changes.md) | fixed | Settings that kept arriving starved a bucket's other changes. |
 | [far-settings-starve-a-hot-key](bug-far-settings-starve-a-hot-key.md) | open | Between far sites, settings that differ still can. |
@@ -822,7 +822,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [failing-checkpoints-pile-up](bug-failing-checkpoints-pile-up.md) | fixed | A ledger whose checkpoints kept failing kept the job, and piled pieces up. |
 | [segment-name-used-twice](bug-segment-name-used-twice.md) | fixed | Tries of one segment could give one name to two files. |
 | [failed-frees-of-log-pass](bug-failed-frees-of-log-pass.md) | fixed | Files of the log that the nodes failed to free raised no warning. |
-| [unfinished-upgrade-lacks-fixes](bug-unfinished-upgrade-lacks-fixes.md) | open | Some fixes hold only once an upgrade is finished. |
+| [unfinished-upgrade-lacks-fixes](bug-unfinished-upgrade-lacks-fixes.md) | fixed | Some fixes hold only once an upgrade is finished. |
 | [late-ledger-fails-its-sites-changes](bug-late-ledger-fails-its-sites-changes.md) | open | A ledger that answers half a second late fails some changes in its site. |
 | [late-site-slows-all-writes](bug-late-site-slows-all-writes.md) | open | A site that answers late slows writes in every site. |
 | [cut-link-holds-a-write](bug-cut-link-holds-a-write.md) | open | A cut link holds a write for 5 s. |

@@ -11,7 +11,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/ops/admin"
-	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
@@ -70,8 +69,6 @@ func (c *certsRenewCmd) Run(ctx context.Context) error {
 			fmt.Fprintf(w, "Issued %d certificates, good until %s.\n", len(issued), issued[0].Expires.Format(time.DateOnly))
 		}
 		switch {
-		case cluster.Edition.ClusterFormat() < release.ThirdFormat:
-			fmt.Fprintln(w, "Until `regrow upgrade finish`, processes cannot fetch them. Copy each new pki/identity/NAME to its machine.")
 		case len(waiting) > 0:
 			fmt.Fprintf(w, "%d have not taken theirs: %s. One that is down will when it starts, unless its own has run out. "+
 				"For any other, read its log, or copy its pki/identity/NAME to its machine.\n", len(waiting), report.Some(waiting))

@@ -12,7 +12,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/ops/admin"
-	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
@@ -104,13 +103,12 @@ func (f clusterFlags) syncKeyRing(ctx context.Context, change func(keyring.Ring)
 	if err != nil {
 		return err
 	}
-	upgraded := cluster.Cluster().Edition.ClusterFormat() >= release.ThirdFormat
 	newest, _ := s.Newest()
 	var keys []ringKeyInfo
 	for _, e := range s.Entries {
 		keys = append(keys, ringKeyInfo{
 			ID: e.ID, Added: time.Unix(e.Added, 0).UTC(), Drawn: e.Drawn(), Trusted: !e.Distrusted,
-			Writing: upgraded && e.ID == newest.ID, Sites: append([]string{}, s.SitesWith(cluster.Cluster(), e.ID)...),
+			Writing: e.ID == newest.ID, Sites: append([]string{}, s.SitesWith(cluster.Cluster(), e.ID)...),
 		})
 	}
 	file := pki.KeyRingFile(f.keys())
@@ -125,9 +123,6 @@ func (f clusterFlags) syncKeyRing(ctx context.Context, change func(keyring.Ring)
 		}
 		if len(s.Silent) > 0 {
 			fmt.Fprintf(w, "\nThe gateways %s did not answer. They fetch the ring from the others when they are back.\n", report.Some(s.Silent))
-		}
-		if !upgraded {
-			fmt.Fprintln(w, "\nUntil `regrow upgrade finish`, new data is not encrypted, and its MACs follow from the first S3 key.")
 		}
 		fmt.Fprintf(w, "\nKeep a copy of %s outside the cluster.\n", file)
 	})

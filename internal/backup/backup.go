@@ -4,7 +4,7 @@
 // (8 bytes, big-endian). A section is gzip of CBOR values.
 //
 // The catalog is a copy of the files that the ledgers keep on the nodes: their last checkpoint, and the segments after it. So it has
-// every row, whatever a later release adds. Until a cluster has format 3 it is instead a section for each catalog group, with the
+// every row, whatever a later release adds. A backup from before cluster format 3 has instead a section for each catalog group, with the
 // stripes that had been released, the entries, and an end mark. The rest of the rows are made up when that is loaded.
 package backup
 
@@ -19,13 +19,10 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/base/atomicfile"
 	"github.com/regrow-archive/regrow/internal/catalog"
-	"github.com/regrow-archive/regrow/internal/cluster/lineage"
-	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/clustermap"
 	"github.com/regrow-archive/regrow/internal/control/clock"
 	"github.com/regrow-archive/regrow/internal/ledger/archive"
-	"github.com/regrow-archive/regrow/internal/release"
 )
 
 // Source is the cluster that a backup is taken of.
@@ -35,8 +32,6 @@ type Source struct {
 	Catalog *catalog.Catalog
 	Clock   *clock.Clock
 	Archive func() (*archive.Archive, error)
-
-	RootSecret RootSecret
 }
 
 // Saved says what a backup holds.
@@ -66,9 +61,6 @@ func Take(ctx context.Context, c Source, path string, progress func(step string,
 	}
 	h.Map, h.Disks = m.Saved(), DisksOf(m)
 	saved := &Saved{Began: began, Volumes: len(m.Volumes)}
-	if c.File.Edition.ClusterFormat() < release.ThirdFormat {
-		return saved, c.takeEntries(ctx, path, h, saved, func(objects int) { progress("saving the catalog", objects) })
-	}
 	from, err := c.Archive()
 	if err != nil {
 		return nil, err
@@ -102,65 +94,6 @@ func (c Source) count(ctx context.Context, saved *Saved) error {
 	saved.Buckets, saved.AccessKeys = len(buckets), len(keys)
 	saved.Uploads, err = c.Catalog.OpenUploads(ctx)
 	return err
-}
-
-// takeEntries writes the backup that 0.2.1 can read.
-func (c Source) takeEntries(ctx context.Context, path string, h *Header, saved *Saved, progress func(objects int)) (err error) {
-	h.Nonces = lineage.Nonces{lineage.NewNonce(), lineage.NewNonce()} // which no node has
-	if h.Buckets, err = c.Catalog.Buckets(ctx); err != nil {
-		return err
-	}
-	if c.File.Edition.ClusterFormat() >= release.SecondFormat {
-		if h.Settings, err = c.Catalog.MapSettings(ctx); err != nil {
-			return err
-		}
-	}
-	keys, err := c.Catalog.AccessKeys(ctx)
-	if err == nil {
-		err = h.encryptKeys(keys, c.RootSecret)
-	}
-	if err != nil {
-		return err
-	}
-	saved.Buckets, saved.AccessKeys = len(h.Buckets), len(keys)
-	return atomicfile.Stream(path, 0o600, func(w io.Writer) error {
-		return write(w, h, func(g stripe.Group, add func(Item) error) error {
-			group := c.Catalog.Contents(g)
-			// The log comes first. A stripe released later may hold an object that the export misses.
-			if err := group.Released(ctx, func(refs []stripe.Ref) error { return add(Item{Released: refs}) }); err != nil {
-				return err
-			}
-			err := group.Export(ctx, func(e catalog.Entry) error {
-				i := Item{Entry: &e}
-				if e.Object != nil {
-					saved.Objects++
-				} else {
-					saved.Uploads++
-				}
-				progress(saved.Objects)
-				return add(i)
-			})
-			if err == nil && int(g) == h.Groups-1 {
-				h.Ended, err = endedOf(ctx, c.Catalog, h.Buckets)
-			}
-			return err
-		})
-	})
-}
-
-// endedOf names those of some buckets that have been deleted by now.
-func endedOf(ctx context.Context, c *catalog.Catalog, buckets []catalog.Bucket) (ended []string, _ error) {
-	now, err := c.Buckets(ctx)
-	created := make(map[string]time.Time, len(now))
-	for _, b := range now {
-		created[b.Name] = b.Created
-	}
-	for _, b := range buckets {
-		if !created[b.Name].Equal(b.Created) {
-			ended = append(ended, b.Name)
-		}
-	}
-	return ended, err
 }
 
 // DisksOf gives the disk on which each node was last found to have all that it should.

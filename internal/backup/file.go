@@ -23,7 +23,7 @@ import (
 
 const (
 	magic  = "regrow backup 5\n"
-	magic4 = "regrow backup 4\n" // lists entries, and is written until the cluster has format 3
+	magic4 = "regrow backup 4\n" // lists entries, and was written before cluster format 3
 	magic3 = "regrow backup 3\n" // of 0.1.0 and 0.1.1, which differs from that only in the header's map
 )
 
@@ -90,22 +90,6 @@ func (w *countingWriter) finish(h *Header) error {
 	start := w.n
 	err := w.section(func(e *cbor.Encoder) error { return e.Encode(h) })
 	return errors.Join(err, binary.Write(w, binary.BigEndian, start), w.Flush())
-}
-
-// write frames the items that fill passes to add, for each of the header's groups.
-func write(w io.Writer, h *Header, fill func(_ stripe.Group, add func(Item) error) error) error {
-	out := newCountingWriter(w, magic4)
-	h.Sections = []int64{out.n}
-	for g := range stripe.Group(h.Groups) {
-		err := out.section(func(items *cbor.Encoder) error {
-			return errors.Join(fill(g, func(i Item) error { return items.Encode(i) }), items.Encode(Item{End: true}))
-		})
-		if err != nil {
-			return err
-		}
-		h.Sections = append(h.Sections, out.n)
-	}
-	return out.finish(h)
 }
 
 var errDamaged = errors.New("the backup is damaged or cut short")

@@ -2,9 +2,13 @@ package backup
 
 import (
 	"bytes"
+	"errors"
+	"io"
 	"reflect"
 	"testing"
 	"time"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/catalog"
@@ -88,4 +92,20 @@ func FuzzBackup(f *testing.F) {
 			}
 		}
 	})
+}
+
+// write frames the items that fill passes to add, for each of the header's groups.
+func write(w io.Writer, h *Header, fill func(_ stripe.Group, add func(Item) error) error) error {
+	out := newCountingWriter(w, magic4)
+	h.Sections = []int64{out.n}
+	for g := range stripe.Group(h.Groups) {
+		err := out.section(func(items *cbor.Encoder) error {
+			return errors.Join(fill(g, func(i Item) error { return items.Encode(i) }), items.Encode(Item{End: true}))
+		})
+		if err != nil {
+			return err
+		}
+		h.Sections = append(h.Sections, out.n)
+	}
+	return out.finish(h)
 }

@@ -6,8 +6,6 @@ import (
 	"crypto/hkdf"
 	"crypto/sha256"
 	"errors"
-
-	"github.com/regrow-archive/regrow/internal/catalog"
 )
 
 // ErrOtherRootKey means that a backup's S3 keys cannot be decrypted. All else in it can be read.
@@ -31,19 +29,6 @@ func (read RootSecret) cipher() (cipher.AEAD, error) {
 		return nil, err
 	}
 	return cipher.NewGCMWithRandomNonce(block)
-}
-
-func (h *Header) encryptKeys(keys []*catalog.AccessKey, rootSecret RootSecret) error {
-	if len(keys) == 0 {
-		return nil
-	}
-	aead, err := rootSecret.cipher()
-	if err != nil {
-		return err
-	}
-	plain, err := Encoding.Marshal(keys)
-	h.EncryptedKeys = aead.Seal(nil, nil, plain, nil)
-	return err
 }
 
 // DecryptKeys sets AccessKeys.

@@ -20,3 +20,16 @@ func TestOnlyItsOwnRootKeyOpensABackupsKeys(t *testing.T) {
 		t.Errorf("its own gives %v, %v", h.AccessKeys, err)
 	}
 }
+
+func (h *Header) encryptKeys(keys []*catalog.AccessKey, rootSecret RootSecret) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	aead, err := rootSecret.cipher()
+	if err != nil {
+		return err
+	}
+	plain, err := Encoding.Marshal(keys)
+	h.EncryptedKeys = aead.Seal(nil, nil, plain, nil)
+	return err
+}

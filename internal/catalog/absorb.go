@@ -8,8 +8,6 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
-
-	"github.com/regrow-archive/regrow/internal/release"
 )
 
 // A PUT is blind if it asks nothing of the version that it replaces. One that loses a race to another blind PUT can be absorbed:
@@ -27,8 +25,7 @@ const hotFor = 2 * time.Second
 // absorbs says whether a PUT is blind, and would leave only its record.
 func (c *Catalog) absorbs(b bucketRecord, cond Condition) bool {
 	cond.BypassGovernance = false
-	return cond == Condition{} && cond.mayReplace(b) == nil && b.Versioning == Unversioned && b.Notifications == "" &&
-		c.clusterFormat() >= release.ThirdFormat // before which an absorbed write cannot tell its receipt from a restore's
+	return cond == Condition{} && cond.mayReplace(b) == nil && b.Versioning == Unversioned && b.Notifications == ""
 }
 
 // beginning asks a quorum for a revision with every change that anyone has been shown so far. That takes a round trip between sites,

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"maps"
-	"slices"
 	"strings"
 	"time"
 
@@ -82,11 +81,6 @@ func NewAccessKey(note string, grants map[string]Access) *AccessKey {
 func (c *Catalog) CreateAccessKey(ctx context.Context, k *AccessKey) error {
 	if err := k.checkGrants(); err != nil {
 		return err
-	}
-	if !k.Expires.IsZero() || slices.Contains(slices.Collect(maps.Values(k.Grants)), UploadOnly) {
-		if err := c.Upgraded(); err != nil {
-			return err
-		}
 	}
 	c.date(&k.Created)
 	_, err := c.home().write(ctx, txn{

@@ -25,7 +25,7 @@ type Accounting struct {
 }
 
 // Account takes a step of a pass. It gives a run of each stripe that it has found unaccounted, and that may hide a lost object.
-// The first pass begins the marks for keys, so no gateway of 0.2.0 may be left. Any number of passes may run at once.
+// The first pass begins the marks for keys. Any number of passes may run at once.
 func (c *Catalog) Account(ctx context.Context, at Accounting) (next Accounting, short []stripe.Extent, done bool, err error) {
 	if int(at.Group) >= len(c.groups) {
 		at = Accounting{}

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -60,7 +59,7 @@ const amendTries = 8
 func (c *Catalog) amend(
 	ctx context.Context, n Name, event EventType, edit func(bucketRecord, *Object) error, also ...clientv3.Op,
 ) (amended *Object, _ error) {
-	if err := cmp.Or(c.requireThirdFormat(), checkVersionID(n.Version)); err != nil {
+	if err := checkVersionID(n.Version); err != nil {
 		return nil, err
 	}
 	o := c.Peek(ctx, n.Bucket, n.Key) // a right guess saves a round trip

@@ -87,7 +87,6 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/etcd/ledgerapi"
-	"github.com/regrow-archive/regrow/internal/release"
 )
 
 // Catalog is safe for concurrent use. No call waits more than about five seconds for a group that
@@ -108,15 +107,12 @@ type Catalog struct {
 	full         func(stripe.Group) bool     // optional
 	scarcity     func() int64                // optional
 
-	clusterFormat func() release.Format // see WithFormat
-
 	stranded func([]stripe.Extent) map[stripe.ID]bool // optional: see WithStranded
 }
 
 // New returns the catalog kept in these groups. Each KV must be a ledgerapi.KV, and their number and order must never change.
 func New(groups []*clientv3.Client) *Catalog {
 	c := &Catalog{now: time.Now, draw: rand.Uint64, bulk: make(chan struct{}, bulkAtOnce)}
-	c.clusterFormat = func() release.Format { return release.ThirdFormat }
 	for i, store := range groups {
 		stamp := encode(stampRecord{Group: i, Of: len(groups)})
 		ledger := store.KV.(ledgerapi.KV)
@@ -135,18 +131,8 @@ func New(groups []*clientv3.Client) *Catalog {
 	return c
 }
 
-// WithFormat gives the same catalog, whose commits store nothing of a later format than the cluster's.
-func (c *Catalog) WithFormat(of func() release.Format) *Catalog {
-	limited := *c
-	limited.clusterFormat = of
-	return &limited
-}
-
 // Now is the time by which the catalog dates things.
 func (c *Catalog) Now() time.Time { return c.now() }
-
-// Upgraded is ErrUpgrading while a gateway may run that knows only an earlier format.
-func (c *Catalog) Upgraded() error { return c.requireThirdFormat() }
 
 // Group is the group that must own the stripes of this key, and of its multipart uploads.
 func (c *Catalog) Group(bucket, key string) stripe.Group {

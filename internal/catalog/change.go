@@ -10,7 +10,6 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/etcd/access"
-	"github.com/regrow-archive/regrow/internal/release"
 )
 
 // change is one write on behalf of a client, to be applied at most once.
@@ -308,7 +307,7 @@ func (c *Catalog) prepare(ctx context.Context, ch *change, seen snapshot) (txn, 
 		unchanged(blobKey(markSpace, ch.blob), seen.first(seenTombstone)),
 		unchanged(copySpace+ch.bucket, seen.first(seenBucket)))
 	receipt := ch.owner
-	receipt.Committed = len(ch.extents) > 0 && c.clusterFormat() >= release.ThirdFormat
+	receipt.Committed = len(ch.extents) > 0
 	done := append(ch.putReceipt(encode(receipt)), floors.then...)
 	t.when = append(t.when, allowed...)
 	t.then = slices.Concat(t.then, done, c.occupy(ch.owner.Bucket, ch.extents, t.then))

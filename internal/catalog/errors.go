@@ -32,7 +32,6 @@ var (
 	ErrNoLocking        = errors.New("the bucket does not have Object Lock")
 	ErrLockedVersioning = errors.New("a bucket with Object Lock cannot suspend its versioning")
 	ErrPastDate         = errors.New("the date until which to retain the version must be in the future")
-	ErrUpgrading        = errors.New("this is new in 0.3.0, and is offered once the operator has run `regrow upgrade finish`")
 )
 
 var (

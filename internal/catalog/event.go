@@ -73,9 +73,7 @@ func (b bucketRecord) notifications() ([]Notification, error) {
 func (c *Catalog) SetNotifications(ctx context.Context, name string, rules []Notification) error {
 	var encoded string
 	if len(rules) > 0 {
-		if err := c.requireThirdFormat(); err != nil {
-			return err
-		} else if encoded = encode(rules); len(rules) > mostNotifications || len(encoded) > mostNotificationBytes {
+		if encoded = encode(rules); len(rules) > mostNotifications || len(encoded) > mostNotificationBytes {
 			return fmt.Errorf("%w: a bucket may have %d rules for events, of %d bytes in all", ErrInvalid, mostNotifications, mostNotificationBytes)
 		}
 	}

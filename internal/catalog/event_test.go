@@ -7,8 +7,6 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
-	"github.com/regrow-archive/regrow/internal/release"
 )
 
 var (
@@ -74,8 +72,6 @@ func TestAChangeThatIsSentTwiceOrOvertakenByARuleLeavesOneEvent(t *testing.T) {
 	}
 	w.must(w.Delete(ctx, bucket, "in/a.tif", Condition{}))
 	w.wantEvents("ObjectCreated:Put in/a.tif@", "ObjectCreated:Put in/b.tif@")
-	old := w.WithFormat(func() release.Format { return release.SecondFormat })
-	w.want(old.SetNotifications(ctx, bucket, []Notification{filtered}), ErrUpgrading)
 }
 
 func TestDroppedEventsLeaveAGapThatCoversThem(t *testing.T) {

@@ -69,7 +69,7 @@ func (rules Rules) allowedIn(b bucketRecord) error {
 func (c *Catalog) SetLifecycle(ctx context.Context, name string, config LifecycleConfiguration) error {
 	row, ref := clientv3.OpDelete(lifecycleSpace+name), lifecycleRef{}
 	if len(config.Rules) > 0 {
-		if err := cmp.Or(c.requireThirdFormat(), c.room(c.home().id)); err != nil {
+		if err := c.room(c.home().id); err != nil {
 			return err
 		}
 		value := encode(config)

@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"time"
-
-	"github.com/regrow-archive/regrow/internal/release"
 )
 
 // Object Lock keeps a version from being removed. The lock is in the version's own record, which every removal compares,
@@ -154,12 +152,4 @@ func (c *Catalog) SetLegalHold(ctx context.Context, n Name, hold LegalHold) (*Ob
 		o.Lock.Hold, o.Lock.AfterLoss = hold, b.Locking.Loss
 		return err
 	})
-}
-
-// requireThirdFormat refuses what an earlier gateway would ignore, or drop from a record.
-func (c *Catalog) requireThirdFormat() error {
-	if c.clusterFormat() < release.ThirdFormat {
-		return ErrUpgrading
-	}
-	return nil
 }

@@ -11,7 +11,6 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/release"
 )
 
 func startLocked(t testing.TB, term Term) *world {
@@ -216,18 +215,11 @@ func TestTagsWithoutAnIDGoToTheVersionThatIsCurrent(t *testing.T) {
 	}
 }
 
-func TestLocksAndTagsWaitForTheThirdFormat(t *testing.T) {
+func TestALabelWithoutTagsOrALockHasOnlyItsHeaders(t *testing.T) {
 	t.Parallel()
 	w := startVersioned(t, 1)
-	n, old, tags := named(w.put(key, "")), w.WithFormat(func() release.Format { return release.SecondFormat }), Tags{{Key: "k"}}
-	a, err := old.Admit(ctx, bucket, key, Condition{})
+	a, err := w.Admit(ctx, bucket, key, Condition{})
 	w.must(err)
-	for _, err := range []error{
-		old.SetLocking(ctx, bucket, Term{}), old.CreateBucketWith(ctx, "new", NewBucket{Locked: true}), old.SetBucketTags(ctx, bucket, tags),
-		failure(old.SetTags(ctx, n, tags)), a.Allows(ctx, Properties{Tags: tags}), a.Allows(ctx, Properties{Lock: Lock{Hold: HoldOn}}),
-	} {
-		w.want(err, ErrUpgrading)
-	}
 	if h := (Headers{ContentType: "a/b"}); string(a.Meta(Properties{Headers: h}).Encode()) != encode(h) {
 		t.Error("a label without tags or a lock is not what it was")
 	}

@@ -32,8 +32,8 @@ const mostLockedNames = 2000
 
 // mayEnableLocking is given the record of a name, which may have no bucket.
 func (c *Catalog) mayEnableLocking(ctx context.Context, b bucketRecord) error {
-	if err := c.requireThirdFormat(); err != nil || b.EverLocked {
-		return err
+	if b.EverLocked {
+		return nil
 	}
 	protected, err := c.WriteOnce(ctx)
 	if err == nil && len(protected) >= mostLockedNames {

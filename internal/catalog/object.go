@@ -107,14 +107,13 @@ func (c *Catalog) Admit(ctx context.Context, bucket, key string, cond Condition)
 // Allows refuses properties that the commit would refuse. Like Admit it asks a quorum before it says no.
 func (a *Admission) Allows(ctx context.Context, p Properties) error {
 	if p.Lock != (Lock{}) && !a.locking.Enabled {
-		if err := a.c.requireThirdFormat(); err != nil {
-			return err
-		} else if a.locking, err = a.c.Locking(ctx, a.bucket); !a.locking.Enabled {
+		var err error
+		if a.locking, err = a.c.Locking(ctx, a.bucket); !a.locking.Enabled {
 			return cmp.Or(err, ErrNoLocking)
 		}
 		a.foresee(Enabled)
 	}
-	return cmp.Or(a.c.MayTag(p.Tags), a.c.CheckRetention(p.Lock.Retention))
+	return a.c.CheckRetention(p.Lock.Retention)
 }
 
 // confirmRefusal trusts a local read to say yes, but not to say no.

@@ -8,7 +8,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/release"
 )
 
 // PutPart adds a part, or replaces the one that it has seen, so that a try which is held up undoes no later one. Clients that
@@ -43,14 +42,11 @@ func (c *Catalog) PutPart(ctx context.Context, u *Upload, p *Part) error {
 		}
 		t.when = []clientv3.Cmp{unchanged(u.key(), seen.first(upload))}
 		t.then = append(g.putListed(key, encodePart(p)), releasePart(old)...)
-		inRounds := c.clusterFormat() >= release.ThirdFormat // an earlier gateway's part ends no round, and could be overtaken
-		if overtakes := inRounds && tried && round != nil; !overtakes {
+		if overtakes := tried && round != nil; !overtakes {
 			t.when = append(t.when, unchanged(key, old))
 		}
-		if inRounds {
-			noRival := []clientv3.Cmp{unchanged(key, old), sameRound(turn, round)}
-			t.otherwise = []clientv3.Op{clientv3.OpTxn(noRival, nil, []clientv3.Op{rival.openRound(turn, c.now())})}
-		}
+		noRival := []clientv3.Cmp{unchanged(key, old), sameRound(turn, round)}
+		t.otherwise = []clientv3.Op{clientv3.OpTxn(noRival, nil, []clientv3.Op{rival.openRound(turn, c.now())})}
 		tried = true
 		return late.giveWay(ctx, rival.keepTo(t, turn, round), seen.first(ending))
 	}

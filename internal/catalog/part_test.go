@@ -8,7 +8,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/release"
 )
 
 func (w *world) onlyPart(u *Upload) []stripe.Extent {
@@ -29,28 +28,26 @@ func TestPartsThatBeginLaterStarveNoOtherOfTheirNumber(t *testing.T) {
 	w.must(w.againstLaterRivals(send, send, 0, 2))
 }
 
-// Ten rivals began before it, and one lands before each of its tries. Until the third format they may be of 0.2.1.
+// Ten rivals began before it, and one lands before each of its tries.
 func TestAPartIsNotStarvedByOthersOfItsNumber(t *testing.T) {
 	t.Parallel()
 	const rivals = 10
-	for format, want := range map[release.Format]int{release.SecondFormat: rivals, release.ThirdFormat: 2} {
-		w := start(t, 1).ofMembers()
-		u := w.upload(key)
-		var replaced [][]stripe.Extent
-		slow := w.gateway(func(c *call) (*pb.TxnResponse, error) {
-			if c.writes() && len(c.Success[0].GetRequestTxn().GetCompare()) > 0 && len(replaced) < rivals {
-				replaced = append(replaced, w.part(u, 1, 1).Extents)
-			}
-			return c.send()
-		}).WithFormat(func() release.Format { return format })
-		own := Part{Number: 1, Size: 100, Extents: w.written(key, 1)}
-		w.must(slow.PutPart(ctx, u, &own))
-		if len(replaced) != want || !slices.Equal(w.onlyPart(u), own.Extents) {
-			t.Errorf("at format %d it took until %d rivals had landed, or is not the part", format, len(replaced))
+	w := start(t, 1).ofMembers()
+	u := w.upload(key)
+	var replaced [][]stripe.Extent
+	slow := w.gateway(func(c *call) (*pb.TxnResponse, error) {
+		if c.writes() && len(c.Success[0].GetRequestTxn().GetCompare()) > 0 && len(replaced) < rivals {
+			replaced = append(replaced, w.part(u, 1, 1).Extents)
 		}
-		if got := w.released(); !slices.Equal(got, ids(replaced...)) {
-			t.Errorf("at format %d, %d stripes are released for %d parts that were replaced", format, len(got), len(replaced))
-		}
+		return c.send()
+	})
+	own := Part{Number: 1, Size: 100, Extents: w.written(key, 1)}
+	w.must(slow.PutPart(ctx, u, &own))
+	if len(replaced) != 2 || !slices.Equal(w.onlyPart(u), own.Extents) {
+		t.Errorf("it took until %d rivals had landed, or is not the part", len(replaced))
+	}
+	if got := w.released(); !slices.Equal(got, ids(replaced...)) {
+		t.Errorf("%d stripes are released for %d parts that were replaced", len(got), len(replaced))
 	}
 }
 

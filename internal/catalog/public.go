@@ -23,10 +23,6 @@ func (c *Catalog) Publish(ctx context.Context, bucket string) error {
 func (c *Catalog) PublishPrefix(ctx context.Context, bucket, prefix string, listed bool) error {
 	if strings.ContainsAny(prefix, "*?") {
 		return fmt.Errorf("%w: a public prefix is no pattern, and can have neither * nor ?", ErrInvalid)
-	} else if err := c.Upgraded(); err != nil && (prefix != "" || listed) {
-		return err
-	} else if err != nil {
-		return c.Publish(ctx, bucket)
 	}
 	reading, listing := readingUnder(bucket, prefix), Permit{Actions: []string{ListBucket}, Resources: []string{bucket}}
 	if prefix != "" {
@@ -59,8 +55,6 @@ func (k *AccessKey) PublicPermits() Permits {
 func (c *Catalog) SetPolicy(ctx context.Context, bucket string, permits Permits, document string) error {
 	if len(permits) == 0 {
 		return fmt.Errorf("%w: the policy allows nothing", ErrInvalid)
-	} else if err := c.Upgraded(); err != nil {
-		return err
 	}
 	return c.publish(ctx, bucket, func(*AccessKey) (Permits, string) { return permits, document })
 }

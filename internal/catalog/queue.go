@@ -9,7 +9,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/release"
 )
 
 // The queue lists the stripes that packing should look at, by bucket and age. A stripe joins it whenever a small object moves
@@ -55,9 +54,6 @@ func thinnedKey(bucket string, b stripe.Blob) string {
 
 // noteThinned is for an object that moves out of a stripe that it shares.
 func (c *Catalog) noteThinned(bucket string, e stripe.Extent) clientv3.Op {
-	if c.clusterFormat() < release.ThirdFormat {
-		return c.requeue(bucket, e)
-	}
 	key := thinnedKey(bucket, e.Stripe.Blob())
 	return touch(queueKey(bucket, e.Stripe.Blob()), touch(key, clientv3.OpPut(key, encode(thinnedRecord{c.now().UnixMilli(), e}))))
 }

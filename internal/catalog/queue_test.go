@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/release"
 )
 
 func TestAPackThatKeepsLosingObjectsComesDue(t *testing.T) {
@@ -37,17 +36,15 @@ func TestAPackThatKeepsLosingObjectsComesDue(t *testing.T) {
 	}
 }
 
-func TestUntilAnUpgradeIsFinishedAThinnedPackGoesWhereEarlierGatewaysLook(t *testing.T) {
+func TestAThinnedPackGoesToItsOwnQueue(t *testing.T) {
 	t.Parallel()
-	for format, space := range map[release.Format]string{release.SecondFormat: queueSpace, release.ThirdFormat: thinnedSpace} {
-		w := start(t, 1)
-		w.twoSharers(stripe.NewBlob(0, time.Now()))
-		page, _, err := w.Queue(ctx, 0, nil, time.Now().Add(time.Hour), 10)
-		w.must(err)
-		w.must(w.Dequeue(ctx, 0, page))
-		w.must(w.WithFormat(func() release.Format { return format }).Delete(ctx, bucket, key, Condition{}))
-		if w.count(space) != 1 || w.count(queueSpace, thinnedSpace) != 1 {
-			t.Errorf("at format %d, the queues have %d and %d rows", format, w.count(queueSpace), w.count(thinnedSpace))
-		}
+	w := start(t, 1)
+	w.twoSharers(stripe.NewBlob(0, time.Now()))
+	page, _, err := w.Queue(ctx, 0, nil, time.Now().Add(time.Hour), 10)
+	w.must(err)
+	w.must(w.Dequeue(ctx, 0, page))
+	w.must(w.Delete(ctx, bucket, key, Condition{}))
+	if w.count(thinnedSpace) != 1 || w.count(queueSpace, thinnedSpace) != 1 {
+		t.Errorf("the queues have %d and %d rows", w.count(queueSpace), w.count(thinnedSpace))
 	}
 }

@@ -5,7 +5,7 @@ import "context"
 // MayRestamp says that a copy of the admitted key onto itself needs no bytes of its own. With versioning it would be a second owner
 // of the same stripes, and a stripe has only one.
 func (a *Admission) MayRestamp() bool {
-	return a.VersionID == "" && a.Condition.Still != nil && a.c.requireThirdFormat() == nil
+	return a.VersionID == "" && a.Condition.Still != nil
 }
 
 // Restamp is such a copy. It gives the version in Condition.Still other properties and a new date, and leaves it its stripes.

@@ -8,7 +8,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 
-// A signature can be checked only with the secret itself, so a hash of it would not do. From release.ThirdFormat on it is
+// A signature can be checked only with the secret itself, so a hash of it would not do. It is
 // sealed with a key of the ring, which no ledger or etcd member has.
 
 // SealedWith gives the key as it is to be stored.

@@ -11,17 +11,10 @@ import (
 // Format stamps the groups of a new cluster, which answer nothing until then. The caller must know
 // that no node holds any data, since the groups will call every stripe dead. It can be repeated.
 func (c *Catalog) Format(ctx context.Context) error {
-	return c.format(ctx, clientv3.OpPut(exactSinceKey, timeKey("", time.Time{})), clientv3.OpPut(accountedKey, ""))
-}
-
-// FormatAsBefore is Format for a cluster that may have gateways of 0.2.0, which give no key a mark of its own.
-func (c *Catalog) FormatAsBefore(ctx context.Context) error { return c.format(ctx) }
-
-func (c *Catalog) format(ctx context.Context, more ...clientv3.Op) error {
 	return c.eachGroup(func(g *group) error {
 		_, _, err := g.repeat(ctx, txn{
 			when: []clientv3.Cmp{unchanged(stampKey, nil)},
-			then: append([]clientv3.Op{clientv3.OpPut(stampKey, g.stamp)}, more...),
+			then: []clientv3.Op{clientv3.OpPut(stampKey, g.stamp), clientv3.OpPut(exactSinceKey, timeKey("", time.Time{})), clientv3.OpPut(accountedKey, "")},
 		})
 		if err == nil {
 			_, err = g.read(ctx, linearizable, one(stampKey))

@@ -3,8 +3,6 @@ package catalog
 import (
 	"slices"
 	"time"
-
-	"github.com/regrow-archive/regrow/internal/release"
 )
 
 // A version keeps its date, as in S3. So a key's date goes back when its newest version is deleted, or when it was written by a
@@ -27,8 +25,6 @@ func (o *Object) SharesDate(date time.Time) bool {
 func (s *replacement) sharesSecond(o, before *Object, seen snapshot) bool {
 	second := o.Date().Truncate(time.Second)
 	switch {
-	case s.c.clusterFormat() < release.ThirdFormat:
-		return false
 	case seen.first(seenRound) != nil: // it may overtake versions that it has not seen
 		return true
 	case before != nil:

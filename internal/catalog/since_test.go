@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/regrow-archive/regrow/internal/release"
 )
 
 func TestAKeyWhoseDateGoesBackHasChangedSinceTheLaterOne(t *testing.T) {
@@ -140,19 +138,5 @@ func TestAVersionThatIsCurrentAgainStillSharesItsDate(t *testing.T) {
 		if o, err := w.Lookup(ctx, bucket, key); err != nil || !o.SharesDate(cached.Modified) {
 			t.Errorf("%+v is current after a version of %v: %v", o, cached.Modified, err)
 		}
-	}
-}
-
-func TestCommitsStoreNothingNewBeforeTheThirdFormat(t *testing.T) {
-	t.Parallel()
-	w := start(t, 1)
-	w.Catalog = w.WithFormat(func() release.Format { return release.SecondFormat })
-	shareClock(w.Catalog)
-	w.put(key, "first")
-	o := w.put(key, "second")
-	seen, err := w.home().read(ctx, linearizable, one(refKey(o.Extents[0])))
-	w.must(err)
-	if ref := string(seen.first(0).Value); o.secondShared || ref != encode(reference{Bucket: bucket, Key: key}) {
-		t.Errorf("the record is %+v, and the reference %q", o, ref)
 	}
 }

@@ -57,9 +57,7 @@ func putTags(bucket string, life int64, tags Tags) clientv3.Op {
 
 // SetBucketTags replaces a bucket's tags.
 func (c *Catalog) SetBucketTags(ctx context.Context, name string, tags Tags) error {
-	if err := c.MayTag(tags); err != nil {
-		return err
-	} else if err := c.room(c.home().id); err != nil && len(tags) > 0 {
+	if err := c.room(c.home().id); err != nil && len(tags) > 0 {
 		return err
 	}
 	row := tagSpace + name
@@ -70,14 +68,6 @@ func (c *Catalog) SetBucketTags(ctx context.Context, name string, tags Tags) err
 			return txn{when: []clientv3.Cmp{unchanged(row, seen.first(0))}, then: []clientv3.Op{put}}, nil
 		},
 	})
-}
-
-// MayTag says whether the cluster can store these tags yet.
-func (c *Catalog) MayTag(tags Tags) error {
-	if len(tags) == 0 {
-		return nil
-	}
-	return c.requireThirdFormat()
 }
 
 // BucketTags reads them linearizably.

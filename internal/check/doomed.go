@@ -344,5 +344,5 @@ func (c *Checker) torn(ctx context.Context, ref stripe.Ref) bool {
 	o := catalog.Stored{Extents: []stripe.Extent{{Stripe: ref.ID, Volume: ref.Volume}}}
 	seen := c.Look(ctx, []catalog.Stored{o}, protocol.InIndex, nil)
 	v := seen.Volumes[ref.Volume]
-	return v != nil && !v.Code().Decodable(v.Code().BeyondSpares(seen.Lacking[ref.ID], c.Cluster().SparesNow()))
+	return v != nil && !v.Code().Decodable(v.Code().BeyondSpares(seen.Lacking[ref.ID], c.Cluster().Spares))
 }

@@ -27,7 +27,7 @@ func (c *Checker) askSpares(ctx context.Context, seen *Sighting, v *volume.Volum
 			lost := seen.Lacking[id].Union(v.Where(seen.removed)).Intersect(there)
 			return scheme.BeyondSpares(lost, spares).Empty()
 		}
-		open := slices.DeleteFunc(slices.Clone(stripes), func(id stripe.ID) bool { return whole(id, 0) || !whole(id, c.Cluster().SparesNow()) })
+		open := slices.DeleteFunc(slices.Clone(stripes), func(id stripe.ID) bool { return whole(id, 0) || !whole(id, c.Cluster().Spares) })
 		if len(open) == 0 {
 			continue
 		}

@@ -11,7 +11,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
-	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
@@ -29,7 +28,7 @@ func TestWhatSparesCanBringBackIsNotCalledLost(t *testing.T) {
 		}
 	}
 	w.cluster.Index()
-	w.volume, w.cluster.Spares, w.cluster.Edition.Format = v, 2, release.ThirdFormat
+	w.volume, w.cluster.Spares = v, 2
 	spared, spareNode := w.put("spared"), w.cluster.Sites[1].Nodes[v.Width()].ID
 	w.put("too new")
 	have := func(_ context.Context, node topology.NodeID, q *protocol.HaveRequest) (*protocol.Absent, error) {

@@ -20,9 +20,6 @@ const mostCreated = 128
 func HealerRules(c *topology.Cluster, site topology.SiteID, outdated func(topology.Edition) bool, hasty func(key string) bool) []access.Rule {
 	h, open := healerOf{c, site, outdated}, unfenced(nil)
 	opening := append(unfenced(nil), unchanged(nextKey, 0))
-	if HealersOpen(c) {
-		opening = open
-	}
 	return append(FenceOf(nil).HealerRules(c, site), []access.Rule{
 		{May: access.Read, On: access.Prefix(prefix)},
 		{May: access.Read, On: access.Prefix(leaderKeys)},

@@ -6,14 +6,8 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
-	"github.com/regrow-archive/regrow/internal/release"
 )
-
-// HealersOpen says whether healers open all volumes themselves, as they must while gateways may be of 0.2.0. Otherwise they
-// open only a cluster's first.
-func HealersOpen(c *topology.Cluster) bool { return c.Edition.ClusterFormat() < release.SecondFormat }
 
 // Create adds volumes that were numbered from a snapshot of a founded map, unless another process was quicker.
 func (m *Map) Create(ctx context.Context, from *Snapshot, volumes []*volume.Volume) error {

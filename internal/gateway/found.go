@@ -60,9 +60,6 @@ func (g *Gateway) setUp(ctx context.Context, m *clustermap.Snapshot) error {
 			return err
 		}
 	}
-	if g.S3.OldLedgers() {
-		return g.S3.Catalog.FormatAsBefore(ctx)
-	}
 	return g.S3.Catalog.Format(ctx)
 }
 

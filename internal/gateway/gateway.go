@@ -43,7 +43,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/jobs"
 	"github.com/regrow-archive/regrow/internal/jobs/lifecycle"
 	"github.com/regrow-archive/regrow/internal/logbook"
-	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/failover"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
@@ -103,8 +102,7 @@ func New(c Config) *Gateway {
 	c.Wall.Serve(g.server)
 	protocol.AnswerLatest(g.server, c.Cluster)
 	g.clock = clock.New(clock.Config{Cluster: c.Cluster, Self: c.Self, Wall: c.Wall, Read: clock.OverWire(g.client)})
-	g.S3.Catalog = c.S3.Catalog.WithClock(g.clock).WithStranded(g.stranded).
-		WithFormat(func() release.Format { return c.Cluster().Edition.ClusterFormat() })
+	g.S3.Catalog = c.S3.Catalog.WithClock(g.clock).WithStranded(g.stranded)
 	g.watcher = fence.NewWatcher(fence.Config{
 		Cluster: c.Cluster, Site: c.Self.Site, Ask: census.Ask(g.client, c.Map.Cluster), Map: c.Map,
 		Now: g.clock.AtLeast, Log: c.Log, Standby: true, Seed: c.Seed.For("fence"),
@@ -138,8 +136,7 @@ func New(c Config) *Gateway {
 	}
 	g.archive = archiveFor(pace.Foreground)
 	g.S3.LogRoom, g.S3.Lost = g.archive.AwaitRoom, g.archive.Lost
-	g.S3.Keys, g.S3.Encrypts = g.archive.Finder, c.Ring.Encrypts
-	g.S3.OldLedgers = func() bool { return c.Cluster().Edition.ClusterFormat() < release.SecondFormat }
+	g.S3.Keys, g.S3.Encrypts = g.archive.Finder, !c.Ring.Unencrypted
 	background := archiveFor(pace.Recode)
 	g.serveFiles(background)
 	g.recoder = g.newRecoder(background)
@@ -162,7 +159,6 @@ func New(c Config) *Gateway {
 	protocol.Announce.Handle(g.server, g.archive.ServeAnnouncement)
 	protocol.Pack.HandleApart(g.server, m.Packs, g.archive.ServePack) // the packer has made room for each
 	protocol.Wanted.Handle(g.server, g.serveWanted)
-	protocol.Examine.Handle(g.server, g.doomed.Examine)
 	protocol.ExamineAll.Handle(g.server, g.doomed.ExamineAll)
 	protocol.MergeRing.Handle(g.server, c.Ring.Serve)
 	protocol.Status.Handle(g.server, g.status)

@@ -40,7 +40,6 @@ func (g *Gateway) newJobs(background *object.Archive) *jobs.Runner {
 	fixed := func(r jobs.Rate) func() jobs.Rate { return func() jobs.Rate { return r } }
 	founded := func() bool { return g.Map.Snapshot().Founded() }
 	calm := func() bool { return g.recoder.Calm() && !g.Map.Snapshot().Unsettled }
-	upgraded := func() bool { return g.settled() && !g.S3.OldLedgers() }
 	pruneRate := jobs.Rate{Least: retryPruneAfter, Most: pruneEvery, BetweenPasses: pruneEvery}
 	g.notifier = notify.New(g.Cluster, g.S3.Catalog, func(ctx context.Context, addr string) (net.Conn, error) {
 		return route.DialOutside(ctx, g.Cluster(), g.Self.Site, addr)
@@ -56,7 +55,7 @@ func (g *Gateway) newJobs(background *object.Archive) *jobs.Runner {
 			g.packJob(background),
 			{Name: "prune", Shards: once(g.prune), Rate: fixed(pruneRate), Ready: g.settled},
 			{Name: "recode", Cause: bill.Recoding, Shards: g.recodeShards, Rate: g.recoder.Rate, Ready: calm},
-			{Name: "references", Cause: bill.Checks, Shards: once(g.accountant().Step), Rate: g.accountant().Rate, Ready: upgraded},
+			{Name: "references", Cause: bill.Checks, Shards: once(g.accountant().Step), Rate: g.accountant().Rate, Ready: g.settled},
 			{Name: "settings", Shards: once(g.mirrorSettings), Rate: fixed(jobs.Every(mirrorEvery)), Ready: founded},
 		},
 	}

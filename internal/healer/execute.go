@@ -14,7 +14,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/clustermap"
 	"github.com/regrow-archive/regrow/internal/healer/core"
-	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 	"github.com/regrow-archive/regrow/internal/stripeio/listing"
@@ -98,7 +97,7 @@ func (h *leader) change(ctx context.Context, v volume.ID, change func(*volume.Vo
 	// A poll that shows no such slot would prove nothing: the node may be running without its disk.
 	noCopy := func(f volume.Former) bool { return h.Cluster().Node(f.Node) == nil }
 	return h.term.Update(ctx, v, func(v *volume.Volume) (*volume.Volume, error) {
-		if h.Cluster().Edition.ClusterFormat() >= release.SecondFormat && v.Index(h.site) >= 0 {
+		if v.Index(h.site) >= 0 {
 			v = v.ByShare()
 		}
 		return change(v.Forget(h.site, noCopy))
@@ -154,9 +153,6 @@ func (h *leader) rebuild(ctx context.Context, q core.Rebuild) core.Rebuilt {
 	attested := h.attest(ctx, q)
 	capabilities, revoke := h.orders.issue(q, attested)
 	defer revoke()
-	if h.Cluster().Edition.ClusterFormat() < release.ThirdFormat {
-		q.Late = 0
-	}
 	a, err := protocol.Rebuild.CallNode(ctx, h.client, wire.Control, q.Worker, &protocol.RebuildRequest{
 		Attested: attested,
 		Volume:   q.Volume, Wanted: holders(q.Wanted), Capabilities: capabilities, Stripes: q.Stripes, Unusable: q.Unusable, Gateways: q.Gateways,
@@ -181,7 +177,7 @@ func (h *leader) rebuild(ctx context.Context, q core.Rebuild) core.Rebuilt {
 // linkRate is the budget of the link from a batch's relay, or else the least of those from its volume's sites. Zero is for no steps.
 func (h *leader) linkRate(q core.Rebuild) (least int64) {
 	c := h.Cluster()
-	if !q.InSteps || c.Edition.ClusterFormat() < release.SecondFormat {
+	if !q.InSteps {
 		return 0
 	}
 	for i, from := range q.Volume.Sites {

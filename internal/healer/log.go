@@ -7,7 +7,6 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/release"
 )
 
 // Repair gives up a file of the ledgers that cannot be rebuilt, and records no gap for it: most are of writes that failed, and only a
@@ -28,9 +27,6 @@ type logDoubt struct {
 
 // doubtLog returns once a later leader would doubt the log too.
 func (h *leader) doubtLog(ctx context.Context) error {
-	if h.Cluster().Edition.ClusterFormat() < release.ThirdFormat { // a ledger may not know the question
-		return nil
-	}
 	return h.saveDoubt(ctx, func(d *logDoubt) { d.raised++ })
 }
 

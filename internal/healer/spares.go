@@ -40,7 +40,7 @@ type spareKeeper struct {
 
 // spareSite is nil if the site has no spares and wants none. It needs the mutex.
 func (h *leader) spareSite() *spares.Site {
-	s, held := &spares.Site{ID: h.site, Want: h.cluster.SparesNow(), Elsewhere: make(map[volume.ID]bool)}, false
+	s, held := &spares.Site{ID: h.site, Want: h.cluster.Spares, Elsewhere: make(map[volume.ID]bool)}, false
 	polls := make(map[topology.NodeID][]protocol.SlotUsage)
 	for _, p := range h.cluster.Sites[h.site].Nodes {
 		w, state := h.polled[p.Name], h.core.Node(p.ID)

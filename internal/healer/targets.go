@@ -10,7 +10,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer/core"
-	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 	"github.com/regrow-archive/regrow/internal/stripeio/listing"
@@ -81,9 +80,6 @@ func (t *targets) forget(v volume.ID) {
 
 // vetTargets gives the positions of the targets whose lists in a page cannot be relied on.
 func (h *leader) vetTargets(ctx context.Context, q core.List, page listing.Page) (failed code.Set) {
-	if h.Cluster().Edition.ClusterFormat() < release.SecondFormat {
-		return failed
-	}
 	ctx, cancel := context.WithTimeout(ctx, batchLimit)
 	defer cancel()
 	var mu sync.Mutex

@@ -11,7 +11,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/etcd/access"
 	"github.com/regrow-archive/regrow/internal/healer/core"
-	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
@@ -39,7 +38,7 @@ func unwitnessed(q core.Rebuild, site topology.SiteID) (ids []stripe.ID) {
 // Like a listing it fetches no piece. Those cross a link only if the hashes differ.
 func (h *leader) attest(ctx context.Context, q core.Rebuild) protocol.Attested {
 	v, open := q.Volume, unwitnessed(q, h.site)
-	if len(open) == 0 || h.Cluster().Edition.ClusterFormat() < release.SecondFormat {
+	if len(open) == 0 {
 		return nil
 	}
 	h.lock()

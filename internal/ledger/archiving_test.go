@@ -49,7 +49,7 @@ func simulateUpgraded(t *testing.T, upgraded bool, test func(*testing.T, *vault)
 		a, err := archive.New(v.storage, bytes.Repeat([]byte("s"), 32))
 		must(t, err)
 		for _, m := range c.machines {
-			m.config.Archive, m.config.Generations = a, v.upgraded.Load
+			m.config.Archive, m.config.inGenerationZero = a, func() bool { return !v.upgraded.Load() }
 		}
 		t.Cleanup(func() {
 			v.halt(c.machines...)

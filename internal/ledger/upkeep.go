@@ -37,7 +37,7 @@ func (l *Ledger) upkeep(ctx context.Context) error {
 	return nil
 }
 
-// beginGenerations does the ledgers' part of `regrow upgrade finish`. The log then says how each entry is stored.
+// beginGenerations takes a log from before cluster format 3 into its first generation. The log then says how each entry is stored.
 func (l *Ledger) beginGenerations(ctx context.Context) {
 	if !l.log.End().Epoch.IsGeneration() && l.config.firstEpoch() != 0 {
 		ctx, cancel := context.WithTimeout(ctx, upkeepEvery)
@@ -48,10 +48,10 @@ func (l *Ledger) beginGenerations(ctx context.Context) {
 
 // firstEpoch is the lowest that may be opened now.
 func (c Config) firstEpoch() consensus.Epoch {
-	if c.Generations != nil && c.Generations() {
-		return consensus.FirstGeneration
+	if c.inGenerationZero != nil && c.inGenerationZero() {
+		return 0
 	}
-	return 0
+	return consensus.FirstGeneration
 }
 
 // leaseTerms has the command that would end each lease's present term, and when to propose it.

@@ -66,7 +66,7 @@ func TestADiskThatTakesNoWritesIsReportedAsBroken(t *testing.T) {
 		for _, broken := range []bool{false, true} {
 			readOnly.Store(broken)
 			l.lose(0)
-			_, refusal := l.write(t.Context(), l.writeRequest(l.fragments[0]))
+			_, refusal := l.storeFragment(t.Context(), l.writeRequest(l.fragments[0]))
 			if state, err := l.poll(t.Context(), new(protocol.NodePoll)); err != nil || state.Disk.ReadOnly != broken {
 				t.Errorf("after a write that gave %v: %+v, %v", refusal, state, err)
 			}
@@ -89,7 +89,7 @@ func TestADiskThatRefusesTheWitnessIsReportedAsBroken(t *testing.T) {
 		l.witness = witness.Open(errorfs.Wrap(vfs.NewMem(), fault), "")
 		go l.probe(t.Context())
 		q := l.writeRequest(l.fragments[0])
-		if _, err := l.write(t.Context(), q); err != nil {
+		if _, err := l.storeFragment(t.Context(), q); err != nil {
 			t.Fatal(err)
 		}
 		time.Sleep(time.Minute)
@@ -98,7 +98,7 @@ func TestADiskThatRefusesTheWitnessIsReportedAsBroken(t *testing.T) {
 		var refusal error
 		for range 60 {
 			q.Slot.Volume++
-			if _, refusal = l.write(t.Context(), q); refusal == nil {
+			if _, refusal = l.storeFragment(t.Context(), q); refusal == nil {
 				t.Fatal("a read-only disk took a write")
 			}
 			time.Sleep(time.Second)
@@ -130,7 +130,7 @@ func TestANodeIsNotFullForEverAfterItsDiskWasOnce(t *testing.T) {
 				}
 
 				noRoom.Store(true)
-				if outcome, err := l.write(t.Context(), l.writeRequest(l.fragments[0])); err != nil || *outcome != protocol.Full {
+				if outcome, err := l.storeFragment(t.Context(), l.writeRequest(l.fragments[0])); err != nil || outcome.Outcome != protocol.Full {
 					t.Fatalf("a write to a full disk gave %v and %v", outcome, err)
 				}
 				noRoom.Store(false)
@@ -162,7 +162,7 @@ func TestARefusedWitnessIsReportedUntilItCanBeWritten(t *testing.T) {
 			l.witness = witness.Open(l.store.Files(), "/disk")
 			go l.probe(t.Context())
 			refusing.Store(true)
-			_, _ = l.write(t.Context(), l.writeRequest(l.fragments[0]))
+			_, _ = l.storeFragment(t.Context(), l.writeRequest(l.fragments[0]))
 			for _, amiss := range []bool{true, false} {
 				refusing.Store(amiss)
 				time.Sleep(10 * time.Second)

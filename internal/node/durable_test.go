@@ -56,13 +56,13 @@ func (l *lacking) rebuildRequest() *protocol.RebuildRequest {
 
 func TestAWriteIsDurableOnlyIfItWasStored(t *testing.T) {
 	l := newLacking(t)
-	if _, err := l.write(t.Context(), l.writeRequest(l.fragments[1])); !errors.Is(err, errWrongFragment) || l.mended() {
+	if _, err := l.storeFragment(t.Context(), l.writeRequest(l.fragments[1])); !errors.Is(err, errWrongFragment) || l.mended() {
 		t.Errorf("another position's fragment: %v", err)
 	}
 	q := l.writeRequest(l.fragments[0])
 	want := func(want protocol.Outcome, stored bool) {
 		t.Helper()
-		if got, err := l.write(t.Context(), q); err != nil || *got != want || l.mended() != stored {
+		if got, err := l.storeFragment(t.Context(), q); err != nil || got.Outcome != want || l.mended() != stored {
 			t.Fatalf("got %v and %v, want %v; stored is %t", got, err, want, l.mended())
 		}
 	}
@@ -76,7 +76,7 @@ func TestAWriteIsDurableOnlyIfItWasStored(t *testing.T) {
 	other := *l.m
 	other.Digests = slices.Concat(l.m.Digests[1:2], l.m.Digests[1:])
 	q.Manifest, q.Chunks = other.Marshal(), l.fragments[1:2]
-	if _, err := l.write(t.Context(), q); err == nil {
+	if _, err := l.storeFragment(t.Context(), q); err == nil {
 		t.Error("a stripe was written again with other contents")
 	}
 }
@@ -200,10 +200,10 @@ func TestANodeNotesANewVolumeBeforeItStoresAnythingOfIt(t *testing.T) {
 	q.Small = true // which, once begun, goes on without its caller
 	gone, leave := context.WithCancel(t.Context())
 	leave()
-	if _, err := l.write(gone, q); err == nil || l.mended() {
+	if _, err := l.storeFragment(gone, q); err == nil || l.mended() {
 		t.Errorf("with no note made: %v, and stored is %t", err, l.mended())
 	}
-	if _, err := l.write(t.Context(), q); err != nil || l.witness.Newest().Volume != l.v.ID {
+	if _, err := l.storeFragment(t.Context(), q); err != nil || l.witness.Newest().Volume != l.v.ID {
 		t.Errorf("%v, and the newest volume is %d", err, l.witness.Newest())
 	}
 }

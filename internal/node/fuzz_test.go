@@ -69,7 +69,7 @@ func FuzzHandlers(f *testing.F) {
 		Volume: v.ID, Parts: parts, Cuts: []protocol.Cut{{Stripe: m.ID, PartSize: 1, Length: 1}}, Manifests: true, Check: true,
 	}
 	wiretest.Fuzz(f, 256<<20,
-		wiretest.Handle(n.write, &protocol.WriteRequest{Slot: slot, Epoch: 1, Manifest: m.Marshal()}, fragments[0]...),
+		wiretest.Handle(n.storeFragment, &protocol.WriteRequest{Slot: slot, Epoch: 1, Manifest: m.Marshal()}, fragments[0]...),
 		wiretest.Handle(n.install, &protocol.InstallRequest{Slot: slot, Parts: parts, Manifests: [][]byte{m.Marshal()}},
 			fragments[0]...),
 		wiretest.Handle(n.help, &protocol.HelpRequest{Batch: batch, Helper: helper}),

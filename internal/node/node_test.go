@@ -83,10 +83,10 @@ func TestAWriteDoesNotQueueBehindInstalls(t *testing.T) {
 
 		q, start := &protocol.WriteRequest{Slot: volume.Slot{Volume: 1}, Epoch: 1}, time.Now()
 		q.Manifest, q.Payload = fragment(64 << 10)
-		outcome, err := protocol.Write.Call(ctx, wire.NewClient(cluster, 0, asGateway), wire.Bulk, self, q)
+		written, err := protocol.Store.Call(ctx, wire.NewClient(cluster, 0, asGateway), wire.Bulk, self, q)
 		must(err)
-		if took := time.Since(start); *outcome != protocol.Durable || took > time.Second {
-			t.Errorf("the outcome is %v after %v", *outcome, took)
+		if took := time.Since(start); written.Outcome != protocol.Durable || took > time.Second {
+			t.Errorf("the outcome is %v after %v", written.Outcome, took)
 		}
 	})
 }

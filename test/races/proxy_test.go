@@ -33,7 +33,7 @@ func (c *cluster) proxy(p *topology.Process, l net.Listener, o options) {
 		x.clients[as.Role] = wire.NewClient(c.direct.Load, p.Site, c.identity(as.Name))
 		c.t.Cleanup(x.clients[as.Role].Close)
 	}
-	pass(x, protocol.Write)
+	pass(x, protocol.Store)
 	pass(x, protocol.ProbeNode)
 	pass(x, protocol.Install)
 	pass(x, protocol.Redeem)

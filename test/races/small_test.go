@@ -101,7 +101,7 @@ func TestTheCallsOfARepairOfSmallObjectsKeepPromise5(t *testing.T) {
 // 0.1.0 wrote no proofs, so what is rebuilt of its stripes is tested against the folds of all the other holders.
 func TestTheCallsOfARepairOfSmallStripesWithoutProofsKeepPromise5(t *testing.T) {
 	simulate(t, options{brief: true}, func(t *testing.T, c *cluster) {
-		intercept(c, protocol.Write, every, func(q *protocol.WriteRequest, deliver func() (*protocol.Outcome, error)) (*protocol.Outcome, error) {
+		intercept(c, protocol.Store, every, func(q *protocol.WriteRequest, deliver func() (*protocol.Written, error)) (*protocol.Written, error) {
 			m, err := stripe.ParseManifest(q.Manifest)
 			if err != nil {
 				return nil, err

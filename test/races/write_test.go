@@ -99,13 +99,13 @@ func TestAWriteIsNotAcknowledgedBeforeItsLastFragment(t *testing.T) {
 		for _, p := range []code.Position{0, 2, 11} {
 			var refused atomic.Bool
 			last := c.holder(p)
-			end := refuse(c, protocol.Write, func(to *topology.Process, _ *protocol.WriteRequest) bool {
+			end := refuse(c, protocol.Store, func(to *topology.Process, _ *protocol.WriteRequest) bool {
 				return to.Name == last && !refused.Swap(true)
 			})
 			c.put(fmt.Sprint("refused once by ", p))
 			end()
 
-			late := hold(c, protocol.Write, at[protocol.WriteRequest](last))
+			late := hold(c, protocol.Store, at[protocol.WriteRequest](last))
 			write := later(func() (*version, error) { return c.tryWrite(fmt.Sprint("stalled by ", p), content(20_000)) })
 			late.await().shut()
 			v, err := write.wait()
@@ -120,8 +120,8 @@ func TestAWriteIsNotAcknowledgedBeforeItsLastFragment(t *testing.T) {
 func TestAWriteIsNotSentAgainWhenAllItsNodesAreLate(t *testing.T) {
 	simulate(t, options{}, func(t *testing.T, c *cluster) {
 		var writes atomic.Int32
-		intercept(c, protocol.Write, func(*topology.Process, *protocol.WriteRequest) bool { return true },
-			func(_ *protocol.WriteRequest, deliver func() (*protocol.Outcome, error)) (*protocol.Outcome, error) {
+		intercept(c, protocol.Store, func(*topology.Process, *protocol.WriteRequest) bool { return true },
+			func(_ *protocol.WriteRequest, deliver func() (*protocol.Written, error)) (*protocol.Written, error) {
 				writes.Add(1)
 				time.Sleep(2 * time.Second) // longer than a write waits for one node
 				return deliver()

@@ -32,7 +32,7 @@ func NewLayout(c *topology.Cluster, sizes map[Place]int64, shape code.Shape) Lay
 		}
 		racks[place.Rack], machines[place.Rack][place] = racks[place.Rack]+size, size
 	}
-	pairs := c.Placement.With(c.SparesNow()) == topology.Pairs && topology.CanPair(shape, len(racks)) == nil
+	pairs := c.Placement.With(c.Spares) == topology.Pairs && topology.CanPair(shape, len(racks)) == nil
 	l := Layout{RackShares(racks, shape), pairs, make(map[Place]int)}
 	for rack, its := range machines {
 		if len(its) > 1 { // where no loss is free, only the sizes count

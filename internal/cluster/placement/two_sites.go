@@ -7,7 +7,6 @@ import (
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
-	"github.com/regrow-archive/regrow/internal/release"
 )
 
 // While only two sites can take the ledgers' log, no change is acknowledged. But some were under way when the third site went out,
@@ -16,17 +15,15 @@ import (
 
 const twoSites = 2
 
-// TwoSiteShape is the shape of those volumes. A cluster has none until all its processes know that shape.
-func TwoSiteShape(c *topology.Cluster) (_ code.Shape, possible bool) {
-	return c.Shape(twoSites).Copies(), c.Edition.ClusterFormat() >= release.ThirdFormat
-}
+// TwoSiteShape is the shape of those volumes.
+func TwoSiteShape(c *topology.Cluster) code.Shape { return c.Shape(twoSites).Copies() }
 
 // InTwoSites gives the health for a segment that three sites cannot take. It is nil if they can, or if two cannot either.
 //
 // It is nil too if the archive as a whole is too full for the log, since the last room is needed to tidy that.
 func (h *Health) InTwoSites() *Health {
-	shape, possible := TwoSiteShape(h.cluster)
-	if !possible || h.ForLog().Refusal() == nil {
+	shape := TwoSiteShape(h.cluster)
+	if h.ForLog().Refusal() == nil {
 		return nil
 	} else if h.ForTidying(LogKind(h.cluster)).Refusal() == nil && len(h.Roomy()) < twoSites {
 		return nil

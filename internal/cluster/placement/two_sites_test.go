@@ -9,7 +9,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
-	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/testbed/simulate"
 )
 
@@ -18,22 +17,20 @@ func TestASegmentGoesToTwoSitesOnlyWhileThreeCannotTakeIt(t *testing.T) {
 	spent := health.Node{Disk: health.Disk{Full: true, Exhausted: true}}
 	all := func(n health.Node, site int) placement.View { return with(n, first(site, 16)...) }
 	for name, k := range map[string]struct {
-		views  views
-		format release.Format
-		sites  []topology.SiteID
+		views views
+		sites []topology.SiteID
 	}{
-		"all three answer":           {views{0: {}, 1: {}, 2: {}}, release.ThirdFormat, nil},
-		"one is out":                 {views{0: {}, 2: {}}, release.ThirdFormat, []topology.SiteID{0, 2}},
-		"the upgrade is unfinished":  {views{0: {}, 2: {}}, release.SecondFormat, nil},
-		"one cannot be written":      {views{0: {}, 1: all(readOnly, 1), 2: {}}, release.ThirdFormat, []topology.SiteID{0, 2}},
-		"one has used its last room": {views{0: {}, 1: {}, 2: all(spent, 2)}, release.ThirdFormat, []topology.SiteID{0, 1}},
-		"all are full":               {views{0: all(full, 0), 1: all(full, 1), 2: all(spent, 2)}, release.ThirdFormat, nil},
-		"six nodes are left":         {views{0: with(absent, first(0, 10)...), 1: {}}, release.ThirdFormat, []topology.SiteID{0, 1}},
-		"five nodes are left":        {views{0: with(absent, first(0, 11)...), 1: {}}, release.ThirdFormat, nil},
-		"two are out":                {views{1: {}}, release.ThirdFormat, nil},
+		"all three answer":           {views{0: {}, 1: {}, 2: {}}, nil},
+		"one is out":                 {views{0: {}, 2: {}}, []topology.SiteID{0, 2}},
+		"one cannot be written":      {views{0: {}, 1: all(readOnly, 1), 2: {}}, []topology.SiteID{0, 2}},
+		"one has used its last room": {views{0: {}, 1: {}, 2: all(spent, 2)}, []topology.SiteID{0, 1}},
+		"all are full":               {views{0: all(full, 0), 1: all(full, 1), 2: all(spent, 2)}, nil},
+		"six nodes are left":         {views{0: with(absent, first(0, 10)...), 1: {}}, []topology.SiteID{0, 1}},
+		"five nodes are left":        {views{0: with(absent, first(0, 11)...), 1: {}}, nil},
+		"two are out":                {views{1: {}}, nil},
 	} {
 		c := simulate.Uniform("local", 3, 16, 2, 2<<30, 0)
-		c.CopiesUpTo, c.Edition.Format = 64<<10, k.format
+		c.CopiesUpTo = 64 << 10
 		h, volumes, rng := placement.NewHealth(c, k.views), make(map[volume.ID]*volume.Volume), rand.New(rand.NewPCG(1, 2))
 		for _, v := range h.OpenInTwoSites(volumes, 1, rng) {
 			volumes[v.ID] = v

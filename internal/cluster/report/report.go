@@ -71,7 +71,7 @@ type Totals struct {
 	RebuiltLogBytes      int64 `json:"rebuilt_log_bytes"` // the part of RebuiltBytes that is the ledgers' log, and no object
 	MovedBytes           int64 `json:"moved_bytes"`       // copied by drains and rebalancing, not rebuilt
 
-	// CrossSiteLogBytes is the part of CrossSiteBytes that was for the ledgers' log alone. It is counted from release.ThirdFormat on.
+	// CrossSiteLogBytes is the part of CrossSiteBytes that was for the ledgers' log alone.
 	CrossSiteLogBytes int64 `json:"cross_site_log_bytes" cbor:"cross_site_log_bytes,omitzero"`
 
 	// FromSparesBytes is what repair has taken from spare parities. The optimum and the plans above are those of the code without them.

@@ -6,16 +6,11 @@ import (
 	"strings"
 
 	"github.com/regrow-archive/regrow/code"
-	"github.com/regrow-archive/regrow/internal/release"
 )
 
 // Shape is the code of new writes that go to so many sites.
 func (c *Cluster) Shape(sites int) code.Shape {
-	s := code.Shape{Profile: c.Profile, Sites: sites, PerSite: c.PerSite, Extra: c.Extra, Word: c.Word}
-	if c.Edition.ClusterFormat() >= release.ThirdFormat {
-		return s.Winding()
-	}
-	return s
+	return code.Shape{Profile: c.Profile, Sites: sites, PerSite: c.PerSite, Extra: c.Extra, Word: c.Word}.Winding()
 }
 
 func (c *Cluster) fragmentsPerWord() string {

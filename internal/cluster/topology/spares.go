@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/regrow-archive/regrow/code"
-	"github.com/regrow-archive/regrow/internal/release"
 )
 
 // MostSpares is how many spare parities a site can add to its share of a volume.
@@ -28,12 +27,4 @@ func (c *Cluster) CheckSpares() error {
 		return fmt.Errorf("profile %s has no spare parities; use profile local, or set spares to 0", c.Profile)
 	}
 	return nil
-}
-
-// SparesNow is Spares, once no process can be of a release that would take them for strays.
-func (c *Cluster) SparesNow() int {
-	if c.Edition.ClusterFormat() < release.ThirdFormat {
-		return 0
-	}
-	return c.Spares
 }

@@ -62,8 +62,8 @@ type Cluster struct {
 	Extra int // local parities beyond two
 	// Placement (`placement`) is how stripes lie on racks. A site that cannot keep them in pairs spreads them. See journal/pairs.md.
 	Placement Placement
-	// Spares (`spares`) is how many spare parities each site adds to its share of a volume, in room that is otherwise empty. Go by
-	// SparesNow. See journal/spares-keeping.md.
+	// Spares (`spares`) is how many spare parities each site adds to its share of a volume, in room that is otherwise empty.
+	// See journal/spares-keeping.md.
 	Spares int
 
 	Sites   []*Site

@@ -10,7 +10,7 @@ import (
 // A node that has lost its slot may have dropped it before it was listed. So a move voids the lists of its own site. If it voided the
 // others' too, one healer could hold up every site's repair by moving its slots for ever.
 
-// ByShare is v with ShareMoved, which every later step keeps up. It is for release.SecondFormat and later.
+// ByShare is v with ShareMoved, which every later step keeps up. A record from before 0.2.1 has none.
 func (v *Volume) ByShare() *Volume {
 	if len(v.ShareMoved) == len(v.Sites) {
 		return v

@@ -6,7 +6,6 @@ import (
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/release"
 )
 
 // A site's share of a volume is all its positions. A takeover passes one from its site, the donor, to a site that has none, the
@@ -60,7 +59,7 @@ func (v *Volume) Take(taker, donor topology.SiteID, moves []Move) *Volume {
 // take a share into its own site, and erase it there. The operator's signature on a drain is consent enough.
 func (v *Volume) AwaitsConsent(c *topology.Cluster) bool {
 	donor, taker, underWay := v.Takeover()
-	if !underWay || v.IntentOf(taker).Agreed || c.Edition.ClusterFormat() < release.SecondFormat {
+	if !underWay || v.IntentOf(taker).Agreed {
 		return false
 	}
 	return int(donor) >= len(c.Sites) || c.Sites[donor].State == topology.Active

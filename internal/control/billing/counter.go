@@ -15,7 +15,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/bill"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
@@ -73,9 +72,7 @@ func (c *Counter) tally() protocol.Tally {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	t := protocol.Tally{Boot: c.boot, Sheet: c.earlier.Plus(c.meter.Sheet()).Top(bill.MostNames)}
-	if c.cluster().Edition.ClusterFormat() >= release.ThirdFormat {
-		t.Boots = append(slices.Clone(c.boots), c.boot)
-	}
+	t.Boots = append(slices.Clone(c.boots), c.boot)
 	return t
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/bill"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
@@ -94,7 +93,6 @@ func TestCountsThatBeganFromNothingAreAddedToThoseThatReturn(t *testing.T) {
 	for _, first := range []int{100, 10} {
 		away, c := newKeeper(t)
 		empty, _ := newKeeper(t)
-		c.Edition.Format = release.ThirdFormat
 		healer := c.Sites[0].Healers[0]
 		run := func(bytes int, k *Keeper) *Counter {
 			boot := NewCounter(away.own.cluster, healer)

@@ -2,11 +2,9 @@ package edition
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"hash/fnv"
 
-	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
@@ -27,9 +25,6 @@ func markOf(r pki.Renewal) uint64 {
 // offer keeps renewals, and names the processes that have taken theirs.
 func (d *Desk) offer(_ context.Context, renewals *map[string]pki.Renewal) (*[]string, error) {
 	c := d.held.Cluster()
-	if c.Edition.ClusterFormat() < release.ThirdFormat { // an earlier process would never say that it has seen one, and ask without end
-		return nil, errors.New("processes fetch their certificates once `regrow upgrade finish` has been run")
-	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	var taken []string

@@ -22,7 +22,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
@@ -77,8 +76,7 @@ type Keeper struct {
 type state struct {
 	ring   keyring.Ring
 	stored keyring.Ring // what a restart would find
-	// Gateways of 0.2.1 know only the key that follows from the first S3 key, so an upgrade goes on writing with that.
-	byRoot, byNewest *keyring.Keys
+	keys   *keyring.Keys
 }
 
 // peer is what another gateway last said.
@@ -117,24 +115,15 @@ func Open(c Config) (*Keeper, error) {
 func (k *Keeper) file() string { return filepath.Join(k.Dir, "keyring") }
 
 func (k *Keeper) publish(ring, stored keyring.Ring) {
-	s := &state{ring: ring, stored: stored, byRoot: ring.Keys(k.root)}
-	newest, _ := ring.Newest()
-	s.byNewest = ring.Keys(newest)
-	k.now.Store(s)
-}
-
-// Encrypts says that new data is encrypted, or else refused. Once it is true it stays so.
-func (k *Keeper) Encrypts() bool {
-	return !k.Unencrypted && k.Cluster().Edition.ClusterFormat() >= release.ThirdFormat
+	writing, _ := ring.Newest()
+	if k.Unencrypted {
+		writing = k.root
+	}
+	k.now.Store(&state{ring: ring, stored: stored, keys: ring.Keys(writing)})
 }
 
 // Keys are those to read and write with now.
-func (k *Keeper) Keys() *keyring.Keys {
-	if !k.Encrypts() {
-		return k.now.Load().byRoot
-	}
-	return k.now.Load().byNewest
-}
+func (k *Keeper) Keys() *keyring.Keys { return k.now.Load().keys }
 
 // CacheSecret keys the gateway's disk cache. It outlasts new keys of any kind. It changes when a key is distrusted, since
 // blocks that were forged with that key may be cached.
@@ -299,9 +288,6 @@ func (k *Keeper) Problems() (problems []report.Problem) {
 		if refuses || p.failed != nil && len(s.ring.DrawnBeyond(has)) > 0 {
 			lacking = append(lacking, g.Name)
 		}
-	}
-	if k.Cluster().Edition.ClusterFormat() < release.ThirdFormat {
-		return nil
 	}
 	if len(lacking) > 0 {
 		problems = append(problems, report.Problem{

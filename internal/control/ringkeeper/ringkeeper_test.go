@@ -15,7 +15,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/keyring"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
@@ -34,11 +33,10 @@ type gateways struct {
 	calls   int
 }
 
-func withGateways(t *testing.T, format release.Format, test func(*gateways)) {
+func withGateways(t *testing.T, test func(*gateways)) {
 	synctest.Test(t, func(t *testing.T) {
 		g := &gateways{t: t, file: &topology.Cluster{Name: "test"}, dir: t.TempDir(), root: "the first"}
 		g.running, g.stops, g.cut = map[string]*Keeper{}, map[string]func(){}, map[string]bool{}
-		g.file.Edition.Format = format
 		for i, name := range strings.Split("abcd", "") {
 			id := topology.SiteID(i)
 			g.file.Sites = append(g.file.Sites, &topology.Site{ID: id, Name: name, Gateways: []*topology.Process{{Name: name, Site: id}}})
@@ -130,7 +128,7 @@ func (g *gateways) verifies(name string, id stripe.KeyID) bool {
 }
 
 func TestNoKeyIsUsedUntilThreeSitesHaveItOnDisk(t *testing.T) {
-	withGateways(t, release.ThirdFormat, func(g *gateways) {
+	withGateways(t, func(g *gateways) {
 		g.want("abcd", 0, "no-key-ring") // and not with the key that follows from the first S3 key
 		g.cutOff("d")
 		broken := filepath.Join(g.dir, "c")
@@ -156,7 +154,7 @@ func TestNoKeyIsUsedUntilThreeSitesHaveItOnDisk(t *testing.T) {
 }
 
 func TestAGatewayOnAnEmptyOldOrSpoiltDiskGetsTheKeysBack(t *testing.T) {
-	withGateways(t, release.ThirdFormat, func(g *gateways) {
+	withGateways(t, func(g *gateways) {
 		first := g.add()
 		old, err := os.ReadFile(g.running["b"].file())
 		g.must(err)
@@ -171,14 +169,12 @@ func TestAGatewayOnAnEmptyOldOrSpoiltDiskGetsTheKeysBack(t *testing.T) {
 	})
 }
 
-func TestAnUpgradeWritesWithTheOldKeyUntilItIsFinishedAndRemembersIt(t *testing.T) {
-	withGateways(t, release.SecondFormat, func(g *gateways) {
+func TestTheKeyOfAnEarlierFirstS3KeyIsRemembered(t *testing.T) {
+	withGateways(t, func(g *gateways) {
 		old, id := keyring.Only(g.root).Writing(), g.add()
-		g.want("abcd", old, "")
 		cache := g.running["a"].CacheSecret()
 		g.root = "the second"
 		g.restart("abcd")
-		g.file.Edition.Format = release.ThirdFormat
 		if g.want("abcd", id, ""); !g.verifies("b", old) || g.running["a"].CacheSecret() != cache {
 			t.Error("a new first S3 key has cost the old one's MACs, or the cache")
 		}
@@ -186,7 +182,7 @@ func TestAnUpgradeWritesWithTheOldKeyUntilItIsFinishedAndRemembersIt(t *testing.
 }
 
 func TestAWrongRingInThePKIFolderIsNamed(t *testing.T) {
-	withGateways(t, release.ThirdFormat, func(g *gateways) {
+	withGateways(t, func(g *gateways) {
 		c := g.config("a")
 		g.must(pki.WriteKeyRing(pki.KeyRingFile(c.PKI), keyring.OfRootKey("other", "secret", time.Now())))
 		if _, err := Open(c); err == nil || !strings.Contains(err.Error(), pki.KeyRingFile(c.PKI)+`: the key ring is of the cluster "other"`) {
@@ -196,7 +192,7 @@ func TestAWrongRingInThePKIFolderIsNamed(t *testing.T) {
 }
 
 func TestAGatewayFetchesAKeyThatNobodyHasPassedOn(t *testing.T) {
-	withGateways(t, release.ThirdFormat, func(g *gateways) {
+	withGateways(t, func(g *gateways) {
 		g.stops["a"]() // so it only answers
 		id, b := g.add(), g.running["b"]
 		has := func(id stripe.KeyID) func(*keyring.Keys) bool { return func(k *keyring.Keys) bool { return k.Has(id) } }

@@ -17,7 +17,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/clustermap"
-	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/stripeio/gather"
 	"github.com/regrow-archive/regrow/internal/testbed/simulate"
@@ -45,7 +44,7 @@ type logSites struct {
 // newLogSites gives so many sites that answer, of a cluster with at least three. Its gateway has timed enough segments to hedge.
 func newLogSites(t *testing.T, answering int) *logSites {
 	c, m, rng := simulate.Uniform("local", max(answering, 3), 16, 2, 2<<30, 0), clustermap.New(nil, nil), rand.New(rand.NewPCG(1, 2))
-	c.CopiesUpTo, c.Edition.Format = 64<<10, release.ThirdFormat
+	c.CopiesUpTo = 64 << 10
 	views, volumes := make(map[topology.SiteID]placement.View), m.Snapshot().Volumes
 	for site := range topology.SiteID(answering) {
 		views[site] = placement.View{}

@@ -11,7 +11,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
-	"github.com/regrow-archive/regrow/internal/clustermap"
 )
 
 const (
@@ -79,8 +78,7 @@ func (a *Archive) route(usual func(placement.Kind) ([]*volume.Volume, error), fi
 
 // mayDetour is false for recoding, which would gain nothing by it. It is told whether the stripe would gain, even in the background.
 func (a *Archive) mayDetour(gains bool) bool {
-	possible := a.OpenDetours != nil && !clustermap.HealersOpen(a.Cluster())
-	return possible && (gains || a.Class == pace.Foreground)
+	return a.OpenDetours != nil && (gains || a.Class == pace.Foreground)
 }
 
 func (r *route) writable(kind placement.Kind) ([]*volume.Volume, error) {

@@ -15,7 +15,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
-	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
@@ -148,13 +147,6 @@ func (r *Relay) store(ctx context.Context, q *protocol.SpreadRequest, m *stripe.
 
 // write gives a token only for a file of the ledgers.
 func (r *Relay) write(ctx context.Context, node topology.NodeID, id stripe.ID, q *protocol.WriteRequest) (*protocol.Written, error) {
-	if r.Cluster().Edition.ClusterFormat() < release.ThirdFormat {
-		outcome, err := protocol.Write.CallNode(ctx, r.Client, wire.Bulk, node, q)
-		if err != nil {
-			return nil, err
-		}
-		return &protocol.Written{Outcome: *outcome}, nil
-	}
 	endpoint, began := protocol.Store, time.Now()
 	if id.Ledger() {
 		endpoint = protocol.WriteLog

@@ -9,7 +9,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
@@ -55,9 +54,6 @@ func (r *Relay) crossing(gateway *topology.Process, bytes int) time.Duration {
 // sendTrials sends those that are due, and does not wait for them.
 func (r *Relay) sendTrials(ctx context.Context, wg *sync.WaitGroup) {
 	c, view := r.Cluster(), r.view()
-	if c.Edition.ClusterFormat() < release.ThirdFormat {
-		return
-	}
 	for _, id := range view.Down() {
 		r.near.Nodes.Forget(id)
 	}

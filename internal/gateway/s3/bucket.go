@@ -53,7 +53,7 @@ func (s *server) readCreation(r *request) (catalog.Tags, error) {
 
 func (s *server) createBucket(r *request) error {
 	tags, err := s.readCreation(r)
-	if err := cmp.Or(err, s.Catalog.MayTag(tags)); err != nil {
+	if err != nil {
 		return err
 	} else if len(tags) > 0 && !r.ownsBucket() {
 		return errNotOwner

@@ -38,11 +38,6 @@ func TestAConditionAtAnUploadsStartHoldsAtItsCompletion(t *testing.T) {
 	loser(412, "If-Match", "*")
 }
 
-func TestAnUploadKeepsNoConditionThatAnOldGatewayWouldIgnore(t *testing.T) {
-	f := start(t, func(o *Options) { o.OldLedgers = func() bool { return true } })
-	f.want(501, "POST", "/k?uploads", nil, "If-None-Match", "*")
-}
-
 func TestAURLThatTheJavaScriptSDKHasPresignedTakesABody(t *testing.T) {
 	f := start(t)
 	data := random(1000)

@@ -111,7 +111,7 @@ func (s *server) condition(r *request) (_ catalog.Condition, err error) {
 		return c, errAccessDenied
 	}
 	c.Import, err = catalog.ParseImport(r.header(catalog.ImportHeader))
-	return c, cmp.Or(s.Catalog.Upgraded(), err)
+	return c, err
 }
 
 // longestTag is more than any ETag has.
@@ -120,11 +120,8 @@ const longestTag = 64
 // keptCondition gives what an upload's record must keep of a condition at its start. minio-go does not repeat it at the completion.
 func (s *server) keptCondition(c catalog.Condition) (catalog.TagCondition, error) {
 	kept := catalog.TagCondition{Absent: c.IfAbsent, Not: c.IfNot[:min(len(c.IfNot), longestTag)], Match: c.IfMatch}
-	switch {
-	case c.Basis != catalog.Basis{}:
+	if c.Basis != (catalog.Basis{}) {
 		return kept, notImplemented("conditions on versions at the start of an upload")
-	case kept != catalog.TagCondition{} && s.OldLedgers != nil && s.OldLedgers(): // a gateway of 0.2.0 would complete it regardless
-		return kept, notImplemented("conditions at the start of an upload until the cluster's upgrade is finished")
 	}
 	return kept, nil
 }

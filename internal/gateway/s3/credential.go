@@ -39,7 +39,7 @@ func (s *server) findCredential(id, token string) (credential, error) {
 	} else if id == s.RootAccess {
 		return s.rootCredential(), nil
 	}
-	key, err := s.Catalog.AccessKey(s.forReading(s.ctx), id)
+	key, err := s.Catalog.AccessKey(s.ctx, id)
 	if err == catalog.ErrNoSuchAccessKey { // one that has expired says so
 		return credential{}, s3err.GetInvalidAccessKeyIdErr(id)
 	} else if err != nil {

@@ -17,9 +17,7 @@ const (
 	aes256           = "AES256"
 )
 
-var errNotEncryptingYet = notImplemented("encryption at rest until the operator has run `regrow upgrade finish`")
-
-func (s *server) encrypts() bool { return s.Encrypts != nil && s.Encrypts() }
+var errNotEncrypting = notImplemented("encryption at rest in a lab that stores its data unencrypted")
 
 func checkAlgorithm(name string) error {
 	switch {
@@ -36,10 +34,10 @@ func (s *server) checkEncryption(r *request) error {
 	name := r.header(encryptionHeader)
 	if name == "" {
 		return nil
-	} else if err := checkAlgorithm(name); err != nil || s.encrypts() {
+	} else if err := checkAlgorithm(name); err != nil || s.Encrypts {
 		return err
 	}
-	return errNotEncryptingYet
+	return errNotEncrypting
 }
 
 // otherEncryption gives the refusal for an x-amz header that asks for a key other than the cluster's, or else nil.
@@ -127,8 +125,8 @@ func (s *server) deleteEncryption(r *request) error {
 func (s *server) maySetEncryption(r *request) error {
 	if !r.ownsBucket() {
 		return errNotOwner
-	} else if !s.encrypts() {
-		return errNotEncryptingYet
+	} else if !s.Encrypts {
+		return errNotEncrypting
 	}
 	return nil
 }
@@ -141,8 +139,8 @@ func (s *server) getEncryption(r *request) error {
 	b, err := s.Catalog.Bucket(r.ctx, r.bucket)
 	if err != nil {
 		return err
-	} else if !s.encrypts() {
-		return refusal(http.StatusNotFound, "ServerSideEncryptionConfigurationNotFoundError", "Nothing is encrypted until the upgrade is finished.")
+	} else if !s.Encrypts {
+		return refusal(http.StatusNotFound, "ServerSideEncryptionConfigurationNotFoundError", "This lab stores its data unencrypted.")
 	}
 	var rule encryptionRule
 	if text := b.Settings.Encryption; text != "" {

@@ -59,7 +59,6 @@ var answers = []struct {
 	{catalog.ErrLocked, http.StatusForbidden, "AccessDenied"},
 	{catalog.ErrNoLocking, http.StatusBadRequest, "InvalidRequest"},
 	{catalog.ErrPastDate, http.StatusBadRequest, "InvalidArgument"},
-	{catalog.ErrUpgrading, http.StatusNotImplemented, "NotImplemented"},
 	{catalog.ErrPrecondition, http.StatusPreconditionFailed, "PreconditionFailed"},
 	{catalog.ErrReplaced, http.StatusConflict, "OperationAborted"},
 	{catalog.ErrWriteOnce, http.StatusForbidden, "AccessDenied"},

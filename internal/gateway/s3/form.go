@@ -131,7 +131,7 @@ func (s *server) authenticateForm(r *request) error {
 	}
 	r.actAs(signer)
 	policy, err := auth.ParsePOSTPolicyBase64(f.fields["policy"])
-	if err := cmp.Or(s.Catalog.Upgraded(), err); err != nil {
+	if err != nil {
 		return err
 	}
 	const fileName = "${filename}"

@@ -67,7 +67,7 @@ func (s *server) checkLinkV2(r *request) (credential, error) {
 	} else if length := int64(h.ContentLength()); length > maxWriteBytes {
 		return credential{}, s3err.GetEntityTooLargeErr(length, maxWriteBytes)
 	}
-	return c, s.Catalog.Upgraded()
+	return c, nil
 }
 
 // signedRestV2 gives the x-amz headers and the resource as they are signed. Values are not escaped there, so one that has swallowed

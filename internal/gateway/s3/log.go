@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -9,17 +8,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
-	"github.com/regrow-archive/regrow/internal/etcd/access"
 )
-
-// forReading keeps reads from waiting for the log on the nodes until the upgrade from 0.2.0 is finished. A ledger of that release
-// would have them wait for every key's changes, and so stop them all while the log cannot be stored.
-func (o *Options) forReading(ctx context.Context) context.Context {
-	if o.OldLedgers != nil && o.OldLedgers() {
-		return access.Unarchived(ctx)
-	}
-	return ctx
-}
 
 // evenWhenFull are the changes, beside DELETEs, that may use an archive's last room. A lock must not lapse for lack of it.
 var evenWhenFull = []string{"delete", "retention", "legal-hold"}
@@ -27,10 +16,7 @@ var evenWhenFull = []string{"delete", "retention", "legal-hold"}
 // prepareLog refuses changes while the catalog's log cannot be stored. One would be applied and never acknowledged, and
 // its key could not be read meanwhile.
 func (s *server) prepareLog(r *request, op *operation) error {
-	if s.LogRoom == nil {
-		return nil
-	} else if !op.changes() {
-		r.ctx = s.forReading(r.ctx)
+	if s.LogRoom == nil || !op.changes() {
 		return nil
 	}
 	storesBytes := op.needs == add && op.method == http.MethodPut && (op.copies || r.body.size != 0)
@@ -41,7 +27,7 @@ func (s *server) prepareLog(r *request, op *operation) error {
 	err := s.checkLogRoom(r, adds)
 	if makesBucket := op.target == onBucket && op.method == http.MethodPut && op.selector == ""; makesBucket && errors.Is(err, stripe.ErrNoSpace) {
 		// Tools such as rclone make their bucket first, and go on only if they hear that it exists.
-		if _, absent := s.Catalog.Bucket(s.forReading(r.ctx), r.bucket); absent == nil {
+		if _, absent := s.Catalog.Bucket(r.ctx, r.bucket); absent == nil {
 			return nil
 		}
 	}

@@ -73,12 +73,10 @@ type Options struct {
 	LogRoom func(_ context.Context, adds bool) error
 	// Lost, if set, gives those of some extents' stripes that the nodes no longer have.
 	Lost func(context.Context, []stripe.Extent) ([]stripe.ID, error)
-	// Encrypts, if set, says whether the archive encrypts all that it takes from now on.
-	Encrypts func() bool
+	// Encrypts says whether the archive encrypts all that it takes. Only a lab's may not.
+	Encrypts bool
 	// Keys finds those of the key ring. Without it no sealed secret opens.
 	Keys func(context.Context) stripe.KeyFinder
-	// OldLedgers, if set, says whether any ledger, or other process, may still be of 0.2.0.
-	OldLedgers func() bool
 
 	Gate      *admission.Gate
 	RoundTrip func() time.Duration // to the farthest site

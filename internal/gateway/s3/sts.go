@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
@@ -78,7 +77,7 @@ func (s *server) assumeRole(r *request) error {
 	}
 	r.actAs(parent)
 	lasts, permits, err := parseAssumeRole(string(body))
-	if err := cmp.Or(err, s.Catalog.Upgraded()); err != nil {
+	if err != nil {
 		return err
 	} else if parent.id != parent.who { // or they could renew themselves for ever
 		return refusal(http.StatusForbidden, "AccessDenied", "Temporary credentials cannot ask for others.")

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/xml"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -20,7 +19,6 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
-	"github.com/regrow-archive/regrow/internal/release"
 )
 
 // setClock stands still until it is moved, and so keeps caches fresh.
@@ -210,30 +208,4 @@ func TestAKeyThatUploadsLearnsNothing(t *testing.T) {
 			t.Errorf("a key that uploads to in/ and may list %s: %v", readable, err)
 		}
 	}
-}
-
-// A gateway of 0.2.1 would ignore an expiry and a policy, and so take the key for a wider one.
-func TestNoNarrowerAccessIsGivenBeforeTheUpgradeIsFinished(t *testing.T) {
-	f := start(t, func(o *Options) {
-		o.Catalog = catalog.New([]*clientv3.Client{ledgertest.Start(t)}).WithFormat(func() release.Format { return release.SecondFormat })
-	})
-	expiring := catalog.NewAccessKey("", map[string]catalog.Access{bucket: read})
-	expiring.Expires = time.Now().Add(time.Hour)
-	for i, err := range []error{
-		f.catalog.CreateAccessKey(t.Context(), expiring),
-		f.catalog.CreateAccessKey(t.Context(), catalog.NewAccessKey("", map[string]catalog.Access{bucket: catalog.UploadOnly})),
-		f.catalog.PublishPrefix(t.Context(), bucket, "open/", false),
-		f.catalog.PublishPrefix(t.Context(), bucket, "", true),
-	} {
-		if !errors.Is(err, catalog.ErrUpgrading) {
-			t.Errorf("case %d got %v", i, err)
-		}
-	}
-	f.want(501, "PUT", "?policy", []byte(allowing(everyone, "GetObject B/open/*")))
-	if _, code := f.assume(root); code != "NotImplemented" {
-		t.Errorf("AssumeRole got %q", code)
-	}
-	f.answers(anyone, 403, "GET /k")
-	f.must(f.catalog.PublishPrefix(t.Context(), bucket, "", false))
-	f.answers(anyone, 404, "GET /k")
 }

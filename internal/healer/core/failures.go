@@ -91,7 +91,7 @@ func (c *Core) hopeless(j *job, f failure) bool {
 func (c *Core) excuse(j *job) {
 	p, left := j.pass, 0
 	for _, f := range p.failures {
-		if !f.spared && c.hopeless(j, f) && (j.order.Takeover() == nil || c.movesOverGaps()) {
+		if !f.spared && c.hopeless(j, f) {
 			p.findings.Add(p.volume, volume.Stripe{ID: f.ID, Length: f.Length}, f.wanted)
 			if f.ID.Segment() { // it may be the log's last
 				p.blind, p.doubtful = true, true

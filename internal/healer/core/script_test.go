@@ -20,7 +20,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer/core"
-	"github.com/regrow-archive/regrow/internal/release"
 )
 
 // TestScripts runs the stories in testdata. `go test -rewrite` records their output anew; read the difference.
@@ -255,7 +254,7 @@ func (m *model) do(t *testing.T, verb string, args []string) {
 	case "forge": // NODE POSITION, of volume 1
 		m.install(topology.NodeIDOf(args[0]), m.Volumes[1].Slot(code.Position(number(1))), 1)
 	case "spares": // of volume 1, on these nodes
-		m.Cluster.Spares, m.Cluster.Edition.Format = volume.MostSpares, release.ThirdFormat
+		m.Cluster.Spares = volume.MostSpares
 		for spare, name := range args {
 			for s := range m.stripes {
 				m.install(topology.NodeIDOf(name), m.Volumes[1].SpareSlot(0, spare), s+1)

@@ -11,7 +11,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer/schedule"
-	"github.com/regrow-archive/regrow/internal/release"
 )
 
 // takeovers is what the core knows beyond its own site's shares. In Core.world, a volume that this site is taking over
@@ -152,7 +151,7 @@ func (c *Core) describeTakeover(v *volume.Volume, donor topology.SiteID, elsewhe
 	}
 	// It must not keep the volume from the takeover that mends it.
 	givesWay := !c.toBeRebuilt(donor) && slices.ContainsFunc(v.Sites, c.toBeRebuilt)
-	blocked := givesWay || !v.Code().Decodable(unlisted) || len(v.Gaps) > 0 && !c.movesOverGaps()
+	blocked := givesWay || !v.Code().Decodable(unlisted)
 	// An active donor that loses its share meanwhile may well get it back, and otherwise rebuilds it by itself.
 	tooDear := t.Optional && sites[donor].State == topology.Active && t.Restores()
 	// One that will get no consent would keep the volume closed for ever.
@@ -162,11 +161,6 @@ func (c *Core) describeTakeover(v *volume.Volume, donor topology.SiteID, elsewhe
 	awaited := int(donor) < len(c.standing) && c.standing[donor].Awaited
 	t.Needless = blocked || tooDear || awaited || refused || sites[c.site].State != topology.Active
 	return t
-}
-
-// movesOverGaps says that a takeover may finish without some stripes. A process of 0.2.0 could not fetch what the donor has of them.
-func (c *Core) movesOverGaps() bool {
-	return c.world.Cluster.Edition.ClusterFormat() >= release.SecondFormat
 }
 
 // toBeRebuilt says that a site is out, and is not waited for.

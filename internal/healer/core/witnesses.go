@@ -122,7 +122,7 @@ func (c *Core) doubt(v *volume.Volume, witnesses code.Set, boots map[code.Positi
 			unheard, names = unheard.With(p), append(names, n.Name)
 		}
 	}
-	if !v.Code().Decodable(v.Code().BeyondSpares(v.Everywhere().Minus(unheard), c.world.Cluster.SparesNow())) {
+	if !v.Code().Decodable(v.Code().BeyondSpares(v.Everywhere().Minus(unheard), c.world.Cluster.Spares)) {
 		return ""
 	}
 	// A site that takes a share over has no witness of its own, and only a thorough listing gives the others' boots.

@@ -1,7 +1,6 @@
 package reclaim
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
@@ -46,10 +44,6 @@ func (r *Reclaimer) newExaminer() *examiner {
 	ask := func(ctx context.Context, gateway *topology.Process, q *protocol.ExamineRequest) ([]protocol.Examination, error) {
 		ctx, cancel := context.WithTimeout(ctx, examineLimit)
 		defer cancel()
-		if r.Cluster().Edition.ClusterFormat() < release.ThirdFormat {
-			found, err := protocol.Examine.Call(ctx, r.Client, wire.Control, gateway, &q.Stripes[0])
-			return []protocol.Examination{*cmp.Or(found, new(protocol.Examination))}, err
-		}
 		found, err := protocol.ExamineAll.Call(ctx, r.Client, wire.Control, gateway, q)
 		if err != nil {
 			return nil, err
@@ -66,18 +60,15 @@ func (e *examiner) round(ctx context.Context) error {
 		return nil
 	}
 	defer func() { e.rested = time.Now() }()
-	upTo, most := protocol.Unexamined, protocol.MostExamined
+	upTo := protocol.Unexamined
 	if time.Since(e.retried) >= grace/retrialsPerGrace {
 		upTo, e.retried = protocol.Unexplained, time.Now()
-	}
-	if e.Cluster().Edition.ClusterFormat() < release.ThirdFormat {
-		most = 1
 	}
 	var all errgroup.Group
 	all.SetLimit(examinedAtOnce)
 	failed := new(sync.Map)
 	for _, released := range []bool{true, false} {
-		for _, batch := range batches(e.Reprieves.toExamine(upTo, released), most) {
+		for _, batch := range batches(e.Reprieves.toExamine(upTo, released), protocol.MostExamined) {
 			all.Go(func() error {
 				found, err := e.examine(ctx, protocol.ExamineRequest{Stripes: batch, Released: released}, failed)
 				for ref, f := range found {

@@ -61,7 +61,7 @@ func (r *Reclaimer) Sift(ctx context.Context, v *volume.Volume, lacking []listin
 	}
 	seen := r.Site.Inspect(ctx, v, buried)
 	for _, id := range buried {
-		if p, asked := seen[id]; asked && p.intact(v, r.Cluster().SparesNow()) {
+		if p, asked := seen[id]; asked && p.intact(v, r.Cluster().Spares) {
 			uncommitted = append(uncommitted, id)
 		} else {
 			doomed = append(doomed, id)

@@ -12,7 +12,6 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
-	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
@@ -35,7 +34,7 @@ func (r *Reprieves) KeepUp(ctx context.Context, cluster func() *topology.Cluster
 		c := cluster()
 		var copies sync.WaitGroup
 		for _, other := range c.Sites[self.Site].Healers {
-			if other.Name == self.Name || c.Edition.ClusterFormat() < release.ThirdFormat {
+			if other.Name == self.Name {
 				continue
 			}
 			copies.Go(func() {

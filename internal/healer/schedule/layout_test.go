@@ -10,7 +10,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	. "github.com/regrow-archive/regrow/internal/healer/schedule"
-	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/testbed/simulate"
 )
 
@@ -103,17 +102,13 @@ func (a *archive) expectEven(t *testing.T, when string, least, most float64) {
 	}
 }
 
-func TestPairsComeWithSparesOnceTheUpgradeIsFinished(t *testing.T) {
+func TestPairsComeWithSpares(t *testing.T) {
 	t.Parallel()
 	a := filled(topology.Auto, 60, 0.2)
-	a.Cluster.Spares, a.Cluster.Edition.Format = 2, release.SecondFormat
-	if moved := a.rest(); moved > 0 {
-		t.Errorf("%d slots moved while older healers would move them back", moved)
-	}
-	a.Cluster.Edition.Format = release.ThirdFormat
+	a.Cluster.Spares = 2
 	a.rest()
 	a.Cluster.Placement = topology.Pairs
-	a.expectPlaced(t, "after the upgrade")
+	a.expectPlaced(t, "with spares")
 
 	a.Cluster.Placement, a.Cluster.Spares = topology.Auto, 0
 	a.rest()

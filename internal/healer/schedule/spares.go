@@ -13,7 +13,7 @@ const mostMending = 16
 // have the spares. But they end their repairs either way, and then count as whole here.
 func (job *Job) awaitsMending(deferred time.Duration) bool {
 	d, v, c := job.site, job.from, job.from.Code()
-	if d.Cluster.SparesNow() == 0 || job.Margin >= 0 || deferred >= mostMending*d.Cluster.Timing.DeadAfter {
+	if d.Cluster.Spares == 0 || job.Margin >= 0 || deferred >= mostMending*d.Cluster.Timing.DeadAfter {
 		return false
 	}
 	ours, later := job.Missing.Intersect(v.Positions(d.ID)), job.Missing
@@ -23,7 +23,7 @@ func (job *Job) awaitsMending(deferred time.Duration) bool {
 	for _, site := range v.Sites {
 		// Two sites must not wait for each other, so the one with fewer losses goes first.
 		theirs := job.Missing.Intersect(v.Positions(site))
-		if cmp.Or(theirs.Len()-ours.Len(), int(site)-int(d.ID)) < 0 && c.BeyondSpares(theirs, d.Cluster.SparesNow()).Empty() {
+		if cmp.Or(theirs.Len()-ours.Len(), int(site)-int(d.ID)) < 0 && c.BeyondSpares(theirs, d.Cluster.Spares).Empty() {
 			later = later.Minus(theirs)
 		}
 	}

@@ -2,15 +2,12 @@ package archive
 
 import (
 	"context"
-	"crypto/rand"
 	"slices"
-	"time"
 
-	"github.com/regrow-archive/regrow/internal/cluster/lineage"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 )
 
-// Generation zero is all that was stored before cluster format 3. This file keeps the rules by which 0.2.1 reads and writes it.
+// Generation zero is all that was stored before cluster format 3. This file keeps the rules by which 0.2.1 read and wrote it.
 //
 // Its names have the start of an entry's hash in the place of a tag, and vouch for that position: their writer knew that all up
 // to there was stored. Entries are believed only as far as some name vouches for them. The latest such position is the anchor,
@@ -96,22 +93,4 @@ func (s *Survey) mayLeadOn(c file) bool {
 	}
 	next := those(s.files.segments, func(f file) bool { return !f.tagged && f.index() == c.index() })
 	return len(next) == 0 || slices.ContainsFunc(next, func(f file) bool { return f.mark() == c.mark() })
-}
-
-// UntaggedSuccessor is Succeed for a cluster whose upgrade is not finished. There only the index orders histories, so it is so
-// far beyond that no entry which was lost can reach it. The lost log may itself have begun so, and left no file. So the index is
-// the time, counted in steps that are shorter than any entry takes.
-func (s *Survey) UntaggedSuccessor(now time.Time, latest lineage.Token) consensus.Position {
-	const (
-		leap            = 1 << 32
-		entriesPerMilli = 32
-		lastMilli       = 1 << 42 // in 2109, which leaves half of the indexes that a name has room for
-	)
-	milli := uint64(min(max(now.UnixMilli(), 0), lastMilli))
-	p := consensus.Position{Epoch: max(s.End().Epoch+leap, epochAt(latest)), Index: milli * entriesPerMilli}
-	if p.Index <= max(s.Reach, leap) {
-		p.Index = s.Reach + leap
-	}
-	rand.Read(p.Hash[:])
-	return p
 }

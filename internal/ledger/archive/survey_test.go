@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"testing"
 	"time"
@@ -92,4 +93,22 @@ func TestDepositsAreStoredAgainAndThenDeleted(t *testing.T) {
 		t.Errorf("%d segments are left", len(left))
 	}
 	must(t, w.restore())
+}
+
+// UntaggedSuccessor is how 0.2.1 went on after a loss. In generation zero only the index orders histories, so it is so
+// far beyond that no entry which was lost can reach it. The lost log may itself have begun so, and left no file. So the index is
+// the time, counted in steps that are shorter than any entry takes.
+func (s *Survey) UntaggedSuccessor(now time.Time, latest lineage.Token) consensus.Position {
+	const (
+		leap            = 1 << 32
+		entriesPerMilli = 32
+		lastMilli       = 1 << 42 // in 2109, which leaves half of the indexes that a name has room for
+	)
+	milli := uint64(min(max(now.UnixMilli(), 0), lastMilli))
+	p := consensus.Position{Epoch: max(s.End().Epoch+leap, epochAt(latest)), Index: milli * entriesPerMilli}
+	if p.Index <= max(s.Reach, leap) {
+		p.Index = s.Reach + leap
+	}
+	rand.Read(p.Hash[:])
+	return p
 }

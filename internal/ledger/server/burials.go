@@ -17,7 +17,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/etcd/access"
-	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
@@ -92,9 +91,6 @@ func (b *burials) afford(site topology.SiteID, bytes int, capacity int64) bool {
 
 // wanted asks every gateway. One that does not answer wants nothing, or a site that is out would stop repair in all others.
 func (b *burials) wanted(ctx context.Context, c *topology.Cluster, ids []stripe.ID) bool {
-	if c.Edition.ClusterFormat() < release.SecondFormat {
-		return false
-	}
 	var wanted atomic.Bool
 	var questions sync.WaitGroup
 	for _, site := range c.LiveSites() {

@@ -46,7 +46,7 @@ func (c *Client) catalogFrom(site topology.SiteID, f func(*catalog.Catalog) erro
 		defer etcd.Close()
 		groups = append(groups, etcd)
 	}
-	return f(catalog.New(groups).WithFormat(c.Cluster().Edition.ClusterFormat))
+	return f(catalog.New(groups))
 }
 
 func (c *Client) rootSecret() (string, error) {

@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -15,7 +14,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/clustermap"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
-	"github.com/regrow-archive/regrow/internal/release"
 )
 
 const exposurePage = 4096
@@ -33,9 +31,6 @@ type Exposure struct {
 // Exposure goes through the whole catalog.
 func (c *Client) Exposure(ctx context.Context, progress recovery.Progress) (*Exposure, error) {
 	file := c.Cluster()
-	if file.Edition.ClusterFormat() < release.ThirdFormat {
-		return nil, errors.New("nothing is encrypted until the upgrade is finished; run `regrow upgrade finish` first")
-	}
 	ring, err := c.ringThat(ctx, func(keyring.Ring) bool { return false })
 	if err != nil {
 		return nil, err

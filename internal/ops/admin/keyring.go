@@ -14,7 +14,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
-	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
@@ -50,11 +49,8 @@ func (c *Client) SyncKeyRing(ctx context.Context, change func(keyring.Ring) (key
 	return c.tradeRings(ctx) // which tells them of the keys that they have just made ready
 }
 
-// Sealed gives an S3 key as it is to be stored. Until an upgrade is finished, gateways may not know how to open a sealed one.
+// Sealed gives an S3 key as it is to be stored.
 func (c *Client) Sealed(ctx context.Context, k *catalog.AccessKey) (*catalog.AccessKey, error) {
-	if c.Cluster().Edition.ClusterFormat() < release.ThirdFormat {
-		return k, nil
-	}
 	ring, err := c.ringThat(ctx, func(r keyring.Ring) bool {
 		_, ready := r.Newest()
 		return ready

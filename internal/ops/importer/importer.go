@@ -121,9 +121,6 @@ func (j *Job) Run(ctx context.Context, c *catalog.Catalog) error {
 
 // prepareBucket makes one that can hold what the source has.
 func (j *Job) prepareBucket(ctx context.Context, c *catalog.Catalog) error {
-	if err := c.Upgraded(); err != nil {
-		return err
-	}
 	if err := c.CreateBucketWith(ctx, j.Bucket, catalog.NewBucket{Locked: j.Source.locking}); err != nil && !errors.Is(err, catalog.ErrBucketExists) {
 		return err
 	}

@@ -27,7 +27,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
 	"github.com/regrow-archive/regrow/internal/ledger/nodes"
-	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/stripeio/census"
 )
 
@@ -151,10 +150,8 @@ func (c Cluster) Leap(ctx context.Context, survey *archive.Survey, store *kv.Sto
 	if err != nil {
 		return err
 	}
-	var at consensus.Prefix
-	if c.File.Edition.ClusterFormat() < release.ThirdFormat && !survey.Claimed.IsGeneration() {
-		at.Position = survey.UntaggedSuccessor(c.Now(ctx), latest)
-	} else if at, err = survey.Succeed(ctx, latest); err != nil {
+	at, err := survey.Succeed(ctx, latest)
+	if err != nil {
 		return err
 	}
 	at.Members = consensus.Members{Index: at.Index, Voters: nodes.Voters(c.File)}

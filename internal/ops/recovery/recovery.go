@@ -59,7 +59,7 @@ type Progress func(step string, done, total int)
 
 // Backup is backup.Take for an operator.
 func Backup(ctx context.Context, c Cluster, path string, progress Progress) (*backup.Saved, error) {
-	source := backup.Source{File: c.File, Map: c.Map, Catalog: c.Catalog, Clock: c.clock(ctx), Archive: c.Archive, RootSecret: c.RootSecret}
+	source := backup.Source{File: c.File, Map: c.Map, Catalog: c.Catalog, Clock: c.clock(ctx), Archive: c.Archive}
 	// A backup may have a change that is under way. So it need not wait, which it would do in vain while the log cannot be stored.
 	return backup.Take(access.Unarchived(ctx), source, path, func(step string, done int) { progress(step, done, 0) })
 }

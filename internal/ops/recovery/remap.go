@@ -16,7 +16,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/clustermap"
 	"github.com/regrow-archive/regrow/internal/etcd/fence"
-	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/stripeio/census"
 )
 
@@ -95,7 +94,7 @@ func (r remap) try(ctx context.Context) error {
 	was.Stamp = r.File.Stamp()
 	next := newGeneration(was, found, epoch)
 	next.Unsettled = !live.Founded()
-	if next.Unsettled && r.File.OnLedgers() && r.File.Edition.ClusterFormat() >= release.SecondFormat { // 0.2.0 would lift no pause
+	if next.Unsettled && r.File.OnLedgers() {
 		for _, site := range r.File.LiveSites() {
 			next.Held = append(next.Held, site.ID)
 		}

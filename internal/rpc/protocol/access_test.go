@@ -44,7 +44,6 @@ func opensFor[Q, A any](e wire.Endpoint[Q, A], roles ...topology.Role) door {
 }
 
 var doors = []door{
-	opensFor(Write, gateway),
 	opensFor(ProbeNode, gateway),
 	opensFor(Install, node),
 	opensFor(Help, gateway, node, admin),
@@ -78,7 +77,6 @@ var doors = []door{
 	opensFor(Pack, gateway),
 	opensFor(Compare, healer, farHealer),
 	opensFor(Probe, gateway, healer, farHealer),
-	opensFor(Examine, healer, farHealer),
 	opensFor(ExamineAll, healer, farHealer),
 	opensFor(Inspect, gateway, admin, healer, farHealer),
 	opensFor(Time, gateway, healer, farHealer, admin),

@@ -18,7 +18,7 @@ const (
 	OnDisk             // read it, compare it with its write-time digest, and give its ManifestHash
 	Demand             // as InIndex, and it ought to be there: if not, tell the healer as of any other damage
 	WithManifest       // as InIndex, and give its manifest. This is for one stripe
-	WithHashes         // it reads the manifests, and gives their hashes. From release.SecondFormat on
+	WithHashes         // it reads the manifests, and gives their hashes.
 )
 
 // Hashes says that the answer has a ManifestHash for each stripe.
@@ -47,7 +47,7 @@ type Absent struct {
 	Hashes    [][]ManifestHash         `cbor:"3,keyasint,omitzero"` // for OnDisk: by slot and stripe, in the order of the question
 }
 
-// Attested is what a holder in another site has of some stripes, of which this site has only one holder. From release.SecondFormat on.
+// Attested is what a holder in another site has of some stripes, of which this site has only one holder.
 type Attested map[stripe.ID]ManifestHash
 
 // Doubts says that the other holder has another manifest.
@@ -70,7 +70,7 @@ type InspectRequest struct {
 	Depth   Depth           `cbor:"1,keyasint,omitzero"`
 	Volumes []VolumeStripes `cbor:"2,keyasint,omitzero"`
 	Against []byte          `cbor:"3,keyasint,omitzero"`
-	// SparesOn are nodes to ask for the spare parities of the one volume's share, in place of its holders. From release.ThirdFormat on.
+	// SparesOn are nodes to ask for the spare parities of the one volume's share, in place of its holders.
 	SparesOn []topology.NodeID `cbor:"4,keyasint,omitempty"`
 }
 

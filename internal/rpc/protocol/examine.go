@@ -22,7 +22,7 @@ type ExamineRequest struct {
 	Released bool `cbor:"2,keyasint,omitzero"`
 }
 
-// Examination answers Examine.
+// Examination is what ExamineAll says of one stripe.
 type Examination struct {
 	Finding Finding      `cbor:"1,keyasint,omitzero"`
 	Copies  []stripe.Ref `cbor:"2,keyasint,omitzero"` // those other stripes

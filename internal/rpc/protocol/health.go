@@ -89,9 +89,9 @@ type NodeState struct {
 
 	// Rebuilding counts the batches that it is the worker of.
 	Rebuilding map[volume.ID]int `cbor:",omitempty"`
-	// Owed is the bytes of whole fragments that it has been asked to read for repair, and has not yet sent. From release.ThirdFormat on.
+	// Owed is the bytes of whole fragments that it has been asked to read for repair, and has not yet sent.
 	Owed int64 `cbor:",omitzero"`
-	// Kept are the stripes whose fragments it has made from other sites' pieces, and could not deliver. From release.ThirdFormat on.
+	// Kept are the stripes whose fragments it has made from other sites' pieces, and could not deliver.
 	Kept      []stripe.ID `cbor:",omitempty"`
 	KeptBytes int64       `cbor:",omitzero"`
 }
@@ -146,7 +146,7 @@ type Holdings struct {
 	Since int64         `cbor:",omitzero"` // when that disk was first used, in Unix milliseconds; zero if before 0.2.0
 	Roll  *lineage.Roll `cbor:",omitzero"` // the last that it was given. Only an operator is shown it
 
-	Fill *placement.Fill `cbor:",omitzero"` // from release.SecondFormat on
+	Fill *placement.Fill `cbor:",omitzero"`
 
 	Damage Damage `cbor:",omitempty"` // the volumes in which it may have lost fragments
 }

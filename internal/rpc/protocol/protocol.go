@@ -42,7 +42,7 @@ func endpoint[Q, A any](name string, callers ...topology.Role) wire.Endpoint[Q, 
 
 // What a node answers.
 var (
-	Write    = endpoint[WriteRequest, Outcome]("write", gateway)
+	Store    = endpoint[WriteRequest, Written]("store", gateway)
 	Install  = endpoint[InstallRequest, wire.Empty]("install", node)
 	Help     = endpoint[HelpRequest, Pieces]("help", gateway, node, admin)
 	List     = endpoint[ListRequest, Listing]("list", gateway, healer, admin)
@@ -51,7 +51,7 @@ var (
 	Vouch    = endpoint[VouchRequest, map[stripe.ID]Fingerprint]("vouch", healer, admin) // likewise
 	Have     = endpoint[HaveRequest, Absent]("have", gateway, healer)
 	Rebuild  = endpoint[RebuildRequest, Rebuilt]("rebuild", healer)
-	Vet      = endpoint[RebuildRequest, Vetted]("vet", healer) // from release.SecondFormat on
+	Vet      = endpoint[RebuildRequest, Vetted]("vet", healer)
 	Free     = endpoint[FreeRequest, Freed]("free", healer)
 	Witness  = endpoint[WitnessRequest, lineage.Testimony]("witness", gateway, healer, admin)
 	SealAll  = endpoint[SealAllRequest, wire.Empty]("seal-all", admin)
@@ -60,11 +60,9 @@ var (
 
 	ProbeNode = endpoint[wire.Empty, time.Duration]("probe-node", gateway) // answers with NodeState.Stalled
 
-	// These are from release.ThirdFormat on. Store takes the place of Write, and gateways answer Trial too.
-	Store = endpoint[WriteRequest, Written]("store", gateway)
-	Trial = endpoint[Ballast, Ballast]("trial", gateway)
+	Trial = endpoint[Ballast, Ballast]("trial", gateway) // which gateways answer too
 
-	// So are these. The slots of spare parities are listed, read and freed like any other.
+	// The slots of spare parities are listed, read and freed like any other.
 	MakeSpares = endpoint[SparesRequest, SparesMade]("make-spares", healer)
 	DropSpare  = endpoint[volume.Slot, wire.Empty]("drop-spare", healer)
 )
@@ -85,7 +83,6 @@ var (
 	Compare     = endpoint[CompareRequest, CompareAnswer]("compare", healer, farHealer).For(bill.Repair)
 	Probe       = endpoint[wire.Empty, placement.View]("probe", gateway, healer, farHealer)
 	Inspect     = endpoint[InspectRequest, Inspection]("inspect", gateway, admin, healer, farHealer).For(bill.Checks)
-	Examine     = endpoint[QuarantinedStripe, Examination]("examine", healer, farHealer).For(bill.Checks)
 	ExamineAll  = endpoint[ExamineRequest, []Examination]("examine-all", healer, farHealer).For(bill.Checks)
 	Time        = endpoint[wire.Empty, int64]("time", gateway, healer, farHealer, admin) // by its own clock, in Unix milliseconds
 	PollGateway = endpoint[GatewayPoll, GatewayState]("poll-gateway", healer)
@@ -126,7 +123,7 @@ var (
 	CheckIn = endpoint[CheckInRequest, CheckedIn]("check-in", node, gateway, healer, member, ledger)
 	// Trade gives the healer an edition, and is answered at once with a later one, or with none.
 	Trade = endpoint[topology.Edition, topology.Edition]("trade", admin, console)
-	// OfferRenewals leaves processes' certificates for their check-ins, and names those that have taken theirs. From release.ThirdFormat on.
+	// OfferRenewals leaves processes' certificates for their check-ins, and names those that have taken theirs.
 	OfferRenewals = endpoint[map[string]pki.Renewal, []string]("offer-renewals", admin)
 )
 
@@ -382,13 +379,13 @@ type RebuildRequest struct {
 	Urgent       bool     // a helper that fails or stalls may be replaced even by bytes from other sites
 
 	Via *code.Via `cbor:",omitzero"` // the relay to ask first, if any
-	// LinkRate is the bytes a second at which its pieces may come from another site, if it is to take them in steps. From release.SecondFormat on.
+	// LinkRate is the bytes a second at which its pieces may come from another site, if it is to take them in steps.
 	LinkRate int64 `cbor:",omitzero"`
-	// Late is by how much the latest of those sites answers. From release.ThirdFormat on.
+	// Late is by how much the latest of those sites answers.
 	Late time.Duration `cbor:",omitzero"`
 	// Stray is a node in another site, from which the one wanted position is to be copied. The usable holders are only witnesses.
 	Stray topology.NodeID `cbor:",omitzero"`
-	// SpareNodes hold the site's spare parities of the volume, which there are from release.ThirdFormat on.
+	// SpareNodes hold the site's spare parities of the volume.
 	SpareNodes volume.SpareNodes `cbor:",omitzero"`
 }
 

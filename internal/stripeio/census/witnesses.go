@@ -107,10 +107,7 @@ func possibleShapes(cluster *topology.Cluster, known []code.Shape) []code.Shape 
 	for sites := 3; cluster.CopiesUpTo > 0 && sites <= placement.FullWidth(cluster); sites++ {
 		shapes = append(shapes, cluster.Shape(sites).Copies())
 	}
-	if shape, possible := placement.TwoSiteShape(cluster); possible {
-		shapes = append(shapes, shape)
-	}
-	return shapes
+	return append(shapes, placement.TwoSiteShape(cluster))
 }
 
 // rulesOut is nil if no volume of these shapes can be hidden.

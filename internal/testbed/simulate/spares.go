@@ -11,7 +11,6 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/healer/core"
 	"github.com/regrow-archive/regrow/internal/healer/schedule"
-	"github.com/regrow-archive/regrow/internal/release"
 )
 
 // The model makes spares in no time, and only when it is told to. So they lack whatever has been written since.
@@ -78,7 +77,7 @@ func (r *run) withSpares() bool {
 	if r.latest.volumes[0].Code().Spares() == 0 {
 		return false
 	}
-	r.cluster.Spares, r.cluster.Edition.Format, r.clients = volume.MostSpares, release.ThirdFormat, false
+	r.cluster.Spares, r.clients = volume.MostSpares, false
 	r.calm()
 	r.pass(4 * longestStall)
 	for _, s := range r.sites {

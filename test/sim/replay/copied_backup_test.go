@@ -29,16 +29,16 @@ func usageOf(t *testing.T, c *labtest.Cluster) (usage catalog.Usage) {
 }
 
 func TestABackupIsACopyOfTheLogAndFollowsItsObjectsIntoPacks(t *testing.T) {
-	backUpPackAndLoad(t, "", true)
+	backUpPackAndLoad(t, true)
 }
 
 func TestABackupFromBeforeTheUpgradeListsEntriesAndStillLoads(t *testing.T) {
-	backUpPackAndLoad(t, " --unfinished-upgrade", false)
+	backUpPackAndLoad(t, false)
 }
 
 // The log has a checkpoint, and segments after it. The small objects are packed after the backup, and their first stripes erased.
-func backUpPackAndLoad(t *testing.T, flags string, archived bool) {
-	labtest.Simulate(t, fixture.SmallSites+" --pack-after 20s --reclaim-after 5s"+flags, func(t *testing.T, c *labtest.Cluster) {
+func backUpPackAndLoad(t *testing.T, archived bool) {
+	labtest.Simulate(t, fixture.SmallSites+" --pack-after 20s --reclaim-after 5s", func(t *testing.T, c *labtest.Cluster) {
 		ctx, client, file := t.Context(), c.Clients[0], filepath.Join(t.TempDir(), "backup")
 		objects := fixture.PutEach(t, c, "early", 4)
 		bloat(t, c)
@@ -56,7 +56,11 @@ func backUpPackAndLoad(t *testing.T, flags string, archived bool) {
 		usage, copied := usageOf(t, c), c.Healed().CopiedBytes
 		var saved *backup.Saved
 		c.Must(fixture.WithSimulatedMetadata(t, c, func(cluster recovery.Cluster) (err error) {
-			saved, err = recovery.Backup(ctx, cluster, file, func(string, int, int) {})
+			if archived {
+				saved, err = recovery.Backup(ctx, cluster, file, func(string, int, int) {})
+			} else {
+				saved, err = fixture.BackUpEntries(ctx, cluster, file)
+			}
 			return err
 		}))
 		content, err := os.ReadFile(file)

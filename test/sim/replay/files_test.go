@@ -185,8 +185,8 @@ func spoil(t *testing.T, c *labtest.Cluster, v *volume.Volume, p code.Position, 
 	m.Describe(slices.Repeat([][]byte{junk}, len(v.Nodes)))
 	c.Must(labtest.Free(t.Context(), healer, v.Nodes[p], v.Slot(p), f.Ref.ID))
 	q := &protocol.WriteRequest{Payload: wire.Payload{Chunks: [][]byte{junk}}, Slot: v.Slot(p), Epoch: v.Epoch, Manifest: m.Marshal()}
-	if outcome, err := protocol.Write.CallNode(t.Context(), gateway, wire.Bulk, v.Nodes[p], q); err != nil || *outcome != protocol.Durable {
-		t.Fatal(outcome, err)
+	if written, err := protocol.Store.CallNode(t.Context(), gateway, wire.Bulk, v.Nodes[p], q); err != nil || written.Outcome != protocol.Durable {
+		t.Fatal(written, err)
 	}
 }
 

@@ -41,7 +41,7 @@ func exposure(t *testing.T, c *labtest.Cluster, operator *admin.Client) *admin.E
 
 // Some of the objects are copies already when they are encrypted. Their labels must still lead a search back to their clients' writes.
 func TestOldDataIsEncryptedOnRequestWithinItsBillAndCanStillBeFound(t *testing.T) {
-	labtest.Simulate(t, quickToErase+" --pack-after 2s"+unfinished, func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, quickToErase+" --pack-after 2s --unencrypted", func(t *testing.T, c *labtest.Cluster) {
 		ctx, client := t.Context(), c.Clients[0]
 		put := func(objects []load.Object) {
 			c.Eventually("writes work", func() error { return c.Clients[:1].PutAll(ctx, objects, labtest.Batch).Err() })
@@ -65,13 +65,10 @@ func TestOldDataIsEncryptedOnRequestWithinItsBillAndCanStillBeFound(t *testing.T
 		operator, err := c.Admin()
 		c.Must(err)
 		defer operator.Close()
-		if _, err := operator.Exposure(ctx, nil); !strings.Contains(fmt.Sprint(err), "upgrade finish") {
-			t.Errorf("before the upgrade is finished it gives %v", err)
-		}
-		c.Eventually("the upgrade is finished", func() error {
-			_, err := operator.RaiseFormat(ctx)
-			return err
-		})
+		gateways := labtest.Names(c.Processes("gateway", ""))
+		c.Lab("kill", gateways...)
+		c.Sim.Encrypt()
+		c.Lab("start", gateways...)
 		time.Sleep(time.Minute)
 		bill := exposure(t, c, operator)
 		if bill.Exposed != int64(len(c.Stored)) || bill.Bytes < 28e6 || bill.Dollars <= 0 {

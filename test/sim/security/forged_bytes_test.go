@@ -183,9 +183,9 @@ func forgeOwnFragment(t *testing.T, c *labtest.Cluster, o load.Object) (hostile 
 		c.Must(err)
 		q := &protocol.WriteRequest{Slot: v.Slot(p), Epoch: v.Epoch, Manifest: m.Marshal()}
 		q.Chunks = [][]byte{fragment}
-		outcome, err := protocol.Write.Call(ctx, as(site.Gateways[0].Name, site.ID), wire.Bulk, node, q)
-		if err != nil || *outcome != protocol.Durable {
-			t.Fatalf("the forged fragment was not stored: %v, %v", outcome, err)
+		written, err := protocol.Store.Call(ctx, as(site.Gateways[0].Name, site.ID), wire.Bulk, node, q)
+		if err != nil || written.Outcome != protocol.Durable {
+			t.Fatalf("the forged fragment was not stored: %v, %v", written, err)
 		}
 	}
 	if hostile == "" {

@@ -27,7 +27,7 @@ func plantWithTrueDigest(f *fixture.Forger, target topology.NodeID) {
 	truth, _ := f.CopyOn(0)
 	q := &protocol.WriteRequest{Slot: f.Was.Slot(0), Epoch: f.Was.Epoch, Manifest: f.Manifest}
 	q.Chunks = [][]byte{sameXXH3(truth)}
-	f.Must(fixture.CallAs(fixture.Victim{Forger: f, Node: target}, f.File.Sites[f.Was.SiteOf(0)].Gateways[0].Name, protocol.Write, q))
+	f.Must(fixture.CallAs(fixture.Victim{Forger: f, Node: target}, f.File.Sites[f.Was.SiteOf(0)].Gateways[0].Name, protocol.Store, q))
 }
 
 func TestADrainKeepsNoPlantedJunkWithTheTrueDigestOfAnOldStripe(t *testing.T) {
@@ -36,7 +36,7 @@ func TestADrainKeepsNoPlantedJunkWithTheTrueDigestOfAnOldStripe(t *testing.T) {
 		truth, _ := f.CopyOn(0)
 		q := &protocol.WriteRequest{Slot: f.Was.Slot(0), Epoch: f.Was.Epoch, Manifest: m.Marshal()}
 		q.Chunks = [][]byte{sameXXH3(truth)}
-		f.Must(fixture.CallAs(fixture.Victim{Forger: f, Node: target}, f.File.Sites[f.Was.SiteOf(0)].Gateways[0].Name, protocol.Write, q))
+		f.Must(fixture.CallAs(fixture.Victim{Forger: f, Node: target}, f.File.Sites[f.Was.SiteOf(0)].Gateways[0].Name, protocol.Store, q))
 	})
 }
 

@@ -166,20 +166,3 @@ func TestRottenAndJunkSparesAreMadeAgain(t *testing.T) {
 		}
 	})
 }
-
-// A program of 0.2.1 would take a spare for a stray slot, and its restore would misread the position.
-func TestNoSpareIsMadeUntilTheUpgradeIsFinished(t *testing.T) {
-	labtest.Simulate(t, sites+" --unfinished-upgrade", func(t *testing.T, c *labtest.Cluster) {
-		c.Fill(3e6, sizes)
-		time.Sleep(30 * time.Second)
-		if s := c.Status(); s.Spares != (report.Spares{}) || len(files(c, "")) > 0 {
-			t.Fatalf("the spares are %+v, in %d files", s.Spares, len(files(c, "")))
-		}
-		operator, err := c.Admin()
-		c.Must(err)
-		defer operator.Close()
-		_, err = operator.RaiseFormat(t.Context())
-		c.Must(err)
-		inspect(t, c, "d").awaitPerfect()
-	})
-}
