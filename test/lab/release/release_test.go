@@ -1,13 +1,10 @@
 package release_test
 
 import (
-	"crypto/md5"
-	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
-	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -41,6 +38,7 @@ type contents struct {
 	}
 	WriteOnce load.Object // in a bucket that is also public, and has a CORS rule and a quota
 	Topology  topology.Version
+	Locked    *fixture.Version // see lockedBucket
 }
 
 const writeOnceBucket, allowedOrigin = "write-once", "https://map.example"
@@ -94,13 +92,8 @@ func record(t *testing.T) {
 	c.Run("bucket", "public", writeOnceBucket)
 	c.Run("bucket", "quota", writeOnceBucket, "1KB")
 	cors := "<CORSConfiguration><CORSRule><AllowedOrigin>" + allowedOrigin + "</AllowedOrigin><AllowedMethod>GET</AllowedMethod></CORSRule></CORSConfiguration>"
-	sum := md5.Sum([]byte(cors))
-	answer, err := once.Do(ctx, load.Request{
-		Method: http.MethodPut, Query: url.Values{"cors": {""}}, Body: strings.NewReader(cors), Size: int64(len(cors)),
-		Header: http.Header{"Content-Md5": {base64.StdEncoding.EncodeToString(sum[:])}},
-	})
-	c.Must(err)
-	answer.Body.Close()
+	c.Must(configure(t, once, "cors", cors))
+	has.Locked = recordLocked(t, c)
 	c.Must(json.Unmarshal(c.Run("key", "create", "--read", labtest.Bucket+"/"+has.Objects[1].Key, "--json"), &has.Key))
 	c.Healed()
 	c.Run("backup", filepath.Join(c.Dir, "backup"))
@@ -212,6 +205,9 @@ func checkOf(t *testing.T, c *labtest.Cluster) func() {
 		}
 		if err := once.Put(t.Context(), load.Object{Key: "large", Size: 2000}); !strings.Contains(fmt.Sprint(err), "QuotaExceeded") {
 			t.Errorf("a write past the quota gets %v", err)
+		}
+		if has.Locked != nil {
+			checkLocked(t, c, has.Locked)
 		}
 		unsigned, _ := http.NewRequest(http.MethodGet, c.File().Gateways[0].URL+"/"+writeOnceBucket+"/"+has.WriteOnce.Key, nil)
 		unsigned.Header.Set("Origin", allowedOrigin)
