@@ -2,7 +2,6 @@ package s3
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
@@ -80,7 +79,7 @@ func (s *server) assumeRole(r *request) error {
 	}
 	r.actAs(parent)
 	lasts, permits, err := parseAssumeRole(string(body))
-	if err := cmp.Or(err, s.Catalog.Upgraded()); err != nil {
+	if err != nil {
 		return err
 	} else if parent.id != parent.who { // or they could renew themselves for ever
 		return refusal(http.StatusForbidden, "AccessDenied", "Temporary credentials cannot ask for others.")
