@@ -572,6 +572,13 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [only-server-vetoes-removal](bug-only-server-vetoes-removal.md) | fixed | A thief who had a site's only healer or gateway could keep it from being removed, by forging the map's stamp. |
 | [trailer-drops-presigned-pins](bug-trailer-drops-presigned-pins.md) | fixed | An unsigned header turned off the checksum and metadata that a presigned URL had pinned. |
 | [comma-widens-a-key](bug-comma-widens-a-key.md) | fixed | A comma in a grant's prefix silently made a second grant. |
+| [public-row-signs](bug-public-row-signs.md) | fixed | A ledger's disk opened a whole bucket that had one public prefix. |
+| [policy-burns-processor](bug-policy-burns-processor.md) | fixed | One batch delete took a gateway's core for 25 s. |
+| [narrow-key-learns-too-much](bug-narrow-key-learns-too-much.md) | fixed | A narrow key or session learned of things outside its grant. |
+| [upload-outlasts-session](bug-upload-outlasts-session.md) | fixed | An upload outlasted its temporary credentials. |
+| [stored-value-breaks-clients](bug-stored-value-breaks-clients.md) | fixed | A stored date or header made an object unreadable to clients. |
+| [policy-writes-to-terminal](bug-policy-writes-to-terminal.md) | fixed | A bucket's policy could erase and forge rows of `regrow key list`. |
+| [redirected-form-is-no-change](bug-redirected-form-is-no-change.md) | fixed | An upload by a form that redirects was logged as a read. |
 | [one-failed-call-breaks-a-read](bug-one-failed-call-breaks-a-read.md) | fixed | With no margin left, one failed call to a live node broke a read off. |
 | [one-key-fills-the-catalog](bug-one-key-fills-the-catalog.md) | fixed | One S3 key could fill the catalog for everybody. |
 | [continue-before-the-signature](bug-continue-before-the-signature.md) | fixed | A gateway asked for a body before it checked the signature. |
@@ -671,7 +678,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [parts-starve-an-abort](bug-parts-starve-an-abort.md) | fixed | Parts that kept arriving starved an abort or a completion. |
 | [ledger-restart-fails-a-put](bug-ledger-restart-fails-a-put.md) | fixed | A ledger's restart could fail a PUT of a key that others were overwriting. |
 | [one-part-sent-by-many-starves](bug-one-part-sent-by-many-starves.md) | fixed | Clients that kept sending the same part could get 503 from a sound cluster. |
-| [old-gateways-parts-starve-an-abort](bug-old-gateways-parts-starve-an-abort.md) | open | During an upgrade, parts through an old gateway can starve an abort. |
+| [old-gateways-parts-starve-an-abort](bug-old-gateways-parts-starve-an-abort.md) | fixed | During an upgrade, parts through an old gateway can starve an abort. |
 | [parts-starve-a-bucket-delete](bug-parts-starve-a-bucket-delete.md) | fixed | Parts and deletes of absent keys starved the delete of an empty bucket. |
 | [settings-starve-changes](bug-settings-starve-changes.md) | fixed | Settings that kept arriving starved a bucket's other changes. |
 | [far-settings-starve-a-hot-key](bug-far-settings-starve-a-hot-key.md) | open | Between far sites, settings that differ still can. |
@@ -822,7 +829,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [failing-checkpoints-pile-up](bug-failing-checkpoints-pile-up.md) | fixed | A ledger whose checkpoints kept failing kept the job, and piled pieces up. |
 | [segment-name-used-twice](bug-segment-name-used-twice.md) | fixed | Tries of one segment could give one name to two files. |
 | [failed-frees-of-log-pass](bug-failed-frees-of-log-pass.md) | fixed | Files of the log that the nodes failed to free raised no warning. |
-| [unfinished-upgrade-lacks-fixes](bug-unfinished-upgrade-lacks-fixes.md) | open | Some fixes hold only once an upgrade is finished. |
+| [unfinished-upgrade-lacks-fixes](bug-unfinished-upgrade-lacks-fixes.md) | fixed | Some fixes hold only once an upgrade is finished. |
 | [late-ledger-fails-its-sites-changes](bug-late-ledger-fails-its-sites-changes.md) | open | A ledger that answers half a second late fails some changes in its site. |
 | [late-site-slows-all-writes](bug-late-site-slows-all-writes.md) | open | A site that answers late slows writes in every site. |
 | [cut-link-holds-a-write](bug-cut-link-holds-a-write.md) | open | A cut link holds a write for 5 s. |

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -60,7 +59,7 @@ func (o *Object) sameVersion(other *Object) bool {
 func (c *Catalog) amend(
 	ctx context.Context, n Name, event EventType, edit func(bucketRecord, *Object) error, also ...clientv3.Op,
 ) (amended *Object, _ error) {
-	if err := cmp.Or(c.requireThirdFormat(), checkVersionID(n.Version)); err != nil {
+	if err := checkVersionID(n.Version); err != nil {
 		return nil, err
 	}
 	g := c.groupOf(n.Bucket, n.Key)

@@ -70,7 +70,7 @@ func (c *Catalog) SetLifecycle(ctx context.Context, name string, config Lifecycl
 	row, ref := clientv3.OpDelete(lifecycleSpace+name), lifecycleRef{}
 	if len(config.Rules) > 0 {
 		value := encode(config)
-		if err := cmp.Or(c.requireThirdFormat(), c.roomForRules(ctx, name, len(value))); err != nil {
+		if err := c.roomForRules(ctx, name, len(value)); err != nil {
 			return err
 		}
 		row, ref.Digest = clientv3.OpPut(lifecycleSpace+name, value), digestOfRules([]byte(value))

@@ -11,8 +11,14 @@ import (
 )
 
 // PublicKey is the id of the access key that stands for everybody in a public bucket. Being a key, it is revoked,
-// cached, saved and restored as the others are. Nobody is told its secret.
+// cached, saved and restored as the others are. It signs nothing, since its grant is the whole bucket and only its Permits narrow that.
 func PublicKey(bucket string) string { return "public/" + bucket }
+
+// IsPublicKey says whether an id is some bucket's PublicKey.
+func IsPublicKey(id string) bool { return strings.HasPrefix(id, PublicKey("")) }
+
+// noSecret is a PublicKey's Sealed. No key of the ring opens it, and a record with no secret at all would count as revoked.
+var noSecret = []byte{0}
 
 // Publish lets anyone read a bucket's objects and nothing else, until its PublicKey is revoked or the bucket is deleted.
 func (c *Catalog) Publish(ctx context.Context, bucket string) error {
@@ -23,10 +29,6 @@ func (c *Catalog) Publish(ctx context.Context, bucket string) error {
 func (c *Catalog) PublishPrefix(ctx context.Context, bucket, prefix string, listed bool) error {
 	if strings.ContainsAny(prefix, "*?") {
 		return fmt.Errorf("%w: a public prefix is no pattern, and can have neither * nor ?", ErrInvalid)
-	} else if err := c.Upgraded(); err != nil && (prefix != "" || listed) {
-		return err
-	} else if err != nil {
-		return c.Publish(ctx, bucket)
 	}
 	reading, listing := readingUnder(bucket, prefix), Permit{Actions: []string{ListBucket}, Resources: []string{bucket}}
 	if prefix != "" {
@@ -59,8 +61,6 @@ func (k *AccessKey) PublicPermits() Permits {
 func (c *Catalog) SetPolicy(ctx context.Context, bucket string, permits Permits, document string) error {
 	if len(permits) == 0 {
 		return fmt.Errorf("%w: the policy allows nothing", ErrInvalid)
-	} else if err := c.Upgraded(); err != nil {
-		return err
 	}
 	return c.publish(ctx, bucket, func(*AccessKey) (Permits, string) { return permits, document })
 }
@@ -95,8 +95,7 @@ func (c *Catalog) readPublication(ctx context.Context, bucket string) (b bucketR
 func (c *Catalog) publish(ctx context.Context, bucket string, next func(*AccessKey) (_ Permits, document string)) error {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
-	k := NewAccessKey("anyone, with no signature", map[string]Access{bucket: ReadOnly})
-	k.ID = PublicKey(bucket)
+	k := &AccessKey{ID: PublicKey(bucket), Sealed: noSecret, Note: "anyone, with no signature", Grants: map[string]Access{bucket: ReadOnly}}
 	defer c.accessKeys.Remove(k.ID)
 	for key := accessSpace + k.ID; ; {
 		b, row, old, err := c.readPublication(ctx, bucket)

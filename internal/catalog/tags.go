@@ -57,9 +57,7 @@ func putTags(bucket string, life int64, tags Tags) clientv3.Op {
 
 // SetBucketTags replaces a bucket's tags.
 func (c *Catalog) SetBucketTags(ctx context.Context, name string, tags Tags) error {
-	if err := c.MayTag(tags); err != nil {
-		return err
-	} else if err := c.room(c.home().id); err != nil && len(tags) > 0 {
+	if err := c.room(c.home().id); err != nil && len(tags) > 0 {
 		return err
 	}
 	row := tagSpace + name
@@ -71,14 +69,6 @@ func (c *Catalog) SetBucketTags(ctx context.Context, name string, tags Tags) err
 		},
 	}
 	return c.apply(ctx, c.inTurn(ch, roundOf(name, tagSpace)))
-}
-
-// MayTag says whether the cluster can store these tags yet.
-func (c *Catalog) MayTag(tags Tags) error {
-	if len(tags) == 0 {
-		return nil
-	}
-	return c.requireThirdFormat()
 }
 
 // BucketTags reads them linearizably.

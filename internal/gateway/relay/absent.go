@@ -56,5 +56,8 @@ func (r *Relay) timeWhileAbsent(ctx context.Context, node topology.NodeID) {
 func (r *Relay) lastResortWait(node topology.NodeID) time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if !r.views[r.Site].Nodes[node].Absent {
+		return 0
+	}
 	return 2 * r.absentDelays[node]
 }

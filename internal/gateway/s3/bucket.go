@@ -53,10 +53,12 @@ func (s *server) readCreation(r *request) (catalog.Tags, error) {
 
 func (s *server) createBucket(r *request) error {
 	tags, err := s.readCreation(r)
-	if err := cmp.Or(err, s.Catalog.MayTag(tags)); err != nil {
+	if err != nil {
 		return err
 	} else if len(tags) > 0 && !r.ownsBucket() {
 		return errNotOwner
+	} else if named := r.named(); len(tags) > 0 && !r.permitsOn("s3:PutBucketTagging", named) && !r.permitsOn("s3:TagResource", named) {
+		return errAccessDenied
 	}
 	// The second is for its delete, which is never refused.
 	if err := cmp.Or(s.rationBytes(r, tags.Bytes()), s.ration(r, "")); err != nil {
