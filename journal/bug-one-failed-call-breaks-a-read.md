@@ -33,3 +33,10 @@ The first row waits for the site that is cut off, because the paused nodes are c
 The reads that confirm a block, or search for a forger, do not ask again, since each has something else to try.
 
 **A wrong guess:** that it was enough to ask again when no plan is left. A test showed that the read then tried the site that is cut off first.
+
+## A node that is seconds late
+
+A tester (a model) showed the last row on real processes: 503 after 30 s, with one node 8 s late. Each try closed its connection, so the next began with a handshake again.
+
+To wait 25 s for any absent node would make every read that cannot succeed hold its memory that long. So each gateway keeps one patient probe of each absent node of its site, every 30 s (`relay/absent.go`). A read waits twice as long as that took, if it was answered, and no longer than before for a node that is silent.
+`TestAReadWithNoMarginWaitsForANodeThatAnswersSecondsLate` shows it. A read that begins after the node was called absent, and before that probe is answered, still fails. So does one that needs a node which is over 10 s late, since no connection to it is made.

@@ -260,6 +260,8 @@ func (m *model) refuse() {
 	switch command.(type) {
 	case core.Sift, core.Settle:
 		m.step(core.Settled{Call: callOf(command), Err: err})
+	case core.Rebuild:
+		m.step(core.Rebuilt{Call: callOf(command), Err: err})
 	default:
 		m.step(core.Done{Call: callOf(command), Err: err})
 	}
