@@ -363,6 +363,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [repeats-pass-head-limit](bug-repeats-pass-head-limit.md) | fixed | Repeats of `Content-Length` did not count towards the 16 KiB of a request's head. |
 | [upload-ignores-checksum](bug-upload-ignores-checksum.md) | fixed | CreateMultipartUpload took a checksum's value, and never verified it. |
 | [empty-header-is-ignored](bug-empty-header-is-ignored.md) | fixed | A copy from an empty source got 200, and emptied its destination. |
+| [spares-in-one-rack](bug-spares-in-one-rack.md) | fixed | Spares that shared a rack counted as ready, although a rack and a node beside a lost site took every object. |
 
 ## After a restore of the metadata
 

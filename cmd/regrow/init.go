@@ -68,7 +68,7 @@ func (c *initCmd) Run() error {
 		}
 	}
 	keyFile, trustFile := pki.RootKeyFile(keys), pki.S3Authority(keys)
-	warnings := append([]string{}, placement.MachineWarnings(cluster)...)
+	warnings := append([]string{}, placement.Warnings(cluster)...)
 	result := map[string]any{
 		"cluster_file": c.Cluster, "issued": issued, "root_key_file": keyFile, "s3_authority": trustFile, "warnings": warnings,
 		"keyring_file": pki.KeyRingFile(keys),

@@ -192,7 +192,7 @@ func compose(m *clustermap.Snapshot, sites *survey) *report.Status {
 	if cd, err := code.New(shape); err == nil {
 		s.SetRoom(shape.Sites, float64(cd.DataParts())/float64(cd.Parts()*cd.Width()))
 	}
-	s.SetSpares(c.SparesNow())
+	s.SetSpares(c.SparesNow(), placement.SpareWarning(c))
 	s.JudgeLinks()
 	s.JudgeRunning(uint64(c.Edition.Version))
 	slices.SortStableFunc(s.Repair.Queue, func(a, b report.Job) int { return a.Margin - b.Margin })

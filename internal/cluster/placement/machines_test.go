@@ -41,3 +41,31 @@ func TestWarningsAboutMachines(t *testing.T) {
 		}
 	}
 }
+
+func TestRacksThatSparesCannotProtectAreNamed(t *testing.T) {
+	for _, site := range []struct {
+		racks  []int // their nodes
+		spares int
+		warns  bool
+	}{
+		{[]int{3, 3, 2, 2, 2, 2}, 2, false},
+		{[]int{4, 2, 2, 2, 2, 2}, 2, true},
+		{[]int{9, 9, 9, 9, 2}, 2, false},
+		{[]int{9, 9, 9, 9}, 2, true},
+		{[]int{9, 9, 9, 9}, 0, false},
+		{[]int{9, 9, 9, 9, 9, 9}, 1, true},
+		{[]int{2, 2, 2, 2, 2, 2, 1}, 1, false},
+	} {
+		c := simulate.Uniform("local", 4, 64, 8, 1e12, 0)
+		b, at := c.Sites[1], 0
+		for rack, nodes := range site.racks {
+			for range nodes {
+				b.Nodes[at].Rack, at = fmt.Sprint(rack), at+1
+			}
+		}
+		b.Nodes, c.Spares = b.Nodes[:at], site.spares
+		if got := strings.Join(placement.Warnings(c), "\n"); strings.Contains(got, "a rack and a node in site b,") != site.warns {
+			t.Errorf("%+v: got %q", site, got)
+		}
+	}
+}

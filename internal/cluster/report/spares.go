@@ -3,9 +3,12 @@ package report
 // Spares are the spare parities of the sites that report.
 type Spares struct {
 	Bytes int64 `json:"bytes"` // which are no part of any other figure of the status
-	// ReadyShare is that of the stored bytes whose spares are all there, from 0 to 1. It leaves out whole copies, which need none.
+	// ReadyShare is that of the stored bytes whose spares are all there, and make up for any rack and one more node, from 0 to 1.
+	// It leaves out whole copies, which need none.
 	ReadyShare float64 `json:"ready_share"`
 	Wanted     int     `json:"wanted"` // for each volume in each site
+	// Warning names the sites whose racks keep ReadyShare from reaching 1.
+	Warning string `json:"warning,omitempty"`
 }
 
 // SiteSpares are one site's. Ready and Of count its promised fragments of coded stripes.
@@ -16,8 +19,8 @@ type SiteSpares struct {
 }
 
 // SetSpares sets Spares from the sites' own.
-func (s *Status) SetSpares(wanted int) {
-	s.Spares = Spares{Wanted: wanted}
+func (s *Status) SetSpares(wanted int, warning string) {
+	s.Spares = Spares{Wanted: wanted, Warning: warning}
 	var ready, of int64
 	for _, site := range s.Sites {
 		s.Spares.Bytes, ready, of = s.Spares.Bytes+site.Spares.Bytes, ready+site.Spares.Ready, of+site.Spares.Of

@@ -15,7 +15,6 @@ import (
 	"slices"
 
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
-	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
@@ -92,37 +91,4 @@ func (s *Site) copies() map[volume.Slot][]held {
 		slices.SortStableFunc(copies, func(a, b held) int { return cmp.Compare(b.Bytes, a.Bytes) })
 	}
 	return all
-}
-
-// Coverage says how much of the site's coded data has all its spares on nodes that answer. Whole copies need none.
-func (s *Site) Coverage() (c report.SiteSpares) {
-	copies := s.copies()
-	for _, n := range s.Nodes {
-		for _, u := range n.Spares {
-			if !n.Absent {
-				c.Bytes += u.Bytes
-			}
-		}
-	}
-	for i := range s.Volumes {
-		v := &s.Volumes[i]
-		if s.Want == 0 || v.Shape.Whole() {
-			continue
-		}
-		ready := v.Holders.Bytes
-		for spare := range s.Want {
-			var most int64
-			for _, h := range copies[v.SpareSlot(s.ID, spare)] {
-				if h.node.Absent || slices.Contains(v.Nodes, h.node.ID) {
-					continue
-				} else if h.Digest == v.Holders.Digest {
-					most = v.Holders.Bytes
-				}
-				most = max(most, min(h.Bytes, v.Holders.Bytes-1)) // some of its bytes may be of dead stripes
-			}
-			ready = min(ready, most)
-		}
-		c.Ready, c.Of = c.Ready+ready*int64(v.Width()), c.Of+v.Holders.Bytes*int64(v.Width())
-	}
-	return c
 }

@@ -124,7 +124,7 @@ func TestNoRackGetsMoreOfTheFourteenThanItMust(t *testing.T) {
 				t.Fatalf("volume %d lies on %v", v.ID, nodes)
 			}
 		}
-		if c := w.Coverage(); c.Ready != c.Of || c.Bytes != 200*slotBytes {
+		if c := w.Coverage(); c.Ready != map[bool]int64{true: c.Of}[most <= 3] || c.Bytes != 200*slotBytes {
 			t.Errorf("the coverage is %+v", c)
 		}
 		if w.planner = (Planner{}); w.settle(t) > 0 {
@@ -289,5 +289,39 @@ func TestAJunkSpareIsMadeElsewhereEvenIfItsDropWasLost(t *testing.T) {
 	w.planner.Distrust(junk)
 	if made := w.settle(t); made != 1 || len(w.node(junk.Node).Spares) > 0 || w.count(1) != 1 {
 		t.Errorf("%d were made, and its holder has %v", made, w.node(junk.Node).Spares)
+	}
+}
+
+func TestSparesAreReadyOnlyIfTheyMakeUpForARackAndANode(t *testing.T) {
+	// The volume has a pair in each of six racks. Nodes 13 and 19 are in one of them, 14 is in another, and 15 in a rack of its own.
+	for name, c := range map[string]struct {
+		homes   [][]topology.NodeID // of each spare's copies
+		missing int
+		ready   bool
+	}{
+		"beside two pairs":                 {[][]topology.NodeID{{13}, {14}}, 0, true},
+		"both beside one pair":             {[][]topology.NodeID{{13}, {19}}, 0, false},
+		"one of those has a second copy":   {[][]topology.NodeID{{13, 15}, {19}}, 0, true},
+		"both on one node":                 {[][]topology.NodeID{{15}, {15}}, 0, false},
+		"beside pairs, less one fragment":  {[][]topology.NodeID{{13}, {14}}, 1, false},
+		"the only spare, beside a pair":    {[][]topology.NodeID{{13}}, 0, false},
+		"the only spare, in a rack itself": {[][]topology.NodeID{{15}}, 0, true},
+	} {
+		w := newWorld(19, 6, 1, 10*slotBytes)
+		v := &w.Volumes[0]
+		w.Want, v.Missing, w.node(15).Place.Rack = len(c.homes), c.missing, "another"
+		for p := range 12 {
+			v.Nodes[p] = topology.NodeID(1 + p)
+		}
+		for spare, homes := range c.homes {
+			for _, home := range homes {
+				u := v.Holders
+				u.Slot = v.SpareSlot(0, spare)
+				w.set(home, u)
+			}
+		}
+		if got := w.Coverage(); got.Of == 0 || got.Ready != map[bool]int64{true: got.Of}[c.ready] {
+			t.Errorf("%s: the coverage is %+v", name, got)
+		}
 	}
 }

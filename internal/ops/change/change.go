@@ -104,7 +104,7 @@ func (p Proposal) Review() Review {
 	r.checkLastFragments()
 	r.checkMargins()
 	r.checkRacks()
-	r.checkMachines()
+	r.checkPlaces()
 	r.checkWindows()
 	r.checkGroups()
 	for _, site := range p.staying() {
@@ -388,10 +388,10 @@ func (r *reviewer) checkRacks() {
 	}
 }
 
-// checkMachines gives those of `regrow plan`'s warnings about machines that the change brings.
-func (r *reviewer) checkMachines() {
-	known := placement.MachineWarnings(r.Was)
-	for _, warning := range placement.MachineWarnings(r.Is) {
+// checkPlaces gives those of `regrow plan`'s warnings about machines and racks that the change brings.
+func (r *reviewer) checkPlaces() {
+	known := placement.Warnings(r.Was)
+	for _, warning := range placement.Warnings(r.Is) {
 		if !slices.Contains(known, warning) {
 			r.note("%s", warning)
 		}

@@ -186,7 +186,7 @@ func Make(c *topology.Cluster) (*Forecast, error) {
 	}
 	f.recommend()
 	f.recommendShape()
-	f.Warnings = slices.Concat(m.warnings(f.Profile(f.Recommended), f.Ledgers), placement.MachineWarnings(c), unfit)
+	f.Warnings = slices.Concat(m.warnings(f.Profile(f.Recommended), f.Ledgers), placement.Warnings(c), unfit)
 	if f.Warnings == nil {
 		f.Warnings = []string{}
 	}

@@ -3,6 +3,7 @@ package monitor
 import (
 	"fmt"
 	"math"
+	"strings"
 
 	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
@@ -59,8 +60,9 @@ func Spares(s *report.Status) string {
 	switch {
 	case s.Uncounted && s.Spares.Bytes == 0:
 	case s.Spares.Wanted > 0: // rounded down, so that 100% means all
-		return fmt.Sprintf("Spare parities: ready for %.0f%% of the coded data. They take %s, which counts as free.",
+		ready := fmt.Sprintf("Spare parities: ready for %.0f%% of the coded data. They take %s, which counts as free.",
 			math.Floor(100*s.Spares.ReadyShare), units.Bytes(s.Spares.Bytes))
+		return strings.TrimSpace(ready + " " + s.Spares.Warning)
 	case s.Spares.Bytes > 0:
 		return fmt.Sprintf("Spare parities: off. The last %s of them are being dropped.", units.Bytes(s.Spares.Bytes))
 	}

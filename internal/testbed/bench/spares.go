@@ -18,6 +18,9 @@ func (t *Trial) awaitSpares(ctx context.Context) error {
 	return t.cluster.flatOut(func() error {
 		return t.cluster.poll(ctx, func(s *report.Status) (bool, error) {
 			t.progress(Stage{Name: "making spare parities"}, int64(100*s.Spares.ReadyShare), 100)
+			if s.Spares.Warning != "" {
+				return false, fmt.Errorf("%s Raise --nodes-per-site or --racks-per-site, or give --spares 0", s.Spares.Warning)
+			}
 			if s.Spares.Bytes > most {
 				most, advanced = s.Spares.Bytes, time.Now()
 			}
