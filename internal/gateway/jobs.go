@@ -88,7 +88,10 @@ func (g *Gateway) prune(ctx context.Context, _ []byte) (jobs.Progress, error) {
 	}
 	_, unlisted := g.S3.Catalog.Buckets(ctx) // which finishes the changes of settings that were broken off
 	unsealed := g.sealSecrets(ctx)
-	err := g.S3.Catalog.WithReclaimAfter(g.Cluster().Timing.ReclaimAfter).Prune(ctx)
+	pruned, err := g.backlogs().ForPruning(ctx)
+	if err == nil {
+		err = pruned.Prune(ctx)
+	}
 	if errors.Is(err, catalog.ErrMoreToPrune) {
 		return jobs.Progress{}, nil
 	}

@@ -193,7 +193,7 @@ func (c *clientConn) Read(b []byte) (int, error) {
 		}
 		c.Conn.SetReadDeadline(time.Now().Add(stallTime))
 		n, err = c.Conn.Read(b)
-		c.Conn.SetReadDeadline(longAgo)
+		c.Conn.SetReadDeadline(passedDeadline)
 	}
 	return n, err
 }

@@ -16,7 +16,7 @@ const (
 	watchBytes = 4 << 10
 )
 
-var longAgo = time.Unix(1, 0) // as a deadline, it ends a read that has taken what has arrived
+var passedDeadline = time.Unix(1, 0) // ends a read that has taken what has arrived
 
 // watchedConn finds out that a client has closed while its request is carried out. It lies above TLS, if there is any, since a client
 // may close TLS and keep TCP open until it is answered, as Python's asyncio does.
@@ -56,7 +56,7 @@ func (c *watchedConn) startWatching() {
 	})
 	c.unwatch = func() {
 		if !timer.Stop() {
-			c.SetReadDeadline(longAgo)
+			c.SetReadDeadline(passedDeadline)
 			<-ended
 			c.SetReadDeadline(time.Time{})
 		}
@@ -98,7 +98,7 @@ func (c *watchedConn) catchUp() {
 	defer c.mu.Unlock()
 	if c.unwatch != nil {
 		c.unwatch()
-		c.SetReadDeadline(longAgo)
+		c.SetReadDeadline(passedDeadline)
 		c.readAhead()
 		c.startWatching()
 	}

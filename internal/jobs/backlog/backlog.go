@@ -92,8 +92,28 @@ func (c Counter) thinned(ctx context.Context) (n int64, _ time.Time, err error) 
 }
 
 func (c Counter) unpruned(ctx context.Context) (int64, time.Time, error) {
-	n, err := c.Catalog.WithReclaimAfter(c.Cluster().Timing.ReclaimAfter).Unpruned(ctx)
+	pruned, err := c.ForPruning(ctx)
+	if err != nil {
+		return 0, time.Time{}, err
+	}
+	n, err := pruned.Unpruned(ctx)
 	return n, time.Time{}, err
+}
+
+// ForPruning gives the catalog, set to keep its log of released stripes until two sites have read it. Stripes whose entries went
+// unread would look like lost objects. Any other site can go by the word of those two.
+func (c Counter) ForPruning(ctx context.Context) (*catalog.Catalog, error) {
+	var lags []time.Duration
+	for _, site := range c.Cluster().LiveSites() {
+		_, due, err := c.unfreedIn(ctx, site.ID)
+		if err != nil {
+			return nil, err
+		}
+		now := c.Now()
+		lags = append(lags, now.Sub(cmp.Or(due, now)))
+	}
+	slices.Sort(lags)
+	return c.Catalog.WithReclaimAfter(c.Cluster().Timing.ReclaimAfter + lags[1]), nil
 }
 
 // undelivered leaves out the events that are merely on their way.
@@ -119,19 +139,28 @@ func (c Counter) unexpired(ctx context.Context) (n int64, _ time.Time, _ error) 
 	return n, time.Time{}, err
 }
 
-// unfreed is that of the site which is furthest behind, by the place in the log that its leading healer last saved.
-func (c Counter) unfreed(ctx context.Context) (most int64, since time.Time, _ error) {
+// unfreedIn goes by the place in the log that a site's leading healer last saved. The time is when the first entry after it fell due, or zero.
+func (c Counter) unfreedIn(ctx context.Context, site topology.SiteID) (n int64, due time.Time, _ error) {
+	var progress struct{ Log catalog.Cursor }
+	if err := clustermap.SiteRecords(c.Map, site).Read(ctx, "progress", &progress); err != nil {
+		return 0, due, err
+	}
 	wait := c.Cluster().Timing.ReclaimAfter
+	n, first, err := c.Catalog.Unread(ctx, progress.Log, c.Now().Add(-wait))
+	if !first.IsZero() {
+		due = first.Add(wait)
+	}
+	return n, due, err
+}
+
+// unfreed is that of the site which is furthest behind.
+func (c Counter) unfreed(ctx context.Context) (most int64, since time.Time, _ error) {
 	for _, site := range c.Cluster().LiveSites() {
-		var progress struct{ Log catalog.Cursor }
-		if err := clustermap.SiteRecords(c.Map, site.ID).Read(ctx, "progress", &progress); err != nil {
-			return 0, since, err
-		}
-		n, first, err := c.Catalog.Unread(ctx, progress.Log, c.Now().Add(-wait))
+		n, due, err := c.unfreedIn(ctx, site.ID)
 		if err != nil {
 			return 0, since, err
 		} else if n > most {
-			most, since = n, first.Add(wait)
+			most, since = n, due
 		}
 	}
 	return most, since, nil
