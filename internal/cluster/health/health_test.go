@@ -268,3 +268,38 @@ func TestAPeerDiesEarlyOnlyBesideOneThatFailedAtTheSameMoment(t *testing.T) {
 		t.Errorf("one that failed 2 s later is %v, and one that failed a minute later is %v", group[1].State(), group[2].State())
 	}
 }
+
+func TestOnlyTheWorstFewOfAGroupAreSlow(t *testing.T) {
+	now := time.Unix(1, 0)
+	var group []*Peer
+	for i := range 42 {
+		o := well
+		if i < 20 {
+			o.Access = time.Duration(100+i) * time.Millisecond
+		}
+		group = append(group, New(Standing{}))
+		group[i].Observe(now, o, deadAfter)
+	}
+	Judge(now, group, deadAfter)
+	for i, p := range group {
+		if slow := i >= 13 && i < 20; slow != (p.State() == Slow) {
+			t.Errorf("peer %d is %v", i, p.State())
+		}
+	}
+}
+
+func TestAVerdictHasLastedOnlySinceItsLastBreak(t *testing.T) {
+	group, now := []*Peer{New(Standing{}), New(Standing{}), New(Standing{})}, time.Unix(1, 0)
+	var lasted []time.Duration
+	for _, own := range []float64{100e6, 100e6, 100e6, 200e6, 100e6} {
+		now = now.Add(time.Minute)
+		for i, rate := range []float64{own, 200e6, 200e6} {
+			group[i].Observe(now, Observation{Answered: true, Rate: rate}, deadAfter)
+		}
+		Judge(now, group, deadAfter)
+		lasted = append(lasted, group[0].Ailed(now))
+	}
+	if fmt.Sprint(lasted) != "[0s 1m0s 2m0s 0s 1m0s]" {
+		t.Errorf("it has ailed for %v", lasted)
+	}
+}

@@ -85,7 +85,9 @@ func (c *Core) situation(elsewhere troubles) *schedule.Site {
 		rate, _ := n.Rates()
 		s.Nodes = append(s.Nodes, schedule.Node{
 			ID: n.ID, Rack: n.Rack, Machine: n.Machine(), State: n.State(), Leaving: c.leaving(n), Flapping: c.leaving(n) && !c.retiring(n),
-			Room: n.room, Capacity: n.Capacity, Rate: rate * max(1-n.clients, leastShare), LongAbsent: n.Missed() && c.now.Sub(n.missedAt) >= c.deadAfter(),
+			Room: n.room, Capacity: n.Capacity, Rate: rate * max(1-n.clients, leastShare),
+			LatelyWell: n.Ailed(c.now) < time.Duration(c.tuning.DrainAfter)*c.deadAfter(),
+			LongAbsent: n.Missed() && c.now.Sub(n.missedAt) >= c.deadAfter(),
 		})
 	}
 	volumes := c.volumes()

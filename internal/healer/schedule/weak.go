@@ -22,7 +22,7 @@ const (
 // survivor there, so a weak disk would set the pace of the next rack's repair. Those that hold least are picked, so one
 // that has been emptied keeps its place until it is replaced. See journal/weak-disk.md.
 func (d *decision) chooseDrained() (ids []topology.NodeID) {
-	weak := slices.DeleteFunc(slices.Clone(d.loads), func(n *load) bool { return n.State != health.Weak || n.Leaving })
+	weak := slices.DeleteFunc(slices.Clone(d.loads), func(n *load) bool { return n.State != health.Weak || n.LatelyWell || n.Leaving })
 	slices.SortStableFunc(weak, func(a, b *load) int { return cmp.Compare(a.held[placement.Coded], b.held[placement.Coded]) })
 	for _, n := range weak[:min(len(weak), max(1, len(d.loads)/nodesPerDrained))] {
 		n.drained, ids = true, append(ids, n.ID)

@@ -26,6 +26,16 @@ func TestAWeakDiskIsDrainedToItsLastSlot(t *testing.T) {
 	}
 }
 
+func TestADiskThatWasLatelyWellIsNotDrained(t *testing.T) {
+	t.Parallel()
+	a := filled(topology.Spread, 16, 0.3)
+	a.rest()
+	a.Nodes[0].State, a.Nodes[0].LatelyWell = health.Weak, true
+	if orders := Decide(a.Site); len(orders.Drained)+len(orders.Seals) > 0 {
+		t.Errorf("%v are drained, by %d seals", orders.Drained, len(orders.Seals))
+	}
+}
+
 func TestFewSlotsOfFewWeakDisksMoveAndOnlyWhenAllIsWell(t *testing.T) {
 	t.Parallel()
 	a := filled(topology.Spread, 105, 0.05)
