@@ -93,6 +93,7 @@ These twelve decisions shape the rest. In this order they take about two hours.
 | [overload](overload.md) | A gateway refuses excess requests at once, and admits as many as can finish in their usual time. |
 | [late-by-real-calls](late-by-real-calls.md) | Real calls less their wait for a disk, and trials, find starved nodes, gateways and links. Access times find a site of slow disks. Lookups and reads are hedged. |
 | [saturated-processors](saturated-processors.md) | While most peers are late now and then, rates, blames and trials do not count, since acting on them adds to the load. |
+| [bounded-verdicts](bounded-verdicts.md) | At most a sixth of a site is slow, and a weak disk is emptied only after an hour. |
 | [slow-peers](slow-peers.md) | One estimate of each peer's delay, from probes that need no disk, sends reads, writes and the log round late sites, gateways and ledgers. |
 | [recoding](recoding.md) | What was written on three sites during an outage is copied to four, one write at a time. |
 | [hot-keys](hot-keys.md) | A PUT that loses a race to another plain PUT counts as made just before it, if that was still wanted. So none needs a third try. |
@@ -312,6 +313,9 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [late-failure-logged-as-success](bug-late-failure-logged-as-success.md) | fixed | A copy or completion whose early answer named the wrong version told its client 503, and the access log 200. |
 | [late-try-on-a-hot-key](bug-late-try-on-a-hot-key.md) | fixed | On a key with several writers, a change whose client had gone could land on a later one of the same second. |
 | [hot-key-conditions-starve](bug-hot-key-conditions-starve.md) | fixed | With `If-Match: *`, writers of one key starved each other, and got 503 "the catalog cannot be reached" from a sound cluster. |
+| [markers-count-as-kept-versions](bug-markers-count-as-kept-versions.md) | fixed | A repeated delete let a rule erase the version that it was to keep. |
+| [tls-close-is-not-heard](bug-tls-close-is-not-heard.md) | fixed | Over HTTPS, a write that was given up undid a later one. |
+| [amendments-bypass-rounds](bug-amendments-bypass-rounds.md) | fixed | A write that was given up undid later tags, and one client's tags starved others. |
 | [limited-key-remakes-bucket](bug-limited-key-remakes-bucket.md) | fixed | A key with `--write b --read b/raw/` could delete the empty bucket and make it again, which ended uploads in `raw/` and its versioning. |
 | [limited-key-sets-cors](bug-limited-key-sets-cors.md) | fixed | A limited key could change a bucket's CORS rules. |
 | [pause-misses-new-site](bug-pause-misses-new-site.md) | fixed | `regrow repair pause` and `repair limit`, given for everywhere, did not hold in a site that was added later. |
@@ -683,6 +687,12 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [parts-starve-a-bucket-delete](bug-parts-starve-a-bucket-delete.md) | fixed | Parts and deletes of absent keys starved the delete of an empty bucket. |
 | [settings-starve-changes](bug-settings-starve-changes.md) | fixed | Settings that kept arriving starved a bucket's other changes. |
 | [far-settings-starve-a-hot-key](bug-far-settings-starve-a-hot-key.md) | open | Between far sites, settings that differ still can. |
+| [s3cmd-echoes-answer-headers](bug-s3cmd-echoes-answer-headers.md) | fixed | s3cmd could not modify an object with a tag or a lifecycle rule. |
+| [pruning-forgets-unread-deletes](bug-pruning-forgets-unread-deletes.md) | fixed | After a day switched off, deleted objects were called lost. |
+| [repair-throws-a-targets-work-away](bug-repair-throws-a-targets-work-away.md) | fixed | A late or rebooted target lost its work, which crossed the links again. |
+| [narrow-gateway-stops-repair](bug-narrow-gateway-stops-repair.md) | fixed | One narrow gateway stopped its site's repair. |
+| [lifecycle-removals-go-unlogged](bug-lifecycle-removals-go-unlogged.md) | fixed | What a rule removed during a pause was missing from the access log. |
+| [full-catalog-stops-lifecycle](bug-full-catalog-stops-lifecycle.md) | fixed | A full catalog stopped the rule that would have emptied it. |
 | [repeated-completion-exceeds-quota](bug-repeated-completion-exceeds-quota.md) | fixed | A repeated completion was refused for the room of its own object. |
 | [failed-batch-says-200](bug-failed-batch-says-200.md) | fixed | A batch of deletes that had failed in full got 200. |
 | [settings-take-turns](bug-settings-take-turns.md) | fixed | Many changes of one bucket's setting got 503 from a sound cluster. |
