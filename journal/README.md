@@ -689,6 +689,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [far-settings-starve-a-hot-key](bug-far-settings-starve-a-hot-key.md) | open | Between far sites, settings that differ still can. |
 | [s3cmd-echoes-answer-headers](bug-s3cmd-echoes-answer-headers.md) | fixed | s3cmd could not modify an object with a tag or a lifecycle rule. |
 | [pruning-forgets-unread-deletes](bug-pruning-forgets-unread-deletes.md) | fixed | After a day switched off, deleted objects were called lost. |
+| [slow-clock-raises-theft-alarm](bug-slow-clock-raises-theft-alarm.md) | fixed | One site's slow clock raised the alarm for a theft after a lawful delete. |
 | [repair-throws-a-targets-work-away](bug-repair-throws-a-targets-work-away.md) | fixed | A late or rebooted target lost its work, which crossed the links again. |
 | [narrow-gateway-stops-repair](bug-narrow-gateway-stops-repair.md) | fixed | One narrow gateway stopped its site's repair. |
 | [lifecycle-removals-go-unlogged](bug-lifecycle-removals-go-unlogged.md) | fixed | What a rule removed during a pause was missing from the access log. |

@@ -62,6 +62,9 @@ func (l Lock) withDefault(t Term, written time.Time) Lock {
 // Binds says whether the lock keeps its version at a time.
 func (l Lock) Binds(now time.Time) bool { return l.forbids(now, false) != nil }
 
+// Binds is Lock.Binds by the time that deletes go by, which no one site's clock decides.
+func (c *Catalog) Binds(l Lock) bool { return l.Binds(c.agreedTime()) }
+
 // Outlasts says that the lock keeps its version for as long as another would, give or take the difference between clocks.
 func (l Lock) Outlasts(other Lock) bool {
 	return (l.Hold == HoldOn || other.Hold != HoldOn) && l.Until >= other.Until-clocksDiffer.Milliseconds()

@@ -176,7 +176,7 @@ func (d *duplicates) vetExtent(ctx context.Context, e stripe.Extent, want stripe
 	} else if i < 0 || !samePlace(runs[i].Label, want) {
 		return forged, nil
 	}
-	if copied := (run{Labelled: runs[i]}); lock.Binds(d.now()) && !copied.lock().Outlasts(lock) {
+	if copied := (run{Labelled: runs[i]}); d.checker.Catalog.Binds(lock) && !copied.lock().Outlasts(lock) {
 		locked, err := d.checker.withLaterLocks(ctx, []run{copied})
 		if err != nil || !locked[0].lock().Outlasts(lock) {
 			return differs, err

@@ -72,6 +72,25 @@ func (s shelf) showManifests(w *world) {
 	}
 }
 
+// otherSites is a cluster's clock that is an hour ahead of this machine's.
+type otherSites struct{}
+
+func (otherSites) Now() time.Time              { return time.Now().Add(time.Hour) }
+func (c otherSites) Median() time.Time         { return c.Now() }
+func (otherSites) Await(context.Context) error { return nil }
+
+func TestALockLapsesByTheClustersTimeAndNotByThisMachines(t *testing.T) {
+	w, s := start(t), make(shelf)
+	w.must(w.Catalog.SetVersioning(t.Context(), bucket, catalog.Enabled))
+	w.must(w.Catalog.SetLocking(t.Context(), bucket, catalog.Term{}))
+	w.Catalog = w.Catalog.WithClock(otherSites{})
+	lock := catalog.Lock{Retention: catalog.Retention{Mode: catalog.Compliance, Until: time.Now().Add(30 * time.Minute).UnixMilli()}}
+	r := run{Labelled: s[s.write("k", "abc")[0].Stripe].Labelled, later: lock}
+	if bound, _ := NewDoomed(w.Checker, s.Labels, s).splitLapsed(t.Context(), []run{r}); len(bound) > 0 {
+		t.Error("its lawful delete would be called forged")
+	}
+}
+
 func TestWriteOnceGarbageIsSilentOnlyIfItsKeyHasAProtectedCopy(t *testing.T) {
 	w, s := start(t), make(shelf)
 	s.showManifests(w)

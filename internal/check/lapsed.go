@@ -63,7 +63,7 @@ func (d *Doomed) splitLapsed(ctx context.Context, runs []run) (bound, lapsed []r
 		if _, asked := onlyLocked[bucket]; !asked {
 			onlyLocked[bucket], _ = d.checker.Catalog.OnlyLocked(ctx, bucket) // in doubt it is write-once
 		}
-		if onlyLocked[bucket] && !r.lock().Binds(d.now()) {
+		if onlyLocked[bucket] && !d.checker.Catalog.Binds(r.lock()) {
 			lapsed = append(lapsed, r)
 		} else {
 			bound = append(bound, r)

@@ -2,6 +2,7 @@ package lifecycle
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
@@ -20,17 +22,21 @@ import (
 
 const bucket = "imagery"
 
-// world is a job on one ledger. afterCall runs between each call to the ledger and its answer.
+// world is a job on one ledger. afterCall runs between each removal and its answer.
 type world struct {
 	*testing.T
 	pb.KVClient
 	job       *Job
 	afterCall atomic.Pointer[func() error]
 
+	refuses          atomic.Bool // every call
 	certain, inDoubt atomic.Int64
 }
 
 func (w *world) Txn(ctx context.Context, q *pb.TxnRequest, options ...grpc.CallOption) (*pb.TxnResponse, error) {
+	if w.refuses.Load() {
+		return nil, rpctypes.ErrGRPCCompacted
+	}
 	r, err := w.KVClient.Txn(context.WithoutCancel(ctx), q, options...)
 	if after := w.afterCall.Load(); after != nil && strings.Contains(q.String(), "request_delete_range") {
 		err = (*after)()
@@ -114,8 +120,11 @@ func TestARemovalThatGetsNoAnswerIsReportedAsInDoubt(t *testing.T) {
 	w.must(err)
 	o, err := w.job.Catalog.Lookup(t.Context(), bucket, "k")
 	w.must(err)
-	w.afterCall.Store(new(func() error { return context.DeadlineExceeded }))
-	w.job.Catalog.SetPatience(2 * time.Second)
+	// The first error may have lost the answer, and the second ends the call with no wait.
+	w.afterCall.Store(new(func() error {
+		w.refuses.Store(true)
+		return errors.New("the connection was reset")
+	}))
 	_, err = (&batch{Job: w.job, rules: l}).expire(t.Context(), catalog.Expiry{Kind: catalog.CurrentVersion, Object: o})
 	if err == nil || w.inDoubt.Load() != 1 {
 		t.Errorf("%d were reported as in doubt after %v", w.inDoubt.Load(), err)

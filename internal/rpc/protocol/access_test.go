@@ -107,7 +107,7 @@ var doors = []door{
 	opensFor(NodeFiles, gateway),
 	opensFor(WriteLog, gateway),
 	opensFor(Store, gateway),
-	opensFor(Trial, gateway),
+	opensFor(Trial, gateway, healer),
 	opensFor(FreeFiles, gateway),
 	opensFor(Consent, admin),
 }

@@ -15,15 +15,17 @@ import (
 // The bound is for each byte of the lost node, since a repair that starts over also counts more as rebuilt.
 func TestWhatATargetHasGotCrossesNoLinkAgain(t *testing.T) {
 	t.Parallel()
-	for name, trouble := range map[string]func(c *labtest.Cluster, target string){
-		"it reboots in maintenance": func(c *labtest.Cluster, target string) {
-			c.Run("maintenance", target, "--for", "10m")
-			c.Lab("kill", target)
-			time.Sleep(3 * time.Second)
-			c.Lab("start", target)
-			c.Run("maintenance", target, "--end")
+	for name, trouble := range map[string]func(c *labtest.Cluster, targets []string){
+		"each reboots in maintenance": func(c *labtest.Cluster, targets []string) {
+			for _, target := range targets {
+				c.Run("maintenance", target, "--for", "10m")
+				c.Lab("kill", target)
+				time.Sleep(3 * time.Second)
+				c.Lab("start", target)
+				c.Run("maintenance", target, "--end")
+			}
 		},
-		"it is drained": func(c *labtest.Cluster, target string) { c.Run("drain", target) },
+		"one is drained": func(c *labtest.Cluster, targets []string) { c.Run("drain", targets[0]) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			const flags = "--profile mbr --fragments-per-site 4 --nodes-per-site 8 --scrub-rate 0 --audit-every 1000h --dead-after 10s --gateways-per-site 1"
@@ -31,15 +33,15 @@ func TestWhatATargetHasGotCrossesNoLinkAgain(t *testing.T) {
 				c.Fill(100e6, load.Sizes{Large: 2e6})
 				fixture.SetBudget(c, 50e3)
 				before := c.Healed()
-				most := func(s *report.Status, bytes func(report.Node) int64) string {
-					return slices.MaxFunc(labtest.Site(s, "a").Nodes, func(a, b report.Node) int { return cmp.Compare(bytes(a), bytes(b)) }).Name
+				byMost := func(bytes func(node string) int64) []string {
+					return slices.SortedStableFunc(slices.Values(c.Nodes("a")), func(a, b string) int { return cmp.Compare(bytes(b), bytes(a)) })
 				}
-				lost := most(before, func(n report.Node) int64 { return n.Used })
+				lost := byMost(func(node string) int64 { return fixture.UsedBy(before, node) })[0]
 				held := fixture.UsedBy(before, lost)
 				c.Lab("destroy", lost)
-				s := c.Await("half of the repair", func(s *report.Status) bool { return s.Repair.RebuiltBytes > held/2 })
+				s := c.Await("a third of the repair", func(s *report.Status) bool { return s.Repair.RebuiltBytes > held/3 })
 				c.Lab("restart", labtest.Names(c.Processes("gateway", "a"))...) // which forgets its recent pieces, as a large repair would make it
-				trouble(c, most(s, func(n report.Node) int64 { return n.Used - labtest.Node(before, n.Name).Used }))
+				trouble(c, byMost(func(node string) int64 { return fixture.UsedBy(s, node) - fixture.UsedBy(before, node) })[:3])
 				r := c.Healed().Repair
 				fixture.AtMost(t, "bytes rebuilt for each one lost", float64(r.RebuiltBytes)/float64(held), 1.02)
 				c.Verify(c.Clients)
