@@ -175,7 +175,7 @@ func TestOnlyTheCommandsForOneMachineUseTheScaffolding(t *testing.T) {
 
 // A command that opens its client offline goes by a topology that may be out of date. These find the latest in ways of their own.
 func TestOnlyNamedCommandsDoWithoutTheLatestTopology(t *testing.T) {
-	want := []string{"apply.go", "certs.go", "console.go", "log.go", "reform.go", "status.go", "upgrade.go"}
+	want := []string{"apply.go", "certs.go", "console.go", "log.go", "migrate.go", "reform.go", "status.go", "upgrade.go"}
 	var offline []string
 	files, _ := filepath.Glob("cmd/regrow/*.go")
 	for _, name := range files {

@@ -210,6 +210,7 @@ These twelve decisions shape the rest. In this order they take about two hours.
 | [logbook](logbook.md) | Each gateway keeps the access log in its own files, and one command searches them all. |
 | [background-jobs](background-jobs.md) | The gateways' background work shares one runner, which chooses owners by who answers. |
 | [releases](releases.md) | Tests keep the data and the calls of each release, so that later ones stay compatible. |
+| [one-format](one-format.md) | The program runs at one format, and a stopped cluster of an earlier one is migrated. |
 | [freed-segments-come-back](freed-segments-come-back.md) | An upgrade rebuilt segments that a restarting rack had failed to free. The healer now remembers those, but that of 0.2.1 does not. |
 | [release-check](release-check.md) | The package, the guides and the upgrade from 0.1 were tried by hand. A migrated cluster may now drop its spare etcd members. |
 | [formats-that-grow](formats-that-grow.md) | Records and messages have keyed fields, old layouts are migrated as they are read, and a cluster has one format version. |
@@ -809,6 +810,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [survey-reads-dropped-files](bug-survey-reads-dropped-files.md) | fixed | Hundreds of rotten segments kept ledgers reading for minutes, and a backup from being loaded. |
 | [second-backup-is-undone](bug-second-backup-is-undone.md) | fixed | After a second backup was loaded, ledgers on their old disks brought the lost history back. |
 | [earlier-clock-undoes-a-backup](bug-earlier-clock-undoes-a-backup.md) | fixed | Nodes on old disks still could if the second was loaded under an earlier clock. |
+| [unfinished-upgrade-undoes-recovery](bug-unfinished-upgrade-undoes-recovery.md) | fixed | Until an upgrade was finished, recovery could undo acknowledged changes. |
+| [migrated-cluster-refuses-its-backup](bug-migrated-cluster-refuses-its-backup.md) | fixed | A cluster that began with 0.1 refused its backup, and its advice loaded the catalog of 0.1. |
 | [names-keep-a-backup-out](bug-names-keep-a-backup-out.md) | fixed | If the nodes named the segments that they had lost, a backup was refused while the ledgers were down. |
 | [backup-passes-paused-ledgers](bug-backup-passes-paused-ledgers.md) | fixed | A backup was loaded beside paused ledgers, whose later changes a restart then undid. |
 | [late-migrate-undoes-writes](bug-late-migrate-undoes-writes.md) | fixed | A load of a backup that stalled, and went on after another, undid the changes since. |
@@ -831,6 +834,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [segment-name-used-twice](bug-segment-name-used-twice.md) | fixed | Tries of one segment could give one name to two files. |
 | [failed-frees-of-log-pass](bug-failed-frees-of-log-pass.md) | fixed | Files of the log that the nodes failed to free raised no warning. |
 | [unfinished-upgrade-lacks-fixes](bug-unfinished-upgrade-lacks-fixes.md) | fixed | Some fixes hold only once an upgrade is finished. |
+| [finish-without-a-key-stops-writes](bug-finish-without-a-key-stops-writes.md) | fixed | `upgrade finish` raised the format with no key, and all writes stopped. |
 | [late-ledger-fails-its-sites-changes](bug-late-ledger-fails-its-sites-changes.md) | open | A ledger that answers half a second late fails some changes in its site. |
 | [late-site-slows-all-writes](bug-late-site-slows-all-writes.md) | open | A site that answers late slows writes in every site. |
 | [cut-link-holds-a-write](bug-cut-link-holds-a-write.md) | open | A cut link holds a write for 5 s. |

@@ -13,6 +13,6 @@
 
 - **Found by:** the fixes' own entries, which give it as a cost.
 - **Cause:** each fix needs a call, a field or a rule that 0.2.0 does not know. Until the upgrade is finished, any process may still be 0.2.0, or go back to it.
-- **Fix:** no process serves below format 3 any more, and the branches that kept these bugs are deleted. The tests of the six bugs above now cover every cluster that serves.
+- **Fix:** [no process serves below format 3](one-format.md) any more, and the branches that kept these bugs are deleted. The tests of the six bugs above now cover every cluster that serves.
 - **The marked tests** ran the fixed bugs' steps with the simulator's `--unfinished-upgrade`, which was the code of 0.3.0 at the first format. No process in them was 0.2.0.
 - **A test that passed at first:** the map lets a thief move once a second, and a voided repair keeps what it has rebuilt. So one whose listing takes under a second ends at either format. The marked test slows the repairing site's nodes by 1.2 s. `TestNorDoesItHoldUpARepairThatTakesSeconds` is the same after the upgrade.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -10,6 +11,8 @@ import (
 	"github.com/regrow-archive/regrow/internal/base/units"
 	"github.com/regrow-archive/regrow/internal/ops/admin"
 	"github.com/regrow-archive/regrow/internal/ops/migrate"
+	"github.com/regrow-archive/regrow/internal/release"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
 type migrateCmd struct {
@@ -21,9 +24,12 @@ type migrateCmd struct {
 }
 
 func (*migrateCmd) Help() string {
-	return "Add `ledgers` to the cluster file first, and change nothing else. The nodes, the healers, a gateway and the etcd members must be running. " +
-		"It applies the file, closes the catalog's groups, and stores their rows on the nodes, where the ledgers find them. " +
-		"Clients get 503 from then until the ledgers serve. It may be broken off and run again. CHANGELOG.md has the steps.\n\n" +
+	return "Run it where the authority's key is kept. It changes nothing unless it can finish, and may be broken off and run again. " +
+		"There is no way back. CHANGELOG.md has the steps.\n\n" +
+		"A cluster of 0.2, or of 0.3.0 with its upgrade unfinished, must be stopped. This raises the format in pki/trust, and puts a key for new data " +
+		"in pki/keyring. Copy those to the machines, and start the processes.\n\n" +
+		"For one of 0.1, stop it, and start its processes with this release. They serve no client yet. Add `ledgers` to the cluster file, and change " +
+		"nothing else. This then applies the file, closes the catalog's groups, and stores their rows on the nodes, where the ledgers find them.\n\n" +
 		example("regrow migrate", "regrow migrate /backups/regrow-2027-01-04 --accept-loss")
 }
 
@@ -52,7 +58,52 @@ func (f clusterFlags) migrate(ctx context.Context, backup string, acceptLoss boo
 	return r, nil
 }
 
+// whileStopped does all that there is to do if the cluster is stopped, or must be.
+func (c *migrateCmd) whileStopped(ctx context.Context) (done bool, _ error) {
+	client, err := admin.OpenOffline(c.keys())
+	if err != nil {
+		return true, err
+	}
+	defer client.Close()
+	if _, err := client.Fetch(ctx); err != nil { // another operator may have raised the format
+		return true, err
+	}
+	cluster := client.Cluster()
+	was, now := cluster.Edition.ClusterFormat(), cluster.Edition.ClusterFormat()
+	switch {
+	case cluster.CheckFormat() != nil:
+		if err := migrate.RaiseFormat(ctx, c.keys()); err != nil {
+			return true, fmt.Errorf("%w; it is safe to run this again", err)
+		}
+		now = release.Supported.Newest
+	case len(migrate.Running(ctx, cluster)) > 0:
+		return false, nil
+	case !cluster.OnLedgers():
+		return true, errors.New("the catalog is still in etcd, and only running processes can move it. Start them with this release, " +
+			"and run this again. They serve no client until then. For a lab, `regrow lab up` does it all")
+	}
+	return true, c.print(map[string]any{"done_before": was == now, "from_format": was, "format": now}, func(w io.Writer) {
+		if was == now {
+			fmt.Fprintf(w, "The cluster is stopped, and at format %d already. If its catalog was being moved from etcd, run this again once it runs.\n", now)
+		} else {
+			fmt.Fprintf(w, "The cluster has gone from format %d to %d. Releases that do not know it are now refused.\n", was, now)
+		}
+		fmt.Fprintln(w, "Give every machine pki/trust, and the gateways pki/keyring too. Then start the processes.")
+		c.adviseOnKeyRing(w)
+	})
+}
+
+func (c *migrateCmd) adviseOnKeyRing(w io.Writer) {
+	fmt.Fprintf(w, "Keep a copy of %s outside the cluster: new data is encrypted, and cannot be read without it.\n"+
+		"`regrow encrypt` says what it would cost to encrypt the older data.\n", pki.KeyRingFile(c.keys()))
+}
+
 func (c *migrateCmd) Run(ctx context.Context) error {
+	if c.File == "" {
+		if done, err := c.whileStopped(ctx); done {
+			return err
+		}
+	}
 	r, err := c.migrate(ctx, c.File, c.AcceptLoss)
 	if err != nil {
 		return err
@@ -67,5 +118,6 @@ func (c *migrateCmd) Run(ctx context.Context) error {
 			fmt.Fprintf(w, "Warning: %s.\n", warning)
 		}
 		fmt.Fprintln(w, "Give each ledger's machine pki/trust, pki/archive-key and its folder of pki/identity, and start it. Then restart the gateways and healers.")
+		c.adviseOnKeyRing(w)
 	})
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/ops/admin"
 	"github.com/regrow-archive/regrow/internal/release"
-	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
 type upgradeCmd struct {
@@ -33,14 +32,9 @@ func (c *upgradeFinishCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer cluster.Close()
-	// Writes need a key from the moment that the format rises. If gateways cannot take one, RaiseFormat says why.
-	_, _ = cluster.SyncKeyRing(ctx, nil)
 	was, err := cluster.RaiseFormat(ctx)
 	if err != nil {
 		return err
-	}
-	if _, err := cluster.SyncKeyRing(ctx, nil); err != nil {
-		return fmt.Errorf("the cluster's format is raised, but its key ring is not spread: %w. Run `regrow keyring sync`", err)
 	}
 	now := release.Supported.Newest
 	return c.print(map[string]any{"from_format": was, "format": now}, func(w io.Writer) {
@@ -49,7 +43,5 @@ func (c *upgradeFinishCmd) Run(ctx context.Context) error {
 			return
 		}
 		fmt.Fprintf(w, "The cluster has gone from format %d to %d. Releases that do not know it are now refused.\n", was, now)
-		fmt.Fprintf(w, "Keep a copy of %s outside the cluster: new data is encrypted, and cannot be read without it.\n"+
-			"`regrow encrypt` says what it would cost to encrypt the older data.\n", pki.KeyRingFile(c.keys()))
 	})
 }

@@ -98,6 +98,8 @@ var errDamaged = errors.New("the backup is damaged or cut short")
 type File struct {
 	file   io.ReaderAt
 	Header Header
+	// FromEtcd says that 0.1 took it, before the catalog moved to ledgers.
+	FromEtcd bool
 }
 
 // Open reads the header.
@@ -107,7 +109,7 @@ func Open(file io.ReaderAt, size int64) (*File, error) {
 	if !slices.Contains([]string{magic, magic4, magic3}, string(line[:n])) {
 		return nil, errors.New("the file is not a backup, or is from a later release of regrow")
 	}
-	b, end := &File{file: file}, size-8
+	b, end := &File{file: file, FromEtcd: string(line) == magic3}, size-8
 	var start int64
 	if err := binary.Read(io.NewSectionReader(file, end, 8), binary.BigEndian, &start); err != nil {
 		return nil, fmt.Errorf("%w: %v", errDamaged, err)

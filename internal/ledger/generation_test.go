@@ -37,7 +37,16 @@ func (v *vault) takeAway(steps func()) map[stripe.Blob]ledgertest.Stored {
 
 // The history that was left has had an opening of its own, and has far more entries and segments.
 func TestALongerHistoryThatWasLeftUndoesNothingWhenItTurnsUp(t *testing.T) {
-	simulateVault(t, func(t *testing.T, v *vault) {
+	leaveALongerHistory(t, true)
+}
+
+// Both histories begin in generation zero, where only the index ordered them.
+func TestAHistoryThatWasLeftBeforeAMigrationUndoesNothingWhenItTurnsUp(t *testing.T) {
+	leaveALongerHistory(t, false)
+}
+
+func leaveALongerHistory(t *testing.T, upgraded bool) {
+	simulateUpgraded(t, upgraded, func(t *testing.T, v *vault) {
 		m := v.machines[0]
 		v.mustWrite(m, "v")
 		time.Sleep(time.Second)
@@ -53,6 +62,12 @@ func TestALongerHistoryThatWasLeftUndoesNothingWhenItTurnsUp(t *testing.T) {
 		v.acked = v.acked[:acked]
 		v.start(v.machines...)
 		v.mustWrite(m, "v")
+		if !upgraded {
+			v.halt(v.machines...)
+			v.upgraded.Store(true)
+			v.start(v.machines...)
+			v.mustWrite(m, "v")
+		}
 		v.storage.Add(left)
 		for _, stop := range []func(...*machine){v.halt, v.destroy} {
 			stop(v.machines...)

@@ -48,7 +48,7 @@ func (l *Ledger) beginGenerations(ctx context.Context) {
 
 // firstEpoch is the lowest that may be opened now.
 func (c Config) firstEpoch() consensus.Epoch {
-	if c.inGenerationZero != nil && c.inGenerationZero() {
+	if c.Archive == nil || c.inGenerationZero != nil && c.inGenerationZero() {
 		return 0
 	}
 	return consensus.FirstGeneration

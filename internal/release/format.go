@@ -24,7 +24,7 @@ type Formats struct {
 }
 
 // supported is a string so that a test can link a later release's.
-var supported = "1-3"
+var supported = "3-3"
 
 // Supported are the formats at which this program can work. It reads what was stored at any earlier one.
 var Supported = ParseFormats(supported)
@@ -34,6 +34,9 @@ const Header = "regrow-formats"
 
 // ErrIncompatible marks a program that cannot work with another, or in a cluster.
 var ErrIncompatible = errors.New("incompatible releases of regrow")
+
+// ErrOldFormat marks a cluster that is at an earlier format than this program works at.
+var ErrOldFormat = fmt.Errorf("%w: the cluster has not been migrated", ErrIncompatible)
 
 // ParseFormats undoes String. Anything else gives the zero value.
 func ParseFormats(text string) Formats {
@@ -74,13 +77,13 @@ func Check(caller, callee Formats) error {
 
 // CheckCluster is nil if this program can work in a cluster that is at the given format.
 func CheckCluster(at Format) error {
-	const outside = "%w: the cluster is at format %d, and this program, %s, works at %d to %d; %s"
 	switch {
 	case at > Supported.Newest:
-		return fmt.Errorf(outside, ErrIncompatible, at, Version, Supported.Oldest, Supported.Newest, "install the release that the cluster runs")
+		return fmt.Errorf("%w: the cluster is at format %d, and this program, %s, works at %d to %d; install the release that the cluster runs",
+			ErrIncompatible, at, Version, Supported.Oldest, Supported.Newest)
 	case at < Supported.Oldest:
-		return fmt.Errorf(outside, ErrIncompatible, at, Version, Supported.Oldest, Supported.Newest,
-			"upgrade by one release at a time, with `regrow upgrade finish` after each. If that was done, copy pki/trust here again")
+		return fmt.Errorf("%w: it is at format %d, and this program, %s, needs format %d. Stop all its processes, run `regrow migrate` "+
+			"where pki/authority is kept, and copy pki/trust from there to this machine", ErrOldFormat, at, Version, Supported.Oldest)
 	}
 	return nil
 }

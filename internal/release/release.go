@@ -9,10 +9,10 @@ import (
 )
 
 // Version is that of the first release in CHANGELOG.md. It is a variable so that a test can link a later one.
-var Version = "0.3.0"
+var Version = "0.3.1"
 
 // Published are the releases that have gone out, the oldest first. The tests keep a recording of each.
-var Published = []string{"0.1.0", "0.1.1", "0.2.0", "0.2.1"}
+var Published = []string{"0.1.0", "0.1.1", "0.2.0", "0.2.1", "0.3.0"}
 
 // Commit is what the program was built from, with "-dirty" if files had changed. Outside a clone it is "unknown".
 var Commit = sync.OnceValue(func() string {

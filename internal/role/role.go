@@ -77,14 +77,13 @@ type Process struct {
 }
 
 // Open reads the process's certificate and the latest topology that its machine has, and follows the topology until
-// ctx ends. It waits for no other process.
+// ctx ends. It waits for no other process, unless that topology is at an old format.
 func Open(ctx context.Context, c Config) (*Process, error) {
-	held, err := edition.Open(c.PKI, c.Dir, c.Log)
+	held, err := edition.OpenToRun(ctx, c.PKI, c.Dir, c.Name, c.Network, c.Seed.For("migrated"), c.Log)
 	if err != nil {
 		return nil, err
 	}
 	cluster := held.Cluster()
-	cluster.Network = c.Network
 	p := &Process{Config: c, Cluster: held.Cluster, Self: cluster.Process(c.Name), held: held, started: cluster, left: make(chan error, 1)}
 	if p.Self == nil {
 		return nil, fmt.Errorf("version %d of the topology, the latest on this machine, has no process named %q; "+

@@ -106,5 +106,14 @@ func (e Edition) Parse() (*Cluster, error) {
 	return c, err
 }
 
+// CheckFormat is nil if this program's processes may run the topology. They may run one of 0.1 at any format, since they then have
+// no catalog to serve, and `regrow migrate` needs them to move it.
+func (c *Cluster) CheckFormat() error {
+	if !c.OnLedgers() {
+		return nil
+	}
+	return release.CheckCluster(c.Edition.ClusterFormat())
+}
+
 // Formats are those at which this program works while it runs the edition.
 func (e Edition) Formats() release.Formats { return release.Supported.From(e.ClusterFormat()) }

@@ -11,6 +11,7 @@
 package edition
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -23,6 +24,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/regrow-archive/regrow/internal/base/atomicfile"
+	"github.com/regrow-archive/regrow/internal/base/random"
 	"github.com/regrow-archive/regrow/internal/base/versioned"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/release"
@@ -54,7 +56,7 @@ func Sign(keys pki.Folder, e topology.Edition) (topology.Edition, error) {
 }
 
 // First is an authority's first edition, still to be signed. It keeps the format of one that an earlier authority has left
-// in pki/trust, since only `regrow upgrade finish` may shut a release out.
+// in pki/trust, since only `regrow upgrade finish` and `regrow migrate` may shut a release out.
 func First(keys pki.Folder, text string) topology.Edition {
 	var earlier topology.Edition
 	first := earlier.Next(text)
@@ -125,6 +127,33 @@ func Open(keys pki.Folder, dir string, log *slog.Logger) (*Holder, error) {
 		}
 	}
 	return h, nil
+}
+
+// OpenToRun is Open for a process, which may not start at an old format. Its machine may only have missed the migration, as when a
+// new disk comes with the pki/trust of the first install. So it asks other processes before it gives up.
+func OpenToRun(ctx context.Context, keys pki.Folder, dir, name string, network topology.Network, seed random.Seed, log *slog.Logger) (*Holder, error) {
+	h, err := Open(keys, dir, log)
+	if err != nil {
+		return nil, err
+	}
+	had := h.Cluster()
+	had.Network = network
+	if self := had.Process(name); self != nil && had.CheckFormat() != nil {
+		id, err := pki.Load(keys, name)
+		if err != nil {
+			return nil, err
+		}
+		h.Refresh(ctx, self, id, seed)
+	}
+	now := h.Cluster()
+	if err = now.CheckFormat(); err == nil {
+		return h, nil
+	} else if trusted, unread := Read(keys); unread == nil && trusted.CheckFormat() == nil && trusted.OnLedgers() {
+		return nil, fmt.Errorf("%w: `regrow migrate` began from an earlier topology than version %d, which this process has run. "+
+			"Copy %s over pki/trust/topology where pki/authority is kept, and migrate again",
+			release.ErrOldFormat, now.Edition.Version, filepath.Join(dir, ownFile))
+	}
+	return nil, err
 }
 
 // Read gives the topology in pki/trust.
@@ -202,7 +231,7 @@ func (h *Holder) advance(e topology.Edition) (moved bool, _ error) {
 		return false, nil
 	} else if err := h.verify(e); err != nil {
 		return false, err
-	} else if err := release.CheckCluster(e.ClusterFormat()); err != nil {
+	} else if err := release.CheckCluster(e.ClusterFormat()); err != nil && !errors.Is(err, release.ErrOldFormat) {
 		return false, err
 	}
 	next, err := e.Parse()
@@ -210,6 +239,8 @@ func (h *Holder) advance(e topology.Edition) (moved bool, _ error) {
 		return false, err
 	} else if err := last.cluster.Stamp().Check(next); err != nil {
 		return false, err
+	} else if err := next.CheckFormat(); err != nil && last.cluster.Edition.Version > 0 && last.cluster.CheckFormat() == nil {
+		return false, err // a process may be serving. Otherwise the edition is held, to be migrated or to ask for a later one
 	}
 	next.Network, next.Meter = last.cluster.Network, last.cluster.Meter
 	h.current.Store(&state{next, make(chan struct{})})

@@ -2,6 +2,7 @@ package edition
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -24,7 +25,7 @@ var small = string(must(os.ReadFile("../../cluster/topology/testdata/small.yaml"
 
 // found makes an authority, and version 1.
 func version(v topology.Version) topology.Edition {
-	return topology.Edition{EditionID: topology.EditionID{Version: v}}
+	return topology.Edition{EditionID: topology.EditionID{Version: v}, Format: release.Supported.Newest}
 }
 
 func found(t *testing.T) pki.Folder {
@@ -131,4 +132,31 @@ func TestAProgramDoesNotStartAtAFormatThatItDoesNotKnow(t *testing.T) {
 			t.Errorf("with %s at a later format: %v", path, err)
 		}
 	}
+}
+
+func TestAProcessNeverRunsAnOldFormat(t *testing.T) {
+	keys, dir := found(t), t.TempDir()
+	at := func(last topology.Version, format release.Format) topology.Edition {
+		e := version(last).Next(small)
+		e.Format = format
+		return must(Sign(keys, e))
+	}
+	run := func() error {
+		_, err := OpenToRun(t.Context(), keys, dir, "", nil, 0, slog.New(slog.DiscardHandler))
+		return err
+	}
+	ran := at(4, release.SecondFormat)
+	if err := open(keys, dir).Take(ran); !errors.Is(err, release.ErrOldFormat) {
+		t.Errorf("a process that serves takes an old format: %v", err)
+	}
+	must(0, errors.Join(Save(keys, at(2, release.SecondFormat)), write(filepath.Join(dir, ownFile), ran)))
+	if err := run(); !strings.Contains(fmt.Sprint(err), "run `regrow migrate`") {
+		t.Errorf("before a migration it gives %v", err)
+	}
+	must(0, Save(keys, at(3, release.Supported.Newest)))
+	if err := run(); !strings.Contains(fmt.Sprint(err), "Copy "+filepath.Join(dir, ownFile)) {
+		t.Errorf("after a migration from a folder that was behind it gives %v", err)
+	}
+	must(0, Save(keys, at(5, release.Supported.Newest)))
+	must(0, run())
 }

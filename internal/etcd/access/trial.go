@@ -20,7 +20,7 @@ func IsTrial(ctx context.Context) bool {
 
 const mendHeader = "regrow-mend"
 
-// AsMending has a ledger tidy its log on the nodes, and fail a read unless that was whole. Ledgers know it from release.ThirdFormat on.
+// AsMending has a ledger tidy its log on the nodes, and fail a read unless that was whole.
 func AsMending(ctx context.Context) context.Context {
 	return metadata.AppendToOutgoingContext(Unarchived(ctx), mendHeader, "")
 }

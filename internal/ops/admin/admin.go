@@ -57,7 +57,8 @@ func Connect(ctx context.Context, keys pki.Folder) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := c.CatchUp(ctx); err != nil {
+	err = c.CatchUp(ctx)
+	if err := cmp.Or(c.Cluster().CheckFormat(), err); err != nil { // or the command would store what the cluster's release cannot read
 		c.Close()
 		return nil, err
 	}
@@ -101,7 +102,9 @@ func (c *Client) Status(ctx context.Context, detail bool) (*report.Status, error
 	if err != nil && c.learnsLater(ctx, had) {
 		s, err = c.askGateways(ctx, detail)
 	}
-	if err == nil {
+	if err != nil {
+		err = cmp.Or(c.Cluster().CheckFormat(), err)
+	} else {
 		s.Add(report.Expiring("this command or console", c.identity.FirstNotAfter(c.Cluster()), time.Now())...)
 		if topology.Version(s.Topology) > c.Cluster().Edition.Version {
 			c.Trade(ctx)

@@ -66,7 +66,7 @@ type Change struct {
 	Text    []byte
 	Abandon []string // see change.Proposal
 	Offline bool     // do without the cluster map
-	// Migrating is as in change.Proposal.
+	// Migrating is as in change.Proposal, and also raises the format.
 	Migrating bool
 }
 
@@ -104,6 +104,11 @@ func (c *Client) review(ctx context.Context, ch Change, next *topology.Cluster) 
 	}
 	r, p := &Reviewed{Change: ch, next: next}, change.Proposal{Is: next, Abandon: ch.Abandon, Migrating: ch.Migrating}
 	seen, unread := c.loadMap(ctx)
+	if err := c.Cluster().CheckFormat(); err != nil {
+		return nil, err
+	} else if ch.Migrating {
+		r.format = release.Supported.Newest
+	}
 	if unread == nil && !c.most(sites) { // a map that was restored has the latest edition only once a healer has put it back
 		if _, err := c.askAround(ctx); err != nil && c.held.Supersedes(seen.Edition) {
 			return nil, err

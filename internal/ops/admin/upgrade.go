@@ -14,6 +14,8 @@ import (
 func (c *Client) RaiseFormat(ctx context.Context) (was release.Format, _ error) {
 	if _, err := c.Fetch(ctx); err != nil {
 		return 0, err
+	} else if err := release.CheckCluster(c.Cluster().Edition.ClusterFormat()); err != nil {
+		return 0, err
 	}
 	seen, err := c.loadMap(ctx)
 	if err != nil {

@@ -22,6 +22,8 @@ import (
 const (
 	fenceReason = "its catalog is being moved to the ledgers, by `regrow migrate`"
 	movedKey    = "moved"
+	rowsAreOld  = "the catalog is as it was before it first moved to the ledgers. Objects that were written later are unreferenced, " +
+		"and those that were replaced or deleted later may be unreadable"
 
 	groupsAtOnce = 4
 	callLimit    = 10 * time.Second
@@ -32,6 +34,7 @@ type groups struct {
 	recovery.Cluster
 	acceptLoss bool
 	clients    []*clientv3.Client // nil for one that the topology gives no members
+	moved      atomic.Bool        // check has found one that was taken over before
 }
 
 func openGroups(client *admin.Client, c recovery.Cluster, acceptLoss bool) (*groups, error) {
@@ -95,7 +98,10 @@ func (all *groups) check(ctx context.Context) error {
 		if marked, err := g.KV.Get(ctx, movedKey); err != nil {
 			return err
 		} else if len(marked.Kvs) > 0 && !all.acceptLoss {
-			return errors.New("it was taken over before, and lacks all changes since, but the nodes show no log. Start the nodes on their own disks, or add --accept-loss")
+			return errors.New("it was taken over before, and lacks all changes since, but the nodes show no log. Start the nodes on their own disks. " +
+				"If the log is lost, load your latest backup with `regrow restore --backup FILE --accept-loss`. Only if you have none, add --accept-loss here")
+		} else if len(marked.Kvs) > 0 {
+			all.moved.Store(true)
 		}
 		ahead := said.Count(func(t *lineage.Testimony) bool { return h.Lacks(t.Tokens[lineage.Group(all.name(g.Group))]) })
 		if ahead >= lineage.Quorum && !all.acceptLoss {

@@ -1,6 +1,7 @@
-// Package migrate moves a catalog from etcd to the ledgers.
+// Package migrate brings a cluster of an earlier release up to date. One that has ledgers needs only RaiseFormat. For one of 0.1,
+// Run moves the catalog from etcd to the ledgers, and raises the format as it adds them.
 //
-// It builds a ledger's store on the operator's machine, from the old groups' rows or from a backup, and stores that as the
+// Run builds a ledger's store on the operator's machine, from the old groups' rows or from a backup, and stores that as the
 // archive's first checkpoint. The ledgers load it from there, as after any loss of their disks. No stripe is rewritten.
 //
 // # Invariants
@@ -118,14 +119,16 @@ func Run(ctx context.Context, client *admin.Client, o Options) (report *Report, 
 				broken = true
 			} else if report.Done = survey.Begun() || survey.NewCluster; report.Done {
 				return old.markMoved(ctx)
-			} else if o.Backup != "" {
-				if err := c.MayBegin(ctx); err != nil && !errors.Is(err, recovery.ErrStarting) { // stillNoLog waits for those
-					return fmt.Errorf("the nodes have no log of the catalog, but %w", err)
-				}
 			}
 		}
 		if err := from.check(ctx); err != nil {
 			return err
+		}
+		outdated := survey != nil && (o.Backup != "" || old.moved.Load()) // the source may lack changes that ledgers have made
+		if outdated && !broken {
+			if err := c.MayBegin(ctx); err != nil && !errors.Is(err, recovery.ErrStarting) { // stillNoLog waits for those
+				return fmt.Errorf("the nodes have no log of the catalog, but %w", err)
+			}
 		}
 		if err := addLedgers(ctx, client, o.Change); err != nil {
 			return err
@@ -139,8 +142,13 @@ func Run(ctx context.Context, client *admin.Client, o Options) (report *Report, 
 				return c.Supersede(ctx, survey, store, scratch)
 			}
 			safe := func(context.Context, consensus.Position) error { return nil } // there is no log before it, and it passes none
-			if survey != nil && o.Backup != "" {                                   // all of the log is lost
-				if err := c.Leap(ctx, survey, store); err != nil {
+			if outdated {
+				if o.Backup != "" { // whose store is held back as it is built
+					err = c.Leap(ctx, survey, store)
+				} else {
+					err, report.Warnings = c.Retake(ctx, survey, store), []string{rowsAreOld, keysHeldBack, bucketsHeldBack}
+				}
+				if err != nil {
 					return err
 				}
 				safe = func(ctx context.Context, at consensus.Position) error { return stillNoLog(ctx, c, at) }
@@ -168,6 +176,9 @@ func addLedgers(ctx context.Context, client *admin.Client, change admin.Change) 
 		return fmt.Errorf("%s has no `ledgers`; add them as CHANGELOG.md shows", change.File)
 	case len(reviewed.Refusals) > 0:
 		return fmt.Errorf("%w: %s", admin.ErrRefused, reviewed.Refusals[0])
+	}
+	if err := readyKey(ctx, client); err != nil {
+		return err
 	}
 	_, err = client.Apply(ctx, reviewed)
 	return err

@@ -70,20 +70,13 @@ func (s *saved) checkOwn(ctx context.Context) error {
 }
 
 func (s *saved) check(ctx context.Context) error {
-	err := s.old.each(ctx, func(ctx context.Context, g catalog.OldGroup) error {
-		if g.KV == nil {
-			return nil
-		}
-		stamped, err := g.Stamped(ctx)
-		if stamped {
-			return errors.New("it still has its catalog, which is later than any backup. Name no file, or erase its members first")
-		}
-		return err
-	})
-	if err != nil {
-		return err
-	}
 	return s.open(func(b *backup.File) error {
+		// The groups keep their rows for good. A backup that was taken from ledgers is later than those.
+		if b.FromEtcd {
+			if err := s.old.each(ctx, wantEmpty); err != nil {
+				return err
+			}
+		}
 		if s.archived = b.Header.Archived != nil; s.archived {
 			return b.Verify()
 		}
@@ -98,6 +91,17 @@ func (s *saved) check(ctx context.Context) error {
 		}
 		return nil
 	})
+}
+
+func wantEmpty(ctx context.Context, g catalog.OldGroup) error {
+	if g.KV == nil {
+		return nil
+	}
+	stamped, err := g.Stamped(ctx)
+	if stamped {
+		return errors.New("it still has its catalog, which is later than this backup. Name a later one or no file, or erase its members first")
+	}
+	return err
 }
 
 func (s *saved) read(ctx context.Context, take func(stripe.Group, []*mvccpb.KeyValue) error) (int64, error) {

@@ -54,7 +54,7 @@ func Init(f Folder, c *topology.Cluster, https bool) ([]Issued, error) {
 		err = f.initRootKey()
 	}
 	if err == nil {
-		err = f.initKeyRing(c.Name)
+		err = InitKeyRing(f, c.Name)
 	}
 	return issued, err
 }

@@ -67,8 +67,9 @@ func AmendKeyRing(f Folder, cluster string, change func(keyring.Ring) (keyring.R
 	return next, WriteKeyRing(KeyRingFile(f), next)
 }
 
-// initKeyRing may draw a key for a cluster whose ring this folder has lost. That does no harm, since rings are merged.
-func (f Folder) initKeyRing(cluster string) error {
+// InitKeyRing gives the folder's ring a key for new data, and the key that follows from the first S3 key.
+// It may draw a key for a cluster whose ring this folder has lost. That does no harm, since rings are merged.
+func InitKeyRing(f Folder, cluster string) error {
 	access, secret, err := RootKey(f)
 	if err != nil {
 		return err

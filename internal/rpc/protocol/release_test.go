@@ -8,10 +8,12 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/mod/semver"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/release"
@@ -108,7 +110,7 @@ func TestTheCallsOfEachReleaseAreUnderstood(t *testing.T) {
 		must(t, os.WriteFile(own, append(text, '\n'), 0o644))
 	}
 	for _, version := range release.Published {
-		if strings.HasPrefix(version, "0.1.") { // whose calls are refused
+		if semver.Compare("v"+version, "v0.3.0") < 0 { // whose calls are refused
 			continue
 		}
 		file := filepath.Join("testdata", version+".json")
@@ -117,7 +119,9 @@ func TestTheCallsOfEachReleaseAreUnderstood(t *testing.T) {
 		var recorded map[string][]byte
 		must(t, json.Unmarshal(text, &recorded))
 		for name, sent := range recorded {
-			if types[name] == nil {
+			if slices.ContainsFunc(strings.Fields(name), func(word string) bool { return word == "write" || word == "examine" }) {
+				continue // 0.3.0 makes these calls only at earlier formats
+			} else if types[name] == nil {
 				t.Errorf("%s: the %s is gone", file, name)
 				continue
 			}

@@ -84,9 +84,10 @@ func play(t *testing.T, scenes map[string]scene) {
 func TestWhatMayHideAVolumeWithOrWithoutARoll(t *testing.T) {
 	scenes := map[string]scene{
 		"all answer":                        {conclusive: true},
-		"one site is silent":                {silent: [4]int{300, 9, 9}, noCopies: true, conclusive: true},
+		"one site is silent":                {silent: [4]int{300, 5, 5}, noCopies: true, conclusive: true},
+		"two sites could hide the log":      {silent: [4]int{300, 6}, noCopies: true},
 		"two sites could hide a coded one":  {silent: [4]int{10, 0, 10}, noCopies: true},
-		"one site has too few to hide one":  {silent: [4]int{300, 9, 3, 2}, conclusive: true},
+		"one site has too few to hide one":  {silent: [4]int{300, 5, 3, 2}, conclusive: true},
 		"three are silent in every site":    {silent: [4]int{3, 3, 3, 3}},
 		"four are silent in three sites":    {silent: [4]int{4, 0, 4, 4}},
 		"one is emptied, and eleven silent": {silent: [4]int{3, 3, 3, 2}, emptied: [4]int{3: 1}},

@@ -13,6 +13,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/ops/admin"
 	"github.com/regrow-archive/regrow/internal/ops/migrate"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
+	"github.com/regrow-archive/regrow/internal/release"
 )
 
 // migrationFile is there from before a lab's topology gets its ledgers until they serve.
@@ -25,18 +26,25 @@ func (o Options) AddLedgers(c *topology.Cluster) error {
 	return ports.err
 }
 
-// beginMigration stops a lab whose catalog is in etcd, and adds the ledgers.
-func (s *session) beginMigration(o Options) error {
-	if s.cluster.OnLedgers() {
+// beginMigration stops a lab of an earlier release or format, and raises the format. If the catalog is in etcd, it first adds the ledgers.
+func (s *session) beginMigration(ctx context.Context, o Options) error {
+	if s.cluster.OnLedgers() && s.cluster.CheckFormat() == nil {
 		return nil
 	}
-	if err := errors.Join(s.stopAll(downGrace), o.AddLedgers(s.cluster)); err != nil {
+	fmt.Fprintf(o.Progress, "Migrating the lab to format %d\n", release.Supported.Newest)
+	if err := s.stopAll(downGrace); err != nil {
 		return err
 	}
-	if err := atomicfile.Write(s.migrationFile(), nil, 0o600); err != nil {
-		return err
+	if !s.cluster.OnLedgers() {
+		if err := o.AddLedgers(s.cluster); err != nil {
+			return err
+		} else if err := atomicfile.Write(s.migrationFile(), nil, 0o600); err != nil {
+			return err
+		} else if err := WriteCluster(s.ClusterFile(), s.cluster); err != nil {
+			return err
+		}
 	}
-	if err := WriteCluster(s.ClusterFile(), s.cluster); err != nil {
+	if err := migrate.RaiseFormat(ctx, s.PKI()); err != nil {
 		return err
 	}
 	return s.refresh()

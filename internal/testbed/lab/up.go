@@ -57,7 +57,7 @@ func Up(ctx context.Context, o Options) (*Lab, error) {
 	}
 	var info Info
 	err = l.change(func(s *session) error {
-		if err := s.beginMigration(o); err != nil {
+		if err := s.beginMigration(ctx, o); err != nil {
 			return err
 		}
 		if isNew {

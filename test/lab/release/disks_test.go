@@ -10,13 +10,12 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/control/edition"
 	"github.com/regrow-archive/regrow/internal/node/store"
-	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
 // No healer runs here, so repair cannot hide a fragment that this release fails to read, however small.
 func TestEveryFragmentThatAReleaseStoredIsRead(t *testing.T) {
-	for _, version := range release.Published {
+	for _, version := range recordings {
 		dir, total := t.TempDir(), 0
 		run(t, "tar", "--extract", "--no-same-owner", "--file", releases+version+".tar.xz", "--directory", dir)
 		cluster, err := edition.Read(pki.Folder(filepath.Join(dir, "public")))

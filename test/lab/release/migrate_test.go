@@ -19,6 +19,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/control/edition"
+	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -115,6 +116,7 @@ func completeOpenUpload(t *testing.T, c *labtest.Cluster) {
 func migrateByTheSteps(t *testing.T) {
 	c, cluster := unpack(t, twoGroups)
 	has := contentsOf(c)
+	refused(t, c, "Start them with this release", "migrate")
 	startAsItIs(c, cluster)
 	c.Await("the step to take", func(s *report.Status) bool {
 		return !s.Healthy && strings.Contains(fmt.Sprint(s.Problems), "regrow migrate")
@@ -125,8 +127,22 @@ func migrateByTheSteps(t *testing.T) {
 	swapEarlier(c, cluster)
 	refused(t, c, "catalog2: it may have gone back", "migrate")
 	swapEarlier(c, cluster)
+	away := labtest.Names(slices.Concat(c.Processes("gateway", "c"), c.Processes("gateway", "d")))
+	c.Lab("kill", away...)
+	refused(t, c, "would take no writes, since gateways in 3 sites need its key on disk, and these lack it: "+away[0], "migrate")
+	if now, err := edition.Read(c.PKI()); err != nil || now.OnLedgers() || now.Edition.ClusterFormat() != release.FirstFormat {
+		t.Fatalf("a migration that cannot finish has changed the topology (%v)", err)
+	}
+	c.Lab("start", away...)
+	c.Eventually("the gateways have the key", func() error {
+		if out, err := c.Try("keyring", "sync", "--json"); err != nil || !strings.Contains(string(out), `"silent_gateways": []`) {
+			return fmt.Errorf("%s: %v", out, err)
+		}
+		return nil
+	})
 
 	fixture.KillAtEachStep(t, c, "migrate")
+	wantNewestFormat(t, c)
 	serveFromLedgers(c, ledgers)
 	wantRevoked(t, c, has)
 	fixture.AwaitWrites(t, c)
@@ -153,7 +169,9 @@ func migrateAfterTornRuns(t *testing.T) {
 	text = regexp.MustCompile(`audit_every: \w+`).ReplaceAll(text, []byte("audit_every: 2s"))
 	last, err := edition.Read(c.PKI())
 	c.Must(err)
-	next, err := edition.Sign(c.PKI(), last.Edition.Next(string(text)))
+	next := last.Edition.Next(string(text))
+	next.Format = release.Supported.Newest
+	next, err = edition.Sign(c.PKI(), next)
 	c.Must(errors.Join(err, edition.Save(c.PKI(), next)))
 	startAsItIs(c, cluster)
 	c.Run("migrate")
@@ -161,7 +179,16 @@ func migrateAfterTornRuns(t *testing.T) {
 	fixture.FreeAsHealers(t, c, func(id stripe.ID, site topology.SiteID, _ code.Position) bool {
 		return id[0] == stripe.FirstLedgerByte+2 && site != 0
 	})
-	c.Run("migrate", "--accept-loss") // for the mark, which a torn run would not have left
+	operator, err := c.Admin()
+	c.Must(err)
+	defer operator.Close()
+	for _, g := range cluster.Groups[1:] { // a torn run would have left no mark
+		etcd, err := operator.DialEtcd(g, 0)
+		c.Must(err)
+		_, err = etcd.Delete(t.Context(), "moved")
+		c.Must(errors.Join(err, etcd.Close()))
+	}
+	c.Run("migrate")
 	serveFromLedgers(c, ledgers)
 
 	c.Await("the old release's verdicts are freed", func(*report.Status) (gone bool) {
@@ -198,4 +225,31 @@ func migrateFromAnOlderBackup(t *testing.T) {
 	fixture.AwaitWrites(t, c)
 	completeOpenUpload(t, c)
 	c.Must(errors.Join(c.Clients[0].Get(t.Context(), openUpload), c.Clients[0].Delete(t.Context(), c.Stored[0].Key)))
+}
+
+// The group that orders the log keeps its rows from before the migration for good.
+func TestAMigratedClusterThatLosesItsLogLoadsItsBackupAndTrustsNoOldRow(t *testing.T) {
+	c, _ := unpack(t, releases+"0.1.1.tar.xz")
+	ctx, has, backup := t.Context(), contentsOf(c), filepath.Join(c.Dir, "later-backup")
+	c.Up()
+	newer := load.Object{Key: "newer", Size: 3000}
+	c.Eventually("it takes writes", func() error { return c.Clients[0].Put(ctx, newer) })
+	c.Run("key", "revoke", has.Key.ID)
+	c.Run("backup", backup)
+
+	loseTheLog(t, c)
+	refused(t, c, "regrow restore --backup FILE", "migrate")
+	refused(t, c, "later than this backup", "restore", "--backup", filepath.Join(c.Dir, "backup"), "--accept-loss")
+	runUntilItWorks(c, "restore", "--backup", backup, "--accept-loss")
+	c.Run("restore")
+	c.Must(fixture.SettledRead(t, c, c.Clients[0], newer))
+	wantRevoked(t, c, has)
+
+	loseTheLog(t, c)
+	if out := runUntilItWorks(c, "migrate", "--accept-loss"); !strings.Contains(out, "no S3 key works for now") {
+		t.Errorf("taking the old rows again, it says %s", out)
+	}
+	c.Run("restore")
+	c.Must(fixture.SettledRead(t, c, c.Clients[0], c.Stored[1]))
+	wantRevoked(t, c, has)
 }

@@ -28,6 +28,11 @@ import (
 
 const releases = "testdata/releases/"
 
+// recordings has one more than there are releases: a lab of 0.2.1 that 0.3.0 ran and filled, without `regrow upgrade finish`.
+var recordings = append(slices.Clone(release.Published), unfinished)
+
+const unfinished = "0.3.0-unfinished"
+
 // contents says what a recorded lab holds.
 type contents struct {
 	Objects []load.Object
@@ -123,7 +128,7 @@ func TestWhatEachReleaseStoredIsRead(t *testing.T) {
 		"encrypted on request": encryptRelease,
 	} {
 		t.Run(name, func(t *testing.T) {
-			for _, version := range release.Published {
+			for _, version := range recordings {
 				t.Run(version, func(t *testing.T) { test(t, releases+version+".tar.xz") })
 			}
 		})
@@ -231,6 +236,7 @@ func recoverRelease(t *testing.T, file string) {
 		c.Must(os.RemoveAll(filepath.Join(c.Dir, "data", m.Name)))
 	}
 	if cluster.OnLedgers() { // so the nodes have its log
+		c.Run("migrate")
 		startAsItIs(c, cluster)
 		c.Run("restore", backup)
 	} else {
@@ -253,7 +259,11 @@ func readRelease(t *testing.T, file string) {
 	check := checkOf(t, c)
 	check()
 	listed, err := c.Clients[0].List(t.Context(), "")
-	if ledgers := c.Healed().Metadata[1]; err != nil || !ledgers.Ledgers || ledgers.Objects != int64(len(listed)+1) { // with the write-once one
+	want := int64(len(listed) + 1) // with the write-once one
+	if contentsOf(c).Locked != nil {
+		want++
+	}
+	if ledgers := c.Healed().Metadata[1]; err != nil || !ledgers.Ledgers || ledgers.Objects != want {
 		t.Errorf("%d objects are listed (%v), and the status has %+v", len(listed), err, ledgers)
 	}
 	var read struct{ Degraded []string }
@@ -261,7 +271,7 @@ func readRelease(t *testing.T, file string) {
 		t.Errorf("a check that reads finds %v degraded: %v", read.Degraded, err)
 	}
 
-	// The restore then meets what was stored at both formats.
+	// The restore then meets what both releases have stored.
 	finishUpgrade(t, c)
 	check()
 	fixture.EraseMembers(c, "")
@@ -272,12 +282,17 @@ func readRelease(t *testing.T, file string) {
 
 // encryptRelease has all that a release stored written again.
 func encryptRelease(t *testing.T, file string) {
-	c, _ := unpack(t, file)
+	c, cluster := unpack(t, file)
 	c.Up()
 	check := checkOf(t, c)
 	finishUpgrade(t, c)
 	var left admin.Exposure
-	if c.Must(json.Unmarshal(c.Run("encrypt", "--start", "--json"), &left)); !left.Asked || left.Exposed <= int64(len(c.Stored)) {
+	c.Must(json.Unmarshal(c.Run("encrypt", "--start", "--json"), &left))
+	if cluster.Edition.ClusterFormat() >= release.ThirdFormat {
+		if left.Exposed > 0 {
+			t.Fatalf("what was stored encrypted gives %+v", left)
+		}
+	} else if !left.Asked || left.Exposed <= int64(len(c.Stored)) {
 		t.Fatalf("with %d objects and a write-once one, it begins with %+v", len(c.Stored), left)
 	}
 	c.Eventually("all is encrypted", func() error {
@@ -316,7 +331,11 @@ func finishUpgrade(t *testing.T, c *labtest.Cluster) {
 	c.Must(json.Unmarshal(c.Run("upgrade", "finish", "--json"), &raised))
 	recorded, err := edition.Read(pki.Folder(filepath.Join(c.Dir, "public")))
 	c.Must(err)
-	if raised.From != recorded.Edition.ClusterFormat() || raised.To != release.Supported.Newest {
+	from := recorded.Edition.ClusterFormat()
+	if from < release.Supported.Oldest { // so it has been migrated
+		from = release.Supported.Newest
+	}
+	if raised.From != from || raised.To != release.Supported.Newest {
 		t.Errorf("it was recorded at format %d, and has gone from %d to %d", recorded.Edition.ClusterFormat(), raised.From, raised.To)
 	}
 	now, err := edition.Read(c.PKI())

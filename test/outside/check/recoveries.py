@@ -1,4 +1,4 @@
-"""Scenarios for restores that are broken off, and the labs of releases before 0.2.0."""
+"""Scenarios for restores that are broken off, and the labs of releases before 0.3.0."""
 
 import concurrent.futures
 import contextlib
@@ -86,7 +86,7 @@ def uploads_across(t, count=8):
 
 @scenario(clients=False, eager=False)
 def reopen(t):
-    """The release before 0.2.0 that --earlier gives fills a lab, which is stopped and must open whole. Then old processes start, nodes die, and a restore."""
+    """The release before 0.3.0 that --earlier gives fills a lab, which is stopped and must open whole. Then old processes start, old data is encrypted, nodes die, and a restore."""
     lab, c, earlier = t.lab, t.clients, t.lab.binary
     t.stock()
     c.large = False
@@ -109,6 +109,7 @@ def reopen(t):
         stragglers(t, earlier)
         t.heals()
         c.start()
+        t.must("encrypt", "--start")
         mend(t, scattered(t, 10))
         t.heals()
     lose(t, True, t.rng.choice([lab.metadata(), lab.catalog()]))
