@@ -24,6 +24,8 @@ func TestDeletesThatNoHealerHasReadOutlastTwoDaysSwitchedOff(t *testing.T) {
 		c.Lab("start", gateways...)
 		time.Sleep(30 * time.Second)
 		c.Lab("start", healers...)
+		started := time.Now()
 		c.Await("the room is back", func(s *report.Status) bool { return s.Healthy && used(s) < full/4 })
+		fixture.AtMost(t, "seconds until then, where quarantine would take minutes", time.Since(started).Seconds(), 30)
 	})
 }
