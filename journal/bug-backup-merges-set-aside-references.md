@@ -16,5 +16,5 @@ Until a group is done, a change to an object in `regrow-set-aside` mends that ob
 - **On real processes:** 0.2.0 loaded such a backup, and the delete of the copy erased the live object. With this code started on the same steps' disks, it stayed readable. One run each.
   The copy had to be set aside by 0.2.1, since 0.2.0's own search skips an upload that is open again.
 - **Not chosen:** To ask about the other object whenever a stripe is about to be buried would cost every delete a read, for ever. To go through all references would take weeks in a large catalog.
-- **What remains:** If the live object holds the reference, and is deleted before pruning has come by, its copy in `regrow-set-aside` is erased with it.
+- **What 0.3.0 left:** If the live object held the reference, and was deleted before pruning had come by, its copy in `regrow-set-aside` was erased with it. The copy's key begins with the live name, so a change of a live key now looks there first, until the group is seen to be done. That costs a gateway one local read after each start.
 - **Test:** `TestObjectsThatWereLoadedWithOneReferenceEachKeepTheirStripes` in internal/catalog.

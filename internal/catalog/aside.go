@@ -15,8 +15,7 @@ import (
 // An object that was set aside may list the stripes of a live one, so it needs references of its own. When 0.2.0 loaded a backup it
 // gave both the same, and whichever came last kept them. Deleting that one would erase the other.
 //
-// Prune gives each group's objects their own, once. Until then, any change to an object in AsideBucket does that for it first,
-// since only that object's name leads to the live one.
+// Prune gives each group's objects their own, once. Until then, a change to either object does that for the pair first.
 
 // separatedKey says that Prune has done so. A group with nothing set aside needs none.
 const separatedKey = groupSpace + "separated"
@@ -24,12 +23,32 @@ const separatedKey = groupSpace + "separated"
 // asideName takes apart a key that SetAside has made.
 var asideName = regexp.MustCompile(`(?s)^([^/]+)/(.*)\.\d{8}T\d{6}Z\.[^.]+$`)
 
-// separateAll does it for a whole group.
-func (g *group) separateAll(ctx context.Context) error {
+// MayBeFrom020 has each change of a live key look for a copy that was set aside, until its group is seen to need no separating.
+// That usually costs one local read in all.
+func (c *Catalog) MayBeFrom020() *Catalog {
+	for _, g := range c.groups {
+		g.memory.unseparated.Store(true)
+	}
+	return c
+}
+
+func (g *group) needsSeparating(ctx context.Context) (bool, error) {
 	current, old := under(objectKey(AsideBucket, "")), under(versionSpace+name(AsideBucket, ""))
 	current.limit, old.limit = 1, 1
 	seen, err := g.uncounted().read(ctx, local, one(separatedKey), current, old)
-	if err != nil || seen.first(0) != nil || seen.first(1) == nil && seen.first(2) == nil {
+	if err != nil {
+		return false, err
+	}
+	needs := seen.first(0) == nil && (seen.first(1) != nil || seen.first(2) != nil)
+	if !needs {
+		g.memory.unseparated.Store(false)
+	}
+	return needs, nil
+}
+
+// separateAll does it for a whole group.
+func (g *group) separateAll(ctx context.Context) error {
+	if needs, err := g.needsSeparating(ctx); !needs {
 		return err
 	}
 	if err := g.eachEntry(ctx, 0, Name{Bucket: AsideBucket}, true, g.separate); err != nil {
@@ -38,13 +57,26 @@ func (g *group) separateAll(ctx context.Context) error {
 	return g.writeAll(ctx, []clientv3.Op{clientv3.OpPut(separatedKey, "")})
 }
 
-// separateKey does it for one key of AsideBucket.
-func (g *group) separateKey(ctx context.Context, key string) error {
-	seen, err := g.read(ctx, local, one(separatedKey))
-	if err != nil || seen.first(0) != nil {
+// separateKey does it for one key of AsideBucket, or for the copies of a live key that are there.
+func (g *group) separateKey(ctx context.Context, n Name) error {
+	live := n.Bucket != AsideBucket
+	if n.Key == "" || live && !g.memory.unseparated.Load() {
+		return nil
+	} else if needs, err := g.needsSeparating(ctx); !needs {
 		return err
+	} else if live {
+		n = Name{Bucket: AsideBucket, Key: oldName(n.Bucket, n.Key) + "."}
 	}
-	return g.eachEntry(ctx, 0, Name{Bucket: AsideBucket, Key: key}, false, g.separate)
+	return g.eachEntry(ctx, 0, n, live, g.separate)
+}
+
+// oldName is how the key of an object that is set aside begins.
+func oldName(bucket, key string) string {
+	old := []rune(bucket + "/" + key)
+	for len(string(old)) > maxOldName {
+		old = old[:len(old)-1]
+	}
+	return string(old)
 }
 
 // separate sees to it that an object which was set aside and the live one each have a reference for every write.

@@ -30,7 +30,7 @@ func (w *world) loadedBy020(live, copied Entry, asideLast bool) (asideKey string
 func TestObjectsThatWereLoadedWithOneReferenceEachKeepTheirStripes(t *testing.T) {
 	t.Parallel()
 	for _, kind := range []string{"object", "old version", "long key", "large object", "open upload"} {
-		for _, c := range []struct{ asideLast, pruned, deleteLive bool }{{true, false, false}, {true, true, false}, {false, true, true}} {
+		for _, c := range []struct{ asideLast, pruned, deleteLive bool }{{true, false, false}, {true, true, false}, {false, true, true}, {false, false, true}} {
 			t.Run(fmt.Sprint(kind, c), func(t *testing.T) {
 				w, key := start(t, 1), "scenes/a.20270101T000000Z.tif"
 				var live, copied Entry
@@ -56,6 +56,7 @@ func TestObjectsThatWereLoadedWithOneReferenceEachKeepTheirStripes(t *testing.T)
 				if kind == "old version" {
 					w.with(Enabled).put(key, "newer")
 				}
+				w.MayBeFrom020() // as when a gateway starts
 				deleteLive := func() error {
 					if live.Upload != nil {
 						return w.Abort(ctx, live.Upload)

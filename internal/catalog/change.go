@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ type change struct {
 	group   *group
 	bucket  string          // must be open; empty if the change does not need it
 	key     string          // whose version it replaces or amends, if any
+	aborts  Name            // the upload's, if it is an abort, which needs no bucket
 	owner   reference       // of the extents
 	extents []stripe.Extent // newly written, if any
 	reads   []span
@@ -61,10 +63,8 @@ func (c *Catalog) apply(ctx context.Context, ch change) error {
 		return err
 	}
 	g, spans := ch.group, ch.spans()
-	if ch.bucket == AsideBucket && ch.key != "" {
-		if err := g.separateKey(ctx, ch.key); err != nil {
-			return err
-		}
+	if err := g.separateKey(ctx, cmp.Or(ch.aborts, Name{Bucket: ch.bucket, Key: cmp.Or(ch.key, ch.owner.Key)})); err != nil {
+		return err
 	}
 	seen, err := ch.firstGuess(ctx)
 	var inDoubt bool // some transaction went unanswered

@@ -228,7 +228,7 @@ func (c *Catalog) Abort(ctx context.Context, u *Upload) error { return c.apply(c
 func (c *Catalog) abortion(u *Upload) change {
 	g := c.groupOf(u.Bucket, u.Key)
 	return change{
-		group: g, reads: []span{one(u.key()), one(u.round())},
+		group: g, aborts: Name{Bucket: u.Bucket, Key: u.Key}, reads: []span{one(u.key()), one(u.round())},
 		decide: func(_ context.Context, _ bucketRecord, seen snapshot) (txn, error) {
 			if seen.first(0) == nil {
 				return txn{}, ErrNoSuchUpload

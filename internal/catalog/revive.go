@@ -156,13 +156,10 @@ func (h *Hold) SetAside(ctx context.Context, e Entry) error {
 	}
 	const tries = 8
 	o, first := *e.Object, e.Extents()[0]
-	old := []rune(e.Bucket + "/" + o.Key)
-	for len(string(old)) > maxOldName {
-		old = old[:len(old)-1]
-	}
+	old := oldName(e.Bucket, o.Key)
 	// Each search has names of its own, so that none returns after the operator has deleted it.
 	for n, taken := h.began, 0; taken < tries; n++ {
-		o.Key = fmt.Sprintf("%s.%s.%v-%d-%d", string(old), o.Modified.Format("20060102T150405Z"), first.Stripe, first.Offset, n)
+		o.Key = fmt.Sprintf("%s.%s.%v-%d-%d", old, o.Modified.Format("20060102T150405Z"), first.Stripe, first.Offset, n)
 		if h.c.Group(AsideBucket, o.Key) != first.Stripe.Blob().Group() { // which must own its stripes
 			continue
 		}

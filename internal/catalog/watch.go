@@ -18,6 +18,8 @@ type memory struct {
 	unlogged  backlog[stripe.Ref]
 	unvacated backlog[stripe.Extent]
 	unsettled backlog[*change] // may have replaced a version that is not in the log
+
+	unseparated atomic.Bool // see MayBeFrom020
 }
 
 // Watch repeats the releases that failed. Final gives nothing without it. It ends with ctx.

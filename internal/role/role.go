@@ -328,5 +328,5 @@ func (p *Process) metadata() (groups etcdclient.Conns, _ *clustermap.Map, _ *cat
 	clusterMap := clustermap.New(clients[0], p.Log)
 	clusterMap.RequireStamp(p.Cluster, p.stop)
 	clusterMap.OnEdition(p.takeEdition)
-	return groups, clusterMap, catalog.New(clients[1:]).WithSeed(p.Seed.For("blobs")), nil
+	return groups, clusterMap, catalog.New(clients[1:]).WithSeed(p.Seed.For("blobs")).MayBeFrom020(), nil
 }

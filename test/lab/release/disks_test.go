@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
@@ -57,7 +58,7 @@ func readAll(t *testing.T, folder string, o store.Options) (fragments int) {
 		t.Fatal(err)
 	}
 	defer s.Close()
-	for _, held := range s.Slots() {
+	for _, held := range slices.Concat(s.Slots(), s.Spares()) {
 		entries, err := s.List(held.Slot, stripe.ID{}, 1000)
 		for _, e := range entries {
 			_, lacking := s.Manifest(held.Slot, e.ID)
