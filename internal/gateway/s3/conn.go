@@ -30,10 +30,6 @@ const (
 	linger = 10 * time.Second
 
 	acceptPause = 50 * time.Millisecond
-
-	// A request that takes longer than watchAfter has its connection watched, for up to watchBytes.
-	watchAfter = 200 * time.Millisecond
-	watchBytes = 4 << 10
 )
 
 // pace is an upload's account of waiting and progress.
@@ -137,8 +133,7 @@ type clientConn struct {
 
 	unused time.Duration // is added to deadlines until the first request begins
 
-	unwatch func() // nil unless it is being watched
-	early   []byte // what the watch has read
+	watched *watchedConn
 }
 
 // SetReadDeadline lets a new connection lie idle as long as a used one. fasthttp gives it only the time for a request's headers,
@@ -166,47 +161,6 @@ func noteState(conn net.Conn, state fasthttp.ConnState) {
 	}
 }
 
-// watch listens for the client hanging up, until stopWatching. Nobody else may read meanwhile. It goes on past the
-// first bytes, since TLS says farewell before it closes.
-func (c *clientConn) watch() {
-	if c.unwatch != nil {
-		return
-	}
-	c.SetReadDeadline(time.Time{})
-	ended := make(chan struct{})
-	timer := time.AfterFunc(watchAfter, func() {
-		defer close(ended)
-		more, err := io.ReadAll(io.LimitReader(c.Conn, int64(watchBytes-len(c.early))))
-		c.early = append(c.early, more...)
-		if len(c.early) < watchBytes && !errors.Is(err, os.ErrDeadlineExceeded) {
-			c.gone(errClientGone)
-		}
-	})
-	c.unwatch = func() {
-		if !timer.Stop() {
-			c.SetReadDeadline(time.Unix(1, 0))
-			<-ended
-			c.SetReadDeadline(time.Time{})
-		}
-	}
-}
-
-func (c *clientConn) stopWatching() {
-	if c.unwatch != nil {
-		c.unwatch()
-		c.unwatch = nil
-	}
-}
-
-// present gives errClientGone if the client's close has arrived, and then ends c.ctx. The watch would find that only later,
-// or never if more requests lie before it. Anyone may call this at any time, since it reads nothing.
-func (c *clientConn) present() error {
-	if _, closed := look(c.Conn); closed {
-		c.gone(errClientGone)
-	}
-	return context.Cause(c.ctx)
-}
-
 // look says what has arrived on a connection.
 func look(conn net.Conn) (readable, closed bool) {
 	if c, ok := conn.(interface{ HungUp() bool }); ok { // a network without sockets
@@ -230,17 +184,8 @@ func onSocket(conn net.Conn, do func(fd uintptr)) {
 	}
 }
 
+// Read takes what has arrived, even after the deadline. That may have passed while this process stood still.
 func (c *clientConn) Read(b []byte) (int, error) {
-	if len(c.early) == 0 {
-		return c.receive(b)
-	}
-	n := copy(b, c.early)
-	c.early = c.early[n:]
-	return n, nil
-}
-
-// receive takes what has arrived, even after the deadline. That may have passed while this process stood still.
-func (c *clientConn) receive(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
 	for n == 0 && errors.Is(err, os.ErrDeadlineExceeded) {
 		if readable, _ := look(c.Conn); !readable {
@@ -248,7 +193,7 @@ func (c *clientConn) receive(b []byte) (int, error) {
 		}
 		c.Conn.SetReadDeadline(time.Now().Add(stallTime))
 		n, err = c.Conn.Read(b)
-		c.Conn.SetReadDeadline(time.Unix(1, 0))
+		c.Conn.SetReadDeadline(passedDeadline)
 	}
 	return n, err
 }
@@ -289,9 +234,4 @@ func (c *clientConn) Close() error {
 }
 
 // underlying returns the clientConn beneath a connection that the HTTP server holds.
-func underlying(c net.Conn) *clientConn {
-	if secure, ok := c.(secureConn); ok {
-		return secure.secure.NetConn().(*clientConn)
-	}
-	return headOf(c).Conn.(*clientConn)
-}
+func underlying(c net.Conn) *clientConn { return headOf(c).Conn.(*watchedConn).client }
