@@ -234,3 +234,32 @@ func TestSoundLedgersKeepTheirGenerationIfTheNodesHaveOnlyAnEarlierOne(t *testin
 		})
 	}
 }
+
+func TestAHistoryThatTurnedUpBeforeAMigrationClosesNoSoundLedger(t *testing.T) {
+	simulateUpgraded(t, false, func(t *testing.T, v *vault) {
+		m := v.machines[0]
+		v.mustWrite(m, "v")
+		time.Sleep(time.Second)
+		acked := len(v.acked)
+		left := v.takeAway(func() {
+			for range 20 {
+				v.mustWrite(m, "v")
+			}
+			v.destroy(v.machines...)
+		})
+		v.acked = v.acked[:acked]
+		v.start(v.machines...)
+		v.mustWrite(m, "v")
+		v.storage.Add(left)
+		v.halt(v.machines...)
+		v.upgraded.Store(true)
+		v.start(v.machines...)
+		v.verify(v.machines...)
+		v.mustWrite(m, "v")
+		for _, stop := range []func(...*machine){v.halt, v.destroy} {
+			stop(v.machines...)
+			v.start(v.machines...)
+			v.verify(v.machines...)
+		}
+	})
+}

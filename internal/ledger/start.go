@@ -92,7 +92,10 @@ func prepare(ctx context.Context, c Config, survey *archive.Survey, condemned bo
 		return unusable
 	}
 	c.Log.Warn("loading the catalog from the archive", "reason", unusable, "end", survey.End())
-	if err := replace(ctx, c, survey, errors.Is(unusable, consensus.ErrDiverged)); err != nil {
+	differs := errors.Is(unusable, consensus.ErrDiverged)
+	if err := replace(ctx, c, survey, differs); differs && survey.ForgetFork(err) {
+		c.Log.Warn("keeping this ledger's history, since the archive has two from before format 3", "reason", err)
+	} else if err != nil {
 		return fmt.Errorf("%w (%w)", err, unusable)
 	}
 	return nil

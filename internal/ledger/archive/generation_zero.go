@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
@@ -93,4 +94,15 @@ func (s *Survey) mayLeadOn(c file) bool {
 	}
 	next := those(s.files.segments, func(f file) bool { return !f.tagged && f.index() == c.index() })
 	return len(next) == 0 || slices.ContainsFunc(next, func(f file) bool { return f.mark() == c.mark() })
+}
+
+// ForgetFork takes the error of a replay of the whole archive, and says whether that has met two histories of generation zero.
+// Nodes that were off while a shorter log was opened bring the second. Nothing in the files says which one is live, so the survey
+// then forgets both, and ledgers that have kept their disks go on from those. Their first generation supersedes the other history.
+func (s *Survey) ForgetFork(replayed error) bool {
+	forked := s.Of.isZero() && errors.Is(replayed, consensus.ErrDiverged)
+	if forked {
+		*s = Survey{Claimed: s.Claimed, archive: s.archive, all: s.all}
+	}
+	return forked
 }

@@ -19,6 +19,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"time"
 
@@ -177,11 +178,26 @@ func addLedgers(ctx context.Context, client *admin.Client, change admin.Change) 
 	case len(reviewed.Refusals) > 0:
 		return fmt.Errorf("%w: %s", admin.ErrRefused, reviewed.Refusals[0])
 	}
-	if err := readyKey(ctx, client); err != nil {
+	if err := awaitWrites(ctx, client); err != nil {
+		return err
+	} else if err := readyKey(ctx, client); err != nil {
 		return err
 	}
 	_, err = client.Apply(ctx, reviewed)
 	return err
+}
+
+// awaitWrites comes before the first change, since the checkpoint is stored last.
+func awaitWrites(ctx context.Context, client *admin.Client) error {
+	for first := time.Now(); ; {
+		s, err := client.Status(ctx, false)
+		if err == nil && strings.Contains(s.WritesRefused, stripe.ErrNoPlacement.Error()) { // a full archive keeps room for the catalog
+			err = fmt.Errorf("the catalog could not be stored on the nodes: %s", s.WritesRefused)
+		}
+		if err == nil || time.Since(first) > storePatience || pace.Sleep(ctx, storeAgain) != nil {
+			return err
+		}
+	}
 }
 
 func move(ctx context.Context, c *topology.Cluster, from source, save func(_ *kv.Store, scratch string) error, o Options, report *Report) (err error) {

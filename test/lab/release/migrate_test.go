@@ -20,6 +20,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/control/edition"
 	"github.com/regrow-archive/regrow/internal/release"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -112,10 +113,34 @@ func completeOpenUpload(t *testing.T, c *labtest.Cluster) {
 	c.Stored = append(c.Stored, openUpload)
 }
 
+// refusesWhatItCannotFinish has the gateways of two sites unable to store a key, and then stopped.
+func refusesWhatItCannotFinish(t *testing.T, c *labtest.Cluster) {
+	gateways := labtest.Names(slices.Concat(c.Processes("gateway", "c"), c.Processes("gateway", "d")))
+	writable := func(s *report.Status) bool { return s.WritesRefused == "" }
+	c.Await("the nodes take writes", writable)
+	for _, name := range gateways {
+		ring := filepath.Join(c.Dir, "data", name, "keyring")
+		c.Must(errors.Join(os.RemoveAll(ring), os.MkdirAll(filepath.Join(ring, "in the way"), 0o700)))
+	}
+	refused(t, c, "need its key on disk, and these lack it: "+gateways[0], "migrate")
+	c.Lab("kill", gateways...)
+	c.Await("the nodes take no writes", func(s *report.Status) bool { return !writable(s) })
+	refused(t, c, "could not be stored", "migrate")
+	if now, err := edition.Read(c.PKI()); err != nil || now.OnLedgers() || now.Edition.ClusterFormat() != release.FirstFormat {
+		t.Fatalf("a migration that cannot finish has changed the topology (%v)", err)
+	}
+	for _, name := range gateways {
+		c.Must(os.RemoveAll(filepath.Join(c.Dir, "data", name, "keyring")))
+	}
+	c.Lab("start", gateways...)
+	c.Await("the nodes take writes again", writable)
+}
+
 // The steps are those of CHANGELOG.md.
 func migrateByTheSteps(t *testing.T) {
 	c, cluster := unpack(t, twoGroups)
 	has := contentsOf(c)
+	c.Must(os.Remove(pki.KeyRingFile(c.PKI()))) // which the new certificates came with
 	refused(t, c, "Start them with this release", "migrate")
 	startAsItIs(c, cluster)
 	c.Await("the step to take", func(s *report.Status) bool {
@@ -127,19 +152,7 @@ func migrateByTheSteps(t *testing.T) {
 	swapEarlier(c, cluster)
 	refused(t, c, "catalog2: it may have gone back", "migrate")
 	swapEarlier(c, cluster)
-	away := labtest.Names(slices.Concat(c.Processes("gateway", "c"), c.Processes("gateway", "d")))
-	c.Lab("kill", away...)
-	refused(t, c, "would take no writes, since gateways in 3 sites need its key on disk, and these lack it: "+away[0], "migrate")
-	if now, err := edition.Read(c.PKI()); err != nil || now.OnLedgers() || now.Edition.ClusterFormat() != release.FirstFormat {
-		t.Fatalf("a migration that cannot finish has changed the topology (%v)", err)
-	}
-	c.Lab("start", away...)
-	c.Eventually("the gateways have the key", func() error {
-		if out, err := c.Try("keyring", "sync", "--json"); err != nil || !strings.Contains(string(out), `"silent_gateways": []`) {
-			return fmt.Errorf("%s: %v", out, err)
-		}
-		return nil
-	})
+	refusesWhatItCannotFinish(t, c)
 
 	fixture.KillAtEachStep(t, c, "migrate")
 	wantNewestFormat(t, c)
@@ -185,8 +198,9 @@ func migrateAfterTornRuns(t *testing.T) {
 	for _, g := range cluster.Groups[1:] { // a torn run would have left no mark
 		etcd, err := operator.DialEtcd(g, 0)
 		c.Must(err)
+		defer etcd.Close()
 		_, err = etcd.Delete(t.Context(), "moved")
-		c.Must(errors.Join(err, etcd.Close()))
+		c.Must(err)
 	}
 	c.Run("migrate")
 	serveFromLedgers(c, ledgers)
