@@ -16,7 +16,7 @@ Only the last was built. The others were weighed by reading.
 - **The key comes first.** Gateways count a key in their copy of `pki/keyring` as on disk, so they take writes even if their own folders are full. The signed topology is the one step that counts.
 - **A folder that was behind** signs a topology which loses to the one that the processes have run. They go on refusing, and name the file from which to migrate again. No process ever takes an edition that lowers its format.
 - **A new disk comes with the `pki/trust` of the first install,** in a cluster that was migrated or finished long ago. A refusal at once would have broken that, so a process first asks its peers for a later topology.
-- **A cluster of 0.1 keeps its steps.** Its catalog can move only while nodes and etcd members run, so those start at any format, and serve no client. The format rises in the edition that adds the ledgers, after the gateways have the key.
+- **A cluster of 0.1 keeps its steps.** Its catalog can move only while nodes and etcd members run, so those start at any format, and serve no client. The format rises in the edition that adds the ledgers, after the gateways have the key and the nodes can take the checkpoint.
 - **The ledgers' log** goes on into its first generation by itself, as after `upgrade finish`.
 
 **What it costs.** A cluster at format 1 or 2 needs a full stop, or else goes through 0.3.0 a rack at a time. A process whose machine has only an old topology takes up to a few seconds longer to start.
