@@ -316,6 +316,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [hot-key-conditions-starve](bug-hot-key-conditions-starve.md) | fixed | With `If-Match: *`, writers of one key starved each other, and got 503 "the catalog cannot be reached" from a sound cluster. |
 | [markers-count-as-kept-versions](bug-markers-count-as-kept-versions.md) | fixed | A repeated delete let a rule erase the version that it was to keep. |
 | [tls-close-is-not-heard](bug-tls-close-is-not-heard.md) | fixed | Over HTTPS, a write that was given up undid a later one. |
+| [batch-drops-conditions](bug-batch-drops-conditions.md) | fixed | A batch delete dropped a misspelt condition or id, and deleted without it. |
 | [amendments-bypass-rounds](bug-amendments-bypass-rounds.md) | fixed | A write that was given up undid later tags, and one client's tags starved others. |
 | [limited-key-remakes-bucket](bug-limited-key-remakes-bucket.md) | fixed | A key with `--write b --read b/raw/` could delete the empty bucket and make it again, which ended uploads in `raw/` and its versioning. |
 | [limited-key-sets-cors](bug-limited-key-sets-cors.md) | fixed | A limited key could change a bucket's CORS rules. |
@@ -690,6 +691,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [far-settings-starve-a-hot-key](bug-far-settings-starve-a-hot-key.md) | open | Between far sites, settings that differ still can. |
 | [s3cmd-echoes-answer-headers](bug-s3cmd-echoes-answer-headers.md) | fixed | s3cmd could not modify an object with a tag or a lifecycle rule. |
 | [pruning-forgets-unread-deletes](bug-pruning-forgets-unread-deletes.md) | fixed | After a day switched off, deleted objects were called lost. |
+| [full-fifth-site-stops-writes](bug-full-fifth-site-stops-writes.md) | fixed | A full fifth site made any other site's outage stop all writes. |
 | [slow-clock-raises-theft-alarm](bug-slow-clock-raises-theft-alarm.md) | fixed | One site's slow clock raised the alarm for a theft after a lawful delete. |
 | [repair-throws-a-targets-work-away](bug-repair-throws-a-targets-work-away.md) | fixed | A late or rebooted target lost its work, which crossed the links again. |
 | [narrow-gateway-stops-repair](bug-narrow-gateway-stops-repair.md) | fixed | One narrow gateway stopped its site's repair. |

@@ -75,6 +75,10 @@ func newHealth(c *topology.Cluster, views map[topology.SiteID]View, maintenance,
 			h.in = append(h.in, site.ID)
 		}
 	}
+	// A full site is out, unless the archive is full without it. Otherwise one more outage would stop the writes of three that have room.
+	if roomy := h.Roomy(); len(roomy) < h.Sites() && len(roomy) >= h.least && len(c.ActiveSites())-len(h.in)+len(roomy) >= h.most {
+		h.in = roomy
+	}
 	return h
 }
 

@@ -343,3 +343,20 @@ func TestFullDisksInMaintenanceAreNotTakenForBroken(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAFullFifthSiteAndAnOutageLeaveWritesOnThree(t *testing.T) {
+	five, atLimit := simulate.Uniform("local", 5, 16, 2, 2<<30, 0), placement.View{AtLimit: true}
+	for name, c := range map[string]struct {
+		views views
+		sites int // zero if the archive is full
+	}{
+		"one is full":             {views{0: {}, 1: {}, 2: {}, 3: {}, 4: atLimit}, 4},
+		"one is full and one out": {views{0: {}, 1: {}, 2: {}, 4: atLimit}, 3},
+		"two are full":            {views{0: {}, 1: {}, 2: {}, 3: atLimit, 4: atLimit}, 0},
+	} {
+		h := placement.NewHealth(five, c.views)
+		if err := h.Refusal(); errors.Is(err, stripe.ErrNoSpace) != (c.sites == 0) || err == nil && h.Sites() != c.sites {
+			t.Errorf("if %s, writes go to %d sites: %v", name, h.Sites(), err)
+		}
+	}
+}

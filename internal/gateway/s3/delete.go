@@ -88,15 +88,15 @@ type deletions struct {
 type deletion struct {
 	Key                    string
 	ETag                   *string
-	VersionID              *string `xml:"VersionId"`
+	VersionId              *string
 	Size, LastModifiedTime string
 }
 
 func (d deletion) version() string {
-	if d.VersionID == nil {
+	if d.VersionId == nil {
 		return ""
 	}
-	return *d.VersionID
+	return *d.VersionId
 }
 
 func (d deletion) ifMatch() string {
@@ -121,7 +121,7 @@ func (d deletion) check(r *request) error {
 		return notImplemented("deletes on condition of a size or a date")
 	case d.ETag != nil && d.ifMatch() == "":
 		return errNoMatch
-	case d.VersionID != nil && d.version() == "": // an id that was lost must not become a plain delete
+	case d.VersionId != nil && d.version() == "": // an id that was lost must not become a plain delete
 		return errVersionID
 	}
 	return nil

@@ -144,3 +144,12 @@ func TestTheMostPartsWithTheLongestChecksums(t *testing.T) {
 	f.answers(root, 200, copyPart+fmt.Sprint("bytes=", size-3, "-", size-1))
 	f.answers(root, 400, copyPart+fmt.Sprint("bytes=0-", maxWriteBytes), copyPart+"bytes=0-9223372036854775808", "PUT /copy X-Amz-Copy-Source images/k")
 }
+
+func TestABatchWithAMisspeltConditionDeletesNothing(t *testing.T) {
+	f := start(t)
+	f.want(200, "PUT", "/k", []byte("kept"))
+	for _, slip := range []string{"<Etag>other</Etag>", "<VersionID>null</VersionID>", "<Key>k</Key>"} {
+		f.want(400, "POST", "?delete", []byte("<Delete><Object><Key>k</Key>"+slip+"</Object></Delete>"))
+	}
+	f.want(200, "GET", "/k", nil)
+}

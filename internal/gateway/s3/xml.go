@@ -47,8 +47,8 @@ func (s *server) readXML(r *request, into any, checksum claim) error {
 	}
 	document := text.Bytes()
 	switch into := into.(type) {
-	case *deletions: // which names keys
-		document = shield(document)
+	case *deletions: // which names keys. A condition or an id that was dropped would leave a plain delete
+		return configuration{"Delete", into}.decode(shield(document))
 	case configuration:
 		return into.decode(document)
 	}
