@@ -55,6 +55,10 @@ func (c *cluster) proxy(p *topology.Process, l net.Listener, o options) {
 	pass(x, protocol.Probe)
 	pass(x, protocol.Time)
 	pass(x, protocol.PollGateway)
+	pass(x, protocol.Open)
+	pass(x, protocol.Vet)
+	pass(x, protocol.Trial)
+	pass(x, protocol.VouchOf)
 	if o.brief {
 		pass(x, protocol.BriefSum)
 		pass(x, protocol.Hints)

@@ -261,7 +261,7 @@ func readRelease(t *testing.T, file string) {
 	listed, err := c.Clients[0].List(t.Context(), "")
 	want := int64(len(listed) + 1) // with the write-once one
 	if contentsOf(c).Locked != nil {
-		want++
+		want += 2 // its version and the marker
 	}
 	if ledgers := c.Healed().Metadata[1]; err != nil || !ledgers.Ledgers || ledgers.Objects != want {
 		t.Errorf("%d objects are listed (%v), and the status has %+v", len(listed), err, ledgers)
