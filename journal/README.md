@@ -690,6 +690,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [settings-starve-changes](bug-settings-starve-changes.md) | fixed | Settings that kept arriving starved a bucket's other changes. |
 | [far-settings-starve-a-hot-key](bug-far-settings-starve-a-hot-key.md) | open | Between far sites, settings that differ still can. |
 | [s3cmd-echoes-answer-headers](bug-s3cmd-echoes-answer-headers.md) | fixed | s3cmd could not modify an object with a tag or a lifecycle rule. |
+| [clients-that-failed](bug-clients-that-failed.md) | fixed | Event filters, forms, mc, GDAL, OpenTofu and `undelete` did not work as on S3. |
 | [pruning-forgets-unread-deletes](bug-pruning-forgets-unread-deletes.md) | fixed | After a day switched off, deleted objects were called lost. |
 | [full-fifth-site-stops-writes](bug-full-fifth-site-stops-writes.md) | fixed | A full fifth site made any other site's outage stop all writes. |
 | [slow-clock-raises-theft-alarm](bug-slow-clock-raises-theft-alarm.md) | fixed | One site's slow clock raised the alarm for a theft after a lawful delete. |

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"fmt"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -53,12 +54,21 @@ type Notification struct {
 
 func (n Notification) matches(t EventType, key string) bool {
 	asked := slices.ContainsFunc(n.Types, func(own EventType) bool { return own.covers(t) })
-	return asked && strings.HasPrefix(key, n.Prefix) && strings.HasSuffix(key, n.Suffix)
+	return asked && passesFilter(key, n.Prefix, strings.HasPrefix) && passesFilter(key, n.Suffix, strings.HasSuffix)
+}
+
+// passesFilter takes a filter that is URL-encoded, as S3 demands, and also one that is plain.
+func passesFilter(key, filter string, has func(key, part string) bool) bool {
+	if has(key, filter) {
+		return true
+	}
+	decoded, err := url.QueryUnescape(filter)
+	return err == nil && has(key, decoded)
 }
 
 // A bucket's rules are read with every key, and each may add an operation to a transaction.
 const (
-	mostNotifications     = 20
+	MostNotifications     = 20
 	mostNotificationBytes = 4 << 10
 )
 
@@ -73,8 +83,8 @@ func (b bucketRecord) notifications() ([]Notification, error) {
 func (c *Catalog) SetNotifications(ctx context.Context, name string, rules []Notification) error {
 	var encoded string
 	if len(rules) > 0 {
-		if encoded = encode(rules); len(rules) > mostNotifications || len(encoded) > mostNotificationBytes {
-			return fmt.Errorf("%w: a bucket may have %d rules for events, of %d bytes in all", ErrInvalid, mostNotifications, mostNotificationBytes)
+		if encoded = encode(rules); len(rules) > MostNotifications || len(encoded) > mostNotificationBytes {
+			return fmt.Errorf("%w: a bucket may have %d rules for events, of %d bytes in all", ErrInvalid, MostNotifications, mostNotificationBytes)
 		}
 	}
 	return c.editBucket(ctx, name, func(b *bucketRecord) error {

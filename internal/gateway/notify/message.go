@@ -39,6 +39,8 @@ func record(n catalog.Notice, region string) fields {
 	return fields{
 		"eventVersion": "2.1", "eventSource": "aws:s3", "awsRegion": region, "eventTime": stamp(n.Time), "eventName": n.Type,
 		"userIdentity": fields{"principalId": n.Author},
+		// The catalog keeps neither the address nor the ids, and parsers of S3's schema demand these members.
+		"requestParameters": fields{"sourceIPAddress": "0.0.0.0"}, "responseElements": fields{"x-amz-request-id": "", "x-amz-id-2": ""},
 		"s3": fields{
 			"s3SchemaVersion": "1.0", "configurationId": n.Rule, "object": object,
 			"bucket": fields{"name": n.Bucket, "arn": "arn:aws:s3:::" + n.Bucket, "ownerIdentity": fields{"principalId": "regrow"}},

@@ -122,3 +122,12 @@ func TestAFailureDoesNotShowTheURL(t *testing.T) {
 		t.Errorf("a step gives %v", err)
 	}
 }
+
+func TestARecordHasEveryMemberThatS3sSchemaDemands(t *testing.T) {
+	got := record(catalog.Notice{}, "us-east-1")
+	for _, name := range []string{"eventTime", "userIdentity", "requestParameters", "responseElements", "s3"} {
+		if got[name] == nil {
+			t.Errorf("it lacks %s", name)
+		}
+	}
+}

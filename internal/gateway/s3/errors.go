@@ -82,6 +82,12 @@ var answers = []struct {
 }
 
 // translate says what the client is told about an error.
+// sentences are S3's own, for the refusals that clients such as Terraform's provider recognise by their message.
+var sentences = map[error]string{
+	catalog.ErrLockedVersioning: "An Object Lock configuration is present on this bucket, so the versioning state cannot be changed",
+	catalog.ErrNoLocking:        "Bucket is missing Object Lock Configuration",
+}
+
 func translate(err error) s3err.S3Error {
 	if known, ok := errors.AsType[s3err.S3Error](err); ok {
 		return known
@@ -90,7 +96,9 @@ func translate(err error) s3err.S3Error {
 		return s3err.GetPreconditionFailedErr(s3err.Condition(unmet))
 	}
 	for _, a := range answers {
-		if errors.Is(err, a.cause) {
+		if sentence := sentences[a.cause]; sentence != "" && errors.Is(err, a.cause) {
+			return refusal(a.status, a.code, "%s (%v).", sentence, err)
+		} else if errors.Is(err, a.cause) {
 			return refusal(a.status, a.code, "%v", err)
 		}
 	}

@@ -61,6 +61,7 @@ var idleHeaders = map[string][]string{
 	"object-lock-legal-hold":       {"OFF"},
 	"object-lock-event-hold":       {"OFF"},
 
+	"server-side-encryption":                    {aes256}, // which some clients repeat with each step of an upload
 	"server-side-encryption-bucket-key-enabled": {"false"},
 }
 

@@ -139,11 +139,10 @@ func (s *server) authenticateForm(r *request) error {
 	if err != nil {
 		return err
 	}
-	const fileName = "${filename}"
-	if r.key = strings.ReplaceAll(f.fields["key"], fileName, f.file.FileName()); r.key == "" {
+	if err := f.fillInFileName(); err != nil {
+		return err
+	} else if r.key = f.fields["key"]; r.key == "" {
 		return invalidArgument("The form needs the field key before its file.")
-	} else if f.file.FileName() == "" && strings.Contains(f.fields["key"], fileName) {
-		return invalidArgument("The key is to have the file's name, and no file was chosen.")
 	}
 	judged := maps.Clone(f.fields)
 	delete(judged, "awsaccesskeyid")
@@ -159,6 +158,24 @@ func (s *server) authenticateForm(r *request) error {
 	}
 	r.form, r.body.wire.seats = f, s.stallSeats
 	return r.adoptFields()
+}
+
+// fillInFileName replaces ${filename} in every field, as S3 does. Some browsers send a whole path, with either kind of slash.
+func (f *form) fillInFileName() error {
+	const variable = "${filename}"
+	path := f.file.FileName()
+	name := path[strings.LastIndexAny(path, `/\`)+1:]
+	added := 0
+	for field, value := range f.fields {
+		uses := strings.Count(value, variable)
+		if added += uses * len(name); uses > 0 && name == "" {
+			return invalidArgument("The field %.100q is to have the file's name, and no file was chosen.", field)
+		} else if added > maxFormText {
+			return errFormText
+		}
+		f.fields[field] = strings.ReplaceAll(value, variable, name)
+	}
+	return nil
 }
 
 // judgeBefore refuses a form that no file of a request of this length could make right.

@@ -163,3 +163,15 @@ func TestALinkOfVersion2AllowsOnlyWhatItSigned(t *testing.T) {
 		t.Errorf("got %s %v", got.Status, got.Header)
 	}
 }
+
+func TestEveryFieldOfAFormGetsTheFilesName(t *testing.T) {
+	f := start(t)
+	r := f.form(signedFields(root, time.Hour, `{"key": "k"}, {"content-disposition": "inline; filename=\"née 1.tif\""}`,
+		"key", "k", "Content-Disposition", `inline; filename="${filename}"`), []byte("scene"))
+	if posted := f.send(r); posted.StatusCode != 204 {
+		t.Fatalf("%s", posted.body)
+	}
+	if got := f.want(200, "HEAD", "/k", nil).Header.Get("Content-Disposition"); got != `inline; filename="née 1.tif"` {
+		t.Errorf("it is stored with %s", got)
+	}
+}

@@ -154,6 +154,7 @@ func TestALockThatWouldNotBeKeptIsRefused(t *testing.T) {
 	} {
 		f.tells(code, "", "PUT", "?object-lock", defaultRule(term))
 	}
-	f.tells("InvalidBucketState", "Object Lock", "PUT", "?versioning", []byte("<VersioningConfiguration><Status>Suspended</Status></VersioningConfiguration>"))
+	f.tells("InvalidBucketState", "An Object Lock configuration is present on this bucket, so the versioning state cannot be changed",
+		"PUT", "?versioning", []byte("<VersioningConfiguration><Status>Suspended</Status></VersioningConfiguration>"))
 	f.want(200, "PUT", "/k?retention", append([]byte("\uFEFF<?xml version=\"1.0\"?>\r\n"), retentionDocument("COMPLIANCE", date)...))
 }

@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -50,8 +49,12 @@ func (s *server) putNotification(r *request) error {
 	}
 	var rules []catalog.Notification
 	for i, asked := range config.QueueConfiguration {
-		asked.Id = cmp.Or(asked.Id, fmt.Sprint("rule-", i+1))
-		rule, err := asked.parse()
+		if i > catalog.MostNotifications { // which are refused below, and must not be compared with each other first
+			break
+		} else if asked.Id == "" {
+			config.QueueConfiguration[i].Id = config.unusedID(i + 1)
+		}
+		rule, err := config.QueueConfiguration[i].parse()
 		switch {
 		case err != nil:
 			return err
@@ -66,6 +69,16 @@ func (s *server) putNotification(r *request) error {
 		return err
 	}
 	return s.Catalog.SetNotifications(r.commit, r.bucket, rules)
+}
+
+// unusedID names a rule that came with no id. Clients put back the rules that they have read, with the ids that they were given then.
+func (c notificationConfiguration) unusedID(from int) string {
+	for number := from; ; number++ {
+		id := fmt.Sprint("rule-", number)
+		if !slices.ContainsFunc(c.QueueConfiguration, func(q queueRule) bool { return q.Id == id }) {
+			return id
+		}
+	}
 }
 
 func (q queueRule) parse() (rule catalog.Notification, _ error) {

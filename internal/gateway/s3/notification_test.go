@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -40,5 +41,31 @@ func TestARuleForEventsIsKeptOrRefused(t *testing.T) {
 	notices, _, err := f.catalog.Notices(t.Context(), catalog.Outbox{Target: "hook"}, "")
 	if err != nil || len(notices) != 1 || notices[0].Key != "b.tif" || notices[0].Size != 5 {
 		t.Errorf("the events are %+v: %v", notices, err)
+	}
+}
+
+func TestEventRulesWorkAsClientsOfS3WriteThem(t *testing.T) {
+	t.Parallel()
+	f := start(t, func(o *Options) {
+		c := o.Cluster()
+		c.Webhooks = []topology.Webhook{{Name: "hook"}}
+		o.Cluster = func() *topology.Cluster { return c }
+	})
+	rule := func(id, prefix string) string {
+		return "<QueueConfiguration><Id>" + id + "</Id><Queue>arn:regrow:sqs::hook:webhook</Queue><Event>s3:ObjectCreated:*</Event>" +
+			"<Filter><S3Key><FilterRule><Name>prefix</Name><Value>" + prefix + "</Value></FilterRule></S3Key></Filter></QueueConfiguration>"
+	}
+	rules := rule("rule-2", "year%3D2027/") + rule("", "new+scenes/") + rule("", "100%/")
+	f.want(200, "PUT", "?notification", []byte("<NotificationConfiguration>"+rules+"</NotificationConfiguration>"))
+	for _, key := range []string{"year%3D2027/a", "new%20scenes/b", "100%25/c", "other"} {
+		f.want(200, "PUT", "/"+key, nil)
+	}
+	notices, _, err := f.catalog.Notices(t.Context(), catalog.Outbox{Target: "hook"}, "")
+	var heard []string
+	for _, n := range notices {
+		heard = append(heard, n.Rule+" "+n.Key)
+	}
+	if slices.Sort(heard); err != nil || strings.Join(heard, ", ") != "rule-2 year=2027/a, rule-3 new scenes/b, rule-4 100%/c" {
+		t.Errorf("the events are %q: %v", heard, err)
 	}
 }

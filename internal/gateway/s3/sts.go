@@ -35,7 +35,7 @@ const (
 
 // forSTS goes by the service that the client has signed for.
 func (r *request) forSTS() bool {
-	return r.http.IsPost() && r.bucket == "" && strings.Contains(r.header("Authorization"), "/sts/"+terminator)
+	return (r.http.IsPost() || r.http.IsGet()) && r.bucket == "" && strings.Contains(r.header("Authorization"), "/sts/"+terminator)
 }
 
 // stsError is a refusal as STS words it.
@@ -63,13 +63,20 @@ func (s *server) serveSTS(r *request) error {
 	return nil
 }
 
-func (s *server) assumeRole(r *request) error {
-	if err := s.openUnsigned(r); err != nil {
-		return err
+// readSTSBody gives none for a call that has all its parameters in the query, as GDAL's has.
+func (s *server) readSTSBody(r *request) ([]byte, error) {
+	if !r.hasBody() {
+		return nil, nil
+	} else if err := s.openUnsigned(r); err != nil {
+		return nil, err
 	} else if r.body.size > maxSTSBytes {
-		return s3err.GetMaxMessageLengthExceeded(maxSTSBytes)
+		return nil, s3err.GetMaxMessageLengthExceeded(maxSTSBytes)
 	}
-	body, err := io.ReadAll(&r.body)
+	return io.ReadAll(&r.body)
+}
+
+func (s *server) assumeRole(r *request) error {
+	body, err := s.readSTSBody(r)
 	if err != nil {
 		return err
 	}
@@ -78,7 +85,7 @@ func (s *server) assumeRole(r *request) error {
 		return err
 	}
 	r.actAs(parent)
-	lasts, permits, err := parseAssumeRole(string(body))
+	lasts, permits, err := parseAssumeRole(string(r.http.URI().QueryString()) + "&" + string(body))
 	if err != nil {
 		return err
 	} else if parent.id != parent.who { // or they could renew themselves for ever
@@ -107,10 +114,10 @@ func (s *server) assumeRole(r *request) error {
 }
 
 // parseAssumeRole refuses the parameters that it does not know, since one may be meant to narrow the credentials.
-func parseAssumeRole(body string) (lasts time.Duration, permits catalog.Permits, _ error) {
-	asked, err := url.ParseQuery(body)
+func parseAssumeRole(parameters string) (lasts time.Duration, permits catalog.Permits, _ error) {
+	asked, err := url.ParseQuery(parameters)
 	if err != nil {
-		return 0, nil, invalidParameter("The body is not URL-encoded: %v.", err)
+		return 0, nil, invalidParameter("The parameters are not URL-encoded: %v.", err)
 	} else if asked.Get("Action") != "AssumeRole" {
 		return 0, nil, notImplemented("STS's %.50s, but only AssumeRole", asked.Get("Action"))
 	}
@@ -141,13 +148,14 @@ func parseAssumeRole(body string) (lasts time.Duration, permits catalog.Permits,
 var stsAuthorization = regexp.MustCompile(
 	`^AWS4-HMAC-SHA256 +Credential=([^/]+)/(\d{8}/[^/]*/sts/aws4_request), *SignedHeaders=([^,]+), *Signature=([0-9a-f]{64})$`)
 
-// checkSTSSignature is ours, since versitygw checks signatures only for S3. All that counts is in the body, so any region will do.
+// checkSTSSignature is ours, since versitygw checks signatures only for S3. All that counts is in the parameters, so any region will do.
 func (s *server) checkSTSSignature(r *request, body []byte) (credential, error) {
 	parts := stsAuthorization.FindStringSubmatch(r.header("Authorization"))
 	date := r.header("X-Amz-Date")
 	signed, err := time.Parse(compactTime, date)
-	if parts == nil || err != nil || date[:8] != parts[2][:8] || r.http.QueryArgs().Len() > 0 {
-		return credential{}, refusal(http.StatusBadRequest, "IncompleteSignature", "STS needs a signature of version 4, X-Amz-Date, and its parameters in the body.")
+	query, badQuery := url.ParseQuery(string(r.http.URI().QueryString()))
+	if parts == nil || err != nil || badQuery != nil || date[:8] != parts[2][:8] {
+		return credential{}, refusal(http.StatusBadRequest, "IncompleteSignature", "STS needs a signature of version 4, X-Amz-Date, and URL-encoded parameters.")
 	} else if err := utils.ValidateDate(signed); err != nil {
 		return credential{}, err
 	}
@@ -157,7 +165,7 @@ func (s *server) checkSTSSignature(r *request, body []byte) (credential, error) 
 		return c, err
 	}
 	canonical := sha256.New()
-	fmt.Fprint(canonical, "POST\n/\n\n")
+	fmt.Fprintf(canonical, "%s\n/\n%s\n", r.http.Method(), strings.ReplaceAll(query.Encode(), "+", "%20"))
 	for name := range strings.SplitSeq(names, ";") {
 		fmt.Fprintf(canonical, "%s:%s\n", name, strings.Join(strings.Fields(r.header(name)), " "))
 	}

@@ -81,3 +81,27 @@ func TestACopyStatesWhatItWasPlannedBy(t *testing.T) {
 		t.Errorf("it stated %+v, want %+v", got, want)
 	}
 }
+
+func TestACopyAsksForTheLockThatIsInForce(t *testing.T) {
+	asked := make(chan string, 1)
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		lock := func(name string) string { return r.Header.Get("X-Amz-Object-Lock-" + name) }
+		asked <- lock("Legal-Hold") + " " + lock("Mode") + " " + lock("Retain-Until-Date")
+		http.Error(w, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
+	}))
+	defer gateway.Close()
+	c := newCopier(func(_ context.Context, call func(*s3.Client) error) error {
+		return call(s3.New(s3.Options{BaseEndpoint: &gateway.URL, UsePathStyle: true, Region: "any"}))
+	}, bucket)
+	for year, want := range map[int]string{2999: "ON COMPLIANCE 2999-01-01T00:00:00Z", 2001: "ON  "} {
+		until := time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC).UnixMilli()
+		for _, parts := range [][]catalog.PartSize{nil, {{Number: 1}}} {
+			o := &catalog.Object{Key: "k", Parts: parts, Lock: catalog.Lock{Hold: catalog.HoldOn, Retention: catalog.Retention{Mode: catalog.Compliance, Until: until}}}
+			if err := c.copy(t.Context(), o, o); err == nil {
+				t.Error("the refusal is lost")
+			} else if got := <-asked; got != want {
+				t.Errorf("it asks for %q, want %q", got, want)
+			}
+		}
+	}
+}

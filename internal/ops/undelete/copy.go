@@ -37,7 +37,7 @@ func newCopier(gateways Gateways, bucket string) copier {
 	return copier{gateways, bucket, semaphore.NewWeighted(copiesAtOnce)}
 }
 
-// copy makes a new version with o's bytes, headers and ETag. Its catalog.Basis is that o is kept, and that over is the newest.
+// copy makes a new version with o's bytes, headers, ETag and lock. Its catalog.Basis is that o is kept, and that over is the newest.
 func (c copier) copy(ctx context.Context, o, over *catalog.Object) error {
 	condition := s3.WithAPIOptions(
 		smithyhttp.SetHeaderValue(catalog.NewestHeader, over.Stamp()), smithyhttp.SetHeaderValue(catalog.KeptHeader, o.Stamp()))
@@ -67,6 +67,19 @@ func withHeader(name, value string) option {
 	return s3.WithAPIOptions(smithyhttp.SetHeaderValue(name, value))
 }
 
+// withLock asks for as much of a lock as is in force. A gateway refuses a date that has passed by its clock, or on the way.
+func withLock(l catalog.Lock) option {
+	return func(o *s3.Options) {
+		if l.Hold == catalog.HoldOn {
+			withHeader("X-Amz-Object-Lock-Legal-Hold", string(l.Hold))(o)
+		}
+		if time.Until(l.Date()) > time.Minute {
+			withHeader("X-Amz-Object-Lock-Mode", string(l.Mode))(o)
+			withHeader("X-Amz-Object-Lock-Retain-Until-Date", l.Date().UTC().Format(time.RFC3339Nano))(o)
+		}
+	}
+}
+
 func (c copier) source(o *catalog.Object) *string {
 	return new(c.bucket + "/" + url.QueryEscape(o.Key) + "?versionId=" + o.VersionID)
 }
@@ -76,7 +89,7 @@ func (c copier) whole(ctx context.Context, client *s3.Client, o *catalog.Object,
 		return err
 	}
 	defer c.seats.Release(1)
-	_, err := client.CopyObject(ctx, &s3.CopyObjectInput{Bucket: &c.bucket, Key: &o.Key, CopySource: c.source(o)}, condition)
+	_, err := client.CopyObject(ctx, &s3.CopyObjectInput{Bucket: &c.bucket, Key: &o.Key, CopySource: c.source(o)}, condition, withLock(o.Lock))
 	return err
 }
 
@@ -132,7 +145,7 @@ func (c copier) begin(ctx context.Context, client *s3.Client, o *catalog.Object)
 	} else if o.Checksum.Algorithm != "" {
 		in.ChecksumType = types.ChecksumTypeFullObject
 	}
-	out, err := client.CreateMultipartUpload(ctx, in, withHeader("Expires", h.Expires)) // which need not be a date
+	out, err := client.CreateMultipartUpload(ctx, in, withLock(o.Lock), withHeader("Expires", h.Expires)) // which need not be a date
 	if err != nil {
 		return nil, err
 	}
