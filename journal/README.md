@@ -58,6 +58,7 @@ These twelve decisions shape the rest. In this order they take about two hours.
 | [folders-of-the-metadata](folders-of-the-metadata.md) | The catalog, the map and etcd's client are packages apart from the servers, and commands fetch the topology once. |
 | [encryption](encryption.md) | Blocks and labels are sealed before they are coded, with a salt beside each block. A missing key is no damage. |
 | [key-ring](key-ring.md) | Data has keys of its own, in copies that merge on the gateways' disks. A new S3 key makes no read dearer. |
+| [distrust](distrust.md) | The catalog names the distrusted keys, and a write begins only if its gateway has read that in the last 5 s. |
 | [grants](grants.md) | Keys can be limited to a prefix or to adding, and a public bucket is one more key. |
 | [giving-access](giving-access.md) | A policy can only take away from a key, and temporary credentials are not stored. |
 | [import](import.md) | An imported version carries its old date and names its original, and goes only on top of the one before it. |
@@ -572,6 +573,9 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [only-server-vetoes-removal](bug-only-server-vetoes-removal.md) | fixed | A thief who had a site's only healer or gateway could keep it from being removed, by forging the map's stamp. |
 | [trailer-drops-presigned-pins](bug-trailer-drops-presigned-pins.md) | fixed | An unsigned header turned off the checksum and metadata that a presigned URL had pinned. |
 | [comma-widens-a-key](bug-comma-widens-a-key.md) | fixed | A comma in a grant's prefix silently made a second grant. |
+| [distrust-does-not-hold](bug-distrust-does-not-hold.md) | fixed | A distrusted key went on writing and sealing, or was trusted again. |
+| [ring-set-aside-is-overwritten](bug-ring-set-aside-is-overwritten.md) | fixed | An error in reading the key ring could overwrite the last copy with some key. |
+| [log-gap-is-missing](bug-log-gap-is-missing.md) | fixed | The access log lost changes and showed no gap. |
 | [public-row-signs](bug-public-row-signs.md) | fixed | A ledger's disk opened a whole bucket that had one public prefix. |
 | [policy-burns-processor](bug-policy-burns-processor.md) | fixed | One batch delete took a gateway's core for 25 s. |
 | [narrow-key-learns-too-much](bug-narrow-key-learns-too-much.md) | fixed | A narrow key or session learned of things outside its grant. |

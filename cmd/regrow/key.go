@@ -165,15 +165,14 @@ func (c *keyCreateCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	stored, err := cluster.Sealed(ctx, key)
-	if err != nil {
-		return err
-	}
 	return cluster.WithCatalog(ctx, func(cat *catalog.Catalog) error {
-		if c.Expires != nil && stored.Expires.IsZero() { // by the cluster's clock, and the same in a second try
-			stored.Expires = cat.Now().Add(*c.Expires).Truncate(time.Millisecond)
+		if c.Expires != nil && key.Expires.IsZero() { // by the cluster's clock, and the same in a second try
+			key.Expires = cat.Now().Add(*c.Expires).Truncate(time.Millisecond)
 		}
-		if err := cat.CreateAccessKey(ctx, stored); err != nil {
+		stored, err := cluster.Sealed(ctx, cat, key)
+		if err != nil {
+			return err
+		} else if err := cat.CreateAccessKey(ctx, stored); err != nil {
 			return err
 		}
 		info := describeKey(stored, cat.Now())

@@ -63,12 +63,7 @@ func (c *keyringDistrustCmd) Run(ctx context.Context) error {
 	if c.All == (len(c.IDs) > 0) {
 		return errors.New("name the keys or give --all, but not both; `regrow keyring sync` lists them")
 	}
-	return c.syncKeyRing(ctx, func(r keyring.Ring) (keyring.Ring, error) {
-		if c.All {
-			return r.Distrusting(r.IDs()...)
-		}
-		return r.Distrusting(c.IDs...)
-	})
+	return c.showKeyRing(ctx, func(cluster *admin.Client) (*admin.SyncedRing, error) { return cluster.Distrust(ctx, c.IDs) })
 }
 
 // ringKeyInfo is a key as it is printed, without its secret.
@@ -94,12 +89,17 @@ func (k ringKeyInfo) use() string {
 }
 
 func (f clusterFlags) syncKeyRing(ctx context.Context, change func(keyring.Ring) (keyring.Ring, error)) error {
+	return f.showKeyRing(ctx, func(cluster *admin.Client) (*admin.SyncedRing, error) { return cluster.SyncKeyRing(ctx, change) })
+}
+
+// showKeyRing prints the ring that sync gives.
+func (f clusterFlags) showKeyRing(ctx context.Context, sync func(*admin.Client) (*admin.SyncedRing, error)) error {
 	cluster, err := admin.Connect(ctx, f.keys())
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
-	s, err := cluster.SyncKeyRing(ctx, change)
+	s, err := sync(cluster)
 	if err != nil {
 		return err
 	}

@@ -43,6 +43,7 @@
 //	N exact              the date since which no key's own mark is missing
 //	N accounted          nor is that of any key with a reference that has lost its owner
 //	N ended id           an access key that was revoked, and whose changes no longer apply
+//	N ended/keyring      the ids of the key ring's distrusted keys
 //	N separated          every object that was set aside has references of its own
 //	N marks              the date since which the cells have every mark, if some were lost
 //	N lost date          the stripes from then until the date in the value may lack vacancies

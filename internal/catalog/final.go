@@ -27,11 +27,21 @@ type confirmation struct {
 	revision int64
 }
 
-func (g *group) confirm(ctx context.Context) {
+func (g *group) confirm(ctx context.Context) error {
 	asked := time.Now()
-	if seen, err := g.read(ctx, linearizable, one(stampKey)); err == nil {
-		g.memory.confirmed.Store(&confirmation{asked, seen.revision})
+	seen, err := g.read(ctx, linearizable, one(distrustKey))
+	if err != nil {
+		return err
 	}
+	if heed := g.memory.heed; heed != nil {
+		distrusted, err := decodeDistrust(seen.first(0))
+		if err != nil {
+			return err
+		}
+		heed(distrusted)
+	}
+	g.memory.confirmed.Store(&confirmation{asked, seen.revision})
+	return nil
 }
 
 // confirmed gives the revision of a recent confirmation, or zero.

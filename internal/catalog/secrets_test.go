@@ -2,17 +2,23 @@ package catalog
 
 import (
 	"bytes"
+	"slices"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/regrow-archive/regrow/internal/cluster/keyring"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
 
 func TestSecretsAreSealedAndNoRevokedKeyComesBack(t *testing.T) {
 	t.Parallel()
-	w, key := start(t, 1), stripe.KeyOf([32]byte{1})
-	find := stripe.KeyFinder(func(stripe.KeyID) (stripe.Key, error) { return key, nil })
+	w := start(t, 1)
+	drawn, _ := keyring.Ring{}.WithNewKey(time.Now())
+	ring := drawn.Keys(drawn.Entries[0])
+	key, _ := ring.Sealing()
+	find := stripe.KeyFinder(ring.Find)
 	ended, old, sealed := NewAccessKey("", nil), NewAccessKey("", nil), NewAccessKey("", nil)
 	ended.ID, old.ID, sealed.ID = "1", "2", "3"
 	for _, k := range []*AccessKey{ended, old, sealed.SealedWith(key)} {
@@ -24,7 +30,7 @@ func TestSecretsAreSealedAndNoRevokedKeyComesBack(t *testing.T) {
 		}
 		return c.send()
 	})
-	w.must(sealer.SealSecrets(ctx, key))
+	w.must(sealer.SealSecrets(ctx, ring))
 
 	keys, err := w.AccessKeys(ctx)
 	if w.must(err); len(keys) != 2 {
@@ -46,5 +52,24 @@ func TestSecretsAreSealedAndNoRevokedKeyComesBack(t *testing.T) {
 	keys[0].Sealed = keys[1].Sealed
 	if _, err := keys[0].OpenSecret(find); err == nil {
 		t.Error("one key opens with another's secret")
+	}
+}
+
+func TestAGatewayWithNoRecentConfirmationReadsTheDistrustedKeysBeforeItWrites(t *testing.T) {
+	t.Parallel()
+	w, calls := start(t, 1), 0
+	gateway := w.gateway(func(c *call) (*pb.TxnResponse, error) { calls++; return c.send() })
+	var heeded []stripe.KeyID
+	gateway.OnDistrust(func(ids []stripe.KeyID) { heeded = ids })
+	for _, id := range []stripe.KeyID{7, 3, 7} {
+		_, err := w.Distrust(ctx, id)
+		w.must(err)
+	}
+	if w.must(gateway.AwaitDistrust(ctx)); !slices.Equal(heeded, []stripe.KeyID{3, 7}) || calls != 1 {
+		t.Errorf("it knows of %v, after %d calls", heeded, calls)
+	}
+	gateway.home().memory.confirmed.Store(&confirmation{asked: time.Now().Add(time.Hour), revision: 1})
+	if w.must(gateway.AwaitDistrust(ctx)); calls != 1 {
+		t.Error("it has asked again, in spite of a recent confirmation")
 	}
 }

@@ -15,6 +15,7 @@ const recheckEvery = 2 * time.Second
 // memory is what this process knows about a group at first hand.
 type memory struct {
 	confirmed atomic.Pointer[confirmation] // nil unless Watch runs
+	heed      func([]stripe.KeyID)         // optional; see OnDistrust
 	unlogged  backlog[stripe.Ref]
 	unvacated backlog[stripe.Extent]
 	unsettled backlog[*change] // may have replaced a version that is not in the log
@@ -24,7 +25,7 @@ type memory struct {
 func (c *Catalog) Watch(ctx context.Context) {
 	var wg sync.WaitGroup
 	for _, g := range c.groups {
-		wg.Go(func() { pace.Every(ctx, confirmEvery, func() { g.confirm(ctx) }) })
+		wg.Go(func() { pace.Every(ctx, confirmEvery, func() { _ = g.confirm(ctx) }) })
 		wg.Go(func() { pace.Every(ctx, recheckEvery, func() { _ = c.release(ctx, g, g.memory.unlogged.take()) }) })
 		wg.Go(func() { pace.Every(ctx, recheckEvery, func() { c.vacateLate(ctx, g) }) })
 		wg.Go(func() { pace.Every(ctx, recheckEvery, func() { g.followUp(ctx) }) })

@@ -13,18 +13,20 @@ import (
 
 const encryptionNews = 10 * time.Second
 
-// sealSecrets seals those of the S3 keys that were made before the upgrade was finished.
+// sealSecrets seals the S3 secrets that an earlier release or a backup has left plain, or sealed with a key that is distrusted.
 func (g *Gateway) sealSecrets(ctx context.Context) error {
-	key, found := g.Ring.Keys().Sealing()
-	if !found {
-		return nil
+	if err := g.S3.Catalog.AwaitDistrust(ctx); err != nil {
+		return err
 	}
-	return g.S3.Catalog.SealSecrets(ctx, key)
+	return g.S3.Catalog.SealSecrets(ctx, g.Ring.Keys())
 }
 
-// followEncryption learns whether an operator wants old data encrypted.
+// followEncryption learns whether an operator wants old data encrypted, and tells the catalog of any distrust that it lacks.
 func (g *Gateway) followEncryption(ctx context.Context) {
 	pace.Every(ctx, encryptionNews, func() {
+		if ids := g.Ring.Unrecorded(); len(ids) > 0 {
+			_, _ = g.S3.Catalog.Distrust(ctx, ids...) // the next round tries again
+		}
 		if _, able := g.Ring.Keys().Sealing(); !able {
 			g.encrypting.Store(false)
 		} else if asked, err := g.Map.Records().EncryptionAsked(ctx); err == nil {

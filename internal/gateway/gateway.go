@@ -103,6 +103,7 @@ func New(c Config) *Gateway {
 	protocol.AnswerLatest(g.server, c.Cluster)
 	g.clock = clock.New(clock.Config{Cluster: c.Cluster, Self: c.Self, Wall: c.Wall, Read: clock.OverWire(g.client)})
 	g.S3.Catalog = c.S3.Catalog.WithClock(g.clock).WithStranded(g.stranded)
+	g.S3.Catalog.OnDistrust(c.Ring.Heed)
 	g.watcher = fence.NewWatcher(fence.Config{
 		Cluster: c.Cluster, Site: c.Self.Site, Ask: census.Ask(g.client, c.Map.Cluster), Map: c.Map,
 		Now: g.clock.AtLeast, Log: c.Log, Standby: true, Seed: c.Seed.For("fence"),
@@ -131,7 +132,7 @@ func New(c Config) *Gateway {
 			Cluster: c.Cluster, Map: c.Map, Sites: g.relay, Registry: g.S3.Catalog, Class: class, Dispute: g.disputes.Add, Log: c.Log,
 			Keys: c.Ring.Keys, FetchKeys: c.Ring.Fetch, Discard: g.discard, Disk: g.diskCache, Seed: c.Seed.For("archive", class),
 			Writes: &g.writes, Overloaded: g.S3.Gate.Crowded, OpenDetours: g.opener.wantDetours, OpenInTwoSites: g.opener.wantTwoSites,
-			Lacking: g.newLacking(),
+			Lacking: g.newLacking(), AwaitDistrust: g.S3.Catalog.AwaitDistrust,
 		})
 	}
 	g.archive = archiveFor(pace.Foreground)

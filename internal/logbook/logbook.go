@@ -6,7 +6,8 @@
 // # Invariants
 //
 //   - Add never fails, and waits for the disk at most longestWait.
-//   - Where entries may be missing, there is an entry whose Op is Gap: after a full queue, a failed write, or a crash.
+//   - Where entries may be missing, there is an entry whose Op is Gap: after a full queue, a failed write, a crash, or the
+//     loss of the folder.
 //   - A change or a command is written before Add returns, unless the disk is late, and synced a second later.
 package logbook
 
@@ -15,7 +16,9 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -24,8 +27,6 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
-
-	"github.com/regrow-archive/regrow/internal/base/atomicfile"
 )
 
 const (
@@ -34,7 +35,6 @@ const (
 	mostQueued  = 16 << 20 // bytes of each kind. The largest batch of deletes fits
 	longestWait = 100 * time.Millisecond
 	syncAfter   = time.Second
-	runningFile = "running" // is there at the start only after a crash
 )
 
 // Kind is a series of entries.
@@ -81,6 +81,7 @@ type Config struct {
 	Dir, Gateway string
 	Space        func() int64 // in bytes
 	Now          func() time.Time
+	Witness      Witness // optional
 	Log          *slog.Logger
 }
 
@@ -196,13 +197,13 @@ func (b *Book) lose(entries int, why any) {
 
 // Run writes until ctx ends, and then what is left.
 func (b *Book) Run(ctx context.Context) {
-	running := filepath.Join(b.Dir, runningFile)
-	_, err := os.Stat(running)
-	crashed := err == nil
-	if err := cmp.Or(os.MkdirAll(b.Dir, 0o700), atomicfile.Write(running, nil, 0o600)); err != nil {
-		b.lose(0, err)
-	}
+	_, err := os.Stat(filepath.Join(b.Dir, runningFile))
+	crashed := !errors.Is(err, fs.ErrNotExist)
+	last := b.lastStart()
+	this := start{Number: last.Number + 1, Began: b.now()}
+	marked := b.mark(this) == nil
 	var all sync.WaitGroup
+	all.Go(func() { b.vouch(ctx, last, this, marked) })
 	var gapOwed atomic.Bool
 	for _, s := range b.series {
 		all.Go(func() {
@@ -213,7 +214,7 @@ func (b *Book) Run(ctx context.Context) {
 	}
 	all.Wait()
 	if !gapOwed.Load() { // or else the next start reports it
-		os.Remove(running)
+		os.Remove(filepath.Join(b.Dir, runningFile))
 	}
 }
 

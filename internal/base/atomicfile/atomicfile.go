@@ -34,6 +34,16 @@ func Stream(path string, mode fs.FileMode, write func(io.Writer) error) error {
 	return SyncDir(filepath.Dir(path))
 }
 
+// MkdirAll is os.MkdirAll for folders that no power cut may undo.
+func MkdirAll(path string, mode fs.FileMode) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) || filepath.Dir(path) == path {
+		return os.MkdirAll(path, mode)
+	} else if err := errors.Join(MkdirAll(filepath.Dir(path), mode), os.MkdirAll(path, mode)); err != nil {
+		return err
+	}
+	return SyncDir(filepath.Dir(path))
+}
+
 // SyncDir makes the names in a folder durable.
 func SyncDir(path string) error {
 	dir, err := os.Open(path)

@@ -143,15 +143,41 @@ var ErrNoSuchKey = errors.New("the key ring has no such key")
 
 // Distrusting marks some keys as stolen.
 func (r Ring) Distrusting(ids ...stripe.KeyID) (Ring, error) {
-	next := Ring{r.Cluster, slices.Clone(r.Entries)}
 	for _, id := range ids {
-		i := r.index(id)
-		if i < 0 {
+		if r.index(id) < 0 {
 			return r, fmt.Errorf("%w: %v", ErrNoSuchKey, id)
 		}
-		next.Entries[i].Distrusted = true
 	}
-	return next, nil
+	return r.Heeding(ids), nil
+}
+
+// Heeding is Distrusting for a list from elsewhere, which may name keys that this copy has yet to get.
+func (r Ring) Heeding(distrusted []stripe.KeyID) Ring {
+	next := Ring{r.Cluster, slices.Clone(r.Entries)}
+	for i, e := range next.Entries {
+		next.Entries[i].Distrusted = e.Distrusted || slices.Contains(distrusted, e.ID)
+	}
+	return next
+}
+
+// Distrusted names the keys that are.
+func (r Ring) Distrusted() (ids []stripe.KeyID) {
+	for _, e := range r.Entries {
+		if e.Distrusted {
+			ids = append(ids, e.ID)
+		}
+	}
+	return ids
+}
+
+// KeptBy names the keys that a stored copy has, and distrusts if this one does.
+func (r Ring) KeptBy(stored Ring) (ids []stripe.KeyID) {
+	for _, e := range r.Entries {
+		if i := stored.index(e.ID); i >= 0 && (stored.Entries[i].Distrusted || !e.Distrusted) {
+			ids = append(ids, e.ID)
+		}
+	}
+	return ids
 }
 
 // Readied marks the drawn keys that enough sites have on disk.

@@ -65,8 +65,13 @@ var errNoneReady = fmt.Errorf("%w: new data is encrypted, and gateways in %d sit
 
 // Exposes says that an extent is not encrypted, or only with a key that is distrusted.
 func (k *Keys) Exposes(e stripe.Extent) bool {
-	_, trusted := k.trusted[e.Key]
-	return e.Framing != stripe.Encrypted || k.Has(e.Key) && !trusted
+	return e.Framing != stripe.Encrypted || k.Distrusts(e.Key)
+}
+
+// Distrusts is false of a key that the ring lacks.
+func (k *Keys) Distrusts(id stripe.KeyID) bool {
+	_, trusted := k.trusted[id]
+	return k.Has(id) && !trusted
 }
 
 // Has says whether Find would succeed.
@@ -75,7 +80,7 @@ func (k *Keys) Has(id stripe.KeyID) bool {
 	return found
 }
 
-// Find is a stripe.KeyFinder. A distrusted key still decrypts, and a write that is under way may still seal with it.
+// Find is a stripe.KeyFinder. A distrusted key still decrypts.
 func (k *Keys) Find(id stripe.KeyID) (stripe.Key, error) {
 	if key, found := k.all[id]; found {
 		return key, nil

@@ -22,6 +22,14 @@ func (k Key) SealSecret(name, secret string) []byte {
 	return k.secretCipher(name).Seal(binary.BigEndian.AppendUint32(nil, uint32(k.id)), nil, []byte(secret), nil)
 }
 
+// SealerOf names the key that has sealed a secret. It is zero, which no key has, if the text is too short.
+func SealerOf(sealed []byte) KeyID {
+	if len(sealed) < keyIDSize {
+		return 0
+	}
+	return KeyID(binary.BigEndian.Uint32(sealed))
+}
+
 var errSecret = errors.New("a sealed secret is damaged")
 
 // OpenSecret undoes SealSecret.
@@ -29,7 +37,7 @@ func (find KeyFinder) OpenSecret(name string, sealed []byte) (string, error) {
 	if len(sealed) < keyIDSize {
 		return "", errSecret
 	}
-	key, err := find.key(KeyID(binary.BigEndian.Uint32(sealed)))
+	key, err := find.key(SealerOf(sealed))
 	if err != nil {
 		return "", err
 	}

@@ -3,19 +3,21 @@
 // The ring cannot be in the metadata, since a restore needs it. So a gateway trades rings with every other when it starts and
 // whenever its own changes, until each has answered with the same one. An idle cluster sends nothing for this. A gateway on an
 // empty disk gets the keys from the first that answers.
+//
+// A distrust cannot wait for that, so the catalog names the distrusted keys too, and the gateway passes them to Heed.
+// The ring in memory never waits for the disk.
 package ringkeeper
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/keyring"
@@ -62,14 +64,17 @@ type Keeper struct {
 	Config
 	root         keyring.Entry
 	atStart      []stripe.KeyID
-	changed      chan struct{}
+	changed      chan struct{} // for the other gateways
+	unstored     chan struct{} // for the disk
 	wanted       chan struct{} // a round with every gateway, whatever it has said before
 	begun, ended atomic.Int64  // such rounds
 	now          atomic.Pointer[state]
-	turn         chan struct{} // is held while the state is replaced, which may wait for the disk
+	complaints   rate.Sometimes
+	turn         chan struct{} // is held while the ring is written
 
-	mu    sync.Mutex
-	peers map[string]peer
+	mu     sync.Mutex // is also held while the state is replaced
+	peers  map[string]peer
+	heeded []stripe.KeyID // distrusted, as the catalog last said
 }
 
 // state never changes.
@@ -85,23 +90,17 @@ type peer struct {
 	failed error                // of the last call
 }
 
-// Open reads the copies that this machine has. A wrong one in the pki folder is the operator's to mend. The gateway's own
-// is moved aside, since the others will give it the keys again.
+// Open reads the copies that this machine has. A wrong one in the pki folder is the operator's to mend.
 func Open(c Config) (*Keeper, error) {
-	k := &Keeper{Config: c, changed: make(chan struct{}, 1), wanted: make(chan struct{}, 1), turn: make(chan struct{}, 1), peers: map[string]peer{}}
+	signal := func() chan struct{} { return make(chan struct{}, 1) }
+	k := &Keeper{Config: c, changed: signal(), unstored: signal(), wanted: signal(), turn: signal(), peers: map[string]peer{}}
+	k.complaints.Interval = mostPause
 	name := c.Cluster().Name
 	stored, err := pki.ReadKeyRing(pki.KeyRingFile(c.PKI), name)
 	if err != nil {
 		return nil, err
 	}
-	own, err := pki.ReadKeyRing(k.file(), name)
-	if err == nil {
-		stored, err = stored.Merge(own)
-	}
-	if err != nil {
-		aside := k.file() + ".unused"
-		c.Log.Error("this gateway's copy of the key ring is set aside", "as", aside, "error", errors.Join(err, os.Rename(k.file(), aside)))
-	}
+	stored = k.withOwn(stored)
 	root := keyring.OfRootKey(name, c.RootSecret, time.Now())
 	ring, err := stored.Merge(root)
 	if err != nil {
@@ -111,8 +110,6 @@ func Open(c Config) (*Keeper, error) {
 	k.publish(ring, stored)
 	return k, nil
 }
-
-func (k *Keeper) file() string { return filepath.Join(k.Dir, "keyring") }
 
 func (k *Keeper) publish(ring, stored keyring.Ring) {
 	writing, _ := ring.Newest()
@@ -140,51 +137,70 @@ func (k *Keeper) CacheSecret() string {
 
 // Serve answers protocol.MergeRing.
 func (k *Keeper) Serve(ctx context.Context, theirs *keyring.Ring) (*protocol.MergedRing, error) {
-	if err := k.merge(ctx, *theirs); err != nil {
+	if err := k.merge(*theirs); err != nil {
 		return nil, err
 	}
+	k.store(ctx)
 	s := k.now.Load()
-	return &protocol.MergedRing{Ring: s.ring, OnDisk: s.stored.IDs()}, nil
+	return &protocol.MergedRing{Ring: s.ring, OnDisk: s.ring.KeptBy(s.stored)}, nil
 }
 
-// merge takes in a ring, and what the peers have said of their disks. Keys that cannot be stored are still used to read.
-func (k *Keeper) merge(ctx context.Context, theirs keyring.Ring) error {
+// Heed takes the catalog's list of distrusted keys. It holds for those that this gateway gets later too.
+func (k *Keeper) Heed(distrusted []stripe.KeyID) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if !slices.Equal(distrusted, k.heeded) {
+		k.heeded = distrusted
+		s := k.now.Load()
+		k.adopt(s.ring, s.stored)
+	}
+}
+
+// Unrecorded names the keys that the ring distrusts and the catalog does not, as after a backup was loaded.
+func (k *Keeper) Unrecorded() []stripe.KeyID {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return slices.DeleteFunc(k.now.Load().ring.Distrusted(), func(id stripe.KeyID) bool { return slices.Contains(k.heeded, id) })
+}
+
+func (k *Keeper) merge(theirs keyring.Ring) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	s := k.now.Load()
+	ring, err := s.ring.Merge(theirs)
+	if err == nil {
+		k.adopt(ring, s.stored)
+	}
+	return err
+}
+
+// adopt publishes a ring, with what the catalog has said of its keys and the peers of their disks. It needs mu.
+func (k *Keeper) adopt(ring, stored keyring.Ring) {
+	ring = ring.Heeding(k.heeded).Readied(func(id stripe.KeyID) int { return k.sitesWith(id, stored) })
+	differs := !ring.Equal(k.now.Load().ring)
+	if k.publish(ring, stored); differs {
+		wake(k.changed)
+	}
+	if !ring.Equal(stored) {
+		wake(k.unstored)
+	}
+}
+
+func wake(c chan struct{}) {
 	select {
-	case k.turn <- struct{}{}:
-		defer func() { <-k.turn }()
-	case <-ctx.Done():
-		return ctx.Err()
+	case c <- struct{}{}:
+	default:
 	}
-	had := k.now.Load()
-	ring, err := had.ring.Merge(theirs)
-	if err != nil {
-		return err
-	}
-	stored := had.stored
-	if ring = ring.Readied(func(id stripe.KeyID) int { return k.sitesWith(id, stored) }); !ring.Equal(stored) {
-		k.publish(ring, stored) // so that a disk that hangs keeps no key from the reads
-		if err := pki.WriteKeyRing(k.file(), ring); err != nil {
-			k.Log.Warn("cannot store the key ring", "error", err)
-		} else {
-			k.publish(ring, ring)
-		}
-	}
-	if !ring.Equal(had.ring) {
-		select {
-		case k.changed <- struct{}{}:
-		default:
-		}
-	}
-	return nil
 }
 
+// sitesWith needs mu.
 func (k *Keeper) sitesWith(id stripe.KeyID, own keyring.Ring) int {
 	sites := map[topology.SiteID]bool{}
 	if slices.Contains(own.IDs(), id) {
 		sites[k.Self.Site] = true
 	}
 	for _, g := range k.others() {
-		if said := k.peer(g.Name).answer; said != nil && slices.Contains(said.OnDisk, id) {
+		if said := k.peers[g.Name].answer; said != nil && slices.Contains(said.OnDisk, id) {
 			sites[g.Site] = true
 		}
 	}
@@ -204,8 +220,11 @@ func (k *Keeper) peer(name string) peer {
 	return k.peers[name]
 }
 
-// Run spreads the ring until ctx ends.
+// Run stores and spreads the ring until ctx ends.
 func (k *Keeper) Run(ctx context.Context, trade Trade) {
+	var storing sync.WaitGroup
+	defer storing.Wait()
+	storing.Go(func() { k.keepStored(ctx) })
 	for pause := leastPause; ; {
 		var again <-chan time.Time
 		if !k.spread(ctx, trade, false) {
@@ -232,10 +251,7 @@ func (k *Keeper) Fetch(ctx context.Context, enough func(*keyring.Keys) bool) {
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
 	earlier := k.begun.Load()
-	select {
-	case k.wanted <- struct{}{}:
-	default:
-	}
+	wake(k.wanted)
 	for !enough(k.Keys()) && k.ended.Load() <= earlier && pace.Sleep(ctx, fetchPoll) == nil {
 	}
 }
@@ -264,7 +280,7 @@ func (k *Keeper) spread(ctx context.Context, trade Trade, all bool) (settled boo
 			k.mu.Unlock()
 			if err != nil {
 				return
-			} else if err := k.merge(ctx, answer.Ring); err != nil && ctx.Err() == nil {
+			} else if err := k.merge(answer.Ring); err != nil {
 				k.Log.Error("another gateway's key ring is refused", "gateway", g.Name, "error", err)
 			}
 		})
@@ -276,7 +292,7 @@ func (k *Keeper) spread(ctx context.Context, trade Trade, all bool) (settled boo
 func (k *Keeper) Problems() (problems []report.Problem) {
 	s := k.now.Load()
 	var lacking []string
-	if len(s.ring.DrawnBeyond(s.stored.IDs())) > 0 {
+	if len(s.ring.DrawnBeyond(s.ring.KeptBy(s.stored))) > 0 {
 		lacking = append(lacking, k.Self.Name)
 	}
 	for _, g := range k.others() {

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -206,5 +207,55 @@ func TestAGatewayFetchesAKeyThatNobodyHasPassedOn(t *testing.T) {
 		if b.Fetch(g.t.Context(), has(id+1)); time.Since(began) > time.Second {
 			t.Errorf("it took %v to find one key, and that nobody has another", time.Since(began))
 		}
+	})
+}
+
+func TestADistrustIsStoredOnceTheDiskTakesIt(t *testing.T) {
+	withGateways(t, func(g *gateways) {
+		stolen, a := g.add(), g.running["a"]
+		g.cutOff("abcd")
+		g.must(errors.Join(os.Rename(a.Dir, a.Dir+".away"), os.WriteFile(a.Dir, nil, 0o600)))
+		ring, _ := a.now.Load().ring.Distrusting(stolen)
+		answer, err := a.Serve(g.t.Context(), &ring)
+		if g.must(err); slices.Contains(answer.OnDisk, stolen) {
+			t.Error("a distrust that was not stored is said to be on disk")
+		}
+		g.want("bcd", stolen, "gateways a.")
+		g.must(errors.Join(os.Remove(a.Dir), os.Rename(a.Dir+".away", a.Dir)))
+		g.settle()
+		if g.restart("a"); g.verifies("a", stolen) {
+			t.Error("a restart has undone the distrust")
+		}
+	})
+}
+
+func TestTheCatalogsDistrustHoldsForAKeyThatComesLater(t *testing.T) {
+	withGateways(t, func(g *gateways) {
+		first := g.add()
+		g.cutOff("d")
+		stolen := g.add()
+		g.running["d"].Heed([]stripe.KeyID{stolen})
+		g.cutOff("")
+		g.want("abcd", first, "")
+	})
+}
+
+func TestACopyThatWasSetAsideIsKeptAndReadAgain(t *testing.T) {
+	withGateways(t, func(g *gateways) {
+		id, file := g.add(), g.running["a"].file()
+		g.cutOff("abcd")
+		sound, err := os.ReadFile(file)
+		g.must(err)
+		for range 2 {
+			g.must(os.WriteFile(file, sound[1:], 0o600))
+			g.restart("a")
+		}
+		asides, _ := filepath.Glob(file + ".unused*")
+		if len(asides) != 2 {
+			t.Fatalf("two copies could not be read, and %v are left", asides)
+		}
+		g.must(os.WriteFile(asides[0], sound, 0o600)) // the error has passed
+		g.restart("a")
+		g.want("abcd", id, "")
 	})
 }

@@ -22,6 +22,23 @@ func (a *Archive) keysThat(ctx context.Context, enough func(*keyring.Keys) bool)
 	return a.Keys()
 }
 
+// awaitKey returns once there is a key for new data that nobody has distrusted.
+func (a *Archive) awaitKey(ctx context.Context) error {
+	if a.AwaitDistrust != nil {
+		if err := a.AwaitDistrust(ctx); err != nil {
+			return err
+		}
+	}
+	return a.keysThat(ctx, func(k *keyring.Keys) bool { return k.Refusal() == nil }).Refusal()
+}
+
+var errDistrusted = fmt.Errorf("%w: the key that this write began with has been distrusted; send it again", stripe.ErrNoKey)
+
+// distrusted is true of a write that has been under way since before a distrust. A body may take days.
+func (a *Archive) distrusted(l stripe.Label) bool {
+	return isEncrypted(l) && a.Keys().Distrusts(l.MACKey)
+}
+
 // Finder finds any key of the cluster, trusted or not.
 func (a *Archive) Finder(ctx context.Context) stripe.KeyFinder {
 	return func(id stripe.KeyID) (stripe.Key, error) {

@@ -10,6 +10,7 @@ import (
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/keyring"
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
@@ -117,5 +118,18 @@ func TestNothingIsWrittenWithoutAKey(t *testing.T) {
 	_, loaded := a.Load(stripe.Label{}, bytes.NewReader(h.object), heldBytes)
 	if !errors.Is(written, stripe.ErrNoKey) || !errors.Is(loaded, stripe.ErrNoKey) {
 		t.Errorf("a write gives %v, and packing %v", written, loaded)
+	}
+}
+
+func TestAWriteThatIsUnderWayStoresNoMoreWithADistrustedKey(t *testing.T) {
+	h := newHeld(t, code.Shape{Profile: "local", Sites: 4, PerSite: 4})
+	ring, _ := keyring.Ring{}.WithNewKey(time.Now())
+	run, err := h.gatewayWith(0, ring).Load(stripe.Label{}, bytes.NewReader(h.object), heldBytes)
+	if err != nil {
+		t.Fatal(err)
+	}
+	later := h.gatewayWith(0, ring.Heeding(ring.IDs()))
+	if _, err := later.place(t.Context(), new(blob), placement.Coded, run.data, []stripe.Label{run.label}); err != errDistrusted {
+		t.Errorf("its next stripe gives %v", err)
 	}
 }

@@ -78,6 +78,8 @@ type Config struct {
 
 	// FetchKeys, if it is not nil, asks the other gateways for their keys, and waits a little until Keys gives enough.
 	FetchKeys func(_ context.Context, enough func(*keyring.Keys) bool)
+	// AwaitDistrust, if it is not nil, returns once Keys is known to have missed no distrust.
+	AwaitDistrust func(context.Context) error
 	// OpenDetours has volumes opened that each leave out one of some sites, or usual ones if it is given none. It does not wait.
 	// If it is nil, no detour is taken.
 	OpenDetours func(placement.Kind, []topology.SiteID)

@@ -9,8 +9,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/keyring"
+	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
@@ -49,14 +51,59 @@ func (c *Client) SyncKeyRing(ctx context.Context, change func(keyring.Ring) (key
 	return c.tradeRings(ctx) // which tells them of the keys that they have just made ready
 }
 
-// Sealed gives an S3 key as it is to be stored.
-func (c *Client) Sealed(ctx context.Context, k *catalog.AccessKey) (*catalog.AccessKey, error) {
-	ring, err := c.ringThat(ctx, func(r keyring.Ring) bool {
-		_, ready := r.Newest()
-		return ready
+// Distrust is SyncKeyRing for a theft. With no ids it means every key. Once it has succeeded, no gateway begins a write with one of
+// those keys, whether it has answered or not, and no S3 secret in the catalog is sealed with one.
+func (c *Client) Distrust(ctx context.Context, ids []stripe.KeyID) (*SyncedRing, error) {
+	all := len(ids) == 0
+	s, err := c.SyncKeyRing(ctx, func(r keyring.Ring) (keyring.Ring, error) {
+		if all {
+			ids = r.IDs()
+		}
+		return r.Distrusting(ids...)
 	})
-	newest, _ := ring.Newest()
-	keys := ring.Keys(newest)
+	if err != nil {
+		return nil, err
+	}
+	err = c.WithCatalog(ctx, func(cat *catalog.Catalog) error {
+		distrusted, err := cat.Distrust(ctx, s.Distrusted()...)
+		if err != nil {
+			return err
+		}
+		return cat.SealSecrets(ctx, sealingKeys(s.Heeding(distrusted)))
+	})
+	if err != nil {
+		return nil, fmt.Errorf("only the gateways that answered know of the distrust, so run the command again: %w", err)
+	} else if len(s.Silent) == 0 {
+		return s, nil
+	} else if all && s.sitesWithSilence(c.Cluster()) >= keyring.LeastSites {
+		return nil, fmt.Errorf("the gateways %s did not answer, and may use a key that no other has; start them, and run the command again",
+			report.Some(s.Silent))
+	}
+	return s, pace.Sleep(ctx, catalog.DistrustDelay)
+}
+
+func (s *SyncedRing) sitesWithSilence(c *topology.Cluster) (n int) {
+	for _, site := range c.LiveSites() {
+		if slices.ContainsFunc(site.Gateways, func(g *topology.Process) bool { return slices.Contains(s.Silent, g.Name) }) {
+			n++
+		}
+	}
+	return n
+}
+
+func sealingKeys(r keyring.Ring) *keyring.Keys {
+	newest, _ := r.Newest()
+	return r.Keys(newest)
+}
+
+// Sealed gives an S3 key as it is to be stored. The catalog says which keys not to seal with, since the pki folder may be an old one.
+func (c *Client) Sealed(ctx context.Context, cat *catalog.Catalog, k *catalog.AccessKey) (*catalog.AccessKey, error) {
+	distrusted, err := cat.Distrust(ctx)
+	if err != nil {
+		return nil, err
+	}
+	ring, err := c.ringThat(ctx, func(r keyring.Ring) bool { return sealingKeys(r.Heeding(distrusted)).Refusal() == nil })
+	keys := sealingKeys(ring.Heeding(distrusted))
 	key, _ := keys.Sealing()
 	return k.SealedWith(key), cmp.Or(err, keys.Refusal())
 }
