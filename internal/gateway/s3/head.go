@@ -99,8 +99,15 @@ func (l headListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &headConn{Conn: conn, expecting: true}
-	if secure, ok := conn.(*tls.Conn); ok {
+	beneath := conn
+	secure, isSecure := conn.(*tls.Conn)
+	if isSecure {
+		beneath = secure.NetConn()
+	}
+	client := beneath.(*clientConn)
+	client.watched = &watchedConn{Conn: conn, client: client}
+	c := &headConn{Conn: client.watched, expecting: true}
+	if isSecure {
 		return secureConn{c, secure, l.handshakes}, nil
 	}
 	return c, nil

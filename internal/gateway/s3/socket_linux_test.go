@@ -27,10 +27,14 @@ import (
 	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 )
 
-// hangUp closes a connection for sending, and returns once the other end's kernel has acknowledged that.
-func (f *fixture) hangUp(c *net.TCPConn) {
-	f.must(c.CloseWrite())
-	socket, err := c.SyscallConn()
+// hangUp closes a connection for sending, and returns once the other end's kernel has acknowledged that. Under a connection of TLS,
+// TCP stays open.
+func (f *fixture) hangUp(c net.Conn) {
+	f.must(c.(interface{ CloseWrite() error }).CloseWrite())
+	if secure, is := c.(*tls.Conn); is {
+		c = secure.NetConn()
+	}
+	socket, err := c.(*net.TCPConn).SyscallConn()
 	f.must(err)
 	f.eventually("the close has arrived", func() bool {
 		var unacknowledged int
@@ -41,7 +45,7 @@ func (f *fixture) hangUp(c *net.TCPConn) {
 
 // The gateway stalls, before it has looked at a request or in the middle of it, and the client closes meanwhile.
 func TestNoChangeIsMadeOnceItsClientHasClosed(t *testing.T) {
-	for _, scheme := range []string{"http", "https"} {
+	for _, scheme := range []string{"http", "https", "TLS alone"} {
 		ledger, answered := ledgertest.Start(t), make(chan int, 100)
 		var stallAt atomic.Value
 		stalled, resume := make(chan struct{}), make(chan struct{})
@@ -55,18 +59,18 @@ func TestNoChangeIsMadeOnceItsClientHasClosed(t *testing.T) {
 			o.Catalog = hookedCatalog(ledger, func(*pb.TxnRequest) { reach("the catalog") })
 			o.Cluster = func() *topology.Cluster { reach("the start"); return new(topology.Cluster) }
 			o.Observe = func(_ string, status int, _ time.Duration) { answered <- status }
-			if scheme == "https" {
+			if scheme != "http" {
 				file := filepath.Join(t.TempDir(), "s3.pem")
 				writeCertificate(file, 1)
 				o.Certificate = loadCertificate(t, file)
 			}
 		})
-		send := func(requests ...*http.Request) *net.TCPConn {
+		send := func(requests ...*http.Request) net.Conn {
 			socket, err := net.Dial("tcp", f.addr)
 			f.must(err)
 			t.Cleanup(func() { socket.Close() })
 			c := socket
-			if scheme == "https" {
+			if scheme != "http" {
 				c = tls.Client(socket, &tls.Config{InsecureSkipVerify: true})
 			}
 			var all bytes.Buffer
@@ -74,7 +78,10 @@ func TestNoChangeIsMadeOnceItsClientHasClosed(t *testing.T) {
 				f.must(r.Write(&all))
 			}
 			f.must(second(c.Write(all.Bytes())))
-			return socket.(*net.TCPConn)
+			if scheme == "TLS alone" {
+				return c
+			}
+			return socket
 		}
 		records := func() (all string) {
 			for _, space := range []string{"o", "u", "p", "B"} {
@@ -113,6 +120,9 @@ func TestNoChangeIsMadeOnceItsClientHasClosed(t *testing.T) {
 			for _, place := range []string{"the start", "the catalog"} {
 				// Behind it come more bytes than the HTTP server and the watch together have read.
 				for _, pipelined := range []int{0, 3} {
+					if pipelined > 0 && scheme == "TLS alone" {
+						continue // its close lies beyond what is read ahead
+					}
 					requests := []*http.Request{f.request(change[0], change[1], []byte(change[2]), change[3:]...)}
 					for range pipelined {
 						requests = append(requests, f.request("DELETE", "/k", nil, "Padding", strings.Repeat("x", maxHeaderBytes/2)))

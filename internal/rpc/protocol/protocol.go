@@ -60,7 +60,7 @@ var (
 
 	ProbeNode = endpoint[wire.Empty, time.Duration]("probe-node", gateway) // answers with NodeState.Stalled
 
-	Trial = endpoint[Ballast, Ballast]("trial", gateway) // which gateways answer too
+	Trial = endpoint[Ballast, Ballast]("trial", gateway, healer) // which gateways answer too
 
 	// The slots of spare parities are listed, read and freed like any other.
 	MakeSpares = endpoint[SparesRequest, SparesMade]("make-spares", healer)
