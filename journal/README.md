@@ -699,6 +699,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [full-fifth-site-stops-writes](bug-full-fifth-site-stops-writes.md) | fixed | A full fifth site made any other site's outage stop all writes. |
 | [slow-clock-raises-theft-alarm](bug-slow-clock-raises-theft-alarm.md) | fixed | One site's slow clock raised the alarm for a theft after a lawful delete. |
 | [repair-throws-a-targets-work-away](bug-repair-throws-a-targets-work-away.md) | fixed | A late or rebooted target lost its work, which crossed the links again. |
+| [new-healer-moves-data-between-sites](bug-new-healer-moves-data-between-sites.md) | fixed | With five sites, a healer's restart moved data over the links. |
 | [narrow-gateway-stops-repair](bug-narrow-gateway-stops-repair.md) | fixed | One narrow gateway stopped its site's repair. |
 | [lifecycle-removals-go-unlogged](bug-lifecycle-removals-go-unlogged.md) | fixed | What a rule removed during a pause was missing from the access log. |
 | [full-catalog-stops-lifecycle](bug-full-catalog-stops-lifecycle.md) | fixed | A full catalog stopped the rule that would have emptied it. |

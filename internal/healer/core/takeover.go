@@ -23,7 +23,7 @@ type takeovers struct {
 	standing []schedule.SiteStanding       // as of the last Tick, as is the rest
 	offers   []schedule.Offer
 	stranded int
-	filled   bool // see schedule.Shares.For
+	filling  bool // see schedule.Shares.For
 
 	warranted map[volume.ID]bool // see schedule.Shares.Warranted
 }
@@ -106,8 +106,8 @@ func (c *Core) planTakeovers(elsewhere troubles) {
 		slot := max(c.measured[id], c.Fullest(v).Bytes)
 		shares.Volumes = append(shares.Volumes, schedule.Sized{Volume: v, Share: slot * int64(v.Width()), Sound: dead.Union(absent).Empty()})
 	}
-	deal := shares.For(c.site, !c.filled)
-	c.offers, c.filled, c.warranted = deal.Offers, !deal.Filling, shares.Warranted(c.world.Cluster)
+	deal := shares.For(c.site, c.filling)
+	c.offers, c.filling, c.warranted = deal.Offers, deal.Filling, shares.Warranted(c.world.Cluster)
 	if int(c.site) == slices.IndexFunc(c.standing, func(s schedule.SiteStanding) bool { return !s.Out && !s.Vacates }) {
 		c.stranded = deal.Stranded
 	}

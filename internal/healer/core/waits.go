@@ -15,16 +15,19 @@ type Waits struct {
 	// WatchedUntil is when the leader would have saved OutSince again. From then until the next leader nobody was there to see a site
 	// return, as in a shutdown of the whole cluster, so that time does not count.
 	WatchedUntil int64 `cbor:"3,keyasint,omitempty"`
+	// Filling says that the site has begun to fill itself from the others, and has not finished. See schedule.Shares.For.
+	Filling bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Equal says whether both have the same waits.
 func (w Waits) Equal(other Waits) bool {
-	return maps.Equal(w.OutSince, other.OutSince) && maps.Equal(w.ExpectedUntil, other.ExpectedUntil) && w.WatchedUntil == other.WatchedUntil
+	return maps.Equal(w.OutSince, other.OutSince) && maps.Equal(w.ExpectedUntil, other.ExpectedUntil) &&
+		w.WatchedUntil == other.WatchedUntil && w.Filling == other.Filling
 }
 
 // Waits gives those that are running.
 func (c *Core) Waits() Waits {
-	w := Waits{OutSince: make(map[topology.SiteID]int64), ExpectedUntil: make(map[topology.NodeID]int64)}
+	w := Waits{OutSince: make(map[topology.SiteID]int64), ExpectedUntil: make(map[topology.NodeID]int64), Filling: c.filling}
 	for _, known := range []map[topology.SiteID]time.Time{c.outSince, c.wasOut} {
 		for site, since := range known {
 			w.OutSince[site] = since.UnixMilli()
@@ -43,6 +46,7 @@ func (c *Core) Waits() Waits {
 
 func (w Waits) applyTo(c *Core) {
 	c.wasOut, c.stale = make(map[topology.SiteID]time.Time), true
+	c.filling = c.filling || w.Filling
 	unwatched := max(0, c.now.UnixMilli()-w.WatchedUntil)
 	for site, ms := range w.OutSince {
 		c.wasOut[site] = c.now.Add(min(0, time.UnixMilli(ms+unwatched).Sub(c.now)))

@@ -51,7 +51,7 @@ type Deal struct {
 }
 
 // For gives a site's deal. Every site deals out the shares that must move in the same way, so each gets one taker without any agreement.
-// filling is the last deal's, or true at the first: the last leader may not have finished.
+// filling is the last deal's, which may have been an earlier leader's.
 func (s Shares) For(taker topology.SiteID, filling bool) (deal Deal) {
 	s.held = s.holdings()
 	var staying []Sized
