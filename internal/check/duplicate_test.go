@@ -231,3 +231,9 @@ func TestAReplacedPartIsComparedWithItsOpenUpload(t *testing.T) {
 		}
 	}
 }
+
+// Examine is ExamineAll for one stripe.
+func (d *Doomed) Examine(ctx context.Context, s *protocol.QuarantinedStripe) (*protocol.Examination, error) {
+	v := d.verdicts(ctx, []protocol.QuarantinedStripe{*s}, false)[0]
+	return &v.found, v.err
+}

@@ -36,13 +36,8 @@ type verdict struct {
 	at    time.Time
 }
 
-// Examine tells a healer what a status would say of one write-once stripe, if it had the time for every run.
-func (d *Doomed) Examine(ctx context.Context, s *protocol.QuarantinedStripe) (*protocol.Examination, error) {
-	v := d.verdicts(ctx, []protocol.QuarantinedStripe{*s}, false)[0]
-	return &v.found, v.err
-}
-
-// ExamineAll is Examine for stripes that were written at about the same time. It fails only if each has failed.
+// ExamineAll tells a healer what a status would say of some write-once stripes, if it had the time for every run. They were written
+// at about the same time. It fails only if each has failed.
 func (d *Doomed) ExamineAll(ctx context.Context, q *protocol.ExamineRequest) (*[]protocol.Examination, error) {
 	if len(q.Stripes) == 0 || len(q.Stripes) > protocol.MostExamined {
 		return nil, errors.New("too few or too many stripes to examine")
