@@ -58,6 +58,7 @@ These twelve decisions shape the rest. In this order they take about two hours.
 | [folders-of-the-metadata](folders-of-the-metadata.md) | The catalog, the map and etcd's client are packages apart from the servers, and commands fetch the topology once. |
 | [encryption](encryption.md) | Blocks and labels are sealed before they are coded, with a salt beside each block. A missing key is no damage. |
 | [key-ring](key-ring.md) | Data has keys of its own, in copies that merge on the gateways' disks. A new S3 key makes no read dearer. |
+| [distrust](distrust.md) | The catalog names the distrusted keys, and a write begins only if its gateway has read that in the last 5 s. |
 | [grants](grants.md) | Keys can be limited to a prefix or to adding, and a public bucket is one more key. |
 | [giving-access](giving-access.md) | A policy can only take away from a key, and temporary credentials are not stored. |
 | [import](import.md) | An imported version carries its old date and names its original, and goes only on top of the one before it. |
@@ -316,6 +317,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [hot-key-conditions-starve](bug-hot-key-conditions-starve.md) | fixed | With `If-Match: *`, writers of one key starved each other, and got 503 "the catalog cannot be reached" from a sound cluster. |
 | [markers-count-as-kept-versions](bug-markers-count-as-kept-versions.md) | fixed | A repeated delete let a rule erase the version that it was to keep. |
 | [tls-close-is-not-heard](bug-tls-close-is-not-heard.md) | fixed | Over HTTPS, a write that was given up undid a later one. |
+| [batch-drops-conditions](bug-batch-drops-conditions.md) | fixed | A batch delete dropped a misspelt condition or id, and deleted without it. |
 | [amendments-bypass-rounds](bug-amendments-bypass-rounds.md) | fixed | A write that was given up undid later tags, and one client's tags starved others. |
 | [limited-key-remakes-bucket](bug-limited-key-remakes-bucket.md) | fixed | A key with `--write b --read b/raw/` could delete the empty bucket and make it again, which ended uploads in `raw/` and its versioning. |
 | [limited-key-sets-cors](bug-limited-key-sets-cors.md) | fixed | A limited key could change a bucket's CORS rules. |
@@ -578,6 +580,9 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [only-server-vetoes-removal](bug-only-server-vetoes-removal.md) | fixed | A thief who had a site's only healer or gateway could keep it from being removed, by forging the map's stamp. |
 | [trailer-drops-presigned-pins](bug-trailer-drops-presigned-pins.md) | fixed | An unsigned header turned off the checksum and metadata that a presigned URL had pinned. |
 | [comma-widens-a-key](bug-comma-widens-a-key.md) | fixed | A comma in a grant's prefix silently made a second grant. |
+| [distrust-does-not-hold](bug-distrust-does-not-hold.md) | fixed | A distrusted key went on writing and sealing, or was trusted again. |
+| [ring-set-aside-is-overwritten](bug-ring-set-aside-is-overwritten.md) | fixed | An error in reading the key ring could overwrite the last copy with some key. |
+| [log-gap-is-missing](bug-log-gap-is-missing.md) | fixed | The access log lost changes and showed no gap. |
 | [public-row-signs](bug-public-row-signs.md) | fixed | A ledger's disk opened a whole bucket that had one public prefix. |
 | [policy-burns-processor](bug-policy-burns-processor.md) | fixed | One batch delete took a gateway's core for 25 s. |
 | [narrow-key-learns-too-much](bug-narrow-key-learns-too-much.md) | fixed | A narrow key or session learned of things outside its grant. |
@@ -689,7 +694,9 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [settings-starve-changes](bug-settings-starve-changes.md) | fixed | Settings that kept arriving starved a bucket's other changes. |
 | [far-settings-starve-a-hot-key](bug-far-settings-starve-a-hot-key.md) | open | Between far sites, settings that differ still can. |
 | [s3cmd-echoes-answer-headers](bug-s3cmd-echoes-answer-headers.md) | fixed | s3cmd could not modify an object with a tag or a lifecycle rule. |
+| [clients-that-failed](bug-clients-that-failed.md) | fixed | Event filters, forms, mc, GDAL, OpenTofu and `undelete` did not work as on S3. |
 | [pruning-forgets-unread-deletes](bug-pruning-forgets-unread-deletes.md) | fixed | After a day switched off, deleted objects were called lost. |
+| [full-fifth-site-stops-writes](bug-full-fifth-site-stops-writes.md) | fixed | A full fifth site made any other site's outage stop all writes. |
 | [slow-clock-raises-theft-alarm](bug-slow-clock-raises-theft-alarm.md) | fixed | One site's slow clock raised the alarm for a theft after a lawful delete. |
 | [repair-throws-a-targets-work-away](bug-repair-throws-a-targets-work-away.md) | fixed | A late or rebooted target lost its work, which crossed the links again. |
 | [narrow-gateway-stops-repair](bug-narrow-gateway-stops-repair.md) | fixed | One narrow gateway stopped its site's repair. |
