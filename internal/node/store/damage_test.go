@@ -64,7 +64,7 @@ func TestARecordThatRotsBeforeTheIndexHasItFlagsItsVolume(t *testing.T) {
 	}
 }
 
-func TestAKilledStoreFlagsItsLatestSegmentIfNothingIsLeftOfIt(t *testing.T) {
+func TestASegmentKeepsItsNameIfNothingIsLeftOfItsRecord(t *testing.T) {
 	for name, spoil := range map[string]func(left *vfs.MemFS, path string, p place){
 		"its head has rotted": func(left *vfs.MemFS, path string, p place) { flip(t, left, path, 8*p.offset) },
 		"its file is gone":    func(left *vfs.MemFS, path string, _ place) { must(t, left.Remove(path)) },
@@ -79,7 +79,7 @@ func TestAKilledStoreFlagsItsLatestSegmentIfNothingIsLeftOfIt(t *testing.T) {
 		claim := logSegment(4)
 		claim.Stripe[0] += 4 // which has a higher id than any segment
 		must(t, s.Write(1, claim))
-		left := afterKill(disk)
+		left := afterPowerCut(disk)
 		p, path := whereIs(t, s, f)
 		spoil(left, path, p)
 		for range 2 {
@@ -112,22 +112,87 @@ func TestATornSegmentIsDamageButIsNotNamed(t *testing.T) {
 	}
 }
 
-func TestADiskThatHasNoRoomForTheMarkTakesTheLog(t *testing.T) {
-	full := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpRename && !strings.Contains(op.Path, indexFolder) {
-			return syscall.ENOSPC
-		}
-		return nil
-	})}
-	s := open(t, memDir, options(errorfs.Wrap(vfs.NewMem(), full), 1<<30))
-	must(t, s.Write(1, logSegment(1)))
-	full.On()
-	must(t, s.Write(1, logSegment(2)))
-	full.Off()
-	must(t, s.Write(1, logSegment(3)))
-	if marks, err := s.folder.names(syncedPrefix); err != nil || len(marks) != 1 {
-		t.Errorf("the marks are %v: %v", marks, err)
+// namedAfter spoils the body of a record on a copy of a store's disk, and gives the name that a start from there keeps.
+func namedAfter(t *testing.T, s *Store, left *vfs.MemFS, spoilt Fragment) stripe.ID {
+	p, path := whereIs(t, s, spoilt)
+	flip(t, left, path, 8*(p.offset+int64(p.headSize)))
+	return open(t, memDir, options(left, 1<<30)).LostSegments()[spoilt.Slot]
+}
+
+func TestASegmentThatRotsRightAfterAPowerCutKeepsItsName(t *testing.T) {
+	disk, f := vfs.NewCrashableMem(), logSegment(1)
+	s := open(t, memDir, options(disk, 1<<30))
+	must(t, s.Write(1, f))
+	if got := namedAfter(t, s, afterPowerCut(disk), f); got != f.Stripe {
+		t.Errorf("it names %v, want %v", got, f.Stripe)
 	}
+}
+
+func TestASegmentThatSharedARoundAndRotsKeepsItsName(t *testing.T) {
+	disk, f := vfs.NewCrashableMem(), logSegment(1)
+	s := open(t, memDir, options(disk, 1<<30))
+	must(t, s.WriteSmall(1, f))
+	if got := namedAfter(t, s, afterPowerCut(disk), f); got != f.Stripe {
+		t.Errorf("it names %v, want %v", got, f.Stripe)
+	}
+}
+
+func TestARepairedSegmentThatRotsKeepsItsName(t *testing.T) {
+	disk, f := vfs.NewCrashableMem(), logSegment(1)
+	s := open(t, memDir, options(disk, 1<<30))
+	must(t, s.Install(t.Context(), f))
+	if got := namedAfter(t, s, afterPowerCut(disk), f); got != f.Stripe {
+		t.Errorf("it names %v, want %v", got, f.Stripe)
+	}
+}
+
+func TestADiskThatHasNoRoomForTheMarkTakesTheLog(t *testing.T) {
+	for _, refused := range []errorfs.OpKind{errorfs.OpRename, errorfs.OpFileSync} {
+		full := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == refused && !strings.Contains(op.Path, indexFolder) {
+				return syscall.ENOSPC
+			}
+			return nil
+		})}
+		s := open(t, memDir, options(errorfs.Wrap(vfs.NewMem(), full), 1<<30))
+		must(t, s.Write(1, logSegment(1)))
+		full.On()
+		must(t, s.Write(1, logSegment(2)))
+		full.Off()
+		must(t, s.Write(1, logSegment(3)))
+		if marks, err := s.folder.names(syncedPrefix); err != nil || len(marks) != 1 {
+			t.Errorf("the marks are %v: %v", marks, err)
+		}
+	}
+}
+
+// Another program takes the disk's last block while the segment is synced, and the folder needs one for the mark's new name.
+func TestTheReserveMakesRoomForTheMark(t *testing.T) {
+	disk, f := &blocklessFS{FS: vfs.Default}, logSegment(2)
+	s := open(t, t.TempDir(), options(disk, 1<<30))
+	must(t, s.Write(1, logSegment(1)))
+	s.keepReserve()
+	whole := s.reserve.Load()
+	disk.full = func() bool { return s.reserve.Load() >= whole }
+	must(t, s.Write(1, f))
+	p, _ := whereIs(t, s, f)
+	want := syncedMark{keyOf(f.Slot, f.Stripe), p.position}.name()
+	if marks, err := s.folder.names(syncedPrefix); err != nil || len(marks) != 1 || marks[0] != want {
+		t.Errorf("the marks are %v, want %s: %v", marks, want, err)
+	}
+}
+
+// blocklessFS cannot rename the mark while it is full.
+type blocklessFS struct {
+	vfs.FS
+	full func() bool
+}
+
+func (b *blocklessFS) Rename(from, to string) error {
+	if strings.Contains(to, syncedPrefix) && b.full != nil && b.full() {
+		return syscall.ENOSPC
+	}
+	return b.FS.Rename(from, to)
 }
 
 // The power is cut at every step from the read that finds the rot until the janitor has erased the record.
@@ -206,7 +271,7 @@ func TestWhatTheStoreHasErasedIsNoDamage(t *testing.T) {
 	}
 }
 
-func TestASegmentOfTheLogTakesOneSync(t *testing.T) {
+func TestASegmentOfTheLogTakesOneSyncAndItsMarkAnother(t *testing.T) {
 	syncs := 0
 	count := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && !strings.Contains(op.Path, indexFolder) {
@@ -218,7 +283,7 @@ func TestASegmentOfTheLogTakesOneSync(t *testing.T) {
 	must(t, s.Write(1, logSegment(1)))
 	count.On()
 	must(t, s.Write(1, logSegment(2)))
-	if count.Off(); syncs != 1 {
+	if count.Off(); syncs != 2 {
 		t.Errorf("it takes %d", syncs)
 	}
 }

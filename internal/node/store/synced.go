@@ -7,8 +7,8 @@ import (
 
 // A replay finds rot in the records that the index had yet to save, but not a file that has gone, or that ends just before
 // one. So the store names its latest segment of the ledgers' log in an empty file, and flags the volume if that record's place
-// is gone. The mark also tells a record that has rotted from one that was torn: see LostSegments. It is not synced, since every
-// change of the catalog would wait for that, and empty ledgers do not rely on it.
+// is gone. The mark also tells a record that has rotted from one that was torn: see LostSegments. Ledgers on old disks have no
+// other sign that the log went further than theirs, so the mark is synced before the segment is acknowledged.
 
 const (
 	syncedPrefix = "synced-"
@@ -65,11 +65,27 @@ func (s *Store) markSynced(batches []*batch) {
 	if latest == s.synced {
 		return
 	}
-	if err := s.folder.moveMark(s.synced.name(), latest.name()); err != nil {
+	err := s.folder.moveMark(s.synced.name(), latest.name())
+	if NoRoom(err) { // another program may have taken what was left over for the folder, while the segment was synced
+		s.spendReserve(logSlack)
+		err = s.folder.moveMark(s.synced.name(), latest.name())
+	}
+	if err != nil {
 		s.logger.Debug("cannot mark a segment of the ledgers' log as synced", "err", err)
 		return
 	}
 	s.synced = latest
+}
+
+// syncMark passes on the outcome of storing some fragments, once the mark of any segment among them is durable. It does not need
+// the turn, so other writes go on meanwhile.
+func (s *Store) syncMark(outcome error, frags ...Fragment) error {
+	if outcome == nil && slices.ContainsFunc(frags, func(f Fragment) bool { return keyOf(f.Slot, f.Stripe).ofLog() }) {
+		if err := s.folder.sync(); err != nil {
+			s.logger.Debug("cannot sync the mark of a segment of the ledgers' log", "err", err)
+		}
+	}
+	return outcome
 }
 
 // unmark comes before these files are removed. If it fails, the next start flags a volume for no reason.

@@ -213,7 +213,7 @@ func TestOneWriterStoresTheWholeClustersLog(t *testing.T) {
 			clients.Wait()
 		})
 		t.Logf("%d commits a second, of %.0f ms each", commits/seconds, float64(each*len(c.Clients)*seconds*1000)/float64(commits))
-		// Twelve copies, and a segment for each round trip and sync.
-		fixture.AtMost(t, "syncs a second", cost.Syncs/seconds, 12/0.040)
+		// Twelve copies, and a segment for each round trip and two syncs: its own, and that of its mark, which takes 16 ms.
+		fixture.AtMost(t, "syncs a second", cost.Syncs/seconds, 2*12/0.056)
 	})
 }

@@ -25,6 +25,9 @@ func runFor(t *testing.T, clients load.Clients, d time.Duration, m load.Mix) loa
 	return record
 }
 
+// A round of writes that has a segment of the log also syncs the node's mark of it.
+const syncsPerRound, markAccesses = 2, 2
+
 func TestSmallObjectsCostTheDisksLittle(t *testing.T) {
 	labtest.Simulate(t, quietDisks+"--catalog-groups 4", func(t *testing.T, c *labtest.Cluster) {
 		// This is a fifth of what one volume of copies gets at the target's peak.
@@ -33,11 +36,11 @@ func TestSmallObjectsCostTheDisksLittle(t *testing.T) {
 		var record load.Record
 		spent := fixture.DiskCost(c, func() { record = runFor(t, c.Clients, 32*time.Second, puts) })
 		c.Stored = append(c.Stored, record.Acknowledged()...)
-		fixture.AtMost(t, "syncs for a small PUT", spent.Syncs/float64(len(record)), 1)
-		// No verdict is quicker than a sync and a round trip between sites. So the rest of a PUT takes at most this.
-		const leastVerdict = 30*time.Millisecond + 3*disk.AccessTime
+		fixture.AtMost(t, "syncs for a small PUT", spent.Syncs/float64(len(record)), 1*syncsPerRound)
+		// No verdict is quicker than two syncs and a round trip between sites. So the rest of a PUT takes at most this.
+		const leastVerdict = 30*time.Millisecond + (3+markAccesses)*disk.AccessTime
 		fixture.AtMost(t, "their p99 less the least that a verdict takes, in ms", record.Summary().P99-float64(leastVerdict.Milliseconds()), 400)
-		fixture.AtMost(t, "the busiest disk's share", spent.Busiest, 0.1)
+		fixture.AtMost(t, "the busiest disk's share", spent.Busiest, 0.1*(3+markAccesses)/3)
 
 		spent = fixture.DiskCost(c, func() { record = runFor(t, c.Clients, 5*time.Second, load.Mix{ReadRate: 640, Objects: c.Stored}) })
 		fixture.AtMost(t, "accesses for a small GET", spent.Accesses/float64(len(record)), 1.2)
@@ -54,7 +57,7 @@ func TestAClientThatWritesAloneWaitsForNobody(t *testing.T) {
 		c.Must(deletes.Err())
 		put, verdict, access := record.Summary().P50, deletes.Summary().P50, float64(disk.AccessTime.Milliseconds())
 		fixture.AtMost(t, "the median small PUT before its verdict, in accesses", (put-verdict)/access, 4)
-		fixture.AtMost(t, "the median verdict, in accesses", verdict/access, 4)
+		fixture.AtMost(t, "the median verdict, in accesses", verdict/access, 4+markAccesses)
 	})
 }
 

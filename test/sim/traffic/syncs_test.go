@@ -32,7 +32,7 @@ func TestAtThePeakWritesShareTheirSyncs(t *testing.T) {
 		write(32*time.Second, load.Mix{Seed: 1, WriteRate: 3, Prefix: "first", Sizes: shortImages})
 
 		syncs, puts := write(4*time.Second, load.Mix{Seed: 2, WriteRate: 640, Prefix: "small", Sizes: fixture.SmallObjects})
-		fixture.AtMost(t, "syncs for a small PUT", syncs/puts, 0.25)
+		fixture.AtMost(t, "syncs for a small PUT", syncs/puts, 0.25*syncsPerRound)
 
 		// At the peak, the images' verdicts join the rounds of small objects. Here they would be alone, so they are counted apart.
 		verdicts, _ := write(8*time.Second, load.Mix{Seed: 3, WriteRate: 20, Prefix: "two-each", Sizes: fixture.SmallObjects})
