@@ -2,16 +2,12 @@ package clustermap
 
 import "context"
 
-// encryptKey is there while an operator wants old data encrypted. To lose it only stops that job.
+// encryptKey says whether an operator wants old data encrypted. It is mirrored, as the paused jobs are.
 const encryptKey = "encrypt"
 
-// AskForEncryption begins that, or ends it.
-func (r Records) AskForEncryption(ctx context.Context, asked bool) error {
-	var value any
-	if asked {
-		value = true
-	}
-	return r.Set(ctx, map[string]any{encryptKey: value})
+// AskForEncryption begins that work, or ends it. An end is stored too, so that a restore does not put back an earlier beginning.
+func (c Controls) AskForEncryption(ctx context.Context, asked bool) error {
+	return c.Set(ctx, map[string]any{encryptKey: asked})
 }
 
 // EncryptionAsked goes by this site's member.

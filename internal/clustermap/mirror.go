@@ -29,11 +29,13 @@ type mirrored struct {
 	Paused      map[topology.SiteID]bool `cbor:"6,keyasint,omitempty"`
 	Maintenance maintenance.Windows      `cbor:"7,keyasint,omitempty"`
 	PausedJobs  map[string]bool          `cbor:"8,keyasint,omitempty"`
+	Encrypting  bool                     `cbor:"9,keyasint,omitempty"`
 }
 
 func (m mirrored) sameSettings(other mirrored) bool {
 	return maps.Equal(m.Draining, other.Draining) && maps.Equal(m.Budgets, other.Budgets) && maps.Equal(m.Limits, other.Limits) &&
-		maps.Equal(m.Paused, other.Paused) && maps.Equal(m.Maintenance, other.Maintenance) && maps.Equal(m.PausedJobs, other.PausedJobs)
+		maps.Equal(m.Paused, other.Paused) && maps.Equal(m.Maintenance, other.Maintenance) && maps.Equal(m.PausedJobs, other.PausedJobs) &&
+		m.Encrypting == other.Encrypting
 }
 
 // PausedJobs begins the shared record that says whether an operator has paused a job. No snapshot has those.
@@ -41,23 +43,30 @@ const PausedJobs = "jobs/paused/"
 
 func jobKey(job string) string { return sharedRecords + PausedJobs + job }
 
-// pausedJobs gives ErrChanged if the map's group is no longer the one of the snapshot.
-func pausedJobs(ctx context.Context, etcd *clientv3.Client, m *Snapshot) (map[string]bool, error) {
+// settingsOf adds to a snapshot's settings those that are records. It gives ErrChanged if the map's group is no longer the snapshot's.
+func settingsOf(ctx context.Context, etcd *clientv3.Client, m *Snapshot) (mirrored, error) {
+	is := mirrored{
+		Era: m.Era, Revision: m.Revision, Draining: m.Draining, Budgets: m.budgets, Limits: m.Limits,
+		Paused: m.Paused, Maintenance: m.Maintenance, PausedJobs: make(map[string]bool),
+	}
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
-	got, err := etcd.Txn(ctx).If(append(unfenced(etcd), m.sameEra())...).Then(clientv3.OpGet(jobKey(""), clientv3.WithPrefix())).Commit()
+	got, err := etcd.Txn(ctx).If(append(unfenced(etcd), m.sameEra())...).
+		Then(clientv3.OpGet(jobKey(""), clientv3.WithPrefix()), clientv3.OpGet(sharedRecords+encryptKey)).Commit()
 	if err != nil {
-		return nil, fmt.Errorf("reading the cluster map: %w", err)
+		return is, fmt.Errorf("reading the cluster map: %w", err)
 	} else if !got.Succeeded || got.Header.Revision < m.Revision {
-		return nil, ErrChanged
+		return is, ErrChanged
 	}
-	jobs := make(map[string]bool)
 	for _, kv := range got.Responses[0].GetResponseRange().Kvs {
-		if err := set(jobs, strings.TrimPrefix(string(kv.Key), jobKey("")), kv.Value, false); err != nil {
-			return nil, err
+		if err := set(is.PausedJobs, strings.TrimPrefix(string(kv.Key), jobKey("")), kv.Value, false); err != nil {
+			return is, err
 		}
 	}
-	return jobs, nil
+	if asked := got.Responses[1].GetResponseRange().Kvs; len(asked) > 0 {
+		err = format.Decode(asked[0].Value, &is.Encrypting)
+	}
+	return is, err
 }
 
 // Mirror keeps one value. It is the catalog.
@@ -84,8 +93,7 @@ func MirrorSettings(ctx context.Context, etcd *clientv3.Client, m *Snapshot, to 
 		if was.Era > m.Era || was.Era == m.Era && was.Revision > m.Revision {
 			return nil, nil
 		}
-		jobs, err := pausedJobs(ctx, etcd, m)
-		is := mirrored{m.Era, m.Revision, m.Draining, m.budgets, m.Limits, m.Paused, m.Maintenance, jobs}
+		is, err := settingsOf(ctx, etcd, m)
 		switch {
 		case err != nil:
 			return nil, err
@@ -113,6 +121,9 @@ func putBack(ctx context.Context, etcd *clientv3.Client, was, is mirrored, resto
 	ops := slices.Concat(
 		differences(drainKey, was.Draining, is.Draining), differences(budgetKey, was.Budgets, is.Budgets), differences(limitKey, was.Limits, is.Limits),
 		differences(pauseKey, was.Paused, is.Paused), differences(jobKey, was.PausedJobs, is.PausedJobs))
+	if was.Encrypting != is.Encrypting {
+		ops = append(ops, put(sharedRecords+encryptKey, was.Encrypting))
+	}
 	ops = slices.DeleteFunc(ops, func(op clientv3.Op) bool { return lifted[string(op.KeyBytes())] })
 	ops = append(ops, exemptions(ops, lifted)...)
 	for i, op := range ops {

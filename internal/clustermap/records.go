@@ -20,7 +20,7 @@ const (
 const batchBytes = 512 << 10
 
 // Records are kept beside the map. Nobody watches them and no backup has them, so losing one, or finding an older
-// one, must do no harm. Only PausedJobs are mirrored.
+// one, must do no harm. Only PausedJobs and the request to encrypt are mirrored.
 type Records struct {
 	kv     clientv3.KV
 	prefix string

@@ -88,6 +88,20 @@ func TestPausesAndMaintenanceOutliveTheMap(t *testing.T) {
 	}
 }
 
+func TestARequestToEncryptOutlivesTheMapUnlessItIsEndedAfterTheRestore(t *testing.T) {
+	for _, ended := range []bool{false, true} {
+		ctx, lost, restored, mirror := t.Context(), startGroup(t, Saved{Era: 1}), startGroup(t, Saved{Era: 2}), new(mirrorInMemory)
+		lost.must(Controls{SharedRecords(lost.etcd)}.AskForEncryption(ctx, true), MirrorSettings(ctx, lost.etcd, lost.now(), mirror))
+		if ended {
+			restored.must(Controls{SharedRecords(restored.etcd)}.AskForEncryption(ctx, false))
+		}
+		restored.must(MirrorSettings(ctx, restored.etcd, restored.now(), mirror))
+		if asked, err := SharedRecords(restored.etcd).EncryptionAsked(ctx); err != nil || asked == ended {
+			t.Errorf("it was ended: %t, and is asked for: %t, %v", ended, asked, err)
+		}
+	}
+}
+
 func TestWhatIsLiftedAfterARestoreIsNotPutBack(t *testing.T) {
 	ctx, lost, restored, mirror := t.Context(), startGroup(t, Saved{Era: 1}), startGroup(t, Saved{Era: 2}), new(mirrorInMemory)
 	everywhere := []topology.SiteID{0, 1, LaterSites}

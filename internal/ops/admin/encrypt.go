@@ -96,7 +96,7 @@ func toRewrite(c *topology.Cluster, wide *code.Code, w catalog.Write) int64 {
 
 // AskForEncryption has the job recode write exposed data again, or no longer.
 func (c *Client) AskForEncryption(ctx context.Context, asked bool) error {
-	return c.withMap(ctx, func(_ topology.SiteID, etcd *clientv3.Client) error {
-		return clustermap.SharedRecords(etcd).AskForEncryption(ctx, asked)
-	})
+	return c.mirrored(ctx, c.withMap(ctx, func(_ topology.SiteID, etcd *clientv3.Client) error {
+		return clustermap.Controls{Records: clustermap.SharedRecords(etcd)}.AskForEncryption(ctx, asked)
+	}))
 }
