@@ -31,7 +31,7 @@ func errLost(id stripe.ID) error {
 }
 
 // Lost asks the holders of some extents, and gives the stripes that too many of them say they lack. It fails if another can be read
-// only if dead nodes return. A holder that is merely silent counts as having its fragment.
+// only if nodes return that are dead or known to be down. A holder that is merely late counts as having its fragment.
 func (a *Archive) Lost(ctx context.Context, extents []stripe.Extent) (lost []stripe.ID, unreadable error) {
 	if a.Lacking == nil {
 		return nil, nil
@@ -40,15 +40,16 @@ func (a *Archive) Lost(ctx context.Context, extents []stripe.Extent) (lost []str
 		limited, cancel := context.WithTimeout(ctx, recountLimit)
 		lacking := a.Lacking(limited, some)
 		cancel()
-		nodes := a.Map.Snapshot().Nodes
+		c, nodes := a.Cluster(), a.Map.Snapshot().Nodes
 		for _, e := range some {
 			v, err := a.volumeOf(ctx, e)
 			if err != nil {
 				return nil, err
 			}
-			dead := v.Where(func(id topology.NodeID) bool { return nodes[id].Dead })
+			down, _ := a.Sites.Health().Trouble(v)
+			down = down.Union(v.Where(func(id topology.NodeID) bool { return nodes[id].Dead || c.Node(id) == nil }))
 			switch missing := lacking[e.Stripe]; {
-			case v.Code().Decodable(missing.Union(dead)):
+			case v.Code().Decodable(missing.Union(down)):
 			case v.Code().Decodable(missing):
 				unreadable = errLost(e.Stripe)
 			default:

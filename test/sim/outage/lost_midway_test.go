@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -67,5 +69,40 @@ func TestAnUploadIsNotCompletedIfAPartOfItWasLostMeanwhile(t *testing.T) {
 			t.Errorf("the bucket lists %v: %v", keys, err)
 		}
 		c.Must(u.Abort(t.Context())) // so it is still open
+	})
+}
+
+// They are not yet dead, and nothing says whether their disks are lost. Enough other nodes are left to take writes.
+func TestAnUploadIsNotCompletedWhileTooManyOfItsHoldersAreDown(t *testing.T) {
+	labtest.Simulate(t, fixture.SmallSites+" --nodes-per-site 10 --racks-per-site 10 --dead-after 15m", func(t *testing.T, c *labtest.Cluster) {
+		o := load.Object{Key: "in parts", Size: 2 << 20}
+		u, err := c.Clients[0].StartUpload(t.Context(), o)
+		c.Must(err)
+		c.Must(u.SendParts(t.Context(), o.Size))
+		var v *volume.Volume
+		fixture.EditCatalog(c, func(cat *catalog.Catalog) error {
+			open, err := cat.Upload(t.Context(), labtest.Bucket, o.Key, u.ID())
+			c.Must(err)
+			parts, _, err := cat.Parts(t.Context(), open, 0, 1)
+			c.Must(err)
+			v = c.Map().Volumes[parts[0].Extents[0].Volume]
+			return nil
+		})
+		_, file := fixture.Stolen(c, "admin")
+		var down []string
+		for p, id := range v.Nodes {
+			if p%v.Width() < 4 {
+				down = append(down, file.NodeName(id))
+			}
+		}
+		c.Lab("kill", down...)
+		time.Sleep(5 * time.Second)
+		c.Eventually("a write", func() error { return c.Clients[0].Put(t.Context(), load.Object{Key: "probe", Size: 2 << 20}) })
+		if err := u.Complete(t.Context()); load.StatusOf(err) != http.StatusServiceUnavailable {
+			t.Fatalf("the completion gives %v", err)
+		}
+		c.Lab("start", down...)
+		c.Eventually("it is completed", func() error { return u.Complete(t.Context()) })
+		c.Must(c.Clients[0].Get(t.Context(), o))
 	})
 }
