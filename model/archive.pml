@@ -27,6 +27,9 @@ byte spare, spare_epoch, spare_safe; /* the disks that they were last taken off 
 byte made, starts, loads, backup;
 byte shown; /* all that was acknowledged or read, and that no operator has given up */
 
+/* The furthest segment that a gateway has stored whole. With REMEMBERING, that gateway outlives every fault. */
+byte stored_generation, stored_entries;
+
 hidden byte i, top, seen, pieces;
 
 #if defined(WITHOUT_EVERY_HOLDER)
@@ -44,7 +47,9 @@ hidden byte i, top, seen, pieces;
 #endif
 
 /* With one disk that is old unnoticed, a restore is safe. With two, only an opening that has heard every holder is. */
-#if defined(WITHOUT_TWO_WITNESSES) || defined(WITHOUT_ALL_WITNESSES)
+#if defined(REMEMBERING)
+#define WITNESSES 1
+#elif defined(WITHOUT_TWO_WITNESSES) || defined(WITHOUT_ALL_WITNESSES)
 #define WITNESSES OLD
 #else
 #define WITNESSES (OLD + 1)
@@ -76,6 +81,14 @@ hidden byte i, top, seen, pieces;
 #define kept_wins (safe > generation[top] || within(entries[top], log))
 #endif
 
+#if defined(REMEMBERING) && !defined(WITHOUT_GATEWAYS_MEMORY)
+#define remember() if :: by_generation(epoch, log, stored_generation, stored_entries) -> stored_generation = epoch; stored_entries = log :: else fi
+#else
+#define remember() skip
+#endif
+#define falls_short (stored_generation && !within(stored_entries, log) && \
+	(top == FILES || by_generation(stored_generation, stored_entries, generation[top], entries[top])))
+
 inline acknowledge() {
 	assert(within(shown, log));
 	shown = log; durable = log; safe = epoch
@@ -102,6 +115,17 @@ inline open(up) {
 		:: else
 		fi
 	}
+#ifdef REMEMBERING
+	if
+	:: falls_short || top < FILES && !within(entries[top], pieces) -> assert(old | damaged | away) /* they stay closed, but never without a loss */
+	:: else -> go_on()
+	fi
+#else
+	go_on()
+#endif
+}
+
+inline go_on() {
 	durable = 0;
 	if
 	:: top < FILES ->
@@ -124,7 +148,7 @@ inline open(up) {
 
 /* A generation is claimed before its first segment, so one that has none may never have been. */
 #define STORE(on) d_step { serving && files < FILES && log != durable -> \
-	claimed = max(claimed, epoch); put(on, START); tried = log; if :: stored(on) -> acknowledge() :: else fi }
+	claimed = max(claimed, epoch); put(on, START); tried = log; if :: stored(on) -> remember(); acknowledge() :: else fi }
 #define OPEN(up) d_step { !serving && conclusive(up) -> open(up) }
 #define OPEN_WITH(up) OPEN(up) :: OPEN(up | 8) :: OPEN(up | 32) :: OPEN(up | 24) :: OPEN(up | 48) :: OPEN(up | 56)
 #define GO_BACK(holder) d_step { size(old) < OLD && !(old & holder) -> old = old | holder; lose(holder) }

@@ -66,6 +66,10 @@ var worlds = []world{
 	logs("two old disks are witnesses", "FILES=2 ENTRIES=2 STARTS=2 OLD=2 DAMAGED=0 LOADS=0", "ALL_WITNESSES"),
 	logs("the end of the log rots", "FILES=2 ENTRIES=2 STARTS=2 OLD=0 DAMAGED=3 LOADS=0", "DAMAGE_FLAG"),
 	logs("a second backup is loaded", "FILES=4 ENTRIES=2 STARTS=3 OLD=0 DAMAGED=0 LOADS=2", "MAP_TOKEN"),
+	logs("a gateway outlives old disks", "FILES=2 ENTRIES=2 STARTS=2 OLD=3 DAMAGED=0 LOADS=0 REMEMBERING", "GATEWAYS_MEMORY"),
+	logs("a gateway outlives a dead history", "FILES=3 ENTRIES=3 STARTS=2 OLD=0 DAMAGED=0 LOADS=1 REMEMBERING"),
+	{"repair meets two old holders of the log", "swap.pml", "-DOLD=2 -DERASED=0", []string{"VERIFIED_WITNESS", "RECORD", "LATER_END", "SAME_EPOCH"}},
+	{"repair meets one old holder of the log", "swap.pml", "-DOLD=1 -DERASED=1", []string{"HEIRS"}},
 	{"a replaced ledger goes on storing", "tokens.pml", "-DSEGMENTS=3", []string{
 		"BARRIER", "DRAWING", "DRAWING_FIRST", "LISTING_FIRST", "EVERY_TOKEN", "THE_VOLUME", "MEMORY",
 	}},
