@@ -21,6 +21,12 @@ func (c *Catalog) ExtendLog(ctx context.Context) error {
 	return err
 }
 
+// Serves is nil if the ledgers answer a read, whether or not they can store their log.
+func (c *Catalog) Serves(ctx context.Context) error {
+	_, err := c.groups[0].kv.Get(access.Unarchived(ctx), blobKey(markSpace, stripe.Blob{}))
+	return err
+}
+
 // MendLog has a ledger compare the log on the nodes with its own, and store again what they lack. It fails unless they lacked nothing.
 func (c *Catalog) MendLog(ctx context.Context) error {
 	_, err := c.groups[0].kv.Get(access.AsMending(ctx), blobKey(markSpace, stripe.Blob{}))

@@ -28,6 +28,8 @@ const (
 
 // serveFiles lets the ledgers keep their log and checkpoints on the nodes. background is for what no client waits for.
 func (g *Gateway) serveFiles(background *object.Archive) {
+	end := new(logEnd)
+	protocol.RememberedEnd.Handle(g.server, func(context.Context, *wire.Empty) (*stripe.LogEnd, error) { return new(end.get()), nil })
 	protocol.PutFile.HandleApart(g.server, filesMemory, func(ctx context.Context, q *protocol.PutFileRequest) (*protocol.FileStored, error) {
 		to := background
 		if q.Weigh {
@@ -37,17 +39,26 @@ func (g *Gateway) serveFiles(background *object.Archive) {
 		} else if q.Urgent {
 			to = g.archive
 		}
-		return to.WriteFile(ctx, q)
+		stored, err := to.WriteFile(ctx, q)
+		if err == nil && !stored.TwoSites { // by which no change is acknowledged
+			end.raise(q.Ends)
+		}
+		return stored, err
 	})
 	protocol.GetFile.Handle(g.server, func(ctx context.Context, q *protocol.GetFileRequest) (*protocol.FileContent, error) {
 		content, err := g.archive.ReadFile(ctx, q)
 		return &protocol.FileContent{Payload: wire.Payload{Chunks: [][]byte{content}}}, err
 	})
 	protocol.ListFiles.Handle(g.server, func(ctx context.Context, q *protocol.FilesPage) (*protocol.Long[stripe.Files], error) {
+		var remembered stripe.LogEnd
+		if q.For == stripe.ForSurvey && q.Range.After == (stripe.ID{}) {
+			remembered = g.rememberedEnd(ctx, end)
+		}
 		files, err := g.listFiles(ctx, *q)
 		if err != nil {
 			return nil, err
 		}
+		files.Remembered = remembered
 		return protocol.LongOf(files)
 	})
 	protocol.SiteFiles.Handle(g.server, func(ctx context.Context, q *protocol.FilesPage) (*protocol.Long[protocol.FilesOfSite], error) {

@@ -106,9 +106,11 @@ func (h *leader) change(ctx context.Context, v volume.ID, change func(*volume.Vo
 
 func (h *leader) swap(ctx context.Context, q core.Swap) error {
 	if q.Blind {
-		if err := h.Catalog.ExtendLog(ctx); err != nil {
+		// Ledgers that serve have the end, or have been told to do without it. Empty ones may yet need the holders that this would replace.
+		if err := h.Catalog.Serves(ctx); err != nil {
 			return fmt.Errorf("%w: %w", core.ErrBlind, err)
 		}
+		q.Findings.Unproven = h.Catalog.ExtendLog(ctx) != nil
 	}
 	if q.Doubtful {
 		if err := h.doubtLog(ctx); err != nil {

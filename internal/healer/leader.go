@@ -83,6 +83,7 @@ func (h *leader) lead(ctx context.Context) {
 	_ = h.inheritDoubt(ctx) // likewise, before the site can pass for healthy
 	h.repeat(ctx, time.Second, "hand on the waits for sites and racks", keepWaits)
 	h.repeat(ctx, time.Second, "have the ledgers' log mended", h.mendLog)
+	h.repeat(ctx, time.Second, "have the ledgers store a later end of their log", h.proveLog)
 	h.repeat(ctx, 100*time.Millisecond, "open volumes", h.opener())
 	h.repeat(ctx, time.Second, "mark full volumes", h.markFull)
 	h.repeat(ctx, 2*time.Second, "record the totals", h.recordTotals)

@@ -1,12 +1,14 @@
 package healer
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
 
 // Repair gives up a file of the ledgers that cannot be rebuilt, and records no gap for it: most are of writes that failed, and only a
@@ -93,6 +95,29 @@ func (h *leader) mendLog(ctx context.Context) error {
 		return err
 	}
 	return h.saveDoubt(ctx, func(d *logDoubt) { d.settled = doubt.raised })
+}
+
+// proveLog clears the marks that this site's swaps have left for want of a later end of the log.
+func (h *leader) proveLog(ctx context.Context) error {
+	var marked []*volume.Volume
+	for _, v := range h.Map.Snapshot().Volumes {
+		if !v.Unproven.Empty() && !v.Unproven.Intersect(v.Positions(h.site)).Empty() {
+			marked = append(marked, v)
+		}
+	}
+	if len(marked) == 0 {
+		return nil
+	} else if err := h.Catalog.ExtendLog(ctx); err != nil {
+		return err
+	}
+	slices.SortFunc(marked, func(a, b *volume.Volume) int { return cmp.Compare(a.ID, b.ID) })
+	for _, seen := range marked {
+		err := h.term.Update(ctx, seen.ID, func(v *volume.Volume) (*volume.Volume, error) { return v.Proven(h.site, seen.Epoch), nil })
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (d *logDoubt) problems(site string) []report.Problem {

@@ -16,8 +16,11 @@ import (
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 )
 
-// Key is the one key that ledgers use in etcd. Whoever may write it may change the whole catalog.
+// Key is the one key that ledgers write in etcd. Whoever may write it may change the whole catalog.
 const Key = "log"
+
+// KeyPrefix is a cluster's.
+func KeyPrefix(cluster string) string { return cluster + "/" }
 
 // format is that of proposals and messages. They have a checksum, since etcd's database has none.
 var format = versioned.Format{Version: 1}
@@ -42,6 +45,9 @@ func (l *Ledger) put(ctx context.Context, p consensus.Proposal) error {
 func (l *Ledger) watch(ctx context.Context) error {
 	for ctx.Err() == nil {
 		opened, err := l.watchOnce(ctx)
+		if errors.Is(err, errBehind) {
+			return err
+		}
 		l.etcdErr.Store(&err)
 		if opened && ctx.Err() == nil {
 			l.config.Log.Warn("the watch on etcd has ended", "error", err)
@@ -61,6 +67,9 @@ func (l *Ledger) watchOnce(ctx context.Context) (opened bool, _ error) {
 
 	tooSlow := time.AfterFunc(patience, end)
 	stream, err := l.openWatch(ctx)
+	if err == nil {
+		err = l.checkFence(ctx)
+	}
 	tooSlow.Stop()
 	if err != nil {
 		return false, err
@@ -93,7 +102,9 @@ func (l *Ledger) openWatch(ctx context.Context) (pb.Watch_WatchClient, error) {
 	if err != nil {
 		return nil, err
 	}
-	create := &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte(l.config.KeyPrefix + Key)}}
+	create := &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
+		Key: []byte(l.config.KeyPrefix + Key), RangeEnd: []byte(l.config.KeyPrefix + fenceKey + "\x00"),
+	}}
 	if err := stream.Send(&pb.WatchRequest{RequestUnion: create}); err != nil {
 		return nil, err
 	}
@@ -106,6 +117,12 @@ func (l *Ledger) openWatch(ctx context.Context) (pb.Watch_WatchClient, error) {
 
 func (l *Ledger) hear(ctx context.Context, events []*mvccpb.Event) error {
 	for _, e := range events {
+		if string(e.Kv.GetKey()) != l.config.KeyPrefix+Key {
+			if err := l.heed(e.Kv); err != nil {
+				return err
+			}
+			continue
+		}
 		var p consensus.Proposal
 		if err := format.DecodeFile(e.Kv.GetValue(), &p); err != nil {
 			return fmt.Errorf("revision %d is no proposal: %w", e.Kv.GetModRevision(), err)

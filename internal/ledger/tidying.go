@@ -40,8 +40,11 @@ type failure struct {
 }
 
 // Untidy says why the log in the archive grows or is incomplete, if it falls to this ledger to see to that and it has failed.
+// Or it gives a report.ErrUndone.
 func (l *Ledger) Untidy() error {
-	if err := l.tidying.err.Load(); err != nil {
+	if l.config.Archive != nil && l.config.Archive.Undone() != nil {
+		return l.config.Archive.Undone()
+	} else if err := l.tidying.err.Load(); err != nil {
 		return *err
 	} else if failed := l.tidying.checkpoint.Load(); failed != nil {
 		return failed.error

@@ -1,9 +1,14 @@
 package report
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 )
+
+// ErrUndone is what a ledger says that has found segments of a history which a restore has left behind.
+var ErrUndone = errors.New("nodes have returned with acknowledged changes that the catalog lacks")
 
 // ledgerProblems is Problems for the ledgers.
 func (g Group) ledgerProblems() (problems []Problem) {
@@ -41,7 +46,10 @@ func (g Group) ledgerProblems() (problems []Problem) {
 		}
 		add(MemberDown, Warning, start, "still %s, and %s.", still, up)
 	}
-	if len(g.Untidy) > 0 {
+	if i := slices.IndexFunc(g.Untidy, func(why string) bool { return strings.Contains(why, ErrUndone.Error()) }); i >= 0 {
+		add(LogUndone, Error, "Run `regrow restore --lost-objects` within the grace period, and repeat any delete, revocation or lock from just before "+
+			"the ledgers were lost. Then restart that ledger, which ends this.", "went on from old disks in a restore. %s.", g.Untidy[i])
+	} else if len(g.Untidy) > 0 {
 		add(LogUntidy, Warning, "Start the nodes, gateways and healers that are down, or mend their network, within the hour.",
 			"fail to keep their log in the archive short and whole. %s.", strings.Join(g.Untidy, ". "))
 	}

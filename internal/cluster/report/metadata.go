@@ -45,6 +45,7 @@ const (
 	MemberHung  Kind = "member-hung"
 	QuotaLow    Kind = "quota-low"
 	LogUntidy   Kind = "log-untidy"
+	LogUndone   Kind = "log-undone"
 )
 
 // quotaWarning is the percentage of its quota from which a group is warned of.

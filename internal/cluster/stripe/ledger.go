@@ -37,6 +37,19 @@ type Need struct {
 	Urgent bool
 	// OrTwoSites allows a volume of two sites, if no more can take the file.
 	OrTwoSites bool
+	// Ends is set for a segment that becomes the end of the log once it is stored.
+	Ends LogEnd
+}
+
+// LogEnd is how far the ledgers' log has come.
+type LogEnd struct {
+	Generation uint64 `cbor:"1,keyasint,omitzero"`
+	Index      uint64 `cbor:"2,keyasint,omitzero"`
+}
+
+// Before orders two ends as a survey does.
+func (e LogEnd) Before(other LogEnd) bool {
+	return e.Generation < other.Generation || e.Generation == other.Generation && e.Index < other.Index
 }
 
 // File is such a stripe, as a census has found it.
@@ -66,6 +79,8 @@ type Files struct {
 	Through ID `cbor:",omitzero"`
 	// Doubtful is set if a holder of a volume that takes the log is no clean witness, and Erased does not cover that.
 	Doubtful *Doubtful `cbor:",omitempty"`
+	// Remembered is the furthest end that the gateways remember having stored, from before the nodes were asked.
+	Remembered LogEnd `cbor:",omitzero"`
 }
 
 // Doubtful names the holders of the log that are no clean witnesses. Such a witness answers from its own disk, without damage.
@@ -73,10 +88,13 @@ type Doubtful struct {
 	Silent   []string // they do not answer, or have left the cluster
 	Unfilled []string // they are on new disks, or stand in for another node, and repair has yet to fill them
 	Damaged  []string // they may have lost fragments, and repair has yet to compare them
+	Refilled []string `cbor:",omitempty"` // repair has filled them from holders that may have lacked the log's end
 }
 
 // Names gives them all.
-func (d *Doubtful) Names() []string { return slices.Concat(d.Silent, d.Unfilled, d.Damaged) }
+func (d *Doubtful) Names() []string {
+	return slices.Concat(d.Silent, d.Unfilled, d.Damaged, d.Refilled)
+}
 
 func (d *Doubtful) Error() string {
 	const mostNamed = 16
@@ -92,6 +110,7 @@ func (d *Doubtful) Error() string {
 	add("do not answer", d.Silent)
 	add("are on new disks", d.Unfilled)
 	add("have found damage", d.Damaged)
+	add("were filled from too few others", d.Refilled)
 	return "the log's holders include " + strings.Join(parts, " and ")
 }
 
@@ -108,7 +127,7 @@ type Erasure struct {
 
 // OnlyDamage says that all the holders of its volumes answer from their own disks.
 func (e *Erasure) OnlyDamage() bool {
-	return e.Holders != nil && len(e.Holders.Silent)+len(e.Holders.Unfilled) == 0
+	return e.Holders != nil && len(e.Holders.Names()) == len(e.Holders.Damaged)
 }
 
 func (e *Erasure) Error() string {

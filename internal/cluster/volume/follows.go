@@ -9,7 +9,7 @@ import (
 
 // Unused says that v is as a volume is opened, with nothing of any repair in it.
 func (v *Volume) Unused() bool {
-	return v.Moved == 0 && v.Guessed.Empty() && len(v.Intents)+len(v.Gaps)+len(v.Former)+len(v.ShareMoved) == 0
+	return v.Moved == 0 && v.Guessed.Union(v.Unproven).Union(v.Heirs).Empty() && len(v.Intents)+len(v.Gaps)+len(v.Former)+len(v.ShareMoved) == 0
 }
 
 // Follows says that one step of a site can have made v of old. Both have passed Check. A site changes nothing that concerns
@@ -54,7 +54,7 @@ func (v *Volume) apartFrom(site topology.SiteID) Volume {
 	rest.Intents = except(v.Intents, func(in Intent) bool { return in.Site == site })
 	rest.Gaps = except(v.Gaps, func(g Gap) bool { return g.Site == site })
 	rest.Former = except(v.Former, func(f Former) bool { return own.Has(f.Position) })
-	rest.Guessed = v.Guessed.Minus(own)
+	rest.Guessed, rest.Unproven, rest.Heirs = v.Guessed.Minus(own), v.Unproven.Minus(own), v.Heirs.Minus(own)
 	return rest
 }
 

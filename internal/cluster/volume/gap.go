@@ -40,7 +40,10 @@ type Findings struct {
 	Unlisted code.Set // the positions, in any site, that missed a page of its listing
 	// Dispensable are the shares of other sites, without any one of which its lists would have shown as much.
 	Dispensable code.Set
-	gap         Gap
+	// Unproven says that its lists may have lacked the end of the ledgers' log, and that the ledgers have stored no later one.
+	Unproven bool
+	Heirs    code.Set // those of Compared that were no clean witnesses
+	gap      Gap
 }
 
 // GapOf returns a site's gap, or nil.

@@ -51,6 +51,9 @@ type Volume struct {
 	Detour  bool              `cbor:"12,keyasint,omitzero"` // it was opened for writes to do without some site: see Reserved
 
 	ShareMoved []Epoch `cbor:"13,keyasint,omitempty"` // Moved for each of Sites, or for none: see ByShare
+
+	Unproven code.Set `cbor:"14,keyasint,omitzero"` // the positions that may lack the end of the ledgers' log: see unproven.go
+	Heirs    code.Set `cbor:"15,keyasint,omitzero"` // those of Unproven whose holders have only what repair gave them
 }
 
 // Intent is one site's word that it is repairing a volume.
@@ -234,6 +237,9 @@ func (v *Volume) Swap(site topology.SiteID, listed Epoch, found Findings) (*Volu
 		next.Former = v.formerAfter(in.Moves, v.Nodes)
 	}
 	next.Guessed = v.Guessed.Minus(found.Compared)
+	if found.Unproven {
+		next.Unproven, next.Heirs = v.Unproven.Union(found.Compared), v.Heirs.Union(found.Heirs)
+	}
 	return next, nil
 }
 

@@ -138,7 +138,7 @@ type Swap struct {
 	Listed   volume.Epoch
 	Findings volume.Findings
 	// Blind says that the volume may have lost the end of the ledgers' log. Its holders pass for complete after the swap,
-	// so nothing would show that any more. The ledgers must first store a later end.
+	// so nothing would show that any more. The ledgers must first store a later end, or else the volume is marked as Unproven.
 	Blind bool
 	// Doubtful says that some of its files may be gone without a trace, so that a ledger must look.
 	Doubtful bool

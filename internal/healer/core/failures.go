@@ -94,7 +94,7 @@ func (c *Core) excuse(j *job) {
 		if !f.spared && c.hopeless(j, f) {
 			p.findings.Add(p.volume, volume.Stripe{ID: f.ID, Length: f.Length}, f.wanted)
 			if f.ID.Segment() { // it may be the log's last
-				p.blind, p.doubtful = true, true
+				p.blind, p.doubtful, p.findings.Heirs = true, true, p.duties
 			}
 			continue
 		}

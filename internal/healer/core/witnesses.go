@@ -13,8 +13,8 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
 
-// ErrBlind answers a Swap that is Blind, if the ledgers have stored nothing.
-var ErrBlind = errors.New("its disks may be new, and may have held the end of the catalog's log, so it waits for the ledgers")
+// ErrBlind answers a Swap that is Blind, if the ledgers do not serve.
+var ErrBlind = errors.New("its disks may be new or old, and may have held the end of the catalog's log, so it waits for the ledgers")
 
 // enough says that losses within the tolerance cannot have taken a stripe or the seal from every one of the witnesses.
 func enough(v *volume.Volume, witnesses code.Set) bool {
@@ -33,13 +33,8 @@ func (c *Core) enoughWithSpares(v *volume.Volume, witnesses code.Set, boots map[
 // vouched says that a witness is verified, or that most of the volume's holders answer from the disks that they were verified on.
 // Any one of those may be an old copy.
 func (c *Core) vouched(v *volume.Volume, witnesses code.Set, boots map[code.Position]health.Boot) bool {
-	for p := range witnesses.All() {
-		if c.verified(v, p, boots[p]) {
-			return true
-		}
-	}
 	same, unknown := c.onOwnDisks(v, witnesses, boots)
-	return 2*same.Union(unknown).Len() > len(v.Nodes)
+	return c.anyVerified(v, witnesses, boots) || 2*same.Union(unknown).Len() > len(v.Nodes)
 }
 
 // suffice says that a swap may rest on these witnesses' lists alone.
@@ -82,10 +77,35 @@ func (c *Core) onOwnDisks(v *volume.Volume, witnesses code.Set, boots map[code.P
 	return same, unknown
 }
 
-// blind says that the volume takes the ledgers' log, and that too few witnesses are known to have kept their disks, undamaged, to show all of it.
-func (c *Core) blind(v *volume.Volume, witnesses code.Set, boots map[code.Position]health.Boot) bool {
+// clean gives the witnesses that are known to have kept their disks, undamaged, since they took the ledgers' log.
+func (c *Core) clean(v *volume.Volume, witnesses code.Set, boots map[code.Position]health.Boot) code.Set {
 	same, unknown := c.onOwnDisks(v, witnesses, boots)
-	return placement.TakesLog(c.world.Cluster, v.Shape) && !placement.ShowsLog(v, same.Union(unknown))
+	return same.Union(unknown).Minus(v.Heirs)
+}
+
+// blind says that the volume takes the ledgers' log, and that the lists may lack its end. Any witness that is not verified may be
+// on an old copy of its disk, so without one that is, only the lists of all holders will do. See model/swap.pml.
+func (c *Core) blind(v *volume.Volume, witnesses code.Set, boots map[code.Position]health.Boot) bool {
+	clean := c.clean(v, witnesses, boots)
+	shown := placement.ShowsLog(v, clean) && (witnesses == v.Everywhere() || c.anyVerified(v, clean, boots))
+	return placement.TakesLog(c.world.Cluster, v.Shape) && !shown
+}
+
+// noteBlind has the swap ask the ledgers, if a page is blind.
+func (c *Core) noteBlind(p *pass, witnesses code.Set, boots map[code.Position]health.Boot) {
+	v := p.volume
+	clean := c.clean(v, witnesses, boots)
+	p.findings.Heirs = p.findings.Heirs.Union(p.duties.Minus(clean))
+	if !c.blind(v, witnesses, boots) {
+		return
+	}
+	// A coded log makes most lists blind, since they do not say which disks other sites are on. A witness that vouches lists every file.
+	p.blind = true
+	p.doubtful = p.doubtful || !placement.ShowsLog(v, clean) && (v.Shape.Whole() || !c.vouched(v, witnesses, boots))
+}
+
+func (c *Core) anyVerified(v *volume.Volume, witnesses code.Set, boots map[code.Position]health.Boot) bool {
+	return slices.ContainsFunc(slices.Collect(witnesses.All()), func(p code.Position) bool { return c.verified(v, p, boots[p]) })
 }
 
 // lastWitnesses says that some would be enough without any one of them, and that no others are to be expected: the

@@ -2,11 +2,13 @@ package reclaim
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/catalog"
+	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/etcd/access"
@@ -22,6 +24,9 @@ import (
 //
 // Torn writes are common, and the nodes bear the catalog out on them. So they are skipped without waiting for the
 // metadata's history to be confirmed, which one site or one group that is down could keep every repair from.
+//
+// Empty ledgers wait for the repair of the volumes that take their log. So while the catalog cannot be asked, every object's stripe
+// in those counts as alive. That costs only some garbage.
 func (r *Reclaimer) Sift(ctx context.Context, v *volume.Volume, lacking []listing.Stripe, sound code.Set) (dead, uncommitted []stripe.ID, _ error) {
 	var doomed, others, verdicts, files []stripe.ID
 	c, shared := v.Code(), make(map[stripe.ID]bool)
@@ -41,7 +46,9 @@ func (r *Reclaimer) Sift(ctx context.Context, v *volume.Volume, lacking []listin
 		}
 	}
 	fates, err := r.Catalog.Fates(access.Unarchived(ctx), others, time.Time{})
-	if err != nil {
+	if r.ledgersMayWait(v, err) {
+		return withVerdicts(files, verdicts), nil, nil
+	} else if err != nil {
 		return nil, nil, err
 	}
 	confirm := func(context.Context) error { return nil }
@@ -67,8 +74,15 @@ func (r *Reclaimer) Sift(ctx context.Context, v *volume.Volume, lacking []listin
 			doomed = append(doomed, id)
 		}
 	}
-	dead, err = r.giveUp(ctx, v, doomed, shared, confirm)
+	if dead, err = r.giveUp(ctx, v, doomed, shared, confirm); r.ledgersMayWait(v, err) {
+		err = nil
+	}
 	return withVerdicts(append(dead, files...), verdicts), uncommitted, err
+}
+
+// ledgersMayWait says that a failure may be that of ledgers which wait for the repair of this volume.
+func (r *Reclaimer) ledgersMayWait(v *volume.Volume, err error) bool {
+	return errors.Is(err, catalog.ErrUnavailable) && placement.TakesLog(r.Cluster(), v.Shape)
 }
 
 // Settle gives up those of a volume's stripes that are not committed, so that a repair which failed to rebuild them

@@ -49,7 +49,8 @@
 //   - The highest generation with a segment has every entry that was ever safe under its root.
 //   - A file is deleted only when Whole ones make it needless. Every operation may be broken off and run again, and may run
 //     beside any other. At worst a reader that loses such a race fails, and surveys again.
-//   - A Survey reaches the last entry of every Sure file that it has not seen superseded, or has a Doubt. Reading changes nothing.
+//   - A Survey reaches the last entry of every Sure file that it has not seen superseded, or has a Doubt. So it does for the
+//     furthest segment that a gateway remembers. Reading changes nothing.
 package archive
 
 import (
@@ -111,6 +112,7 @@ type Archive struct {
 	leftover      leftover
 	generations   generations
 	checkpointing atomic.Bool
+	undone        atomic.Pointer[error]
 }
 
 // New takes a random secret, without which nothing can be restored.
@@ -195,6 +197,7 @@ type listing struct {
 	doubtful                              *stripe.Doubtful
 	newCluster                            bool
 	erased                                *stripe.Erasure
+	remembered                            stripe.LogEnd
 }
 
 func (a *Archive) list(ctx context.Context, reason stripe.ListFor) (l listing, _ error) {
@@ -229,7 +232,7 @@ func (a *Archive) list(ctx context.Context, reason stripe.ListFor) (l listing, _
 	}
 	slices.SortFunc(l.segments, byIndex)
 	slices.SortFunc(l.checkpoints, byIndex)
-	l.newCluster, l.erased, l.doubtful = found.NewCluster, found.Erased, found.Doubtful
+	l.newCluster, l.erased, l.doubtful, l.remembered = found.NewCluster, found.Erased, found.Doubtful, found.Remembered
 	return l, nil
 }
 
@@ -263,13 +266,13 @@ func (a *Archive) seal(n name, value any) []byte {
 }
 
 func (a *Archive) put(ctx context.Context, n name, value any) error {
-	_, err := a.store(ctx, n, value, false)
+	_, err := a.store(ctx, n, value, stripe.Need{})
 	return err
 }
 
-func (a *Archive) store(ctx context.Context, n name, value any, orTwoSites bool) (stored stripe.Stored, err error) {
+func (a *Archive) store(ctx context.Context, n name, value any, need stripe.Need) (stored stripe.Stored, err error) {
 	a.tally.add(n)
-	need := stripe.Need{Urgent: n.kind() == segmentKind || n.kind() == claimKind, OrTwoSites: orTwoSites}
+	need.Urgent = n.kind() == segmentKind || n.kind() == claimKind
 	if stored, err = a.storage.Put(ctx, stripe.Blob(n), a.seal(n, value), need); err != nil {
 		return stored, fmt.Errorf("store %v: %w", n, err)
 	}

@@ -182,7 +182,7 @@ func (a *Archive) Claim(ctx context.Context, e consensus.Epoch) error {
 }
 
 func (a *Archive) putClaim(ctx context.Context, n name) error {
-	_, err := a.store(ctx, n, n.claimed(), true)
+	_, err := a.store(ctx, n, n.claimed(), stripe.Need{OrTwoSites: true})
 	return err
 }
 

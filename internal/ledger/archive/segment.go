@@ -73,7 +73,11 @@ func (a *Archive) Append(ctx context.Context, s Segment, orTwoSites bool) (strip
 	if err != nil {
 		return stripe.Stored{}, err
 	}
-	return a.store(ctx, n, stored, orTwoSites)
+	need := stripe.Need{OrTwoSites: orTwoSites}
+	if !s.Of.isZero() && s.Secures() {
+		need.Ends = stripe.LogEnd{Generation: uint64(s.Of.Epoch), Index: s.End().Index}
+	}
+	return a.store(ctx, n, stored, need)
 }
 
 // putSafe stores entries that are safe already. They go under the generation of the last, which needs no claim of its own.

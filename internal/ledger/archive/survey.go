@@ -115,7 +115,24 @@ func (a *Archive) surveyList(ctx context.Context, r *reader) (*Survey, error) {
 			s.Reach = max(s.Reach, name(id.Blob()).last())
 		}
 	}
+	s.heedGateways(files.remembered)
 	return s, ctx.Err()
+}
+
+// heedGateways takes the furthest end that they have stored. If the nodes show less, those that answer have gone back.
+func (s *Survey) heedGateways(stored stripe.LogEnd) {
+	s.Claimed = max(s.Claimed, consensus.Epoch(stored.Generation))
+	found := stripe.LogEnd{Generation: uint64(s.Of.Epoch), Index: s.End().Index}
+	if !s.Begun() || !found.Before(stored) {
+		return
+	}
+	s.Reach = max(s.Reach, stored.Index)
+	if s.Doubt == nil {
+		s.Doubt = fmt.Errorf("%w after %v: a gateway has stored it up to entry %d, so some nodes are on old disks", ErrGap, s.End(), stored.Index)
+		if s.all.doubtful != nil {
+			s.Doubt = fmt.Errorf("%w, and %w", s.Doubt, s.all.doubtful)
+		}
+	}
 }
 
 // findEnd reads the furthest file of each generation that may be the highest.

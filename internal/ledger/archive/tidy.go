@@ -67,6 +67,7 @@ func (a *Archive) tidy(ctx context.Context, log Log, safe uint64) (findings, err
 	} else if err := listed.overtaken(); err != nil {
 		return findings{}, err
 	}
+	a.findUndone(ctx, log, listed, reached)
 	files := listed.listing
 	a.audit.findUndeleted(files)
 	a.readBack(ctx, files, safe)

@@ -79,7 +79,7 @@ func Run(ctx context.Context, c Config) (err error) {
 func (s *server) ledgerConfig(c *topology.Cluster) ledger.Config {
 	config := ledger.Config{
 		Self: IDOf(s.Self), FS: s.FS, Dir: s.Dir, Peers: s.peers, LogBytes: uint64(c.Ledgers.LogBytes()), Log: s.Log,
-		Etcd: s.etcd.Raw(), KeyPrefix: c.Name + "/", SharedEtcd: len(c.LogGroup().Endpoints) > 0,
+		Etcd: s.etcd.Raw(), KeyPrefix: ledger.KeyPrefix(c.Name), SharedEtcd: len(c.LogGroup().Endpoints) > 0,
 		Store: kv.Options{CacheBytes: c.Ledgers.CacheBytes(), HistoryBytes: c.Ledgers.HistoryBytes()},
 	}
 	config.Voters = Voters(c)

@@ -13,7 +13,9 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/clustermap"
 	"github.com/regrow-archive/regrow/internal/etcd/etcdclient"
+	"github.com/regrow-archive/regrow/internal/ledger"
 	"github.com/regrow-archive/regrow/internal/ledger/archive"
+	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 	"github.com/regrow-archive/regrow/internal/ledger/nodes"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
@@ -67,6 +69,8 @@ func (c *Client) WithMetadata(ctx context.Context, f func(recovery.Cluster) erro
 				Keys:    c.keyFinder(ctx, c.ringThat),
 				Archive: func() (*archive.Archive, error) { return c.archive(site) },
 				Ledgers: func(ctx context.Context) (report.Group, error) { return c.examineLedgers(ctx, site) },
+
+				FenceLedgers: func(ctx context.Context, claimed consensus.Epoch) error { return c.fenceLedgers(ctx, site, claimed) },
 			})
 		})
 		return nil
@@ -101,6 +105,16 @@ func (c *Client) archive(from topology.SiteID) (*archive.Archive, error) {
 		return nil, err
 	}
 	return nodes.Open(c.Cluster, from, c.via, secret)
+}
+
+func (c *Client) fenceLedgers(ctx context.Context, from topology.SiteID, claimed consensus.Epoch) error {
+	cluster := c.Cluster()
+	conn, err := etcdclient.ConnectEtcd(cluster, cluster.LogGroup(), from, c.identity, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	return ledger.Fence(ctx, conn.Raw(), ledger.KeyPrefix(cluster.Name), claimed)
 }
 
 // DialEtcd reaches a group's own members, even if ledgers hold the catalog.

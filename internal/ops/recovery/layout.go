@@ -54,7 +54,7 @@ func layOut(
 		if (2*shown <= len(v.Nodes) || shown <= recorded) && (err != nil || !slices.ContainsFunc(c.Sites, retired)) {
 			v.Sites = was.Sites
 		}
-		v.Full, v.Gaps = was.Full, slices.Clone(was.Gaps)
+		v.Full, v.Gaps, v.Unproven, v.Heirs = was.Full, slices.Clone(was.Gaps), was.Unproven, was.Heirs
 		for i, g := range v.Gaps { // each goes with its positions
 			v.Gaps[i].Site = v.Sites[was.Index(g.Site)]
 		}

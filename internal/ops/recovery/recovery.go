@@ -21,6 +21,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/control/clock"
 	"github.com/regrow-archive/regrow/internal/etcd/access"
 	"github.com/regrow-archive/regrow/internal/ledger/archive"
+	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
 
@@ -42,6 +43,8 @@ type Cluster struct {
 	Archive func() (*archive.Archive, error)
 	// Ledgers asks them how they are.
 	Ledgers func(context.Context) (report.Group, error)
+	// FenceLedgers is ledger.Fence.
+	FenceLedgers func(context.Context, consensus.Epoch) error
 }
 
 // clock goes by the gateways' clocks if enough of them run, and otherwise by this machine's.

@@ -23,15 +23,17 @@ import (
 type remap struct {
 	Cluster
 	Options
-	report *Report
+	report    *Report
+	forBackup bool
 }
 
-// RestoreMap rebuilds the cluster map if it is empty or behind the nodes.
+// RestoreMap rebuilds the cluster map if it is empty or behind the nodes, before a backup is loaded. That accepts the loss of disks
+// whose nodes have come back without them. It does not accept that of silent nodes, which may have the backup's objects.
 func RestoreMap(ctx context.Context, c Cluster, progress Progress) (err error) {
 	if c.File, err = c.Latest(ctx); err != nil {
 		return err
 	}
-	return remap{c, Options{Progress: progress}, new(Report)}.run(ctx)
+	return remap{Cluster: c, Options: Options{Progress: progress}, report: new(Report), forBackup: true}.run(ctx)
 }
 
 // run rebuilds the map if it is empty or behind the nodes, or is named.
@@ -86,9 +88,9 @@ func (r remap) try(ctx context.Context) error {
 		return err
 	case r.DryRun:
 		return nil
-	case len(r.report.Doubts) > 0 && !r.AcceptLoss:
+	case len(r.report.Doubts) > 0 && !r.AcceptLoss && (!r.forBackup || len(r.report.SilentNodes) > 0):
 		return errDoubt(r.report.Doubts[0])
-	case len(found) == 0:
+	case len(found) == 0 && !r.forBackup:
 		return errors.New("no node holds anything, so there is nothing to restore; a new cluster sets itself up")
 	}
 	was.Stamp = r.File.Stamp()

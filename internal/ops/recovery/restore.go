@@ -70,7 +70,7 @@ func Restore(ctx context.Context, c Cluster, o Options) (_ *Report, err error) {
 		}
 		report.Warnings = append(report.Warnings, "nothing was taken from the backup, since the log on the nodes has all of it and every later change")
 	}
-	if err := (remap{c, o, report}).run(ctx); err != nil || o.DryRun && report.Remapped() { // nothing can be read without the map
+	if err := (remap{Cluster: c, Options: o, report: report}).run(ctx); err != nil || o.DryRun && report.Remapped() { // nothing can be read without the map
 		return report, err
 	}
 	if err := c.awaitCatalog(ctx, o, report); err != nil {

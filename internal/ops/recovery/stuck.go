@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
+	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/ledger/archive"
@@ -32,16 +35,23 @@ func (c Cluster) LedgersStuck(ctx context.Context) error {
 
 // MayReplace says why an older catalog must not take the place of a log that has a Loss. It is LedgersStuck. But
 // if the log is Gone, a ledger that is stopped counts too, since it finds the new log when it starts.
+//
+// It gives ledgers that run the time for another try, since what they say may be from before the map was restored.
 func (c Cluster) MayReplace(ctx context.Context, survey *archive.Survey) error {
-	g, err := c.Ledgers(ctx)
-	if err != nil {
-		return err
+	for began := time.Now(); ; {
+		g, err := c.Ledgers(ctx)
+		if err != nil {
+			return err
+		}
+		stopped := 0
+		if survey.Gone() {
+			stopped = c.countStopped(ctx, g.Down)
+		}
+		err = mostAreStuck(g, stopped)
+		if err == nil || !slices.ContainsFunc(g.Troubles, undecided) || time.Since(began) > surveyPatience || pace.Sleep(ctx, 4*askEvery) != nil {
+			return err
+		}
 	}
-	stopped := 0
-	if survey.Gone() {
-		stopped = c.countStopped(ctx, g.Down)
-	}
-	return mostAreStuck(g, stopped)
 }
 
 // MayBegin is MayReplace for nodes that have no trace of a log. Most ledgers must be stopped, or say that they cannot start.
@@ -67,9 +77,9 @@ func (c Cluster) MayBegin(ctx context.Context) error {
 	return tooFewLack(idle, g.Members)
 }
 
-// countStopped believes only a port that refuses. A ledger that is silent may be paused or cut off, and would go on from its
-// own catalog. It dials from each one's own site, because a proxy's refusal does not say which it is. Only the
-// catalog's port is open while a ledger starts.
+// countStopped counts the ports that refuse. A firewall may do that for a ledger that runs, so Leap also fences the ledgers. One
+// that is silent is more likely paused or cut off, with a catalog that is worth keeping.
+// It dials from each one's own site, because a proxy's refusal does not say which it is. Only the catalog's port is open while a ledger starts.
 func (c Cluster) countStopped(ctx context.Context, names []string) int {
 	var stopped atomic.Int32
 	var dials sync.WaitGroup
@@ -90,12 +100,21 @@ func (c Cluster) countStopped(ctx context.Context, names []string) int {
 	return int(stopped.Load())
 }
 
+func lacksLog(trouble string) bool {
+	return strings.Contains(trouble, archive.Remedy) || strings.Contains(trouble, archive.AskConsent)
+}
+
+// undecided says that a ledger has yet to find that it lacks the log, or to store what it has.
+func undecided(trouble string) bool {
+	return !lacksLog(trouble) && !strings.Contains(trouble, archive.Bequeathed)
+}
+
 func mostAreStuck(g report.Group, stopped int) error {
 	stuck, unfinished := 0, ""
 	for _, why := range g.Troubles {
-		if strings.Contains(why, archive.Remedy) || strings.Contains(why, archive.AskConsent) {
+		if lacksLog(why) {
 			stuck++
-		} else if !strings.Contains(why, archive.Bequeathed) {
+		} else if undecided(why) {
 			unfinished = why
 		}
 	}

@@ -109,6 +109,7 @@ var doors = []door{
 	opensFor(Store, gateway),
 	opensFor(Trial, gateway, healer),
 	opensFor(FreeFiles, gateway),
+	opensFor(RememberedEnd, gateway),
 	opensFor(Consent, admin),
 }
 

@@ -77,6 +77,9 @@ func AllPages(ask func(protocol.FilesPage) (stripe.Files, error)) (all stripe.Fi
 		page.All = slices.DeleteFunc(page.All, func(f stripe.File) bool { return !q.Range.Has(f.Ref.ID) })
 		all.All, all.Erased, all.NewCluster = append(all.All, page.All...), cmp.Or(page.Erased, all.Erased), page.NewCluster && cuts == 0
 		all.Doubtful = cmp.Or(page.Doubtful, all.Doubtful)
+		if cuts == 0 { // a later page's may be later than the first page's files
+			all.Remembered = page.Remembered
+		}
 		if q.Range.Through == noCut {
 			return all, nil
 		}

@@ -59,14 +59,17 @@ func (said answers) doubts(c *topology.Cluster, m Layout, silent map[volume.ID]c
 		if !placement.TakesLog(c, v.Shape) {
 			continue
 		}
-		unclean := silent[id].Union(v.Where(func(n topology.NodeID) bool { return said.damage(c, v, n) != 0 }))
+		unclean := silent[id].Union(v.Heirs).Union(v.Where(func(n topology.NodeID) bool { return said.damage(c, v, n) != 0 }))
 		if placement.ShowsLog(v, v.Everywhere().Minus(unclean)) {
-			all.add(c, said, v, unclean.Union(v.Guessed))
+			all.add(c, said, v, unclean.Union(v.Guessed).Union(v.Unproven))
 			continue
 		}
 		lost = append(lost, id)
 		segments = append(segments, said.lostSegments(v, v.Everywhere().Minus(silent[id]))...)
 		ofLost.add(c, said, v, unclean)
+		if !v.Heirs.Empty() {
+			fmt.Fprintln(loss, v.Heirs)
+		}
 		for _, n := range v.Nodes {
 			disk, _ := said.newDisk(c, n)
 			fmt.Fprintln(loss, id, n, disk)
@@ -132,6 +135,8 @@ func (d *doubtful) add(c *topology.Cluster, said answers, v *volume.Volume, posi
 			d.Silent = append(d.Silent, n.Name)
 		case isNew || v.Guessed.Has(p):
 			d.Unfilled = append(d.Unfilled, n.Name)
+		case v.Unproven.Has(p) && said.damage(c, v, n.ID) == 0:
+			d.Refilled = append(d.Refilled, n.Name)
 		default:
 			d.Damaged = append(d.Damaged, n.Name)
 		}
@@ -144,7 +149,7 @@ func (d *doubtful) sorted() *stripe.Doubtful {
 	if len(d.Names()) == 0 {
 		return nil
 	}
-	return &stripe.Doubtful{Silent: once(d.Silent), Unfilled: once(d.Unfilled), Damaged: once(d.Damaged)}
+	return &stripe.Doubtful{Silent: once(d.Silent), Unfilled: once(d.Unfilled), Damaged: once(d.Damaged), Refilled: once(d.Refilled)}
 }
 
 // mustAwait says that the holders which are away may have a file that the witnesses do not show. One whole copy can be read, but

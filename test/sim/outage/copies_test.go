@@ -124,8 +124,7 @@ func holdersOf(t *testing.T, c *labtest.Cluster, o load.Object) (names []string)
 
 // That is past the tolerance, and no list shows it: the only holder that answers is verified, and does not know that it has lost a stripe.
 func TestCopiesThatASwapLeftBehindComeBackWithTheirHolders(t *testing.T) {
-	// A swap that rests on one witness waits until the ledgers have stored their log again, so each site must still take writes.
-	labtest.Simulate(t, fixture.SmallSites+" --nodes-per-site 9 --racks-per-site 9", func(t *testing.T, c *labtest.Cluster) {
+	labtest.Simulate(t, fixture.SmallSites, func(t *testing.T, c *labtest.Cluster) {
 		c.Stored = fixture.PutEach(t, c, "kept/", 1)
 		c.Healed()
 		holders, ref := holdersOf(t, c, c.Stored[0]), fixture.StoredStripes(t, c)[0]

@@ -92,3 +92,34 @@ func TestALoadThatStalledUndoesNothingThatFollowedAnother(t *testing.T) {
 		c.Must(fixture.SettledRead(t, c, client, later))
 	})
 }
+
+func TestABackupIsLoadedAlthoughTheMapIsLostWithTheHoldersOfTheLog(t *testing.T) {
+	t.Parallel()
+	for name, size := range map[string]int64{"nodes hold its object": 2 << 20, "no node holds anything": 0} {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, roomy+" --fragments-per-site 4", func(t *testing.T, c *labtest.Cluster) {
+				backup, kept := filepath.Join(t.TempDir(), "backup"), load.Object{Key: "kept", Seed: 1, Size: size}
+				c.Must(c.Clients[0].Put(t.Context(), kept))
+				c.Healed()
+				c.Run("backup", backup)
+				c.Lab("destroy", ledgers(c)...)
+				time.Sleep(time.Second) // for any segment that is under way
+				holders := holdersOfTheEnd(t, c)
+				fixture.FreeAsHealers(t, c, func(id stripe.ID, _ topology.SiteID, _ code.Position) bool { return id.Ledger() })
+				c.Lab("destroy", holders...)
+				fixture.EraseMembers(c, "map")
+				c.Lab("start", append(holders, ledgers(c)...)...)
+				time.Sleep(10 * time.Second)
+				_, err := fixture.LoadBackup(t, c, backup)
+				c.Must(err)
+				c.Eventually("it is listed", func() error {
+					keys, err := c.Clients[0].List(t.Context(), kept.Key)
+					if err == nil && len(keys) != 1 {
+						err = fmt.Errorf("the bucket lists %v", keys)
+					}
+					return err
+				})
+			})
+		})
+	}
+}

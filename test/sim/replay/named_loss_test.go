@@ -13,7 +13,9 @@ import (
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/ops/migrate"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/internal/testbed/sim/network"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -116,4 +118,39 @@ func TestABackupIsNotLoadedBesideLedgersThatArePausedWhileTheyStart(t *testing.T
 			t.Fatalf("it gives %+v, %v", r, err)
 		}
 	})
+}
+
+// A firewall refuses the operator, who takes the ledgers for stopped. In one story they hear of the load only on a new watch.
+func TestLedgersThatRunBehindAFirewallAcknowledgeNothingThatALoadUndoes(t *testing.T) {
+	t.Parallel()
+	for name, missIt := range map[string]bool{"they watch etcd": false, "they are cut off from etcd": true} {
+		t.Run(name, func(t *testing.T) {
+			labtest.Simulate(t, onRealFiles, func(t *testing.T, c *labtest.Cluster) {
+				backup, later := filepath.Join(t.TempDir(), "backup"), load.Object{Key: "later", Seed: 2, Size: 10}
+				c.Run("backup", backup)
+				c.Must(c.Sim.Bar(gateways(c), ledgers(c), false))
+				if missIt {
+					c.Must(c.Sim.Bar(ledgers(c), labtest.Names(c.Processes("meta", "")), false))
+				}
+				operator, err := c.Admin()
+				c.Must(err)
+				defer operator.Close()
+				ports := make(map[string]bool)
+				for _, p := range operator.Cluster().Ledgers.Members {
+					ports[p.Addr], ports[p.CatalogAddr] = true, true
+				}
+				operator.Cluster().Network.(*network.Host).Bar(ports, false)
+				time.Sleep(5 * time.Second) // for any segment that is under way
+				fixture.FreeAsHealers(t, c, func(id stripe.ID, _ topology.SiteID, _ code.Position) bool { return id.Ledger() })
+				_, err = migrate.Run(t.Context(), operator, migrate.Options{
+					Backup: backup, AcceptLoss: true, Dir: filepath.Join(t.TempDir(), "loading"), Progress: func(string, int, int) {},
+				})
+				c.Must(err)
+				c.Must(c.Sim.Bar(append(gateways(c), ledgers(c)...), nil, false))
+				c.Eventually("an object is stored", func() error { return c.Clients[0].Put(t.Context(), later) })
+				c.Lab("restart", ledgers(c)...)
+				c.Must(fixture.SettledRead(t, c, c.Clients[0], later))
+			})
+		})
+	}
 }

@@ -55,6 +55,9 @@ func TestTheWorstTenNodesDoNotSurviveAPowerCut(t *testing.T) {
 					c.Lab("destroy", ledgers(c)...)
 				}
 				c.Lab("start", without(everyProcess(c), dead...)...)
+				if k.emptyLedgers { // which cannot tell the two that are left from old copies
+					fixture.RestoreMetadata(c)
+				}
 				fixture.AwaitWrites(t, c)
 				c.Verify(c.Clients)
 				c.Eventually("the dead have been replaced", func() error {
