@@ -152,6 +152,8 @@ These twelve decisions shape the rest. In this order they take about two hours.
 |---|---|
 | [catalog-transactions](catalog-transactions.md) | A commit is one etcd transaction, which applies at most once. |
 | [absence-is-no-proof](absence-is-no-proof.md) | Empty ledgers open by themselves only if every holder of the log answers from its own disk, undamaged. Otherwise they wait for `regrow restore`. |
+| [evidence-of-the-end](evidence-of-the-end.md) | A swap needs a verified witness or marks its volume, and gateways remember how far the log went. |
+| [rollbacks-left](rollbacks-left.md) | Which rollbacks and losses nothing can notice, and for which a fix is left to try. |
 | [catalog-at-size](catalog-at-size.md) | The catalog stays a fixed number of etcd groups, of 10 million objects each. |
 | [small-records](small-records.md) | Old references are compressed into bundles, so that an object takes little more than one key. |
 | [etcd-latency](etcd-latency.md) | Reads go to the site's own etcd member, and take two round trips between sites. |
@@ -832,6 +834,15 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [migrated-cluster-refuses-its-backup](bug-migrated-cluster-refuses-its-backup.md) | fixed | A cluster that began with 0.1 refused its backup, and its advice loaded the catalog of 0.1. |
 | [names-keep-a-backup-out](bug-names-keep-a-backup-out.md) | fixed | If the nodes named the segments that they had lost, a backup was refused while the ledgers were down. |
 | [backup-passes-paused-ledgers](bug-backup-passes-paused-ledgers.md) | fixed | A backup was loaded beside paused ledgers, whose later changes a restart then undid. |
+| [repair-spreads-an-old-log](bug-repair-spreads-an-old-log.md) | fixed | Repair spread the log from two old disks. |
+| [restore-believes-old-holders](bug-restore-believes-old-holders.md) | fixed | A plain restore opened on two old disks. |
+| [rot-after-a-power-cut](bug-rot-after-a-power-cut.md) | fixed | Old ledgers opened past a segment that rotted after a power cut. |
+| [backup-passes-firewalled-ledgers](bug-backup-passes-firewalled-ledgers.md) | fixed | A backup was loaded beside ledgers behind a firewall. |
+| [completion-beside-down-holders](bug-completion-beside-down-holders.md) | fixed | A completion got 200 while its holders were known to be down. |
+| [swap-waits-for-the-log](bug-swap-waits-for-the-log.md) | fixed | Repair waited for a log that waited for repair. |
+| [ledgers-and-repair-wait](bug-ledgers-and-repair-wait.md) | fixed | Empty ledgers and repair waited for each other. |
+| [backup-refused-without-map](bug-backup-refused-without-map.md) | fixed | A backup was refused if the map was lost too. |
+| [restore-ends-encryption](bug-restore-ends-encryption.md) | fixed | A restore ended the encryption of old data. |
 | [late-migrate-undoes-writes](bug-late-migrate-undoes-writes.md) | fixed | A load of a backup that stalled, and went on after another, undid the changes since. |
 | [overlapping-loads-undo-writes](bug-overlapping-loads-undo-writes.md) | fixed | It still could if both ran at once, and it stalled right after its last look. |
 | [old-witnesses-end-the-log](bug-old-witnesses-end-the-log.md) | fixed | Empty ledgers believe two holders on old disks while the others are off. |

@@ -43,8 +43,13 @@ Empty ledgers do not rely on it: without it such a node is the same as one on an
   So a flag also names the latest segment that is known to have been synced, by the index or the mark. If a volume has too few clean witnesses, a ledger whose log ends before that segment stays closed.
 - **That a half-stored segment which rots would take `--accept-loss`.** Its other ten holders are clean witnesses, so repair clears the two flags, and the ledgers open by themselves.
 
+## Since then
+
+[0.3.1 asks for more evidence](evidence-of-the-end.md): the mark is synced again, a swap needs a verified witness, and gateways remember the end.
+
 ## What no rule here can see
 
-- Every holder is on an old disk, or has lost the record together with its mark.
-- Two holders are on old disks while the other ten stay away for `dead_after`. Repair then fills ten new holders from those two.
-- Most ledgers are on old disks, and the end of the log rots just after a power cut that has undone the marks. They cannot be told from sound ledgers after a power cut that has torn a write on all its holders, and those must open.
+- Every holder is on an old disk, or has lost the record together with its mark, and every gateway has restarted since.
+- A plain `regrow restore` is run while the only holders that answer are on old disks, and every gateway has restarted since. That is what a power cut with ten nodes lost looks like.
+
+[The other rollbacks](rollbacks-left.md) has the reasons.

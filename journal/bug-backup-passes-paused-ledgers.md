@@ -9,4 +9,4 @@
 - **Failed attempt:** with no names left, only the words "no log" counted. But just after the map is rebuilt, empty ledgers still tell of its fence, and the load was refused.
 - **How it was attacked:** on real processes, with ledgers paused while they started. That broke the first fix, which dialled the peers' port: only a ledger that has started opens it. It also counted ledgers that were still reading their folders. `TestABackupIsNotLoadedBesideLedgersThatArePausedWhileTheyStart` shows the first; the second was found by reading, and has no test.
 - **Cost:** if most ledgers' machines are off or out of reach, the operator must first start the ledgers on empty folders, as the manual says.
-- **Limit:** a firewall that refuses the connection makes a running ledger look stopped. So does a pause in the instant between its start and its serving, when it opens that port anew. Neither was run.
+- **Limit:** a firewall that refuses the connection makes a running ledger look stopped. So does a pause in the instant between its start and its serving, when it opens that port anew. [A fence](bug-backup-passes-firewalled-ledgers.md) has since closed both.

@@ -8,4 +8,4 @@
 - **Fix:** When the last stripe is stored, the gateway asks the holders of the earlier ones. It answers 503 if a stripe cannot be decoded without those that lack it or are dead.
 - **Test:** `TestAPutIsNotAcknowledgedIfAStripeOfItWasLostMeanwhile` in test/sim/outage.
 - **Cost:** A write of several stripes takes one more round trip, of half a second at most, and a lookup on each holder.
-- **Not covered:** A node that does not answer in that time, and is not yet dead, counts as having its fragment. The completion of an upload [asks too](bug-completion-of-lost-parts.md).
+- **Not covered:** A node that does not answer in that time, and is not [known to be down](bug-completion-beside-down-holders.md), counts as having its fragment. The completion of an upload [asks too](bug-completion-of-lost-parts.md).
