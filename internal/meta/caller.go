@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -148,4 +149,38 @@ func answer[Q, A any](do func(ctx context.Context, asker string, question Q) (A,
 		w.Header()["Date"], w.Header()["Content-Type"] = nil, nil // these bytes are billed
 		w.Write(body)
 	}
+}
+
+// among gives a caller for some of the peers.
+func (c *caller) among(wanted func(*topology.Process) bool) *caller {
+	some := func() []*topology.Process {
+		return slices.DeleteFunc(c.peers(), func(p *topology.Process) bool { return !wanted(p) })
+	}
+	return &caller{c.file, some, c.client}
+}
+
+// poll puts a question to every peer and to the member's own handler, and returns as soon as the answers are enough.
+// The other calls run on until their timeout, since to break one off would close its connection.
+func poll[Q, A any](ctx context.Context, c *caller, verb string, timeout time.Duration, question Q,
+	own func(context.Context, string, Q) (A, error), enough func([]A) bool,
+) (answers []A) {
+	peers := c.peers()
+	replies := make(chan []A, 1+len(peers))
+	reply := func(answer A, err error) {
+		if err != nil {
+			replies <- nil
+		} else {
+			replies <- []A{answer}
+		}
+	}
+	go func() { reply(own(ctx, "", question)) }()
+	for _, p := range peers {
+		go func() { reply(call[A](ctx, c, p.Name, verb, timeout, question)) }()
+	}
+	for range cap(replies) {
+		if answers = append(answers, <-replies...); enough(answers) {
+			break
+		}
+	}
+	return answers
 }

@@ -37,7 +37,7 @@ func serveClients(r *run, listener net.Listener, config *tls.Config, c callers) 
 	ctx, cancel := context.WithCancel(context.Background())
 	closing, refuse := context.WithCancel(ctx)
 	port := &clientPort{run: r, callers: c, closing: closing}
-	port.barrier = newBarrier(ctx, r.untilNewLeader(r.readIndex), r.untilNewLeader(r.commitNothing))
+	port.barrier = newBarrier(ctx, r.untilNewLeader(r.calls.timed(r.readIndex)), r.untilNewLeader(r.commitNothing))
 	port.door = etcdport.Door{Latest: c.latest, Admit: port.admit}
 	server := v3rpc.Server(r.EtcdServer, config, port.call, etcdport.ServerOptions(
 		grpc.ChainStreamInterceptor(port.door.CheckStream, port.endWithPort, port.holdStream),
@@ -176,6 +176,7 @@ func (p *clientPort) write(ctx context.Context, req any, handle grpc.UnaryHandle
 		outlast(ctx)
 		cancel(rpctypes.ErrGRPCTimeoutDueToLeaderFail)
 	}()
+	defer p.run.calls.wrote(time.Now())
 	resp, err := handle(ctx, req)
 	if cause := context.Cause(ctx); err != nil && cause == rpctypes.ErrGRPCTimeoutDueToLeaderFail {
 		err = cause

@@ -2,10 +2,12 @@ package meta
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/etcd/etcdport"
 )
 
@@ -29,4 +31,41 @@ func watchLag(ctx context.Context, b *barrier, lags *atomic.Bool) {
 		}
 		lags.Store(quiet >= lagAfter)
 	}
+}
+
+// callTimes estimates how late a member's calls through Raft are. ReadIndex rounds go on while it is idle, and one at a time, so
+// they are its probes. Writes also show a leader that is slow only with entries.
+type callTimes struct {
+	mu      sync.Mutex
+	latency health.Latency
+}
+
+func (c *callTimes) note(event func(*health.Latency, time.Time)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	event(&c.latency, time.Now())
+}
+
+func (c *callTimes) timed(readIndex func(context.Context) error) func(context.Context) error {
+	return func(ctx context.Context) error {
+		began := time.Now()
+		c.note((*health.Latency).Asked)
+		err := readIndex(ctx)
+		if err == nil {
+			c.note(func(l *health.Latency, now time.Time) { l.Answered(now, now.Sub(began)) })
+		}
+		return err
+	}
+}
+
+func (c *callTimes) wrote(began time.Time) {
+	c.note(func(l *health.Latency, now time.Time) { l.Served(now, now.Sub(began), now.Sub(began)-l.Usual()) })
+}
+
+// forget keeps one leader's times from being held against the next.
+func (c *callTimes) forget() { c.note(func(l *health.Latency, _ time.Time) { l.Refused() }) }
+
+func (c *callTimes) delay() (d time.Duration) {
+	c.note(func(l *health.Latency, now time.Time) { d = l.Delay(now) })
+	return d
 }

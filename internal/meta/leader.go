@@ -150,22 +150,10 @@ func (m *member) handOver(run *run) {
 	if run.Leader() != run.MemberID() {
 		return
 	}
-	var names []string
-	for _, r := range callAll[guard.Report](context.Background(), m.caller, "report", askTimeout, struct{}{}) {
-		names = append(names, r.Name)
-	}
-	m.handOverTo(run, names)
-}
-
-// handOverTo passes it to the first of some members that has no write under way.
-func (m *member) handOverTo(run *run, names []string) {
-	var answered []*topology.Process
-	present := &caller{m.Latest, func() []*topology.Process { return answered }, m.caller.client}
-	for _, name := range names {
-		if p := m.peer(name); p != nil {
-			answered = append(answered, p)
-		}
-	}
+	reports := callAll[guard.Report](context.Background(), m.caller, "report", askTimeout, struct{}{})
+	present := m.caller.among(func(p *topology.Process) bool {
+		return slices.ContainsFunc(reports, func(r guard.Report) bool { return r.Name == p.Name })
+	})
 	hushing, cancel := context.WithTimeout(context.Background(), hushTimeout)
 	defer cancel()
 	var own sync.WaitGroup

@@ -28,6 +28,8 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/etcd/etcdport"
@@ -64,9 +66,11 @@ type member struct {
 
 	reformations chan reformation // taken while etcd is stopped
 
+	timing     singleflight.Group  // see timePeers
+	trialSyncs *semaphore.Weighted // see standTrial
+
 	doubtful         atomic.Bool   // the database should be replaced, if the group can spare this member
 	hung             atomic.Bool   // see watchProgress
-	noise            atomic.Int64  // see watchSelf
 	memberStateSteps atomic.Uint64 // rises when a write of the state file begins, and again when it ends
 	defragged        usage
 	listed           map[string]bool // the members that its topologies have had; see hasLeft
@@ -133,6 +137,7 @@ func newMember(c Config) (*member, error) {
 	if m.group == nil {
 		return nil, fmt.Errorf("%s is in no etcd group of the cluster file", c.Self.Name)
 	}
+	m.trialSyncs = semaphore.NewWeighted(int64(len(m.group.Members)))
 	for _, p := range m.group.Members {
 		m.listed[p.Name] = true
 	}

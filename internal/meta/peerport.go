@@ -39,15 +39,18 @@ var errStopped = errors.New("etcd is not running there")
 func (m *member) peerServer() *http.Server {
 	mux := http.NewServeMux()
 	for verb, handler := range map[string]http.HandlerFunc{
-		"report":     answer(m.report),
-		"count":      answer(m.hear),
-		"trusts":     answer(m.trusts),
-		"vouch":      answer(m.vouch),
-		"readmit":    answer(m.readmit),
-		"promote":    answer(m.promote),
-		"digest":     answer(m.testify),
-		"promptness": answer(m.promptness),
-		"hush":       answer(m.hush),
+		"report":    answer(m.report),
+		"count":     answer(m.hear),
+		"trusts":    answer(m.trusts),
+		"vouch":     answer(m.vouch),
+		"readmit":   answer(m.readmit),
+		"promote":   answer(m.promote),
+		"digest":    answer(m.testify),
+		"hush":      answer(m.hush),
+		"complains": answer(m.complains),
+		"time":      answer(m.timePeers),
+		"trial":     answer(m.standTrial),
+		"depose":    answer(m.depose),
 	} {
 		m.handle(mux, verb, handler)
 	}

@@ -42,7 +42,7 @@ func (m *member) runEtcd(ctx context.Context) error {
 		m.widenTrust,
 		func(ctx context.Context) error { return m.follow(ctx, run) },
 		func(ctx context.Context) error { return m.keepRemovedOut(ctx, run) },
-		func(ctx context.Context) error { return m.watchSelf(ctx, run) },
+		func(ctx context.Context) error { return m.watchTenure(ctx, run) },
 		m.keepCounting,
 		m.stopIfRetired,
 		run.crashIfStuck,
@@ -208,6 +208,7 @@ func (m *member) follow(ctx context.Context, run *run) error {
 			m.Log.Warn("the group has removed this member")
 			return errReenter
 		case <-run.LeaderChangedNotify():
+			run.calls.forget()
 			if name := run.nameOf(run.Leader()); name != "" { // a learner may not know the names yet
 				m.Log.Info("the group has a leader", "leader", name)
 			}
