@@ -93,7 +93,7 @@ func (h *leader) lead(ctx context.Context) {
 	h.repeat(ctx, time.Minute, "reach the other sites", h.warm)
 	h.repeat(ctx, time.Second, "rank the spare parities", h.rankSpares)
 	h.repeat(ctx, time.Second, "keep the spare parities", h.keepSpares)
-	h.tasks.Go(func() { h.reclaim.Run(ctx) })
+	h.tasks.Go(func() { h.unlessDiskHangs(ctx, h.reclaim.Run) })
 	for ctx.Err() == nil {
 		_, changed := h.Map.Get()
 		start := time.Now()

@@ -140,6 +140,7 @@ func (h *leader) reportProcesses(r *protocol.SiteReport, asked time.Time, detail
 	if h.Desk != nil {
 		r.Site.Running = h.Desk.Running(h.site)
 		r.Problems = append(r.Problems, h.Desk.Expiring()...)
+		r.Problems = append(r.Problems, r.Site.HungDisks()...)
 	}
 	space := h.core.Space()
 	width := h.cluster.Shape(placement.FullWidth(h.cluster)).Width()

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/regrow-archive/regrow/internal/base/diskwatch"
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/etcd/etcdport"
@@ -149,7 +150,7 @@ func (m *member) standTrial(ctx context.Context, _ string, _ struct{}) ([]byte, 
 		return nil, err
 	}
 	defer m.trialSyncs.Release(1)
-	return make([]byte, trialBytes), m.folder.TrySync()
+	return make([]byte, trialBytes), diskwatch.Sync(m.Dir)
 }
 
 func (m *member) depose(_ context.Context, _ string, v tenure.Verdict) (struct{}, error) {

@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/regrow-archive/regrow/internal/base/diskwatch"
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/base/random"
 	"github.com/regrow-archive/regrow/internal/catalog"
@@ -42,6 +43,9 @@ import (
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
+// lastWriteLimit is how long a process that ends waits for its disk to take the latest topology.
+const lastWriteLimit = 10 * time.Second
+
 // Config says which process to run, and on what.
 type Config struct {
 	PKI          pki.Folder
@@ -51,6 +55,7 @@ type Config struct {
 	Listen       func(addr string) (net.Listener, error)
 	Network      topology.Network                    // nil is TCP
 	FS           vfs.FS                              // for a node, a ledger or a gateway's cache; nil is the real disk
+	SyncFolder   func(dir string) error              // for a healer or a gateway; nil is diskwatch.Sync
 	Wall         clock.Wall                          // nil is the machine's
 	Inventory    func(node.Inventory) node.Inventory // for a node of a full-size lab
 	ProcessorUse func() float32                      // for a node; nil if they take no time
@@ -69,6 +74,7 @@ type Process struct {
 	Metrics  *metrics.Process
 
 	held    *edition.Holder
+	disk    diskwatch.Watch
 	started *topology.Cluster
 	counter *billing.Counter
 	haste   access.Haste // of the healers, at an etcd member
@@ -105,7 +111,14 @@ func Open(ctx context.Context, c Config) (*Process, error) {
 		cluster.Meter = p.counter
 		go p.counter.Run(ctx, p.Identity)
 	}
-	go func() { p.left <- held.Follow(ctx, cluster, p.Self, p.Identity, c.Drive) }()
+	if p.SyncFolder == nil {
+		p.SyncFolder = diskwatch.Sync
+	}
+	if c.Dir != "" && (c.Role == topology.Healer || c.Role == topology.Gateway) { // the other roles time their own work
+		go p.disk.Run(ctx, func() error { return p.SyncFolder(c.Dir) })
+	}
+	go held.Keep(ctx)
+	go func() { p.left <- held.Follow(ctx, cluster, p.Self, p.Identity, c.Drive, &p.disk) }()
 	return p, nil
 }
 
@@ -125,6 +138,11 @@ func (p *Process) Run(ctx context.Context) error {
 // Failed comes before a process ends with an error, and adds to it. What failed may have been changed while the process was
 // off, such as an address that the machine no longer has. So it fetches the latest topology for its next start.
 func (p *Process) Failed(ctx context.Context, err error) error {
+	defer func() {
+		ctx, cancel := context.WithTimeout(context.Background(), lastWriteLimit)
+		defer cancel()
+		_ = p.held.Flush(ctx) // the next start fetches what is missing
+	}()
 	if err == nil || ctx.Err() != nil {
 		return err
 	}
@@ -289,7 +307,7 @@ func (p *Process) healer(ctx context.Context) error {
 	wg.Go(func() { p.held.Search(ctx, p.Self, p.Identity, func() bool { return !groups.Led(0) }) })
 	return healer.Run(ctx, l, healer.Config{
 		Cluster: p.Cluster, Self: p.Self, Identity: p.Identity, Map: clusterMap, Catalog: objects, Wall: p.Wall, Log: p.Log,
-		Dir: p.Dir, Desk: edition.NewDesk(p.held), Led: groups.Led, Seed: p.Seed,
+		Dir: p.Dir, Disk: &p.disk, Desk: edition.NewDesk(p.held), Led: groups.Led, Seed: p.Seed,
 	})
 }
 

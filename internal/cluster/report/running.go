@@ -16,6 +16,8 @@ type Runs struct {
 	Topology uint64 `json:"topology"`
 	Restart  string `json:"restart_for,omitempty"` // the settings that wait for its next start
 
+	DiskHangs bool `json:"disk_hangs,omitempty" cbor:"h,omitempty"` // of a healer or a gateway
+
 	Formats release.Formats `json:"formats,omitzero" cbor:"f,omitzero"` // at which the program can work
 }
 
@@ -82,6 +84,24 @@ func (s *Status) JudgeRunning(known uint64) {
 			Action: "Restart them one at a time. `regrow status --json` names them all.",
 		})
 	}
+}
+
+// HungDisks names the site's healers and gateways whose disks hang.
+func (s Site) HungDisks() (problems []Problem) {
+	for _, r := range s.Running {
+		if !r.DiskHangs {
+			continue
+		}
+		for _, name := range r.Names {
+			problems = append(problems, Problem{
+				Kind: "disk-hangs", Severity: Warning, Subject: name,
+				Text: fmt.Sprintf("The disk of %s does not answer.", name),
+				Action: "Mend or replace the disk, and restart the process if it stays stuck. Until then a gateway stores no access log, and a healer " +
+					"frees no room, so it leaves the lead to one whose disk is sound.",
+			})
+		}
+	}
+	return problems
 }
 
 // JudgeUnheard names the ledgers and etcd members that serve, but have not checked in. No other problem would show them.

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/base/diskwatch"
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -32,7 +33,9 @@ var ErrRemoved = errors.New("the process has been taken out of the topology")
 
 // Follow keeps a process checked in with all its site's healers, until ctx ends or the process is removed.
 // It began with the topology started.
-func (h *Holder) Follow(ctx context.Context, started *topology.Cluster, self *topology.Process, id *pki.Identity, drive report.Drive) error {
+func (h *Holder) Follow(ctx context.Context, started *topology.Cluster, self *topology.Process, id *pki.Identity, drive report.Drive,
+	disk *diskwatch.Watch,
+) error {
 	client := wire.NewClient(h.Cluster, self.Site, id)
 	defer client.Close()
 	var callers sync.WaitGroup
@@ -56,6 +59,8 @@ func (h *Holder) Follow(ctx context.Context, started *topology.Cluster, self *to
 		}
 		q := protocol.CheckInRequest{Edition: e.EditionID, Runs: running(e), Drive: drive}
 		q.Runs.Restart = strings.Join(topology.Pending(started, now.cluster, self), ", ")
+		var diskChanged <-chan struct{}
+		q.Runs.DiskHangs, diskChanged = disk.Hangs()
 		calls, end := context.WithCancel(ctx)
 		for _, healer := range now.cluster.Sites[self.Site].Healers {
 			outcome := func(err error) {
@@ -69,6 +74,7 @@ func (h *Holder) Follow(ctx context.Context, started *topology.Cluster, self *to
 		}
 		select {
 		case <-now.replaced:
+		case <-diskChanged:
 		case <-ctx.Done():
 		}
 		end()
@@ -179,6 +185,14 @@ func (d *Desk) Drive(node string) report.Drive {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.drives[node]
+}
+
+// Sound says that a process is checked in, and that its disk does not hang.
+func (d *Desk) Sound(name string) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	runs := d.runs(name)
+	return runs.Topology != 0 && !runs.DiskHangs
 }
 
 // runs needs the mutex.

@@ -11,6 +11,7 @@
 package edition
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -84,6 +85,9 @@ type Holder struct {
 	taking  sync.Mutex
 	current atomic.Pointer[state]
 	refused atomic.Int64 // tells the edition that was last complained of
+
+	keeping chan struct{} // taken for a write to dir, and for kept
+	kept    topology.Edition
 }
 
 type state struct {
@@ -91,7 +95,7 @@ type state struct {
 	replaced chan struct{}
 }
 
-// Open reads the editions that this machine has. Later ones are kept in dir, unless that is empty.
+// Open reads the editions that this machine has. Keep and Flush write later ones to dir, unless that is empty.
 // One copy that is missing, damaged or of another authority is passed over. But a process never starts from
 // an earlier edition than it has run, as it would under an older release that cannot read its own.
 func Open(keys pki.Folder, dir string, log *slog.Logger) (*Holder, error) {
@@ -99,7 +103,7 @@ func Open(keys pki.Folder, dir string, log *slog.Logger) (*Holder, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &Holder{keys: keys, dir: dir, log: log, verify: verify}
+	h := &Holder{keys: keys, dir: dir, log: log, verify: verify, keeping: make(chan struct{}, 1)}
 	h.current.Store(&state{new(topology.Cluster), make(chan struct{})})
 	var ran topology.Edition
 	var own error
@@ -116,8 +120,10 @@ func Open(keys pki.Folder, dir string, log *slog.Logger) (*Holder, error) {
 		return nil, fmt.Errorf("there is no topology to start from: %w; run `regrow init`, or copy pki/trust from where that was run", trusted)
 	case errors.Is(trusted, topology.ErrStamp):
 		return nil, trusted
-	case now.Version > 1 && !now.Same(ran): // an older pki/trust may be copied here one day
-		h.keep(now)
+	case now.Version == 1 || now.Same(ran):
+		h.kept = now
+	default: // an older pki/trust may be copied here one day
+		_ = h.Flush(context.Background()) // Keep tries again, and tells of a failure
 	}
 	for _, err := range []error{own, trusted} {
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -170,17 +176,7 @@ func (h *Holder) Take(e topology.Edition) error {
 		return err
 	}
 	h.log.Info("running a new topology", "version", e.Version)
-	h.keep(e)
 	return nil
-}
-
-func (h *Holder) keep(e topology.Edition) {
-	if h.dir == "" {
-		return
-	}
-	if err := write(filepath.Join(h.dir, ownFile), e); err != nil {
-		h.log.Warn("cannot keep the topology, so the next start begins with an older one", "error", err)
-	}
 }
 
 // Consider is Take, but logs a failure once. It returns ErrOutdated if the edition is genuine, and otherwise nil.

@@ -38,6 +38,11 @@ func open(keys pki.Folder, dir string) *Holder {
 	return must(Open(keys, dir, slog.New(slog.DiscardHandler)))
 }
 
+func keep(t *testing.T, h *Holder, e topology.Edition) {
+	must(0, h.Take(e))
+	must(0, h.Flush(t.Context()))
+}
+
 func TestOnlyALaterGenuineEditionIsTaken(t *testing.T) {
 	keys := found(t)
 	sign := func(last topology.Version, text string) topology.Edition {
@@ -92,7 +97,7 @@ func TestAProcessStartsFromTheLatestSoundCopy(t *testing.T) {
 		}
 	}
 	starts("on an empty folder", 1)
-	must(0, open(keys, dir).Take(must(Sign(keys, version(2).Next(small)))))
+	keep(t, open(keys, dir), must(Sign(keys, version(2).Next(small))))
 	starts("after a change", 3)
 	if got := open(found(t), dir).Cluster().Edition.Version; got != 1 {
 		t.Errorf("under a new authority: version %d", got)
@@ -120,7 +125,7 @@ func TestAProcessStartsFromTheLatestSoundCopy(t *testing.T) {
 func TestAProgramDoesNotStartAtAFormatThatItDoesNotKnow(t *testing.T) {
 	for _, trusted := range []bool{false, true} {
 		keys, dir, raised := found(t), t.TempDir(), version(2).Next(small)
-		must(0, open(keys, dir).Take(must(Sign(keys, version(1).Next(small)))))
+		keep(t, open(keys, dir), must(Sign(keys, version(1).Next(small))))
 		raised.Format = release.Supported.Newest + 1
 		path := filepath.Join(dir, ownFile)
 		if trusted {

@@ -141,7 +141,7 @@ func (a *auditor) run(ctx context.Context, sampled func(stripe.Blob) bool) (n in
 	var claimed []stripe.Ref
 	for _, ref := range refs {
 		if _, found := slices.BinarySearchFunc(unclaimed, ref.ID, stripe.ID.Compare); found {
-			a.suspect(ref)
+			a.suspectUnlessHarmless(ref)
 		} else {
 			claimed = append(claimed, ref)
 		}
@@ -235,7 +235,7 @@ func (a *auditor) conclude(v *volume.Volume, lacking map[stripe.ID]code.Set, fat
 		if fates[id] == catalog.Alive {
 			unverified = unverified.Union(lacks)
 		} else {
-			a.suspect(stripe.Ref{ID: id, Volume: v.ID})
+			a.suspectUnlessHarmless(stripe.Ref{ID: id, Volume: v.ID})
 		}
 	}
 	for p := range unverified.All() {

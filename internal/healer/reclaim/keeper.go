@@ -32,17 +32,20 @@ type suspect struct {
 }
 
 // suspect has a stripe examined once the log has been followed up to now. By then a delete would have explained it,
-// and its readers have had their time.
-//
-// A reprieve outlasts the records that explain it. A stripe that was found harmless would then pass for a lost object.
+// and its readers have had their time. Repair calls it, so it must not wait for the reprieves' disk.
 func (r *Reclaimer) suspect(ref stripe.Ref) {
-	if r.Reprieves.harmless(ref) {
-		return
-	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if len(r.suspects) < mostSuspects {
 		r.suspects = append(r.suspects, suspect{ref, time.Now()})
+	}
+}
+
+// suspectUnlessHarmless keeps the harmless stripes from crowding out the others, before the keeper drops them. A reprieve outlasts
+// the records that explain it, so such a stripe would pass for a lost object.
+func (r *Reclaimer) suspectUnlessHarmless(ref stripe.Ref) {
+	if !r.Reprieves.harmless(ref) {
+		r.suspect(ref)
 	}
 }
 
@@ -68,7 +71,7 @@ func (k *keeper) round(ctx context.Context) error {
 	strays, unmapped := k.findStrays()
 	k.forgetMissed()
 	k.forgetMovedAway(k.Map.Snapshot().Volumes, k.Self.Site, strays)
-	errs := []error{k.examine(ctx, k.ripeSuspects()), k.appraise(ctx)}
+	errs := []error{k.examine(ctx, slices.DeleteFunc(k.ripeSuspects(), k.Reprieves.harmless)), k.appraise(ctx)}
 	if k.last.Warns {
 		errs = append(errs, k.review(ctx), k.heed(ctx))
 	}

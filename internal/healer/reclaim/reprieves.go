@@ -32,6 +32,10 @@ type Reprieves struct {
 	savedAt     time.Duration
 	savedShelf  uint64
 	outdated    bool // the file says something that is no longer so
+
+	// Only the goroutine that saves has these. See reshelve.
+	reshelveAt    time.Time
+	reshelvePause time.Duration
 }
 
 // evidence is the reason to take a stripe for dead.

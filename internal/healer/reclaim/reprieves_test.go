@@ -3,6 +3,7 @@ package reclaim
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -120,6 +121,34 @@ func TestReprievesGoOnInMemoryIfTheirFolderFails(t *testing.T) {
 	s := reprieveOne(r, harmless)
 	if r.pass(time.Hour); !isDue(r, s) || r.save(time.Hour) == nil {
 		t.Error("it has none, or tells nobody")
+	}
+}
+
+func TestReprievesGoBackToAFolderThatWorksAgain(t *testing.T) {
+	dir := t.TempDir()
+	r, _ := OpenReprieves(dir, "test")
+	if err := os.WriteFile(filepath.Join(dir, shelfFolder), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	s := reprieveOne(r, harmless)
+	r.pass(time.Hour)
+	_ = r.save(time.Hour) // which tells of the fault
+	if err := errors.Join(r.save(time.Hour), r.reshelve(time.Now()), r.save(time.Hour)); err != nil || !isDue(r, s) {
+		t.Fatalf("it is lost on the way: %v", err)
+	}
+	r, err := restarted(r, dir, "test")
+	defer r.Close()
+	if _, all := r.some(2); err != nil || all != 1 || !isDue(r, s) {
+		t.Errorf("a restart finds %d, or their time is lost: %v", all, err)
+	}
+}
+
+// Repair suspects the stripes that it gives up.
+func TestAStripeIsSuspectedWhileTheReprievesWaitForTheirDisk(t *testing.T) {
+	r := &Reclaimer{Config: Config{Reprieves: new(Reprieves)}}
+	r.Reprieves.mu.Lock()
+	if r.suspect(stripe.Ref{ID: kept, Volume: 7}); len(r.suspects) != 1 {
+		t.Errorf("the suspects are %v", r.suspects)
 	}
 }
 

@@ -124,6 +124,35 @@ func (r *Reprieves) save(grace time.Duration) error {
 	return errors.Join(fault, err)
 }
 
+// reshelve puts a shelf that a fault has left in memory back on the disk. It must follow a save that succeeded: the file then says
+// that the folder is out of date, so a crash cannot leave half a copy in use. Each fault begins the grace periods again, so a disk
+// that keeps failing is tried ever more seldom, until they can end in memory.
+func (r *Reprieves) reshelve(now time.Time) error {
+	r.mu.Lock()
+	wanted := r.path != "" && r.shelf.dir == "" && r.savedShelf == 0
+	r.mu.Unlock()
+	if !wanted || now.Before(r.reshelveAt) {
+		return nil
+	}
+	next := &shelf{dir: filepath.Join(filepath.Dir(r.path), shelfFolder)}
+	err := os.RemoveAll(next.dir)
+	if err == nil {
+		err = next.open()
+	}
+	if err == nil {
+		r.mu.Lock()
+		err = r.shelf.moveTo(next)
+		r.mu.Unlock()
+	}
+	if err == nil {
+		r.reshelvePause = max(2*r.reshelvePause, time.Minute)
+	} else {
+		_ = next.close() // whose fault is that one
+	}
+	r.reshelveAt = now.Add(max(r.reshelvePause, time.Minute))
+	return err
+}
+
 func (r *Reprieves) toSave(grace time.Duration) (s savedReprieves, due bool, fault error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -34,7 +34,7 @@ const (
 )
 
 // shelf is that database. It is made when it is first written. After a fault of its disk it goes on in memory, and empty, which only
-// begins the periods again. The zero value is in memory from the start. It is not safe for concurrent use.
+// begins the periods again, until moveTo puts it back. The zero value is in memory from the start. It is not safe for concurrent use.
 type shelf struct {
 	dir   string
 	db    *lsm.DB
@@ -87,6 +87,30 @@ func (s *shelf) close() error {
 	db := s.db
 	s.db = nil
 	return db.Close()
+}
+
+// moveTo copies a shelf that is in memory to a new one, and goes on as that. After an error it stays as it was.
+func (s *shelf) moveTo(next *shelf) error {
+	const batchBytes = 1 << 20
+	b := next.db.NewBatch()
+	var err error
+	for _, space := range []byte{harmlessSpace, unclearedSpace, queueSpace, countsKey[0]} {
+		for key, value := range s.scan([]byte{space}) {
+			if b.Set(key, value, nil); b.Len() >= batchBytes {
+				err = cmp.Or(err, next.db.Commit(b, pebble.NoSync))
+				b.Reset()
+			}
+		}
+	}
+	if err = cmp.Or(err, next.db.Commit(b, pebble.Sync), b.Close()); err != nil {
+		return err
+	}
+	if s.db != nil {
+		next.counts, next.uncleared = s.counts, s.uncleared
+	}
+	_ = s.close() // it was in memory
+	*s = *next
+	return nil
 }
 
 // sound gives up the database at an error.

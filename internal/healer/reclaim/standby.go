@@ -47,7 +47,11 @@ func (r *Reprieves) KeepUp(ctx context.Context, cluster func() *topology.Cluster
 			})
 		}
 		copies.Wait()
-		if err := r.save(c.Timing.Grace); err != nil {
+		err := r.save(c.Timing.Grace)
+		if err == nil {
+			err = r.reshelve(time.Now())
+		}
+		if err != nil {
 			seldom.Do(func() { log.Warn("cannot save the reprieves", "error", err) })
 		}
 	})

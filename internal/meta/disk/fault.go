@@ -7,7 +7,6 @@ import (
 	"slices"
 	"syscall"
 
-	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 )
@@ -44,17 +43,4 @@ func (f Folder) CheckRoom() error {
 func (f Folder) trySegment() error {
 	defer os.Remove(f.path("trial"))
 	return os.WriteFile(f.path("trial"), make([]byte, wal.SegmentSizeBytes), 0o600)
-}
-
-// TrySync does what the log does for an entry: it writes into room that it has, and syncs the data.
-func (f Folder) TrySync() error {
-	file, err := os.OpenFile(f.path("synced"), os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	if _, err := file.Write([]byte{0}); err != nil {
-		return err
-	}
-	return fileutil.Fdatasync(file)
 }
