@@ -51,7 +51,7 @@ func (s *survey) lateProblems() (problems []report.Problem) {
 			})
 		} else if p := s.cluster.Process(name); p != nil && delays[s.cluster.Sites[p.Site].Name] == 0 {
 			problems = append(problems, report.Problem{
-				Kind: "server-late", Severity: report.Warning, Subject: name,
+				Kind: report.ServerLate, Severity: report.Warning, Subject: name,
 				Text:   fmt.Sprintf("%s %s Others do its work.", name, seen),
 				Action: "Check the network, the processors and the disk of its machine.",
 			})

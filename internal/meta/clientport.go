@@ -92,6 +92,9 @@ func (p *clientPort) call(ctx context.Context, req any, _ *grpc.UnaryServerInfo,
 		if p.lags.Load() {
 			_ = grpc.SetHeader(ctx, metadata.Pairs(etcdport.LagHeader, "")) // which fails only once it is sent
 		}
+		if by := p.run.calls.delay(); by > tellAfter {
+			_ = grpc.SetHeader(ctx, metadata.Pairs(etcdport.LateHeader, by.Round(10*time.Millisecond).String()))
+		}
 		if p.run.hung() {
 			_ = grpc.SendHeader(ctx, metadata.Pairs(etcdport.HungHeader, "")) // which fails only if the client has gone
 		}

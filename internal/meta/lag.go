@@ -33,6 +33,9 @@ func watchLag(ctx context.Context, b *barrier, lags *atomic.Bool) {
 	}
 }
 
+// tellAfter is the delay from which a member shows in the status.
+const tellAfter = lagAfter / 2
+
 // callTimes estimates how late a member's calls through Raft are. ReadIndex rounds go on while it is idle, and one at a time, so
 // they are its probes. Writes also show a leader that is slow only with entries.
 type callTimes struct {

@@ -1,9 +1,11 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
 
 // Group is one etcd group: the cluster map's, or one of the catalog's. The ledgers are reported as one too.
@@ -27,6 +29,8 @@ type Group struct {
 	Fenced    bool     `json:"fenced,omitempty"`          // for that reason
 	Paused    bool     `json:"paused,omitempty"`          // it is fenced only while a restore runs
 
+	Late map[string]time.Duration `json:"-"` // those of Up whose commits are late. Only its Problems are told
+
 	Ledgers  bool     `json:"ledgers,omitempty"`    // its members are, and its Objects are exact
 	Log      bool     `json:"orders_log,omitempty"` // it holds no objects, and only orders the ledgers' log
 	Troubles []string `json:"troubles,omitempty"`   // why each ledger that runs cannot commit
@@ -43,6 +47,7 @@ const (
 	Behind      Kind = "metadata-behind"
 	MemberDown  Kind = "member-down"
 	MemberHung  Kind = "member-hung"
+	ServerLate  Kind = "server-late"
 	QuotaLow    Kind = "quota-low"
 	LogUntidy   Kind = "log-untidy"
 )
@@ -103,6 +108,26 @@ func (g Group) Problems() (problems []Problem) {
 	}
 	if !g.Full && g.Quota > 0 && 100*g.Used >= quotaWarning*g.Quota {
 		add(QuotaLow, Warning, shrink, "has used %d%% of its quota.", 100*g.Used/g.Quota)
+	}
+	return append(problems, g.lateProblems()...)
+}
+
+// lateProblems blames a few late members one by one. Followers depose a leader that makes most of them late, so if that lasts,
+// no single member is to blame.
+func (g Group) lateProblems() (problems []Problem) {
+	if 2*len(g.Late) > g.MembersUp {
+		return []Problem{{
+			Kind: ServerLate, Severity: Warning, Subject: g.Name,
+			Text:   fmt.Sprintf("Metadata group %s commits late at most of its members. %s leads it.", g.Name, cmp.Or(g.Leader, "None that answers")),
+			Action: "A late leader is replaced within seconds. If this lasts, check the links between the sites, and the members' disks and processors.",
+		}}
+	}
+	for name, by := range g.Late {
+		problems = append(problems, Problem{
+			Kind: ServerLate, Severity: Warning, Subject: name,
+			Text:   fmt.Sprintf("%s, of metadata group %s, commits %v late.", name, g.Name, by),
+			Action: "Check the network, the processors and the disk of its machine.",
+		})
 	}
 	return problems
 }

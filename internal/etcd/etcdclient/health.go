@@ -127,6 +127,7 @@ func (c *Conn) Examine(ctx context.Context) report.Group {
 func (r *router) survey(ctx context.Context) (g report.Group, led bool) {
 	endpoints := r.follow()
 	g = report.Group{Name: r.group, Members: len(endpoints), Ledgers: r.ledgers, External: len(endpoints) > 0 && !endpoints[0].member}
+	g.Late = map[string]time.Duration{}
 	var term uint64
 	states, headers := askAll(ctx, endpoints)
 	for i, state := range states {
@@ -147,6 +148,9 @@ func (r *router) survey(ctx context.Context) (g report.Group, led bool) {
 			continue
 		}
 		g.Full = g.Full || errors.Is(alarmOf(state), rpctypes.ErrNoSpace)
+		if by, err := time.ParseDuration(strings.Join(headers[i][etcdport.LateHeader], "")); err == nil && state.Leader != 0 {
+			g.Late[name] = by
+		}
 		g.Used = max(g.Used, state.DbSize)
 		if state.Leader != 0 && state.Leader == state.Header.GetMemberId() && state.RaftTerm >= term {
 			g.Leader, term = name, state.RaftTerm

@@ -61,6 +61,9 @@ func (r *router) follow() []*endpoint {
 		if r.current == old {
 			r.current = nil
 		}
+		if r.last == old {
+			r.last = nil
+		}
 		old.reads.end()
 		old.writes.end()
 		old.held.end()

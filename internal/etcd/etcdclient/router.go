@@ -1,6 +1,7 @@
 package etcdclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -115,6 +116,7 @@ type router struct {
 	mu        sync.Mutex
 	endpoints []*endpoint // replaced, and never changed
 	current   *endpoint
+	last      *endpoint // the latest to have been current
 	news      scope     // ends when any endpoint's health changes
 	led       time.Time // when current was last known to have a leader
 	stalled   time.Time // see noteStall
@@ -272,7 +274,7 @@ func (r *router) rechoose(now time.Time) {
 		if next != nil && next.health == healthy && (!next.local || r.current != nil && !r.current.local) {
 			r.log.Info("using another etcd member", "group", r.group, "member", next.name)
 		}
-		r.current = next
+		r.current, r.last = next, cmp.Or(next, r.last)
 	}
 	if r.current != nil && r.current.health >= shunned {
 		r.led = now
@@ -336,6 +338,9 @@ func (r *router) pick(ctx context.Context, k etcdport.Kind) (*endpoint, context.
 			until = e.writes.get()
 		case e != nil && (k == etcdport.LinearizableRead && e.health >= readOnly || k == etcdport.LocalRead):
 			until = e.reads.get()
+		case e == nil && k != etcdport.Write && r.last != nil && r.last.ledger && r.last.problem == errLate:
+			// All ledgers hold back their answers to probes while commits are late, and still answer reads.
+			e, until = r.last, r.last.reads.get()
 		case wait <= 0:
 			err = r.outage()
 		}

@@ -30,6 +30,8 @@ const (
 
 	// LagHeader comes with the answer to a probe of a member that gets nothing done.
 	LagHeader = "regrow-lags"
+	// LateHeader comes with the answer of a member whose calls through Raft are late, and says by how much.
+	LateHeader = "regrow-late"
 	// HungHeader goes ahead of an answer that is held back, so that the status can tell a hung member from a stopped one.
 	HungHeader = "regrow-hung"
 

@@ -31,6 +31,7 @@ var (
 	errCutOff     = errors.New("it hears too few of the other ledgers")
 	errNoLog      = errors.New("the etcd group that orders its log has no leader that it can reach")
 	errLogFull    = errors.New("the etcd group that orders its log is full")
+	errLogLate    = errors.New("the etcd group that orders its log is late")
 	errStuck      = errors.New("its entries are not applied; check its disk and its processors")
 )
 
@@ -106,6 +107,14 @@ func (s *server) health() error {
 	return nil
 }
 
+// confirmsReads says that a linearizable read is prompt.
+func (s *server) confirmsReads(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, lateAfter)
+	defer cancel()
+	_, err := s.ledger.Latest(ctx)
+	return err == nil
+}
+
 // probed answers the clients' probes in etcd's terms. A ledger that cannot commit has no leader, and one that answers
 // nothing yet, or has no vote yet, is a learner. An error of one that can commit is about tidying.
 type probed struct {
@@ -127,12 +136,15 @@ func (p probed) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResp
 	_, unready := p.ledger.Local()
 	state := &pb.StatusResponse{Leader: 1, IsLearner: unready != nil || !p.votes()}
 	if err := p.health(); err != nil {
+		if err == errStuck && p.confirmsReads(ctx) { // it applies what the others have, so they lack its entry too
+			err = errLogLate
+		}
 		state.Leader, state.Errors = 0, []string{err.Error()}
 		if p.ledger.Bequeathed() {
 			state.Errors[0] += "; " + archive.Bequeathed
 		}
 		// A read asks only the other ledgers, but would wait for any entry that they have and cannot make stable.
-		if now := p.ledger.Status(); err == errLogFull || err == errNoLog && now.Connected && now.End == now.Stable {
+		if now := p.ledger.Status(); err == errLogFull || err == errLogLate || err == errNoLog && now.Connected && now.End == now.Stable {
 			access.SayReadOnly(ctx)
 		}
 	} else if err := p.ledger.Untidy(); err != nil {
