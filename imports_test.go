@@ -31,7 +31,7 @@ var layers = []struct {
 }{
 	{pure, "code/internal/gf code/internal/simplex release ledger/consensus"},
 	{pure, "code base/units base/versioned cluster/health base/buffer base/pace base/random meta/guard deploy"},
-	{pure, "cluster/bill"},
+	{pure, "cluster/bill meta/tenure"},
 	{pure, "cluster/report"},
 	{described, "cluster/topology"},
 	{pure, "cluster/volume gateway/memory gateway/admission"},
@@ -43,7 +43,7 @@ var layers = []struct {
 	{pure, "healer/schedule healer/spares healer/progress ops/forecast ops/monitor"},
 	{pure, "healer/core ops/change"},
 
-	{edge, "base/detach base/diskerr node/drive etcd/access etcd/ledgerapi gateway/diskcache gateway/underway"},
+	{edge, "base/detach base/diskwatch base/diskerr node/drive etcd/access etcd/ledgerapi gateway/diskcache gateway/underway"},
 	{edge, "etcd/fence node/queue node/witness ledger/lsm"},
 	{edge, "ledger/kv"},
 	{edge, "base/atomicfile rpc/route rpc/failover ops/web node/store catalog ops/metrics ledger/wal"},
