@@ -12,6 +12,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/base/diskwatch"
 	"github.com/regrow-archive/regrow/internal/base/pace"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/etcd/etcdport"
 	"github.com/regrow-archive/regrow/internal/meta/guard"
@@ -28,8 +29,6 @@ import (
 // Raft is safe under any loss of messages and any election, so a wrong verdict costs what a leader's crash would.
 
 const (
-	complainAfter = 200 * time.Millisecond // a call waits twice for the leader, so this is about what tenure can tell from noise
-
 	trials     = 3
 	trialPause = 200 * time.Millisecond // a starved process runs in bursts, and a trial that followed at once would find it running
 	trialSpan  = etcdport.ElectionTimeout
@@ -102,7 +101,7 @@ func (m *member) complains(_ context.Context, _, leader string) (bool, error) {
 	}
 	run.inquiry.mu.Lock()
 	defer run.inquiry.mu.Unlock()
-	return run.inquiry.patience.Over(time.Now()) && run.calls.delay() > complainAfter, nil
+	return run.inquiry.patience.Over(time.Now()) && run.calls.delay() > health.Noticeable, nil
 }
 
 // timePeers gives the same times to all who ask meanwhile, so that they find the same heirs.
