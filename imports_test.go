@@ -60,7 +60,8 @@ var layers = []struct {
 	{edge, "role ops/migrate"},
 
 	{scaffolding, "ledger/ledgertest test/reference"},
-	{scaffolding, "testbed/bug testbed/scalehook testbed/syncs testbed/disk testbed/thin testbed/phantom testbed/link testbed/sim/network testbed/bench/load testbed/bench/keys etcd/etcdtest rpc/wire/wiretest"},
+	{scaffolding, "testbed/bug testbed/scalehook testbed/disk testbed/thin testbed/phantom testbed/link testbed/sim/network testbed/bench/load testbed/bench/keys etcd/etcdtest rpc/wire/wiretest"},
+	{scaffolding, "testbed/syncs"},
 	{scaffolding, "testbed/lab testbed/sim/etcd testbed/simulate"},
 	{scaffolding, "testbed/sim testbed/bench/grey"},
 	{scaffolding, "test/labtest"},

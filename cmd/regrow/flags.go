@@ -82,14 +82,14 @@ type roleFlags struct {
 
 // run serves until ctx ends. The topology must list the process in this role.
 func (f roleFlags) run(ctx context.Context, want topology.Role) error {
-	p, err := f.open(ctx, want)
+	p, err := role.Open(ctx, f.config(want))
 	if err != nil {
 		return err
 	}
 	return serve(ctx, p)
 }
 
-func (f roleFlags) open(ctx context.Context, want topology.Role) (*role.Process, error) {
+func (f roleFlags) config(want topology.Role) role.Config {
 	c := role.Config{
 		PKI: f.PKI, Name: f.Name, Role: want, Dir: f.Dir, Listen: f.listen, Log: f.logger(),
 		ProcessorUse: metrics.ProcessorUse(),
@@ -97,7 +97,7 @@ func (f roleFlags) open(ctx context.Context, want topology.Role) (*role.Process,
 	if want == topology.Node {
 		c.Drive = drive.Under(f.Dir)
 	}
-	return role.Open(ctx, c)
+	return c
 }
 
 // serve gives the whole program to one process.

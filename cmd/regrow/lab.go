@@ -28,14 +28,14 @@ type labCmd struct {
 	Restart labRestartCmd `cmd:"" help:"Stop processes gracefully, and start them again."`
 	Pause   labPauseCmd   `cmd:"" help:"Freeze processes."`
 	Resume  labResumeCmd  `cmd:"" help:"Wake paused processes and disks that hang or fail."`
-	Slow    labSlowCmd    `cmd:"" help:"Delay each request to processes."`
+	Slow    labSlowCmd    `cmd:"" help:"Delay all that processes send and get."`
 	Narrow  labNarrowCmd  `cmd:"" help:"Limit the bytes a second that processes take and give."`
 	Cut     labCutCmd     `cmd:"" help:"Silently drop the traffic of a site or a link."`
 	Join    labJoinCmd    `cmd:"" help:"Undo a cut."`
 
-	Hang       labHangCmd       `cmd:"" help:"Block nodes' file calls, while they still answer the network."`
+	Hang       labHangCmd       `cmd:"" help:"Block the disks of processes, which still answer the network."`
 	Fail       labFailCmd       `cmd:"" help:"Make every call that reaches nodes' disks fail with an I/O error."`
-	SlowDisk   labSlowDiskCmd   `cmd:"" help:"Make nodes' disks slower."`
+	SlowDisk   labSlowDiskCmd   `cmd:"" help:"Make the disks of processes slower."`
 	BadSectors labBadSectorsCmd `cmd:"" help:"Make sectors of nodes' disks unreadable."`
 	Disks      labDisksCmd      `cmd:"" help:"Show the work that each node's disk has done."`
 

@@ -9,10 +9,12 @@ import (
 	"github.com/regrow-archive/regrow/internal/testbed/lab"
 )
 
+const otherDisks = "A rack or a site stands for its nodes. Any other process must be named, and only its syncs are held.\n\n"
+
 type labHangCmd struct{ labTargets }
 
 func (*labHangCmd) Help() string {
-	return example("regrow lab hang a-node001 --dir /tmp/lab", "regrow lab resume a-node001 --dir /tmp/lab")
+	return otherDisks + example("regrow lab hang a-node001 --dir /tmp/lab", "regrow lab resume a-node001 --dir /tmp/lab")
 }
 
 func (c *labHangCmd) Run() error {
@@ -35,7 +37,7 @@ type labSlowDiskCmd struct {
 }
 
 func (*labSlowDiskCmd) Help() string {
-	return example("regrow lab slow-disk b-node007 --factor 2 --dir /tmp/lab")
+	return otherDisks + example("regrow lab slow-disk b-node007 --factor 2 --dir /tmp/lab")
 }
 
 func (c *labSlowDiskCmd) Run() error {

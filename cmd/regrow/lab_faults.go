@@ -67,7 +67,7 @@ func (c *labResumeCmd) Run() error {
 
 type labSlowCmd struct {
 	labTargets
-	By time.Duration `help:"The delay; 0 ends it." required:"" placeholder:"500ms"`
+	By time.Duration `help:"What is added to each round trip; 0 ends it." required:"" placeholder:"500ms"`
 }
 
 func (*labSlowCmd) Help() string {

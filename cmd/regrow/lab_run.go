@@ -10,10 +10,10 @@ import (
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/control/edition"
+	"github.com/regrow-archive/regrow/internal/role"
 	"github.com/regrow-archive/regrow/internal/testbed/lab"
 	"github.com/regrow-archive/regrow/internal/testbed/link"
 	"github.com/regrow-archive/regrow/internal/testbed/phantom"
-	"github.com/regrow-archive/regrow/internal/testbed/syncs"
 )
 
 // labRunCmd is the only way in which a role gets a lab's disks and ports.
@@ -36,7 +36,9 @@ func (c *labRunCmd) Run(ctx context.Context) error {
 	if c.Role == lab.Link {
 		return c.link(ctx, board)
 	}
-	p, err := c.open(ctx, c.Role)
+	config := c.config(c.Role)
+	config.Dialed = board.Dialed
+	p, err := role.Open(ctx, config)
 	if err != nil {
 		return err
 	}
@@ -45,14 +47,19 @@ func (c *labRunCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return nil, err
 		}
+		if addr == p.Self.PeerAddr && c.Role == topology.Meta {
+			return board.SlowablePeers(port), nil
+		}
 		port = board.Slowable(port)
 		if addr == p.Self.S3Addr {
 			port = lab.AlsoOnLocalhost(port)
 		}
 		return port, nil
 	}
-	if c.Role == topology.Meta {
-		syncs.Obey()
+	if c.Role != topology.Node {
+		if err := l.HoldSyncs(c.Name); err != nil {
+			return err
+		}
 	}
 	if c.Role == topology.Gateway {
 		if p.Unencrypted, err = l.Thin(); err != nil {

@@ -47,6 +47,7 @@ type launch struct {
 	Name      string
 	Unguarded bool
 	Election  time.Duration
+	Board     string // if its peer port can be slowed
 }
 
 func TestMain(m *testing.M) {
@@ -80,8 +81,14 @@ func runLaunch() error {
 	_ = level.UnmarshalText([]byte(os.Getenv("REGROW_LOG_LEVEL")))
 	c := Config{
 		Cluster: l.Cluster.Index(), Identity: id, Dir: l.Dir, electionTimeout: l.Election,
-		Listen: func(addr string) (net.Listener, error) { return net.Listen("tcp", route.Local(addr)) },
-		Log:    slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})),
+		Listen: func(addr string) (net.Listener, error) {
+			port, err := net.Listen("tcp", route.Local(addr))
+			if err == nil && l.Board != "" && addr == l.Cluster.Process(l.Name).PeerAddr {
+				port = must(link.OpenBoard(l.Board)).SlowablePeers(port)
+			}
+			return port, err
+		},
+		Log: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})),
 		Fence: func(ctx context.Context, kv clientv3.KV) error {
 			_, err := kv.Txn(ctx).Then(clientv3.OpPut(fencedKey, "yes")).Commit()
 			return err
@@ -154,6 +161,7 @@ type group struct {
 	board     *link.Board
 	processes [5]*process
 	unguarded bool
+	slowable  bool
 	election  time.Duration // the timeout, if not the usual one
 	lifeline  *os.File      // members exit when its other end closes, as it does if the tests time out
 }
@@ -243,6 +251,9 @@ func (g *group) start(members ...int) {
 	for _, i := range members {
 		cmd := exec.Command(must(os.Executable()))
 		l := launch{Cluster: g.cluster, File: g.file(), Dir: g.folder(i), Name: g.members[i].Name, Unguarded: g.unguarded, Election: g.election}
+		if g.slowable {
+			l.Board = filepath.Join(g.dir, "board")
+		}
 		cmd.Env = append(os.Environ(), "GOMAXPROCS=2", launchEnv+"="+string(must(json.Marshal(l))))
 		log := must(os.OpenFile(g.folder(i)+".log", os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600))
 		cmd.Stderr, cmd.Stdin = log, g.lifeline

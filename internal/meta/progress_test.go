@@ -14,12 +14,13 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/etcd/etcdclient"
+	model "github.com/regrow-archive/regrow/internal/testbed/disk"
 	"github.com/regrow-archive/regrow/internal/testbed/syncs"
 )
 
 func init() {
 	if os.Getenv(launchEnv) != "" {
-		syncs.Obey()
+		syncs.Obey(new(model.Panel))
 	}
 }
 

@@ -53,15 +53,16 @@ type Config struct {
 	Role         topology.Role
 	Dir          string
 	Listen       func(addr string) (net.Listener, error)
-	Network      topology.Network                    // nil is TCP
-	FS           vfs.FS                              // for a node, a ledger or a gateway's cache; nil is the real disk
-	SyncFolder   func(dir string) error              // for a healer or a gateway; nil is diskwatch.Sync
-	Wall         clock.Wall                          // nil is the machine's
-	Inventory    func(node.Inventory) node.Inventory // for a node of a full-size lab
-	ProcessorUse func() float32                      // for a node; nil if they take no time
-	Drive        report.Drive                        // for a node
-	Seed         random.Seed                         // zero, unless it is simulated
-	Unencrypted  bool                                // for a gateway: see ringkeeper.Config
+	Network      topology.Network                           // nil is TCP
+	Dialed       func(_ net.Conn, from, to string) net.Conn // for a lab: wraps each connection to another process
+	FS           vfs.FS                                     // for a node, a ledger or a gateway's cache; nil is the real disk
+	SyncFolder   func(dir string) error                     // for a healer or a gateway; nil is diskwatch.Sync
+	Wall         clock.Wall                                 // nil is the machine's
+	Inventory    func(node.Inventory) node.Inventory        // for a node of a full-size lab
+	ProcessorUse func() float32                             // for a node; nil if they take no time
+	Drive        report.Drive                               // for a node
+	Seed         random.Seed                                // zero, unless it is simulated
+	Unencrypted  bool                                       // for a gateway: see ringkeeper.Config
 	Log          *slog.Logger
 }
 
@@ -97,6 +98,9 @@ func Open(ctx context.Context, c Config) (*Process, error) {
 	}
 	if p.Self.Role != c.Role {
 		return nil, fmt.Errorf("%s is a %s, not a %s; start it with `regrow %[2]s`", c.Name, p.Self.Role, c.Role)
+	}
+	if c.Dialed != nil {
+		cluster.Dialed = func(conn net.Conn, to string) net.Conn { return c.Dialed(conn, p.Self.Addr, to) }
 	}
 	if p.Identity, err = pki.Load(c.PKI, c.Name); err != nil {
 		return nil, err

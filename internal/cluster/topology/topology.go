@@ -101,9 +101,10 @@ type Cluster struct {
 	DiskCacheBytes int64
 	DiskCacheDir   string // in which each gateway has a folder; if empty, it uses its own
 
-	Edition Edition // that it was parsed from, if any
-	Network Network // not in the file; nil is TCP
-	Meter   Meter   // nor this; nil counts nothing
+	Edition Edition                                // that it was parsed from, if any
+	Network Network                                // not in the file; nil is TCP
+	Meter   Meter                                  // nor this; nil counts nothing
+	Dialed  func(_ net.Conn, addr string) net.Conn // nor this, by which a lab slows a process's TCP connections; optional
 
 	byName map[string]*Process
 	byID   map[NodeID]*Process

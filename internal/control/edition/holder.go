@@ -192,7 +192,7 @@ func (h *Holder) read(path string) (e topology.Edition, _ error) {
 	return e, nil
 }
 
-// Cluster is the topology. The pointer changes only with the edition, and each inherits the last one's Network and Meter.
+// Cluster is the topology. The pointer changes only with the edition, and each inherits the last one's Network, Meter and Dialed.
 func (h *Holder) Cluster() *topology.Cluster { return h.current.Load().cluster }
 
 // Take moves to an edition if it is later. It fails for one that is later but cannot be run.
@@ -237,7 +237,7 @@ func (h *Holder) advance(e topology.Edition) (moved bool, _ error) {
 	} else if err := next.CheckFormat(); err != nil && last.cluster.Edition.Version > 0 && last.cluster.CheckFormat() == nil {
 		return false, err // a process may be serving. Otherwise the edition is held, to be migrated or to ask for a later one
 	}
-	next.Network, next.Meter = last.cluster.Network, last.cluster.Meter
+	next.Network, next.Meter, next.Dialed = last.cluster.Network, last.cluster.Meter, last.cluster.Dialed
 	h.current.Store(&state{next, make(chan struct{})})
 	close(last.replaced)
 	return true, nil

@@ -27,6 +27,9 @@ const (
 // Dial connects from a site to a process's Addr. The connection is Metered if it leads to another site, and the process has a meter.
 func Dial(ctx context.Context, c *topology.Cluster, from topology.SiteID, to *topology.Process) (net.Conn, error) {
 	conn, err := dial(ctx, c, from, to)
+	if err == nil && c.Dialed != nil {
+		conn = c.Dialed(conn, to.Addr)
+	}
 	if err != nil || to.Site == from || c.Meter == nil {
 		return conn, err
 	}

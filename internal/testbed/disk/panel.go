@@ -31,6 +31,8 @@ type Panel struct {
 	crowded, readOnly atomic.Bool
 
 	probes atomic.Int64
+
+	obeyedBy atomic.Int64
 }
 
 // Reference returns the panel of a sound reference disk.
@@ -91,6 +93,12 @@ func (p *Panel) SetCrowded(crowded bool) { p.crowded.Store(crowded) }
 
 // SetReadOnly makes every write to a file fail.
 func (p *Panel) SetReadOnly(readOnly bool) { p.readOnly.Store(readOnly) }
+
+// SetObeyedBy notes the id of a process that has no model of a disk, and has begun to hold its syncs by this panel.
+func (p *Panel) SetObeyedBy(pid int) { p.obeyedBy.Store(int64(pid)) }
+
+// ObeyedBy returns what SetObeyedBy set.
+func (p *Panel) ObeyedBy() int { return int(p.obeyedBy.Load()) }
 
 // Resume ends a hang and a failure.
 func (p *Panel) Resume() {

@@ -55,12 +55,17 @@ func (l *Lab) mapPanel(kind DiskKind, name string) (_ *disk.Panel, unmap func() 
 	return panel, unmap, err
 }
 
-// withPanel runs f on the panel of a process's disk, if it is a node.
-func (l *Lab) withPanel(kind DiskKind, p Process, f func(*disk.Panel) error) error {
+// of gives the kind of a process's disk, in a lab whose nodes have this one.
+func (k DiskKind) of(p Process) DiskKind {
 	if p.Role != topology.Node {
-		return nil
+		return OwnDisk
 	}
-	panel, unmap, err := l.mapPanel(kind, p.Name)
+	return k
+}
+
+// withPanel runs f on the panel of a process's disk.
+func (l *Lab) withPanel(kind DiskKind, p Process, f func(*disk.Panel) error) error {
+	panel, unmap, err := l.mapPanel(kind.of(p), p.Name)
 	if err != nil {
 		return err
 	}
@@ -100,24 +105,42 @@ func (l *Lab) Mount(node *topology.Process, dir string) (vfs.FS, error) {
 	})
 }
 
+type diskFault = func(*session, Process, *disk.Panel) error
+
 // eachDisk runs f on the disks of the nodes among the named processes, and returns those nodes.
-func (l *Lab) eachDisk(names []string, f func(*session, Process, *disk.Panel) error) ([]Process, error) {
-	nodes, err := l.each(names, func(s *session, picked []*Process) (err error) {
+func (l *Lab) eachDisk(names []string, f diskFault) ([]Process, error) {
+	return l.someDisks(names, func(p Process) bool { return p.Role == topology.Node }, f)
+}
+
+// anyDisk is eachDisk, but also takes any other process that is named by itself, and waits until that holds its syncs.
+func (l *Lab) anyDisk(names []string, f diskFault) ([]Process, error) {
+	meant := func(p Process) bool {
+		return p.Role == topology.Node || p.Role != Link && slices.Contains(names, p.Name)
+	}
+	return l.someDisks(names, meant, func(s *session, p Process, panel *disk.Panel) error {
+		return cmp.Or(f(s, p, panel), awaitHeldSyncs(p, panel))
+	})
+}
+
+func (l *Lab) someDisks(names []string, meant func(Process) bool, f diskFault) ([]Process, error) {
+	changed, err := l.each(names, func(s *session, picked []*Process) (err error) {
 		for _, p := range picked {
-			err = errors.Join(err, l.withPanel(s.info.Disk, *p, func(panel *disk.Panel) error { return f(s, *p, panel) }))
+			if meant(*p) {
+				err = errors.Join(err, l.withPanel(s.info.Disk, *p, func(panel *disk.Panel) error { return f(s, *p, panel) }))
+			}
 		}
 		return err
 	})
-	nodes = slices.DeleteFunc(nodes, func(p Process) bool { return p.Role != topology.Node })
-	if err == nil && len(nodes) == 0 {
-		err = errors.New("only a node's disk can be given faults; name a node, a rack or a site")
+	changed = slices.DeleteFunc(changed, func(p Process) bool { return !meant(p) })
+	if err == nil && len(changed) == 0 {
+		err = errors.New("only a node's disk can be given this fault; name a node, a rack or a site")
 	}
-	return nodes, err
+	return changed, err
 }
 
-// Hang blocks the nodes' file calls until Resume. They still answer the network. It outlasts their restarts.
+// Hang blocks nodes' file calls, and other processes' syncs, until Resume. They still answer the network. It outlasts their restarts.
 func (l *Lab) Hang(names ...string) ([]Process, error) {
-	return l.eachDisk(names, func(_ *session, _ Process, panel *disk.Panel) error {
+	return l.anyDisk(names, func(_ *session, _ Process, panel *disk.Panel) error {
 		panel.SetHung(true)
 		return nil
 	})
@@ -131,15 +154,15 @@ func (l *Lab) Fail(names ...string) ([]Process, error) {
 	})
 }
 
-// SlowDisk makes the nodes' disks take factor times as long as the reference disk, until it is called with 0.
+// SlowDisk makes the disks take factor times as long as the reference disk, until it is called with 0.
 func (l *Lab) SlowDisk(factor float64, names ...string) ([]Process, error) {
 	if !(factor >= 0 && factor <= 1e6) {
 		return nil, errors.New("--factor must be from 0 to a million; 2 is half speed, and 0 ends the fault")
 	}
-	return l.eachDisk(names, func(s *session, _ Process, panel *disk.Panel) error {
+	return l.anyDisk(names, func(s *session, p Process, panel *disk.Panel) error {
 		panel.SetFactor(factor)
 		if factor == 0 {
-			panel.SetFactor(s.info.Disk.factor())
+			panel.SetFactor(s.info.Disk.of(p).factor())
 		}
 		return nil
 	})
@@ -222,6 +245,9 @@ type Disk struct {
 func (l *Lab) Disks(processes []Process) (disks []Disk, err error) {
 	info, err := l.readInfo()
 	for _, p := range processes {
+		if p.Role != topology.Node {
+			continue
+		}
 		err = errors.Join(err, l.withPanel(info.Disk, p, func(panel *disk.Panel) error {
 			disks = append(disks, Disk{Node: p.Name, Hung: panel.Hung(), Failed: panel.Failed(), Factor: panel.Factor(), Counters: panel.Counters()})
 			return nil

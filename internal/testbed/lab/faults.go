@@ -116,8 +116,7 @@ func (l *Lab) awaitStarted(ctx context.Context, started []Process) error {
 	return err
 }
 
-// Slow delays each request to the processes by this much, until it is called with 0. It outlasts their restarts.
-// An etcd member delays its clients, but not the Raft messages on streams that are already open.
+// Slow adds this much to the round trip of each of the processes' connections, until it is called with 0. It outlasts their restarts.
 func (l *Lab) Slow(by time.Duration, names ...string) ([]Process, error) {
 	if by < 0 {
 		return nil, errors.New("a delay cannot be negative; use --by 0 to end one")

@@ -201,7 +201,7 @@ func (l *Lab) Down() error {
 	}
 	for i, p := range info.Processes {
 		info.Processes[i].State = Stopped
-		err = errors.Join(err, l.withPanel(info.Disk, p, info.Disk.restore))
+		err = errors.Join(err, l.withPanel(info.Disk, p, info.Disk.of(p).restore))
 	}
 	if err != nil {
 		return err

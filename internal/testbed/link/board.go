@@ -124,7 +124,7 @@ func (b *Board) IsCut(from, to topology.SiteID) bool {
 	return from != to && (b.isolated(from).Load() || b.isolated(to).Load() || b.link(from, to).cut.Load())
 }
 
-// SetDelay delays each request to an address of the lab, or ends that if d is 0.
+// SetDelay adds to the round trip of each connection to or from an address of the lab, or ends that if d is 0.
 func (b *Board) SetDelay(addr string, d time.Duration) { b.delay(addr).Store(int64(d)) }
 
 // SetRate lets an address of the lab take and give only so many bytes a second, or ends that if rate is 0.

@@ -109,19 +109,25 @@ func TestSlowConn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client, far := net.Pipe()
 		var delay atomic.Int64
-		server := &slowConn{Conn: far, slowPort: &slowPort{delay: &delay, rate: new(atomic.Int64)}}
+		eachWay := func() time.Duration { return time.Duration(delay.Load()) }
+		server := &slowConn{Conn: far, slowPort: &slowPort{inDelay: eachWay, outDelay: eachWay, rate: new(atomic.Int64)}}
 		defer server.Close()
 		exchange := func(request []byte, by, want time.Duration) {
 			t.Helper()
 			delay.Store(int64(by))
+			answered := make(chan time.Time)
 			go func() {
 				client.Write(request)
 				client.Read(make([]byte, 1))
+				answered <- time.Now()
 			}()
 			start, got := time.Now(), make([]byte, len(request))
 			_, err := io.ReadFull(choppy{server}, got)
 			if server.Write([]byte{0}); !bytes.Equal(got, request) || time.Since(start) != want {
 				t.Fatalf("took %v, want %v: %v", time.Since(start), want, err)
+			}
+			if took := (<-answered).Sub(start); took != 2*want {
+				t.Fatalf("the round trip took %v, want %v", took, 2*want)
 			}
 		}
 		exchange([]byte{tlsHandshake, 3, 1}, time.Second, 0)

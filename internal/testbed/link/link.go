@@ -9,7 +9,7 @@
 // Connections inside a site are passed on as they are. The proxy connects to nothing but the cluster's
 // own mutual-TLS ports.
 //
-// Slow processes are made here too, by a listener that each lab process wraps round its ports.
+// Slow processes are made here too, by a listener that each lab process wraps round its ports, and a wrapper of what it dials.
 package link
 
 import (

@@ -123,9 +123,40 @@ func TestAnOpenConnectionIsSlowedFromOutside(t *testing.T) {
 	outside := must(OpenBoard(r.boardFile))
 	outside.SetDelay(r.target.Addr, by)
 	outside.Close()
+	awaitEachWay(t, client, server, by/2, by/2)
+}
+
+// awaitEachWay demands the least time of each direction, and that a close loses nothing that is on its way.
+func awaitEachWay(t *testing.T, client, server net.Conn, there, back time.Duration) {
+	t.Helper()
 	start := time.Now()
-	if pass(t, client, server, []byte("after")); time.Since(start) < by {
-		t.Errorf("took %v", time.Since(start))
+	if pass(t, client, server, []byte("there")); time.Since(start) < there {
+		t.Errorf("the way there took %v", time.Since(start))
+	}
+	start = time.Now()
+	server.Write([]byte("back"))
+	server.Close()
+	client.SetReadDeadline(start.Add(time.Minute))
+	if got, err := io.ReadAll(client); string(got) != "back" || time.Since(start) < back {
+		t.Errorf("the way back took %v, and gave %q: %v", time.Since(start), got, err)
+	}
+}
+
+func TestWhatASlowProcessDialsAndWhatRaftSendsAreSlowedToo(t *testing.T) {
+	const by, dialer = 100 * time.Millisecond, "127.0.0.1:1"
+	r := newRig(t, topology.Meta, 0, 0)
+	r.port = r.Board.SlowablePeers(r.port)
+	r.Cluster().Dialed = func(conn net.Conn, to string) net.Conn { return r.Board.Dialed(conn, dialer, to) }
+	for _, c := range []struct {
+		slow        string
+		there, back time.Duration
+	}{{dialer, by / 2, by / 2}, {r.target.Addr, 0, by}} {
+		client, server := r.connect(t)
+		pass(t, client, server, []byte("hello"))
+		pass(t, client, server, []byte("finished"))
+		r.Board.SetDelay(c.slow, by)
+		awaitEachWay(t, client, server, c.there, c.back)
+		r.Board.EndFaults()
 	}
 }
 

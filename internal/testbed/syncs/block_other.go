@@ -4,4 +4,4 @@ package syncs
 
 import "errors"
 
-func block(Calls) error { return errors.ErrUnsupported }
+func intercept(func(bool)) error { return errors.ErrUnsupported }
