@@ -101,10 +101,12 @@ type Cluster struct {
 	DiskCacheBytes int64
 	DiskCacheDir   string // in which each gateway has a folder; if empty, it uses its own
 
-	Edition Edition                                // that it was parsed from, if any
-	Network Network                                // not in the file; nil is TCP
-	Meter   Meter                                  // nor this; nil counts nothing
-	Dialed  func(_ net.Conn, addr string) net.Conn // nor this, by which a lab slows a process's TCP connections; optional
+	Edition Edition // that it was parsed from, if any
+	Network Network // not in the file; nil is TCP
+	Meter   Meter   // nor this; nil counts nothing
+
+	// Dialed, which is optional and not in the file either, wraps each connection to another process, so that a lab can slow it.
+	Dialed func(_ net.Conn, addr string) net.Conn `json:"-"`
 
 	byName map[string]*Process
 	byID   map[NodeID]*Process
