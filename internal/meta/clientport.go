@@ -38,6 +38,7 @@ func serveClients(r *run, listener net.Listener, config *tls.Config, c callers) 
 	closing, refuse := context.WithCancel(ctx)
 	port := &clientPort{run: r, callers: c, closing: closing}
 	port.barrier = newBarrier(ctx, r.untilNewLeader(r.calls.timed(r.readIndex)), r.untilNewLeader(r.commitNothing))
+	port.barrier.join() // which shows r.calls how long a round usually takes
 	port.door = etcdport.Door{Latest: c.latest, Admit: port.admit}
 	server := v3rpc.Server(r.EtcdServer, config, port.call, etcdport.ServerOptions(
 		grpc.ChainStreamInterceptor(port.door.CheckStream, port.endWithPort, port.holdStream),

@@ -130,14 +130,15 @@ func (m *member) timePeers(_ context.Context, _, leader string) (tenure.Timing, 
 	return timing.(tenure.Timing), nil
 }
 
-// try times a peer's trials. One that fails counts with the time that it took, and one that is cut short only if it is the longest.
+// try times a peer's trials. One that fails counts with the time that it took, and so does one that is cut short,
+// unless it would be the quickest.
 func (m *member) try(peer string) (took []time.Duration) {
 	ctx, cancel := context.WithTimeout(context.Background(), trialSpan)
 	defer cancel()
 	for len(took) < trials && (took == nil || pace.Sleep(ctx, trialPause) == nil) {
 		began := time.Now()
 		_, _ = call[[]byte](ctx, m.caller, peer, "trial", trialSpan, struct{}{})
-		if t := time.Since(began); ctx.Err() == nil || took == nil || t > slices.Max(took) {
+		if t := time.Since(began); ctx.Err() == nil || took == nil || t > slices.Min(took) {
 			took = append(took, t)
 		}
 	}
