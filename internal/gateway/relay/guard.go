@@ -37,7 +37,7 @@ func guard(ctx context.Context, gone func() bool) (context.Context, context.Canc
 
 func (r *Relay) guardRead(ctx context.Context, node topology.NodeID, extraWait time.Duration) (context.Context, context.CancelFunc) {
 	began := time.Now()
-	return guard(ctx, func() bool { return r.nodeGone(ctx, node, began, extraWait) || r.lost(began) })
+	return guard(ctx, func() bool { return r.nodeGone(ctx, node, began, extraWait+r.lastResortWait(node)) || r.lost(began) })
 }
 
 func (r *Relay) lost(began time.Time) bool {
