@@ -238,3 +238,24 @@ func must[T any](v T, err error) T {
 	}
 	return v
 }
+
+// Each move breaks off the client's reads and watches.
+func TestAClientStaysInItsSiteWhileAllMembersAreLateInTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, members := laggingGroup(t, 5)
+		const rounds = 600
+		for round := range rounds {
+			for i := range members {
+				members[i].lag.Store(0)
+				if (round+i)%len(members) < 3 {
+					members[i].lag.Store(int64(300 * time.Millisecond))
+				}
+			}
+			go client.Put(t.Context(), &pb.PutRequest{})
+			time.Sleep(etcdport.ProbeEvery)
+		}
+		if n := members[0].puts.Load(); n < rounds*8/10 {
+			t.Errorf("only %d of %d writes went to the member in its site", n, rounds)
+		}
+	})
+}
