@@ -94,6 +94,7 @@ These twelve decisions shape the rest. In this order they take about two hours.
 | [late-by-real-calls](late-by-real-calls.md) | Real calls less their wait for a disk, and trials, find starved nodes, gateways and links. Access times find a site of slow disks. Lookups and reads are hedged. |
 | [saturated-processors](saturated-processors.md) | While most peers are late now and then, rates, blames and trials do not count, since acting on them adds to the load. |
 | [bounded-verdicts](bounded-verdicts.md) | At most a sixth of a site is slow, and a weak disk is emptied only after an hour. |
+| [deposing-a-late-leader](deposing-a-late-leader.md) | Followers whose commits are late time trials of every member, and elect a prompter one without the leader's help. |
 | [slow-peers](slow-peers.md) | One estimate of each peer's delay, from probes that need no disk, sends reads, writes and the log round late sites, gateways and ledgers. |
 | [recoding](recoding.md) | What was written on three sites during an outage is copied to four, one write at a time. |
 | [hot-keys](hot-keys.md) | A PUT that loses a race to another plain PUT counts as made just before it, if that was still wanted. So none needs a third try. |
@@ -678,6 +679,9 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [confirming-waits-for-silent-site](bug-confirming-waits-for-silent-site.md) | fixed | Reads of data without usable MACs stood still for 14 s when another site was cut off. |
 | [one-segment-stops-compaction](bug-one-segment-stops-compaction.md) | fixed | One file that could not be opened stopped a node's compaction. |
 | [writes-fail-until-a-fault-is-noticed](bug-writes-fail-until-a-fault-is-noticed.md) | fixed | Writes stopped for many seconds when one site's gateways lost their nodes. |
+| [late-etcd-leader-stays](bug-late-etcd-leader-stays.md) | fixed | A late etcd leader failed every site's writes, or stopped all repair. |
+| [late-commits-fail-reads](bug-late-commits-fail-reads.md) | fixed | Reads failed while only commits were late. |
+| [hung-healer-keeps-the-lead](bug-hung-healer-keeps-the-lead.md) | fixed | A leading healer whose disk hung kept the lead, and its site stopped freeing or repairing. |
 | [site-stalls-with-its-member](bug-site-stalls-with-its-member.md) | fixed | A site's writes stalled while its etcd member was not heard, or hung. |
 | [conditional-upload-is-refused](bug-conditional-upload-is-refused.md) | fixed | minio-go's conditional upload and the JavaScript SDK's presigned PUT were refused. |
 | [long-copy-never-ends](bug-long-copy-never-ends.md) | fixed | A long copy never ended for a client that gets no early 200. |
