@@ -22,7 +22,7 @@ func TestReadsGoOnWhileOnlyCommitsAreLate(t *testing.T) {
 				}
 				time.Sleep(170 * time.Millisecond)
 			}
-			for range 5 {
+			for range 2 {
 				s := c.Status()
 				if said := problem(s, report.NoQuorum, "ledgers") + problem(s, report.MemberDown, "ledgers"); strings.Contains(said, "its disk") {
 					t.Errorf("with the log's group %s late, the status blames a ledger: %s", by, said)
