@@ -29,13 +29,18 @@ type importCmd struct {
 	To       string `required:"" placeholder:"BUCKET" help:"The bucket here. It is made if need be, and gets versioning if the source has that."`
 	Region   string `default:"us-east-1" help:"The source's region, if it does not name that itself."`
 	Endpoint string `placeholder:"URL" help:"This cluster's S3 endpoint, if the gateways' own addresses or certificates will not do."`
+
+	// TakeSource is off because it undoes what clients did. Give it, with a prefix, for keys that a run has named. See journal/import.md.
+	TakeSource bool `help:"Also copy what clients have deleted here, and replace the tags and locks that they have set with the source's."`
+	// ReadTwice is off because it cannot find damage at the source. Give it for a store that fails every proof. See journal/import.md.
+	ReadTwice bool `help:"Read each object twice and compare, for a source whose ETags only look like MD5s."`
 	clusterFlags
 }
 
 func (*importCmd) Help() string {
 	return "The source's key is taken from REGROW_SOURCE_ACCESS_KEY and REGROW_SOURCE_SECRET_KEY, with REGROW_SOURCE_SESSION_TOKEN if it is " +
-		"temporary, and from nowhere else. The source is only read. The command can be stopped and run again, and replaces nothing that a " +
-		"client has written here.\n\n" + example("regrow import s3://imagery --from https://minio.example.org:9000 --to imagery")
+		"temporary, and from nowhere else. The source is only read. The command can be stopped and run again, and undoes nothing that a " +
+		"client has done here. If it exits with 0, every version, date, tag and lock of the source is here, or its key is named.\n\n" + example("regrow import s3://imagery --from https://minio.example.org:9000 --to imagery")
 }
 
 func (c *importCmd) job(getenv func(string) string) (*importer.Job, error) {
@@ -58,8 +63,9 @@ func (c *importCmd) job(getenv func(string) string) (*importer.Job, error) {
 	case !s3.ValidBucketName(to):
 		return nil, fmt.Errorf("--to: %q cannot name a bucket; use 3 to 63 of a-z, 0-9, '.' and '-'. Keys keep their whole names", to)
 	}
-	source := &importer.Source{URL: from, Bucket: bucket, Region: c.Region, Key: key}
-	return &importer.Job{Source: source, Prefix: prefix, Bucket: to}, checkEndpoint(c.Endpoint)
+	source := &importer.Source{URL: from, Bucket: bucket, Region: c.Region, Key: key, ReadTwice: c.ReadTwice}
+	unlisted := func(line string) { fmt.Fprintln(os.Stderr, line) }
+	return &importer.Job{Source: source, Prefix: prefix, Bucket: to, TakeSource: c.TakeSource, Unlisted: unlisted}, checkEndpoint(c.Endpoint)
 }
 
 func (c *importCmd) Run(ctx context.Context) error {
@@ -106,14 +112,8 @@ func showImport(ctx context.Context, j *importer.Job) {
 }
 
 func summarizeImport(w io.Writer, r importer.Report) {
-	for _, key := range r.NewerKeys {
-		fmt.Fprintf(w, "newer here  %q\n", key)
-	}
-	for _, key := range r.GoneKeys {
-		fmt.Fprintf(w, "gone there  %q\n", key)
-	}
-	for _, p := range r.Failures {
-		fmt.Fprintf(w, "failed      %q: %s\n", p.Key, p.Error)
+	for _, line := range r.Lines() {
+		fmt.Fprintln(w, line)
 	}
 	row(w, "copied", fmt.Sprintf("%s of %s in all, and %s", units.Plural(r.Versions, "version"), units.Bytes(r.Bytes), units.Plural(r.Markers, "delete marker")))
 	row(w, "here already", units.Plural(r.Unchanged, "key"))
@@ -124,9 +124,11 @@ func summarizeImport(w io.Writer, r importer.Report) {
 		note  string
 	}{
 		{"read twice", r.ReadTwice, "version", "the source's ETag could not prove them, and theirs differ from it"},
-		{"newer here", r.NewerHere, "key", "left as a client has written them, without the source's versions"},
-		{"gone from the source", r.Gone, "key", "imported earlier, and not deleted here"},
-		{"failed", r.Failed, "key", "the rest of their versions was not tried"},
+		{"amended", r.Amended, "version", "given the tags and locks that the source has set since"},
+		{"newer here", r.NewerHere, "key", "left as a client has changed or deleted them"},
+		{"gone from the source", r.Gone, "key", "they, or a version or a hold, were imported earlier and are kept"},
+		{"other date", r.Redated, "key", "a version shows another date than the source's, so that no key's date goes back"},
+		{"failed", r.Failed, "key", "some of their versions, tags or locks are not here"},
 	} {
 		if line.count > 0 {
 			row(w, line.name, fmt.Sprintf("%s (%s)", units.Plural(line.count, line.thing), line.note))

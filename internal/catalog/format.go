@@ -56,6 +56,8 @@ type objectRecord struct {
 	SecondShared bool `cbor:"22,keyasint,omitempty"` // from format 3 on
 	Tags         Tags `cbor:"30,keyasint,omitempty"` // likewise
 	Lock         Lock `cbor:"31,keyasint,omitzero"`  // likewise
+
+	AsImported Digests `cbor:"32,keyasint,omitzero"` // 0.3.0 drops it, which only makes an import name the version
 	identity
 }
 
@@ -90,7 +92,7 @@ func encodeObject(o *Object) string {
 	r := objectRecord{
 		Size: o.Size, MD5: o.MD5, CRC: o.CRC, Modified: o.Modified.UnixMilli(),
 		Headers: o.Headers, Checksum: o.Checksum, Upload: o.Upload, Trace: o.Trace, SecondShared: o.secondShared,
-		Tags: o.Tags, Lock: o.Lock,
+		Tags: o.Tags, Lock: o.Lock, AsImported: o.AsImported,
 	}
 	if !o.otherUntil.IsZero() {
 		r.OtherUntil = o.otherUntil.UnixMilli()
@@ -129,6 +131,7 @@ func decodeObject(key string, kv *keyValue) (*Object, error) {
 		Key: key, Size: r.Size, MD5: r.MD5, CRC: r.CRC, Modified: fromMillis(r.Modified), Headers: r.Headers,
 		Checksum: r.Checksum, Upload: r.Upload, Trace: r.Trace, Revision: kv.ModRevision,
 		VersionID: r.Version, DeleteMarker: r.Marker, rank: r.Rank, secondShared: r.SecondShared, Tags: r.Tags, Lock: r.Lock,
+		AsImported: r.AsImported,
 	}
 	if r.OtherUntil != 0 {
 		o.otherUntil = fromMillis(r.OtherUntil)

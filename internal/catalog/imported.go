@@ -2,12 +2,9 @@ package catalog
 
 import (
 	"cmp"
-	"context"
-	"encoding/binary"
 	"fmt"
+	"strings"
 	"time"
-
-	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
 // Imported says which version of another store a version is the copy of. It is zero for what a client has written, and
@@ -26,20 +23,32 @@ type Imported struct {
 type Import struct {
 	Imported
 	After uint64 // the Mark of the key's newest version or delete marker; zero if it must have none
+	// Overrides lets it undo a delete, or a change of tags or of a lock.
+	Overrides bool
 }
 
 // ImportHeader carries an Import to a gateway. It begins with x-amz, so that one which does not know it refuses the change.
 const ImportHeader = "X-Amz-Regrow-Import"
 
-const importFormat = "%d %x %x %x"
+const (
+	importFormat   = "%d %x %x %x"
+	importOverride = " overrides" // which 0.3.0 reads past
+)
 
-func (i Import) String() string { return fmt.Sprintf(importFormat, i.Date, i.Mark, i.Source, i.After) }
+func (i Import) String() string {
+	text := fmt.Sprintf(importFormat, i.Date, i.Mark, i.Source, i.After)
+	if i.Overrides {
+		text += importOverride
+	}
+	return text
+}
 
 // ParseImport undoes String.
 func ParseImport(text string) (i Import, _ error) {
 	if _, err := fmt.Sscanf(text, importFormat, &i.Date, &i.Mark, &i.Source, &i.After); err != nil || i.Mark == 0 {
 		return Import{}, fmt.Errorf("%w: %s is malformed", ErrInvalid, ImportHeader)
 	}
+	i.Overrides = strings.HasSuffix(text, importOverride)
 	return i, nil
 }
 
@@ -63,44 +72,13 @@ func (s *replacement) checkImport(h head) error {
 	return err
 }
 
-// lastDeleted gives a date that no deleted version of the key was after, and the conditions under which that stays so. It is zero
-// if the marks prove that the key has not been deleted in its bucket's life. See marks.go.
-func (s *replacement) lastDeleted(ctx context.Context, b bucketRecord, revision int64) (date int64, while []clientv3.Cmp, _ error) {
-	const marksSince, exactSince, cell, own, crowded = 0, 1, 2, 3, 4
-	rows := []span{
-		marksSince: one(marksSinceKey), exactSince: one(exactSinceKey),
-		cell: one(cellOf(s.bucket, s.key)), own: one(markOf(s.bucket, s.key)), crowded: one(crowdedCellOf(s.bucket, s.key)),
-	}
-	seen, err := s.c.groupOf(s.bucket, s.key).readSince(ctx, revision, rows...)
-	if err != nil {
-		return 0, nil, err
-	}
-	dateOf := func(row int) int64 {
-		switch kv := seen.first(row); {
-		case kv == nil:
-			return 0
-		case len(kv.Value) < 8: // 0.1.1 wrote no dates
-			return s.c.now().UnixMilli()
-		default:
-			return int64(binary.BigEndian.Uint64(kv.Value) >> 16)
-		}
-	}
-	same := func(row int) clientv3.Cmp { return unchanged(rows[row].from, seen.first(row)) }
-	date, while = dateOf(cell), []clientv3.Cmp{same(cell)}
-	if seen.first(exactSince) != nil {
-		date, while = min(date, max(dateOf(exactSince), dateOf(own), dateOf(crowded))), []clientv3.Cmp{same(own), same(crowded)}
-	}
-	if date = max(date, dateOf(marksSince)); date < b.Created-clocksDiffer.Milliseconds() {
-		date = 0
-	}
-	return date, while, nil
-}
-
-// dateImport moves a copy's date on if its key may have shown a later one. before is nil if the key has nothing.
-func (s *replacement) dateImport(o, before *Object) {
+// stampImport records a copy's Digests, and moves its date on if its key may have shown a later one.
+// before is nil if the key has nothing.
+func (s *replacement) stampImport(o, before *Object) {
 	if s.cond.Import == (Import{}) {
 		return
 	}
+	o.AsImported = DigestsOf(o.Tags, o.Lock)
 	shown := s.deleted
 	if before != nil {
 		shown = before.Date().UnixMilli()

@@ -37,6 +37,7 @@ const (
 	lifecycleSpace  = "L"
 	laterLockSpace  = "K"
 	lockExpirySpace = "X"
+	removalSpace    = "D"
 
 	groupSpace   = "N" // what a group records of itself, and of no one bucket or object
 	secondSpace  = groupSpace + "second"

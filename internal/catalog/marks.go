@@ -74,7 +74,13 @@ func markedSince(cell *keyValue, t time.Time) bool {
 
 // Refuse records that a write, which may have been stored in full, will never be committed.
 func (c *Catalog) Refuse(ctx context.Context, l stripe.Label) error {
-	return c.groupOf(l.Bucket, l.Key).writeAll(ctx, []clientv3.Op{c.markRefused(l.Bucket, l.Key)})
+	g := c.groupOf(l.Bucket, l.Key)
+	if m, _ := ParseMeta(l.Meta); m.Imported.Mark != 0 {
+		if seen, err := g.read(ctx, local, markReads(l.Bucket, l.Key)...); err == nil {
+			return g.writeAll(ctx, c.markImportRefused(l.Bucket, l.Key, l.Life, keyMarks{seen}))
+		}
+	}
+	return g.writeAll(ctx, []clientv3.Op{c.markRefused(l.Bucket, l.Key)})
 }
 
 // unmarked gives the conditions under which the marks go on proving that no client was told that a found object is gone,

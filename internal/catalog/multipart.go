@@ -227,15 +227,23 @@ func (c *Catalog) Abort(ctx context.Context, u *Upload) error { return c.apply(c
 
 func (c *Catalog) abortion(u *Upload) change {
 	g := c.groupOf(u.Bucket, u.Key)
+	reads, imported := []span{one(u.key()), one(u.round())}, u.Headers.Imported.Mark != 0
+	if imported {
+		reads = append(reads, markReads(u.Bucket, u.Key)...)
+	}
 	return change{
-		group: g, reads: []span{one(u.key()), one(u.round())},
+		group: g, reads: reads,
 		decide: func(_ context.Context, _ bucketRecord, seen snapshot) (txn, error) {
 			if seen.first(0) == nil {
 				return txn{}, ErrNoSuchUpload
 			}
+			marks := []clientv3.Op{c.markRefused(u.Bucket, u.Key)}
+			if imported {
+				marks = c.markImportRefused(u.Bucket, u.Key, u.Life, keyMarks{seen.from(2)})
+			}
 			return c.aheadOfParts(txn{
 				when: []clientv3.Cmp{unchanged(u.key(), seen.first(0))},
-				then: append(c.log(g, logRecord{Upload: u.ID}), clientv3.OpDelete(u.key()), c.markRefused(u.Bucket, u.Key)),
+				then: append(append(c.log(g, logRecord{Upload: u.ID}), clientv3.OpDelete(u.key())), marks...),
 			}, u, seen.revision, seen.first(1)), nil
 		},
 	}

@@ -52,7 +52,8 @@ func (c *Catalog) prune(ctx context.Context, pages int) error {
 		trimLog := func(ctx context.Context, now time.Time) (bool, error) {
 			return g.trimLog(ctx, now.Add(-c.reclaimAfter))
 		}
-		for _, prune := range []func(context.Context, time.Time) (bool, error){trimLog, g.raiseFloor, g.forgetLaterLocks} {
+		forgetRemovals := func(ctx context.Context, _ time.Time) (bool, error) { return c.forgetRemovals(ctx, g) }
+		for _, prune := range []func(context.Context, time.Time) (bool, error){trimLog, g.raiseFloor, g.forgetLaterLocks, forgetRemovals} {
 			for page, more := 0, true; more; page++ {
 				if page == pages {
 					unfinished.Store(true)

@@ -67,6 +67,8 @@ type Object struct {
 	Upload   string     // the multipart upload that made it, if any
 	Parts    []PartSize // that upload's chosen parts, in order
 	Revision int64      // on reads: that of its record. One change may write two versions, so see SameRecord
+	// AsImported is zero unless Headers.Imported is set.
+	AsImported Digests
 
 	// VersionID never changes. It is NullVersion or empty for an object that was written while versioning was not enabled.
 	// Commits, lookups and ListVersions leave it empty only in a bucket that is Unversioned.

@@ -36,7 +36,7 @@ var ownHeaders = map[string][]string{
 	"tagging": beginVersions, "object-lock-mode": beginVersions, "object-lock-retain-until-date": beginVersions,
 	"object-lock-legal-hold": beginVersions, "tagging-directive": {"CopyObject"}, "bucket-object-lock-enabled": {"CreateBucket"},
 	"server-side-encryption":                 beginVersions,
-	"regrow-import":                          {"PutObject", "CreateMultipartUpload", "CompleteMultipartUpload", "DeleteObject"},
+	"regrow-import":                          {"PutObject", "CreateMultipartUpload", "CompleteMultipartUpload", "DeleteObject", "PutObjectTagging", "PutObjectRetention", "PutObjectLegalHold"},
 	"transition-default-minimum-object-size": {"PutBucketLifecycleConfiguration"},
 }
 

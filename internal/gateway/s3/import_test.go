@@ -43,6 +43,10 @@ func TestAnImportGoesOnlyOnTopOfItsLastStep(t *testing.T) {
 		if got := f.send(f.sign(f.request("PUT", "/other", nil, catalog.ImportHeader, step), writer, time.Now())); got.StatusCode != 403 {
 			t.Errorf("another key than the first has backdated an object: %s", got.Status)
 		}
+		tags := f.request("PUT", "/k?tagging", []byte("<Tagging><TagSet/></Tagging>"), catalog.ImportHeader, step)
+		if got := f.send(f.sign(tags, writer, time.Now())); got.StatusCode != 403 {
+			t.Errorf("another key than the first has amended as an import: %s", got.Status)
+		}
 	}
 }
 
@@ -83,6 +87,7 @@ func TestAnImportedDateGivesNoFalse304(t *testing.T) {
 	f.want(200, "PUT", "/k", []byte("a client's"))
 	cached := f.want(200, "HEAD", "/k", nil).Header.Get("Last-Modified")
 	f.want(204, "DELETE", "/k", nil)
-	f.imports(200, "PUT", "/k", 1, 0)
+	step := catalog.Import{Imported: catalog.Imported{Date: longAgo.UnixMilli(), Mark: 1}, Overrides: true}
+	f.want(200, "PUT", "/k", nil, catalog.ImportHeader, step.String())
 	f.want(200, "GET", "/k", nil, "If-Modified-Since", cached)
 }

@@ -138,6 +138,11 @@ func (s *server) amend(r *request, bytes int, change func(catalog.Name) (*catalo
 	if err := s.rationBytes(r, len(r.key)+bytes); err != nil {
 		return err
 	}
+	step, err := r.importStep()
+	if err != nil {
+		return err
+	}
+	r.commit = catalog.AsImport(r.commit, step)
 	o, err := change(r.named().inCatalog())
 	if err != nil {
 		return r.missing(err)

@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	s3SilenceLimit = time.Minute // a long copy begins its answer after a second
+	s3SilenceLimit = time.Minute // a long copy sends a byte each second
 	s3CallLimit    = time.Hour
 )
 
@@ -94,13 +94,33 @@ func (s *S3) transport(url string, g *topology.Process) *http.Transport {
 	roots.AppendCertsFromPEM(own)
 	t := &http.Transport{
 		TLSClientConfig: &tls.Config{RootCAs: roots}, MaxIdleConnsPerHost: 64,
-		TLSHandshakeTimeout: s3SilenceLimit, ResponseHeaderTimeout: s3SilenceLimit, IdleConnTimeout: s3SilenceLimit,
-	}
-	if s.endpoint == "" {
-		t.DialContext = func(ctx context.Context, _, _ string) (net.Conn, error) {
-			return route.Dial(ctx, s.cluster.Cluster(), g.Site, &topology.Process{Site: g.Site, Addr: g.S3Addr})
-		}
+		DialContext: func(ctx context.Context, network, addr string) (conn net.Conn, err error) {
+			if s.endpoint == "" {
+				conn, err = route.Dial(ctx, s.cluster.Cluster(), g.Site, &topology.Process{Site: g.Site, Addr: g.S3Addr})
+			} else {
+				conn, err = (&net.Dialer{Timeout: s3SilenceLimit}).DialContext(ctx, network, addr)
+			}
+			if err != nil {
+				return nil, err
+			}
+			return watchedConn{conn}, nil
+		},
+		IdleConnTimeout: s3SilenceLimit / 2,
 	}
 	s.transports[url] = t
 	return t
+}
+
+// watchedConn fails once no byte has moved either way for s3SilenceLimit, wherever in a call its gateway has frozen. The two ways share
+// the deadline, since the transport waits for the answer all through a long upload.
+type watchedConn struct{ net.Conn }
+
+func (c watchedConn) Read(p []byte) (int, error) {
+	_ = c.SetDeadline(time.Now().Add(s3SilenceLimit)) // which fails only if the read does
+	return c.Conn.Read(p)
+}
+
+func (c watchedConn) Write(p []byte) (int, error) {
+	_ = c.SetDeadline(time.Now().Add(s3SilenceLimit))
+	return c.Conn.Write(p)
 }

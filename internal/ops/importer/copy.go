@@ -22,6 +22,7 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/rpc/failover"
 )
@@ -47,9 +48,10 @@ const (
 	checksumStart = "X-Amz-Checksum-"
 )
 
-var (
-	errSpoilt   = errors.New("its bytes do not have the MD5 or the checksum that the source states, so it is damaged there or on the way")
-	errOvertook = errors.New("it changed here meanwhile")
+const (
+	errSpoilt keyError = "its bytes do not have the MD5 or the checksum that the source states, so it is damaged there or on the way; " +
+		"if the source's ETags are no MD5s, run with --read-twice"
+	errOvertook keyError = "it changed here meanwhile"
 )
 
 // transfer is the copy of one version.
@@ -61,7 +63,7 @@ type transfer struct {
 
 // run says whether the source's ETag has proved the bytes.
 func (t transfer) run(ctx context.Context) (byETag bool, err error) {
-	if t.isMarker() {
+	if t.isMarker {
 		return true, t.call(ctx, func(client *s3.Client) error {
 			_, err := client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &t.Bucket, Key: &t.Key}, t.withStep)
 			return err
@@ -85,21 +87,21 @@ func parseETag(etag string) (sum []byte, parts int) {
 	return sum, parts
 }
 
-// hidesMD5 knows the kinds of encryption under which an ETag only looks like an MD5.
-func hidesMD5(h http.Header) bool {
-	return strings.HasPrefix(h.Get("X-Amz-Server-Side-Encryption"), "aws:kms")
+// hidesMD5 says that the ETag only looks like an MD5, as under KMS.
+func (v version) hidesMD5(h http.Header) bool {
+	return v.noMD5 || strings.HasPrefix(h.Get("X-Amz-Server-Side-Encryption"), "aws:kms")
 }
 
 func (t transfer) whole(ctx context.Context, sum []byte) (byETag bool, _ error) {
 	byETag = sum != nil
 	err := t.send(ctx, span{0, t.Size}, func(client *s3.Client, from http.Header, body io.Reader) (err error) {
-		if sum == nil || byETag && hidesMD5(from) {
+		if sum == nil || byETag && t.hidesMD5(from) {
 			byETag = false
 			if sum, err = t.sumOf(ctx, span{0, t.Size}); err != nil {
 				return err
 			}
 		}
-		kept, err := t.Source.properties(ctx, t.version, from)
+		kept, err := t.Source.headersFor(ctx, t.version, from)
 		if err != nil {
 			return err
 		}
@@ -116,7 +118,7 @@ func (t transfer) whole(ctx context.Context, sum []byte) (byETag bool, _ error) 
 
 // inParts cuts the copy where the original was cut, on which its ETag depends.
 func (t transfer) inParts(ctx context.Context, sum []byte, count int) (byETag bool, _ error) {
-	described, err := t.Source.head(ctx, t.version, 0)
+	described, err := t.Source.head(ctx, t.version)
 	if err != nil {
 		return false, err
 	}
@@ -124,11 +126,11 @@ func (t transfer) inParts(ctx context.Context, sum []byte, count int) (byETag bo
 	if err != nil {
 		return false, err
 	}
-	byETag = spans != nil && !hidesMD5(described.Header)
+	byETag = spans != nil && !t.hidesMD5(described)
 	if spans == nil {
 		spans = evenParts(t.Size)
 	}
-	upload, err := t.begin(ctx, described.Header)
+	upload, err := t.begin(ctx, described)
 	if err != nil {
 		return false, err
 	}
@@ -165,13 +167,8 @@ func (t transfer) sourceParts(ctx context.Context, count int) ([]span, error) {
 	heads, asking := errgroup.WithContext(ctx)
 	heads.SetLimit(headsAtOnce)
 	for i := range spans {
-		heads.Go(func() error {
-			part, err := t.Source.head(asking, t.version, i+1)
-			if err == nil {
-				spans[i].length = part.ContentLength
-			} else if slices.ContainsFunc([]int{400, 416, 501}, func(status int) bool { return hasStatus(err, status) }) {
-				return nil
-			}
+		heads.Go(func() (err error) {
+			spans[i].length, err = t.Source.partLength(asking, t.version, i+1)
 			return err
 		})
 	}
@@ -200,7 +197,7 @@ func evenParts(size int64) (spans []span) {
 }
 
 func (t transfer) begin(ctx context.Context, from http.Header) (upload *string, _ error) {
-	kept, err := t.Source.properties(ctx, t.version, from)
+	kept, err := t.Source.headersFor(ctx, t.version, from)
 	if err != nil {
 		return nil, err
 	}
@@ -253,21 +250,21 @@ func (t transfer) abort(ctx context.Context, upload *string) {
 	})
 }
 
-func (t transfer) open(ctx context.Context, sp span) (*http.Response, error) {
+func (t transfer) open(ctx context.Context, sp span) (http.Header, io.ReadCloser, error) {
 	if sp.length == 0 && t.Size > 0 { // a last part, which no range can name
-		return &http.Response{Body: http.NoBody}, nil
+		return nil, http.NoBody, nil
 	}
 	return t.Source.get(ctx, t.version, sp)
 }
 
 func (t transfer) sumOf(ctx context.Context, sp span) ([]byte, error) {
-	answer, err := t.open(ctx, sp)
+	_, body, err := t.open(ctx, sp)
 	if err != nil {
 		return nil, err
 	}
-	defer answer.Body.Close()
+	defer body.Close()
 	sum := md5.New()
-	if _, err := io.Copy(sum, answer.Body); err != nil {
+	if _, err := io.Copy(sum, body); err != nil {
 		return nil, err
 	}
 	return sum.Sum(nil), nil
@@ -283,12 +280,12 @@ func (t transfer) send(ctx context.Context, sp span, put func(*s3.Client, http.H
 		defer t.seats.Release(seat)
 	}
 	err := t.call(ctx, func(client *s3.Client) error {
-		answer, err := t.open(ctx, sp)
+		from, body, err := t.open(ctx, sp)
 		if err != nil {
 			return err
 		}
-		defer answer.Body.Close()
-		return put(client, answer.Header, answer.Body)
+		defer body.Close()
+		return put(client, from, body)
 	})
 	if err == nil {
 		t.sent.Add(sp.length)
@@ -298,12 +295,12 @@ func (t transfer) send(ctx context.Context, sp span, put func(*s3.Client, http.H
 
 // call tries one gateway after another, and after a pause all again, unless one refuses.
 func (j *Job) call(ctx context.Context, try func(*s3.Client) error) error {
-	var lasting bool
-	return retry(ctx, func(error) bool { return !lasting }, func() error {
-		return j.Gateways(ctx, func(client *s3.Client) error {
+	for tried := 1; ; tried++ {
+		var lasting bool
+		err := j.Gateways(ctx, func(client *s3.Client) error {
 			err := try(client)
 			if failure, ok := errors.AsType[*sourceError](err); ok {
-				lasting = !failure.passes()
+				lasting = !failure.brokenOff
 				return failover.Final(failure)
 			} else if refusal := refusalIn(err); refusal != nil {
 				lasting = true
@@ -311,7 +308,10 @@ func (j *Job) call(ctx context.Context, try func(*s3.Client) error) error {
 			}
 			return err
 		})
-	})
+		if err == nil || lasting || tried == tries || pace.Sleep(ctx, pauseAfter(tried)) != nil {
+			return err
+		}
+	}
 }
 
 // refusalIn is nil unless another try would fail too.
@@ -328,7 +328,11 @@ func refusalIn(err error) error {
 	case answer.HTTPStatusCode() == http.StatusBadGateway || answer.HTTPStatusCode() == http.StatusServiceUnavailable || answer.HTTPStatusCode() == http.StatusGatewayTimeout:
 		return nil // from a load balancer
 	}
-	return fmt.Errorf("the archive answered %s: %s", told.ErrorCode(), told.ErrorMessage())
+	refusal := fmt.Sprintf("the archive answered %s: %s", told.ErrorCode(), told.ErrorMessage())
+	if answer.HTTPStatusCode() == http.StatusBadRequest { // as for too long a name
+		return keyError(refusal)
+	}
+	return errors.New(refusal)
 }
 
 // checksumOf gives the header of a version's checksum, if it has one.

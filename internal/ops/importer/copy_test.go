@@ -7,14 +7,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -32,14 +30,13 @@ func (s server) RoundTrip(r *http.Request) (*http.Response, error) {
 // rounds copies some objects to a gateway that takes a second for any part, and gives the seconds. No bytes are sent.
 func rounds(t *testing.T, objects, parts int, partBytes int64) int {
 	sum, size := md5.Sum(nil), int64(parts)*partBytes
-	source := &Source{URL: &url.URL{Scheme: "test", Host: "source"}, transport: new(http.Transport), signer: v4.NewSigner()}
-	source.transport.RegisterProtocol("test", server(func(r *http.Request, answer *http.Response) string {
+	source := sourceOf(func(r *http.Request, answer *http.Response) string {
 		answer.Header.Set("Content-Range", fmt.Sprintf("%s/%d", strings.Replace(r.Header.Get("Range"), "=", " ", 1), size))
 		if r.Method == http.MethodHead {
-			answer.ContentLength = partBytes
+			answer.Header.Set("Content-Length", fmt.Sprint(partBytes))
 		}
 		return "<Tagging/>"
-	}))
+	})
 	gateway := s3.New(s3.Options{Region: "r", Credentials: aws.AnonymousCredentials{}, BaseEndpoint: new("http://gateway"), UsePathStyle: true,
 		HTTPClient: &http.Client{Transport: server(func(r *http.Request, answer *http.Response) string {
 			if r.Method == http.MethodPut {

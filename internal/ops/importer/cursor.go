@@ -2,78 +2,77 @@ package importer
 
 import (
 	"context"
+	"slices"
 
 	"github.com/regrow-archive/regrow/internal/catalog"
 )
 
-// cursor lists the archive's bucket in step with the source's, so that a key which is here already costs no call of its own.
+// cursor lists the archive's bucket in step with the source's, so that a key which is here already costs the archive no call of its own.
 // What it gives may be old, but each change is judged again as it commits.
 type cursor struct {
-	catalog        *catalog.Catalog
-	bucket, prefix string
-	passed         func(*catalog.Object) // is told of each key that was not sought
+	catalog *catalog.Catalog
+	bucket  string
+	query   catalog.Query         // of the next page
+	passed  func(*catalog.Object) // is told the newest version of each key that was not sought
 
-	page   []*catalog.Object // each key's newest version or delete marker
-	listed string            // up to this key
+	listed []*catalog.Object
 	ended  bool
 	sought string
 }
 
-// seek gives a key's newest version or delete marker, or nil.
-func (c *cursor) seek(ctx context.Context, key string) (*catalog.Object, error) {
+// seek gives a key's versions and delete markers, newest first.
+func (c *cursor) seek(ctx context.Context, key string) ([]*catalog.Object, error) {
 	if key <= c.sought {
-		return newestOf(ctx, c.catalog, c.bucket, key)
+		return versionsOf(ctx, c.catalog, c.bucket, key)
 	}
 	c.sought = key
 	for {
-		o, err := c.peek(ctx)
-		if o == nil || o.Key > key {
+		versions, err := c.peek(ctx)
+		if len(versions) == 0 || versions[0].Key > key {
 			return nil, err
 		}
-		c.page = c.page[1:]
-		if o.Key == key {
-			return o, nil
+		c.listed = c.listed[len(versions):]
+		if versions[0].Key == key {
+			return versions, nil
 		}
-		c.passed(o)
+		c.passed(versions[0])
 	}
 }
 
 // finish passes the remaining keys.
 func (c *cursor) finish(ctx context.Context) error {
 	for {
-		o, err := c.peek(ctx)
-		if o == nil {
+		versions, err := c.peek(ctx)
+		if len(versions) == 0 {
 			return err
 		}
-		c.page = c.page[1:]
-		c.passed(o)
+		c.listed = c.listed[len(versions):]
+		c.passed(versions[0])
 	}
 }
 
-// peek is nil at the end.
-func (c *cursor) peek(ctx context.Context) (*catalog.Object, error) {
-	for len(c.page) == 0 && !c.ended {
-		page, err := c.catalog.ListVersions(ctx, c.bucket, catalog.Query{Prefix: c.prefix, After: c.listed, Limit: perPage})
+// peek gives all versions of the next key, or none at the end.
+func (c *cursor) peek(ctx context.Context) ([]*catalog.Object, error) {
+	for {
+		if n := slices.IndexFunc(c.listed, func(o *catalog.Object) bool { return o.Key != c.listed[0].Key }); n >= 0 {
+			return c.listed[:n:n], nil
+		} else if c.ended {
+			return c.listed, nil
+		}
+		page, err := c.catalog.ListVersions(ctx, c.bucket, c.query)
 		if err != nil {
 			return nil, err
 		}
-		for _, o := range page.Entries {
-			if o.Latest {
-				c.page = append(c.page, o)
-			}
-		}
-		c.listed, c.ended = page.Next, !page.Truncated
+		c.listed, c.ended = append(c.listed, page.Entries...), !page.Truncated
+		c.query.After, c.query.AfterVersion, c.query.Limit = page.Next, page.NextVersion, min(8*c.query.Limit, perPage)
 	}
-	if len(c.page) == 0 {
-		return nil, nil
-	}
-	return c.page[0], nil
 }
 
-func newestOf(ctx context.Context, c *catalog.Catalog, bucket, key string) (*catalog.Object, error) {
-	page, err := c.ListVersions(ctx, bucket, catalog.Query{Prefix: key, Limit: 1})
-	if err != nil || len(page.Entries) == 0 || page.Entries[0].Key != key {
+// versionsOf begins with a short page, since the key may also be the prefix of many others.
+func versionsOf(ctx context.Context, c *catalog.Catalog, bucket, key string) ([]*catalog.Object, error) {
+	versions, err := (&cursor{catalog: c, bucket: bucket, query: catalog.Query{Prefix: key, Limit: 8}}).peek(ctx)
+	if len(versions) == 0 || versions[0].Key != key {
 		return nil, err
 	}
-	return page.Entries[0], nil
+	return versions, nil
 }

@@ -3,75 +3,127 @@ package importer
 import (
 	"cmp"
 	"context"
-	"encoding/xml"
 	"errors"
 	"fmt"
 	"net/url"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 )
 
 // version is an object, one of its versions or a delete marker, as the source lists it.
 type version struct {
-	XMLName      xml.Name
 	Key          string
 	VersionId    string // empty in a bucket that has never had versioning
 	IsLatest     bool
 	LastModified time.Time
 	ETag         string // without quotes
 	Size         int64
+	isMarker     bool
+	noMD5        bool // whatever its ETag looks like
 }
 
-func (v version) isMarker() bool { return v.XMLName.Local == "DeleteMarker" }
+// place is where a listing goes on.
+type place struct{ key, version string }
 
-// sourcePage serves for ListObjects, which every server has, and for ListObjectVersions.
+// sourcePage is one of ListObjects, which every server has, or of ListObjectVersions.
 type sourcePage struct {
-	XMLName                                        xml.Name
-	IsTruncated                                    bool
-	EncodingType                                   string
-	NextMarker, NextKeyMarker, NextVersionIdMarker string
-	Entries                                        []version `xml:",any"` // and the page's other elements
+	entries   []version // in the source's order
+	truncated bool
+	next      place
 }
 
-// decode leaves only the entries, with their keys as they are.
-func (p *sourcePage) decode() (err error) {
-	if p.XMLName.Local != "ListBucketResult" && p.XMLName.Local != "ListVersionsResult" {
-		return fmt.Errorf("the source answered a listing with <%s>", p.XMLName.Local)
+func (s *Source) listObjects(ctx context.Context, prefix string, from place) (page sourcePage, _ error) {
+	in := &s3.ListObjectsInput{Bucket: &s.Bucket, Prefix: &prefix, EncodingType: types.EncodingTypeUrl, Marker: orNil(from.key)}
+	out, err := s.client.ListObjects(ctx, in, expect("ListBucketResult", nil))
+	if err != nil {
+		return page, fromSource(err)
 	}
-	p.Entries = slices.DeleteFunc(p.Entries, func(v version) bool {
-		return !slices.Contains([]string{"Contents", "Version", "DeleteMarker"}, v.XMLName.Local)
-	})
-	names := []*string{&p.NextMarker, &p.NextKeyMarker}
-	for i := range p.Entries {
-		p.Entries[i].ETag, names = strings.Trim(p.Entries[i].ETag, `"`), append(names, &p.Entries[i].Key)
+	page = sourcePage{truncated: aws.ToBool(out.IsTruncated), next: place{key: aws.ToString(out.NextMarker)}}
+	for _, o := range out.Contents {
+		page.entries = append(page.entries, version{Key: aws.ToString(o.Key), LastModified: aws.ToTime(o.LastModified), ETag: bareETag(o.ETag), Size: aws.ToInt64(o.Size)})
 	}
-	for _, name := range names {
-		if p.EncodingType == "url" && err == nil {
-			*name, err = url.QueryUnescape(*name)
+	err = page.decode(out.EncodingType)
+	if n := len(page.entries); n > 0 { // which S3 allows, and no server can encode wrongly
+		page.next.key = page.entries[n-1].Key
+	}
+	return page, err
+}
+
+func (s *Source) listVersions(ctx context.Context, prefix string, from place) (page sourcePage, _ error) {
+	in := &s3.ListObjectVersionsInput{
+		Bucket: &s.Bucket, Prefix: &prefix, EncodingType: types.EncodingTypeUrl, KeyMarker: orNil(from.key), VersionIdMarker: orNil(from.version),
+	}
+	var order []element // the SDK parts versions from delete markers, and dates in whole seconds could not put them together again
+	out, err := s.client.ListObjectVersions(ctx, in, expect("ListVersionsResult", &order))
+	if err != nil {
+		return page, fromSource(err)
+	}
+	page = sourcePage{truncated: aws.ToBool(out.IsTruncated), next: place{aws.ToString(out.NextKeyMarker), aws.ToString(out.NextVersionIdMarker)}}
+	for _, e := range order {
+		var v types.ObjectVersion
+		isMarker := e.XMLName.Local == "DeleteMarker"
+		switch {
+		case isMarker && len(out.DeleteMarkers) > 0:
+			m := out.DeleteMarkers[0]
+			v, out.DeleteMarkers = types.ObjectVersion{Key: m.Key, VersionId: m.VersionId, IsLatest: m.IsLatest, LastModified: m.LastModified}, out.DeleteMarkers[1:]
+		case e.XMLName.Local == "Version" && len(out.Versions) > 0:
+			v, out.Versions = out.Versions[0], out.Versions[1:]
+		default:
+			continue
 		}
+		page.entries = append(page.entries, version{
+			Key: aws.ToString(v.Key), VersionId: aws.ToString(v.VersionId), IsLatest: aws.ToBool(v.IsLatest),
+			LastModified: aws.ToTime(v.LastModified), ETag: bareETag(v.ETag), Size: aws.ToInt64(v.Size), isMarker: isMarker,
+		})
 	}
-	if n := len(p.Entries); n > 0 {
-		p.NextMarker = cmp.Or(p.NextMarker, p.Entries[n-1].Key)
+	return page, page.decode(out.EncodingType)
+}
+
+func orNil(text string) *string {
+	if text == "" {
+		return nil
 	}
-	return err
+	return &text
+}
+
+// decode leaves the keys as they are at the source. Older releases of Ceph encode those of the entries, and not the next marker.
+// So a marker that is the page's greatest key already is left alone.
+func (p *sourcePage) decode(encoding types.EncodingType) (err error) {
+	if encoding != types.EncodingTypeUrl {
+		return nil
+	}
+	var greatest string
+	for i := range p.entries {
+		if p.entries[i].Key, err = url.QueryUnescape(p.entries[i].Key); err != nil {
+			return err
+		}
+		greatest = max(greatest, p.entries[i].Key)
+	}
+	if decoded, err := url.QueryUnescape(p.next.key); err == nil && p.next.key != greatest {
+		p.next.key = decoded
+	}
+	return nil
 }
 
 // eachKey gives all versions of one key after another, the oldest first.
 func (s *Source) eachKey(ctx context.Context, prefix string, visit func([]version) error) error {
-	query := url.Values{"prefix": {prefix}, "encoding-type": {"url"}}
+	list := s.listObjects
 	if s.versioned {
-		query.Set("versions", "")
+		list = s.listVersions
 	}
 	var unfinished []version // of the key at which the last page ended
-	for {
-		var page sourcePage
-		if err := s.document(ctx, "", query, &page); err != nil {
+	for at := (place{}); ; {
+		page, err := list(ctx, prefix, at)
+		if err != nil {
 			return fmt.Errorf("cannot list %s: %w", s.Bucket, err)
-		} else if err := page.decode(); err != nil {
-			return err
 		}
-		entries := slices.Concat(unfinished, page.Entries)
+		s.noteRandomETags(page.entries)
+		entries := slices.Concat(unfinished, page.entries)
 		slices.SortStableFunc(entries, func(a, b version) int { return strings.Compare(a.Key, b.Key) })
 		for unfinished = nil; len(entries) > 0; {
 			n := slices.IndexFunc(entries, func(v version) bool { return v.Key != entries[0].Key })
@@ -79,29 +131,40 @@ func (s *Source) eachKey(ctx context.Context, prefix string, visit func([]versio
 				n = len(entries)
 			}
 			// A server may add to the marker, so that it is no key.
-			if goesOn := entries[0].Key == page.NextKeyMarker || n == len(entries) && unfinished == nil; page.IsTruncated && s.versioned && goesOn {
+			if goesOn := entries[0].Key == page.next.key || n == len(entries) && unfinished == nil; page.truncated && s.versioned && goesOn {
 				unfinished = entries[:n]
 			} else if err := visit(oldestFirst(entries[:n])); err != nil {
 				return err
 			}
 			entries = entries[n:]
 		}
-		if !page.IsTruncated {
+		if !page.truncated {
 			return nil
-		}
-		before := query.Encode()
-		query.Del("version-id-marker")
-		if s.versioned {
-			query.Set("key-marker", page.NextKeyMarker)
-		} else {
-			query.Set("marker", page.NextMarker)
-		}
-		if page.NextVersionIdMarker != "" {
-			query.Set("version-id-marker", page.NextVersionIdMarker)
-		}
-		if query.Encode() == before || cmp.Or(query.Get("marker"), query.Get("key-marker")) == "" {
+		} else if page.next == at || page.next.key == "" {
 			return errors.New("the source's listing does not say where it goes on")
 		}
+		at = page.next
+	}
+}
+
+// noteRandomETags sets noMD5. With --no-compat, MinIO gives most objects a random UUID for an ETag. One MD5 in 64 has that form too,
+// so only a page that has mostly such ETags shows it. The bytes play no part, so damage to them cannot switch their proof off.
+func (s *Source) noteRandomETags(page []version) {
+	const fewest = 4
+	isUUID := func(sum []byte) bool { return sum != nil && sum[6]>>4 == 4 && sum[8]>>6 == 2 }
+	distinct := make(map[string]bool) // since equal objects have one MD5
+	var uuids int
+	for _, v := range page {
+		if sum, parts := parseETag(v.ETag); sum != nil && parts == 0 && !distinct[v.ETag] {
+			if distinct[v.ETag] = true; isUUID(sum) {
+				uuids++
+			}
+		}
+	}
+	s.randomETags = s.randomETags || uuids >= fewest && 2*uuids > len(distinct)
+	for i, v := range page {
+		sum, parts := parseETag(v.ETag)
+		page[i].noMD5 = s.ReadTwice || s.randomETags && (parts > 0 || isUUID(sum))
 	}
 }
 
@@ -110,7 +173,7 @@ func (s *Source) eachKey(ctx context.Context, prefix string, visit func([]versio
 func oldestFirst(listed []version) (ordered []version) {
 	var objects, markers []int
 	for i, v := range listed {
-		if v.isMarker() {
+		if v.isMarker {
 			markers = append(markers, i)
 		} else {
 			objects = append(objects, i)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -29,35 +28,164 @@ func hashOf(facts ...any) uint64 {
 	return binary.BigEndian.Uint64(sum[:]) | 1
 }
 
-var (
-	errNewerHere = errors.New("a client has changed it here since its last change at the source")
-	errConflict  = errors.New("it was written here, and changed at the source after that; to take the source's, erase it here with all its versions")
-	errElsewhere = errors.New("it was imported from another bucket or URL; give that --from if it is the same server, or else another --to")
-	errWentBack  = errors.New("the version that was imported is gone from the source, and an older one is current there; to take that, erase it here with all its versions")
+// keyError is a failure whose cause is in one key, and says nothing of the next.
+type keyError string
+
+func (e keyError) Error() string { return string(e) }
+
+const (
+	toStartOver = "to take the source's, erase it here with all its versions, and run with --take-source"
+
+	errConflict  keyError = "it was written here, and changed at the source after that; " + toStartOver
+	errDeleted   keyError = "it was deleted here, and changed at the source after that; to take the source's, run with --take-source"
+	errElsewhere keyError = "it was imported from another bucket or URL; give that --from if it is the same server, or else another --to"
+	errWentBack  keyError = "an older version is current at the source than the one that was imported last; " + toStartOver
+	errBelow     keyError = "the source has a version that is not here, and belongs under one that is; " + toStartOver
+	errAmended   keyError = "its tags or its lock differ from the source's, and may have been set here; to take the source's, run with --take-source"
+	errShorter   keyError = "the source retains it in compliance mode, and the archive for longer in governance mode; set the retention that you want here"
 )
 
-// missing gives those of a key's versions at the source that are still to be copied. here is its newest in the archive, if any,
-// and from is the source's mark.
-//
-// Versions are copied oldest first, so the newest one here says how far that has come. Nothing goes on top of what a client has written.
-func missing(source []version, from uint64, here *catalog.Object) ([]version, error) {
-	if here == nil {
-		return source, nil
+// outcome is what a report says of a key, beside a failure.
+type outcome struct {
+	changed   bool // by this run
+	newerHere bool // it differs from the source's by a client's change here, and is left so
+	gone      bool // it keeps a version or a hold that the source no longer has
+	redated   bool // some version shows another date than its original
+}
+
+func (o *outcome) add(p outcome) {
+	*o = outcome{o.changed || p.changed, o.newerHere || p.newerHere, o.gone || p.gone, o.redated || p.redated}
+}
+
+// copyOf is a version here, with the one at the source that it was imported from.
+type copyOf struct {
+	*catalog.Object
+	original version
+}
+
+// sides are all that is known of one key.
+type sides struct {
+	source    []version         // oldest first
+	from      uint64            // the source's mark
+	versioned bool              // likewise the source
+	here      []*catalog.Object // newest first
+	deletes   catalog.Deletes   // needed only if some version is absent here
+}
+
+// plan accounts for each of a key's versions at the source: it is among copies or todo, or else outcome or err says why not.
+type plan struct {
+	outcome
+	copies []copyOf
+	todo   []version
+	after  uint64 // the mark that the first of todo goes on top of
+	err    error
+}
+
+// match also parts the versions that are absent here into those below the last that is present, and those above it.
+func (s sides) match() (copies []copyOf, below, above []version) {
+	byMark, seen := make(map[uint64]*catalog.Object), make(map[uint64]bool)
+	for _, o := range slices.Backward(s.here) {
+		byMark[o.Headers.Imported.Mark] = o
 	}
-	last := here.Headers.Imported
-	if last.Mark == 0 && source[len(source)-1].LastModified.After(here.Modified) {
-		return nil, errConflict
-	} else if last.Mark == 0 {
-		return nil, errNewerHere
+	for _, v := range s.source {
+		switch mark := v.mark(); {
+		case seen[mark]: // the listing has repeated it
+		case byMark[mark] == nil:
+			seen[mark], above = true, append(above, v)
+		default:
+			seen[mark], copies, below, above = true, append(copies, copyOf{byMark[mark], v}), append(below, above...), nil
+		}
 	}
-	if i := slices.IndexFunc(source, func(v version) bool { return v.mark() == last.Mark }); i >= 0 {
-		return source[i+1:], nil
-	} else if last.Source != from {
-		return nil, errElsewhere
+	return copies, below, above
+}
+
+// compare decides what to copy. A version can only go on top, and never on top of what a client has written. Nor does it go
+// where a client has deleted, unless takeSource says so.
+func (s sides) compare(takeSource bool) (p plan) {
+	copies, below, above := s.match()
+	p.copies = copies
+	current := make(map[uint64]bool)
+	for _, c := range copies {
+		current[c.Headers.Imported.Mark] = true
+		p.redated = p.redated || c.Date().UnixMilli() != c.original.LastModified.UnixMilli()
 	}
-	// It has been overwritten or erased there. Some servers give only whole seconds, so its successor may have its date.
-	if i := slices.IndexFunc(source, func(v version) bool { return v.LastModified.UnixMilli() >= last.Date }); i >= 0 {
-		return source[i:], nil
+	p.gone = s.versioned && slices.ContainsFunc(s.here, func(o *catalog.Object) bool {
+		return o.Headers.Imported.Source == s.from && !current[o.Headers.Imported.Mark]
+	})
+	removed := func(v version) bool { return s.deletes.Imported[v.mark()] }
+	if slices.ContainsFunc(below, func(v version) bool { return !removed(v) }) {
+		p.err = errBelow
+	} else if len(below) > 0 {
+		p.newerHere = true
 	}
-	return nil, errWentBack
+
+	var newest catalog.Object
+	if len(s.here) > 0 {
+		newest = *s.here[0]
+	}
+	last := newest.Headers.Imported
+	leave := func(since int64, conflict error) {
+		if slices.ContainsFunc(above, func(v version) bool { return !removed(v) && v.LastModified.UnixMilli() > since }) {
+			p.err = conflict
+		} else {
+			p.newerHere = true
+		}
+	}
+	switch {
+	case len(s.here) > 0 && last.Mark == 0:
+		leave(newest.Modified.UnixMilli(), errConflict)
+	case len(s.here) > 0 && last.Source != s.from && !current[last.Mark]:
+		p.err = errElsewhere
+	case !takeSource && (len(s.here) == 0 && !s.deletes.Last.IsZero() || slices.ContainsFunc(above, removed)):
+		leave(s.deletes.Last.UnixMilli(), errDeleted)
+	case len(above) == 0 && copies[len(copies)-1].Object != s.here[0]:
+		p.err = errWentBack
+	default:
+		p.todo, p.after = above, last.Mark
+	}
+	return p
+}
+
+// amendment says which of the source's properties a version is to be given.
+type amendment struct {
+	outcome
+	tags, retention, hold bool
+	err                   error
+}
+
+// compareProperties takes over what has changed at the source since the import, unless a client has changed it here too.
+// It never weakens a lock.
+func compareProperties(there properties, here *catalog.Object, takeSource bool) (a amendment) {
+	source, now, given := catalog.DigestsOf(there.tags, there.lock), catalog.DigestsOf(here.Tags, here.Lock), here.AsImported
+	mayTake := func(source, now, given uint32) bool {
+		switch {
+		case now == given || takeSource:
+			return true
+		case source == given:
+			a.newerHere = true
+		default:
+			a.err = errAmended
+		}
+		return false
+	}
+	a.tags = !slices.Equal(there.tags, here.Tags) && mayTake(source.Tags, now.Tags, given.Tags)
+
+	switch stricter := there.lock.Mode == catalog.Compliance && here.Lock.Mode != catalog.Compliance; {
+	case !stricter && there.lock.Until <= here.Lock.Until, !mayTake(source.Retention, now.Retention, given.Retention):
+	case there.lock.Until < here.Lock.Until:
+		a.err = errShorter
+	default:
+		a.retention = true
+	}
+
+	switch {
+	case source.Hold == now.Hold:
+	case there.lock.Hold == catalog.HoldOn:
+		a.hold = mayTake(source.Hold, now.Hold, given.Hold)
+	case source.Hold == given.Hold:
+		a.newerHere = true
+	default:
+		a.gone = true
+	}
+	return a
 }

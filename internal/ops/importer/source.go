@@ -2,236 +2,174 @@ package importer
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
-	"github.com/aws/smithy-go/encoding/httpbinding"
-
-	"github.com/regrow-archive/regrow/internal/base/pace"
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
+	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
+	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go/middleware"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
 
 const (
-	sourceSilence = time.Minute
-	tries         = 5
-	firstPause    = 200 * time.Millisecond
-	longestAnswer = 64 << 20 // of XML
+	tries      = 5
+	firstPause = 200 * time.Millisecond
 )
 
-// Source is a bucket of another S3 server. It is only read. The SDK's client is not used, since that parts a key's versions from its
-// delete markers, and changes some headers.
+// pauseAfter is the wait after a number of tries, from 1 on.
+func pauseAfter(tried int) time.Duration { return firstPause << (2 * (tried - 1)) }
+
+// Source is a bucket of another S3 server. It is only read.
 type Source struct {
 	URL    *url.URL
 	Bucket string
 	Region string // Open corrects it if the server names another
 	Key    aws.Credentials
+	// ReadTwice says that its ETags only look like MD5s.
+	ReadTwice bool
+	// Transport is nil for the network.
+	Transport http.RoundTripper
 
-	transport *http.Transport
-	signer    *v4.Signer
-	versioned bool // it has, or has had, versioning
-	locking   bool
-}
-
-// sourceError is a failure of the source, which no other gateway would mend.
-type sourceError struct {
-	status        int // zero if no answer came
-	Code, Message string
-	Region        string
-}
-
-func (e *sourceError) Error() string {
-	if e.status == 0 {
-		return "the source failed: " + e.Message
-	} else if e.status == http.StatusPreconditionFailed || e.Code == "NoSuchKey" || e.Code == "NoSuchVersion" {
-		return "it changed at the source meanwhile"
-	}
-	return strings.TrimSpace(fmt.Sprintf("the source answered %d %s %.300s", e.status, e.Code, e.Message))
-}
-
-func (e *sourceError) passes() bool {
-	return e.status == 0 || e.status == http.StatusTooManyRequests || e.status >= 500 && e.status != http.StatusNotImplemented
-}
-
-func hasStatus(err error, status int) bool {
-	refusal, ok := errors.AsType[*sourceError](err)
-	return ok && refusal.status == status
-}
-
-func hasCode(err error, codes ...string) bool {
-	refusal, ok := errors.AsType[*sourceError](err)
-	return ok && slices.Contains(codes, refusal.Code)
-}
-
-// retry calls try again, after growing pauses, while its error may pass.
-func retry(ctx context.Context, passes func(error) bool, try func() error) error {
-	for n := 0; ; n++ {
-		if err := try(); err == nil || n == tries-1 || !passes(err) || pace.Sleep(ctx, firstPause<<(2*n)) != nil {
-			return err
-		}
-	}
-}
-
-func sourceMayRecover(err error) bool {
-	failure, ok := errors.AsType[*sourceError](err)
-	return ok && failure.passes()
+	client      *s3.Client
+	versioned   bool // it has, or has had, versioning
+	locking     bool
+	randomETags bool // see noteRandomETags
 }
 
 // Open checks the key and the bucket, and learns its settings.
 func (s *Source) Open(ctx context.Context) error {
-	s.transport = http.DefaultTransport.(*http.Transport).Clone()
-	s.transport.DisableCompression = true // or an object with Content-Encoding: gzip would be unpacked
-	s.transport.MaxIdleConns, s.transport.MaxIdleConnsPerHost = keysAtOnce, keysAtOnce
-	s.signer = v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true })
-	var versioning struct{ Status string }
-	err := s.document(ctx, "", url.Values{"versioning": {""}}, &versioning)
-	if refusal, ok := errors.AsType[*sourceError](err); ok && refusal.Region != "" && refusal.Region != s.Region {
-		s.Region = refusal.Region
-		err = s.document(ctx, "", url.Values{"versioning": {""}}, &versioning)
+	if s.Transport == nil {
+		t := http.DefaultTransport.(*http.Transport).Clone()
+		t.DisableCompression = true // or an object with Content-Encoding: gzip would be unpacked
+		t.MaxIdleConns, t.MaxIdleConnsPerHost = keysAtOnce, keysAtOnce
+		s.Transport = t
 	}
-	if err != nil && !hasStatus(err, http.StatusNotImplemented) {
+	s.connect()
+	_, err := s.client.HeadBucket(ctx, &s3.HeadBucketInput{Bucket: &s.Bucket}, func(o *s3.Options) { o.Retryer = aws.NopRetryer{} })
+	if refusal, ok := errors.AsType[*smithyhttp.ResponseError](err); ok && refusal.Response.Header.Get("X-Amz-Bucket-Region") != "" {
+		s.Region = refusal.Response.Header.Get("X-Amz-Bucket-Region")
+		s.connect()
+	}
+
+	versioning, err := s.client.GetBucketVersioning(ctx, &s3.GetBucketVersioningInput{Bucket: &s.Bucket}, expect("VersioningConfiguration", nil))
+	if err = fromSource(err); hasCode(err, notImplemented) || err == nil && versioning.Status == "" {
+		return nil
+	} else if err != nil {
 		return fmt.Errorf("cannot ask whether %s has versions: %w", s.Bucket, err)
 	}
-	s.versioned = versioning.Status == "Enabled" || versioning.Status == "Suspended"
-	if !s.versioned {
-		return nil
-	}
-	var lock struct{ ObjectLockEnabled string }
-	err = s.document(ctx, "", url.Values{"object-lock": {""}}, &lock)
-	s.locking = lock.ObjectLockEnabled == "Enabled"
-	if sourceMayRecover(err) || hasStatus(err, http.StatusForbidden) { // servers have many other ways to say that there is none
+	s.versioned = true
+
+	lock, err := s.client.GetObjectLockConfiguration(ctx, &s3.GetObjectLockConfigurationInput{Bucket: &s.Bucket}, expect("ObjectLockConfiguration", nil))
+	if err = fromSource(err); err != nil && !hasCode(err, append(noLock, notImplemented)...) {
 		return fmt.Errorf("cannot ask whether %s has Object Lock: %w", s.Bucket, err)
 	}
+	s.locking = err == nil && lock.ObjectLockConfiguration.ObjectLockEnabled == types.ObjectLockEnabledEnabled
 	return nil
+}
+
+func (s *Source) connect() {
+	s.client = s3.New(s3.Options{
+		BaseEndpoint: new(s.URL.String()), UsePathStyle: true, Region: s.Region, Credentials: credentials.StaticCredentialsProvider{Value: s.Key},
+		HTTPClient: smithyhttp.ClientDoFunc(s.roundTrip),
+		Retryer: retry.NewStandard(func(o *retry.StandardOptions) {
+			o.MaxAttempts, o.RateLimiter = tries, ratelimit.None
+			o.Backoff = retry.BackoffDelayerFunc(func(tried int, _ error) (time.Duration, error) { return pauseAfter(tried), nil })
+			o.Retryables = append(o.Retryables, retry.RetryableHTTPStatusCode{Codes: map[int]struct{}{http.StatusRequestTimeout: {}, http.StatusTooManyRequests: {}}})
+		}),
+	})
 }
 
 // Close ends the idle connections.
-func (s *Source) Close() { s.transport.CloseIdleConnections() }
+func (s *Source) Close() { (&http.Client{Transport: s.Transport}).CloseIdleConnections() }
 
-var noBody = fmt.Sprintf("%x", sha256.Sum256(nil))
-
-// send follows no redirect, so the key signs only for the host that was named.
-func (s *Source) send(ctx context.Context, method, key string, query url.Values, header http.Header) (*http.Response, error) {
-	target := *s.URL
-	target.Path = strings.TrimSuffix(target.Path, "/") + "/" + s.Bucket
-	if key != "" {
-		target.Path += "/" + key
+// id is nil in a bucket that has never had versioning.
+func (v version) id() *string {
+	if v.VersionId == "" {
+		return nil
 	}
-	target.RawPath, target.RawQuery = httpbinding.EscapePath(target.Path, false), query.Encode()
-	r := &http.Request{Method: method, URL: &target, Header: http.Header{"X-Amz-Content-Sha256": {noBody}}}
-	for name, values := range header {
-		r.Header[name] = values
-	}
-	if err := s.signer.SignHTTP(ctx, s.Key, r, noBody, "s3", s.Region, time.Now()); err != nil {
-		return nil, err
-	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	body := &sourceBody{cancel: cancel, silence: time.AfterFunc(sourceSilence, func() { cancel(errors.New("it has stopped sending")) })}
-	answer, err := s.transport.RoundTrip(r.WithContext(ctx))
-	body.silence.Stop()
-	if err != nil {
-		cancel(nil)
-		return nil, &sourceError{Message: err.Error()}
-	}
-	body.ReadCloser, answer.Body = answer.Body, body
-	if answer.StatusCode < 300 {
-		return answer, nil
-	}
-	defer body.Close()
-	refusal := &sourceError{status: answer.StatusCode, Region: answer.Header.Get("X-Amz-Bucket-Region")}
-	_ = xml.NewDecoder(io.LimitReader(body, longestAnswer)).Decode(refusal) // a HEAD or a proxy gives none
-	return nil, refusal
+	return &v.VersionId
 }
 
-// sourceBody bounds each wait for bytes, and marks its errors as the source's.
-type sourceBody struct {
-	io.ReadCloser
-	cancel  context.CancelCauseFunc
-	silence *time.Timer
+// withChecksum asks for a version's checksum. With ChecksumMode the SDK would also compute it, which the gateway does anyway.
+var withChecksum = s3.WithAPIOptions(smithyhttp.SetHeaderValue("X-Amz-Checksum-Mode", string(types.ChecksumModeEnabled)))
+
+// headersOf gives an answer's as they came, since the SDK's fields leave out or rewrite some.
+func headersOf(m middleware.Metadata) http.Header {
+	return awsmiddleware.GetRawResponse(m).(*smithyhttp.Response).Header
 }
 
-func (b *sourceBody) Read(p []byte) (int, error) {
-	b.silence.Reset(sourceSilence)
-	defer b.silence.Stop()
-	n, err := b.ReadCloser.Read(p)
-	if err != nil && err != io.EOF {
-		return n, &sourceError{Message: err.Error()}
-	}
-	return n, err
+func bareETag(etag *string) string {
+	return strings.Trim(strings.TrimPrefix(aws.ToString(etag), "W/"), `"`)
 }
 
-func (b *sourceBody) Close() error {
-	defer b.cancel(nil)
-	return b.ReadCloser.Close()
-}
-
-func (s *Source) document(ctx context.Context, key string, query url.Values, into any) error {
-	var text []byte
-	err := retry(ctx, sourceMayRecover, func() error {
-		answer, err := s.send(ctx, http.MethodGet, key, query, nil)
-		if err != nil {
-			return err
-		}
-		defer answer.Body.Close()
-		text, err = io.ReadAll(io.LimitReader(answer.Body, longestAnswer))
-		return err
-	})
-	if err != nil {
-		return err
-	} else if err := xml.Unmarshal(text, into); err != nil {
-		return fmt.Errorf("the source's answer is not S3's: %w", err)
+// checkETag says whether an answer is of the version as it was listed. If-Match would not do: SeaweedFS compares that with
+// the current version, whichever is asked for.
+func (v version) checkETag(etag *string) error {
+	if got := bareETag(etag); got != v.ETag && got != "" && v.ETag != "" {
+		return errChanged
 	}
 	return nil
 }
 
-func (v version) query() url.Values {
-	if v.VersionId == "" {
-		return url.Values{}
+// head gives a version's headers.
+func (s *Source) head(ctx context.Context, v version) (http.Header, error) {
+	out, err := s.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &s.Bucket, Key: &v.Key, VersionId: v.id()}, withChecksum)
+	if err != nil {
+		return nil, fromSource(err)
 	}
-	return url.Values{"versionId": {v.VersionId}}
+	return headersOf(out.ResultMetadata), v.checkETag(out.ETag)
 }
 
-// pinned are the headers of a read that must be of the version as it was listed.
-func (v version) pinned() http.Header {
-	return http.Header{"If-Match": {`"` + v.ETag + `"`}, "X-Amz-Checksum-Mode": {"ENABLED"}}
+// partLength is negative if the source does not say.
+func (s *Source) partLength(ctx context.Context, v version, part int) (int64, error) {
+	out, err := s.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &s.Bucket, Key: &v.Key, VersionId: v.id(), PartNumber: new(int32(part))})
+	if err = fromSource(err); err == nil && out.ContentLength != nil {
+		return *out.ContentLength, nil
+	} else if hasStatus(err, http.StatusBadRequest, http.StatusRequestedRangeNotSatisfiable, http.StatusNotImplemented) {
+		err = nil
+	}
+	return -1, err
 }
 
-// head describes a version, or with a number one of its parts.
-func (s *Source) head(ctx context.Context, v version, part int) (answer *http.Response, err error) {
-	query := v.query()
-	if part > 0 {
-		query.Set("partNumber", fmt.Sprint(part))
+// has says whether a key has a current version.
+func (s *Source) has(ctx context.Context, key string) (bool, error) {
+	_, err := s.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &s.Bucket, Key: &key})
+	if err = fromSource(err); hasStatus(err, http.StatusNotFound) {
+		return false, nil
 	}
-	err = retry(ctx, sourceMayRecover, func() error {
-		if answer, err = s.send(ctx, http.MethodHead, v.Key, query, v.pinned()); err != nil {
-			return err
-		}
-		return answer.Body.Close()
-	})
-	return answer, err
+	return true, err
 }
 
 // span is some of a version's bytes.
 type span struct{ offset, length int64 }
 
-func (s *Source) get(ctx context.Context, v version, sp span) (*http.Response, error) {
-	header, wanted := v.pinned(), ""
+func (s *Source) get(ctx context.Context, v version, sp span) (http.Header, io.ReadCloser, error) {
+	in, wanted := &s3.GetObjectInput{Bucket: &s.Bucket, Key: &v.Key, VersionId: v.id()}, ""
 	if sp.length != v.Size {
 		wanted = fmt.Sprintf("bytes %d-%d/%d", sp.offset, sp.offset+sp.length-1, v.Size)
-		header.Set("Range", fmt.Sprintf("bytes=%d-%d", sp.offset, sp.offset+sp.length-1))
+		in.Range = new(fmt.Sprintf("bytes=%d-%d", sp.offset, sp.offset+sp.length-1))
 	}
-	answer, err := s.send(ctx, http.MethodGet, v.Key, v.query(), header)
-	if err == nil && (answer.Header.Get("Content-Range") != wanted || answer.ContentLength >= 0 && answer.ContentLength != sp.length) {
-		answer.Body.Close()
-		return nil, &sourceError{status: answer.StatusCode, Message: fmt.Sprintf("with %d bytes in the place of %d from %d", answer.ContentLength, sp.length, sp.offset)}
+	out, err := s.client.GetObject(ctx, in, withChecksum, func(o *s3.Options) { o.ResponseChecksumValidation = aws.ResponseChecksumValidationWhenRequired })
+	if err != nil {
+		return nil, nil, fromSource(err)
 	}
-	return answer, err
+	err = v.checkETag(out.ETag)
+	if err == nil && (aws.ToString(out.ContentRange) != wanted || out.ContentLength != nil && *out.ContentLength != sp.length) {
+		err = &sourceError{status: http.StatusOK, message: fmt.Sprintf("with %d bytes in the place of %d from %d", aws.ToInt64(out.ContentLength), sp.length, sp.offset)}
+	}
+	if err != nil {
+		out.Body.Close()
+		return nil, nil, err
+	}
+	return headersOf(out.ResultMetadata), out.Body, nil
 }

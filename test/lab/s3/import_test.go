@@ -6,47 +6,22 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"testing"
 
 	"github.com/regrow-archive/regrow/internal/ops/importer"
+	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
-
-// startMinIO gives the URL of one that takes the lab's key.
-func (x tools) startMinIO() string {
-	cache, _ := os.UserCacheDir()
-	program := filepath.Join(cache, "regrow/minio/bin/minio")
-	if _, err := os.Stat(program); err != nil {
-		x.t.Skipf("%v; test/install-clients needs micromamba", err)
-	}
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	x.Must(err)
-	x.Must(l.Close())
-	server := exec.CommandContext(x.t.Context(), program, "server", "--quiet", "--address", l.Addr().String(), filepath.Join(x.home, "minio"))
-	server.Env = []string{"HOME=" + x.home, "MINIO_ROOT_USER=" + x.key.AccessKey, "MINIO_ROOT_PASSWORD=" + x.key.SecretKey, "MINIO_BROWSER=off", "MINIO_UPDATE=off"}
-	server.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	x.Must(server.Start())
-	x.t.Cleanup(func() { server.Wait() })
-	address := "http://" + l.Addr().String()
-	x.Eventually("MinIO serves", func() error {
-		_, err := x.try(nil, "aws", "--endpoint-url", address, "s3", "ls")
-		return err
-	})
-	return address
-}
 
 // imports demands some figures of a run, as in "versions 1 markers 0 unchanged 2 newer [] gone [] failed []".
 func (x tools) imports(bucket, from, want string) importer.Report {
@@ -152,4 +127,30 @@ func TestAnImportReadsTwiceWhatNoETagProves(t *testing.T) {
 	}
 	x.aws(2, "s3", "sync", "s3://"+labtest.Bucket+"-copy", "out")
 	x.same("in", "out")
+}
+
+func TestAnImportKeepsItsWordWithWritersOnBothSides(t *testing.T) {
+	for name, start := range map[string]func(tools) string{"MinIO": func(x tools) string { return x.startMinIO() }, "SeaweedFS": tools.startSeaweedFS} {
+		t.Run(name, func(t *testing.T) {
+			x := startTools(t, strings.Fields(fixture.SmallAndEager)...)
+			source := start(x)
+			script, err := filepath.Abs("testdata/boto3_move.py")
+			x.Must(err)
+			t.Log(x.run([]string{"REGROW_SOURCE_ACCESS_KEY=" + x.key.AccessKey, "REGROW_SOURCE_SECRET_KEY=" + x.key.SecretKey},
+				"python3", script, source, x.url(2), "40", labtest.Binary(t), "import", "s3://old", "--from", source, "--to", "new", "--dir", x.Dir, "--json"))
+		})
+	}
+}
+
+func TestAnImportReadsTwiceFromAMinIOWithRandomETags(t *testing.T) {
+	x := startTools(t, strings.Fields(fixture.SmallAndEager)...)
+	minio := x.startMinIO("--no-compat")
+	source := load.NewClient(minio, "old", x.key)
+	x.run(nil, "aws", "--endpoint-url", minio, "s3", "mb", "s3://old")
+	for i := range 5 {
+		x.Must(source.Put(t.Context(), load.Object{Key: fmt.Sprint(i), Seed: uint64(i), Size: 1000}))
+	}
+	if r := x.imports("old", minio, "versions 5 markers 0 unchanged 0 newer [] gone [] failed []"); r.ReadTwice != 5 {
+		t.Errorf("%d were read twice", r.ReadTwice)
+	}
 }
