@@ -363,6 +363,10 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [repeats-pass-head-limit](bug-repeats-pass-head-limit.md) | fixed | Repeats of `Content-Length` did not count towards the 16 KiB of a request's head. |
 | [upload-ignores-checksum](bug-upload-ignores-checksum.md) | fixed | CreateMultipartUpload took a checksum's value, and never verified it. |
 | [empty-header-is-ignored](bug-empty-header-is-ignored.md) | fixed | A copy from an empty source got 200, and emptied its destination. |
+| [import-infers-progress](bug-import-infers-progress.md) | fixed | A later import undid deletes, and missed later locks, tags and versions, all with exit 0. |
+| [import-loses-dates](bug-import-loses-dates.md) | fixed | An import took its own aborted uploads for deletes, and gave objects a recent date in silence. |
+| [import-guesses-at-answers](bug-import-guesses-at-answers.md) | fixed | An import took odd answers for "no locks", skipped keys of an older Ceph, and refused sound sources. |
+| [import-hangs](bug-import-hangs.md) | fixed | An import waited for an hour if its gateway froze in the middle of an object. |
 | [spares-in-one-rack](bug-spares-in-one-rack.md) | fixed | Spares that shared a rack counted as ready, although a rack and a node beside a lost site took every object. |
 
 ## After a restore of the metadata

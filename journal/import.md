@@ -24,26 +24,49 @@ At first, an import after a delete set the key's date back, and the promise that
 | **Go by the key's own mark, and by the cell where that may have been swept** | One more read of the nearest ledger for a key's first version. A delete from before the bucket was made does not count. |
 
 The copy shows the later of its own date and that bound, and never an earlier one than the version below it, since S3 dates a multipart object by its upload's start.
-The price is paid in a bucket that is over a day old, once marks have been swept: a key whose cell has seen a delete in the bucket's life gets a recent date, although it never existed. The report does not count those.
+The price is paid in a bucket that is over a day old, once marks have been swept: a key whose cell has seen a delete in the bucket's life gets a recent date, although it never existed. The report names those keys. A row for each bucket would end that, but only once every gateway writes it, so it needs a new format as well as a write in every delete.
 
 ## Where a run goes on
 
-A file of progress can be lost, or be of another bucket's life. So each copy has a hash of its original's id, ETag and date, and versions are copied oldest first: the newest one here says how far its key has come.
-The two listings are walked side by side, so a key that is done costs no call. A source that lists in another order costs one for each key that is out of place.
+A file of progress can be lost, or be of another bucket's life. So each copy has a hash of its original's id, ETag and date, and versions are copied oldest first. Until 0.3.0 the newest one here said how far its key had come, which [deletes and late uploads made wrong](bug-import-infers-progress.md). A run now compares all versions.
+The two listings are walked side by side, so a key that is done costs the archive no call. A source that lists in another order costs one for each key that is out of place.
 
 That listing may be hours old when a key's turn comes. `If-Match` would not do as the guard: a client may write the same bytes with other headers, and a delete marker has no ETag. So each change names the hash that it must follow, and the commit checks it. The same check makes a lost answer, and two runs at once, harmless.
 
 At first any hash that the source did not list was taken for a version that had been overwritten there. So importing a second bucket into the same one erased the first's objects of the same names. A copy now also has a hash of its server and bucket, which counts only in that case, so that a server's other name does no harm elsewhere.
 
-If the last copy's original is gone, a run goes on from its date. For a while that was the date that is shown, which a delete here may have raised. The run then silently left out the source's older versions, or said that the source had gone back. The record now has both dates.
+If the last copy's original is gone, a run copies all that lies above the last version which both sides have. It once went on from that copy's date, and so refused a successor that S3 had dated by the start of its upload.
 
 At first, too, tags and locks were taken from the headers of the GET. S3 leaves those out if the key may not read them, so locked versions arrived unlocked, with no error. Each is now asked for by itself, at one more request a version, or three in a bucket with Object Lock.
+
+## What clients have deleted
+
+| option | |
+|---|---|
+| The key's own mark alone | It lasts for a day, and says nothing of which version went. An import of a large store takes longer. |
+| A note in the version that a delete uncovers | Free, but a delete that empties the key uncovers nothing. |
+| A row for each imported version | Exact, but it adds a row to every imported object for good. |
+| How far the last whole run came | It infers progress again, and any failed key makes it wrong. |
+| **A row for each imported version that is removed, and the mark for other deletes** | Written in the removal's own transaction, where all removals pass. It costs about 50 bytes and the bucket's name until the bucket is deleted, and nothing for data that was not imported. |
+
+The commit checks both, so a delete that races a copy wins. No new format is needed: 0.3.0 ignores the rows, and only fails to write them.
+An import's own aborts date the mark too. To send them to the shared cell instead would have needed no row, but a restore would then set aside other keys' lost objects. So they write a row beside the mark, in the same revision, and any other write of the mark ends that equality.
+
+Erasing a key here used to be the way to take the source's. A run can no longer tell that from a client's delete, so `--take-source` says it.
+
+## Tags and locks that change later
+
+A difference does not say which side has changed. So a copy records a digest of the tags, the retention and the hold that the import gave it. What is still so here follows the source, and the amendment checks that as it commits.
+A flag that clients' amendments set would be smaller, but 0.3.0 would not set it, and its absence would mean "unchanged". A digest that 0.3.0 has dropped means "unknown".
+A hold is never lifted, since a client that has set it here again leaves no trace.
 
 ## Proof
 
 A whole object goes with its ETag as `Content-MD5`, so the gateway refuses other bytes. A multipart one is cut where `HEAD ?partNumber` says, and is completed only if its parts' MD5s give the ETag. The command itself hashes nothing and keeps no object in memory. Guessing a part's size where the source does not tell it was not built.
 
-The source is read without the SDK's client. That gives versions and delete markers in two lists, and S3's dates have whole seconds, so their order would be lost.
+The source is read with the SDK's client. That gives versions and delete markers in two lists, and S3's dates have whole seconds, so their order is taken from the document as it passes.
+
+A store whose ETags only look like MD5s cannot be told from a damaged one by its bytes. To trust any source on which the first few proofs all fail would let a faulty proxy through with exit 0. MinIO's random ETags are UUIDs, which its listing shows with no bytes read. Any other store takes `--read-twice`.
 
 ## Speed
 
@@ -64,4 +87,4 @@ Sending a multipart object in one request would spare its commits too. But its E
 
 ## Left open
 
-A large object that is broken off begins again. Tags and locks that change later leave no trace in a listing, so a second run misses them. Keys that the source has lost are named and not deleted.
+A large object that is broken off begins again. Keys that the source has lost are named and not deleted. A backup has no record of deletes. A version that belongs under an imported one cannot be put there.
