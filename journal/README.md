@@ -367,6 +367,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [import-loses-dates](bug-import-loses-dates.md) | fixed | An import took its own aborted uploads for deletes, and gave objects a recent date in silence. |
 | [import-guesses-at-answers](bug-import-guesses-at-answers.md) | fixed | An import took odd answers for "no locks", skipped keys of an older Ceph, and refused sound sources. |
 | [import-hangs](bug-import-hangs.md) | fixed | An import waited for an hour if its gateway froze in the middle of an object. |
+| [absent-spare-called-lost](bug-absent-spare-called-lost.md) | fixed | Objects were called unreadable while the nodes with their spares were only absent. |
 | [spares-in-one-rack](bug-spares-in-one-rack.md) | fixed | Spares that shared a rack counted as ready, although a rack and a node beside a lost site took every object. |
 
 ## After a restore of the metadata

@@ -38,7 +38,7 @@ func (c *Checker) askSpares(ctx context.Context, seen *Sighting, v *volume.Volum
 		}
 		answer, err := c.Inspect(ctx, site, q)
 		for _, id := range open {
-			if err != nil || whole(id, answer.Spares[id].Len()) { // a site that is silent may have any
+			if err != nil || answer.SparesUnknown || whole(id, answer.Spares[id].Len()) { // a site or a node that is silent may have any
 				seen.bySpares[id] = seen.bySpares[id].Union(there)
 			}
 		}
@@ -60,14 +60,18 @@ func (s Site) inspectSpares(ctx context.Context, q *protocol.InspectRequest) (*p
 	nodes.SetLimit(spareNodesAtOnce)
 	ctx, cancel := pace.WithRunningLimit(ctx, nodeLimit)
 	defer cancel()
-	for _, node := range slices.DeleteFunc(slices.Clone(q.SparesOn), s.Down) {
+	for _, node := range q.SparesOn {
 		nodes.Go(func() error {
-			absent, err := s.Have(ctx, node, asked)
-			if err != nil || len(absent.Stripes) != len(asked.Slots) {
-				return nil
+			absent, err := new(protocol.Absent), error(nil)
+			if !s.Down(node) {
+				absent, err = s.Have(ctx, node, asked)
 			}
 			mu.Lock()
 			defer mu.Unlock()
+			if err != nil || len(absent.Stripes) != len(asked.Slots) {
+				all.SparesUnknown = all.SparesUnknown || !slices.Contains(v.Nodes, node)
+				return nil
+			}
 			for spare, lacking := range absent.Stripes {
 				lacks := make(map[stripe.ID]bool, len(lacking))
 				for _, id := range lacking {

@@ -92,4 +92,6 @@ type Inspection struct {
 	Holders   map[stripe.ID][]Holders  `cbor:"5,keyasint,omitzero"` // for OnDisk; one for a stripe on which the site's nodes agree
 
 	Spares map[stripe.ID]code.SpareSet `cbor:"6,keyasint,omitempty"` // that any of SparesOn has
+	// SparesUnknown says that one of SparesOn, which has no position in the volume, was down or did not answer.
+	SparesUnknown bool `cbor:"7,keyasint,omitzero"`
 }
