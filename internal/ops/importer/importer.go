@@ -98,6 +98,9 @@ func (j *Job) prepareBucket(ctx context.Context) (err error) {
 
 // importKey copies the versions that are absent, and then amends the others. One's failure does not keep a hold from the rest.
 func (j *Job) importKey(ctx context.Context, s sides) (outcome, error) {
+	if s.source[0].unlisted {
+		return outcome{}, errUnlisted
+	}
 	p, copied, err := j.copyAbsent(ctx, s)
 	o := p.outcome
 	o.changed = len(copied) > 0

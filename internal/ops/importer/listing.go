@@ -25,7 +25,11 @@ type version struct {
 	Size         int64
 	isMarker     bool
 	noMD5        bool // whatever its ETag looks like
+	isFolder     bool // it is no version, but stands for all keys that begin with Key
+	unlisted     bool // it is no version, but stands for those of Key: see versionsOfStem
 }
+
+const folderEnd = "/"
 
 // place is where a listing goes on.
 type place struct{ key, version string }
@@ -35,9 +39,10 @@ type sourcePage struct {
 	entries   []version // in the source's order
 	truncated bool
 	next      place
+	skipsKeys bool // if it is truncated: see seaweed.go
 }
 
-func (s *Source) listObjects(ctx context.Context, prefix string, from place) (page sourcePage, _ error) {
+func (s *Source) listObjects(ctx context.Context, prefix, _ string, from place) (page sourcePage, _ error) {
 	in := &s3.ListObjectsInput{Bucket: &s.Bucket, Prefix: &prefix, EncodingType: types.EncodingTypeUrl, Marker: orNil(from.key)}
 	out, err := s.client.ListObjects(ctx, in, expect("ListBucketResult", nil))
 	if err != nil {
@@ -54,9 +59,10 @@ func (s *Source) listObjects(ctx context.Context, prefix string, from place) (pa
 	return page, err
 }
 
-func (s *Source) listVersions(ctx context.Context, prefix string, from place) (page sourcePage, _ error) {
+func (s *Source) listVersions(ctx context.Context, prefix, delimiter string, from place) (page sourcePage, _ error) {
 	in := &s3.ListObjectVersionsInput{
-		Bucket: &s.Bucket, Prefix: &prefix, EncodingType: types.EncodingTypeUrl, KeyMarker: orNil(from.key), VersionIdMarker: orNil(from.version),
+		Bucket: &s.Bucket, Prefix: &prefix, Delimiter: orNil(delimiter), EncodingType: types.EncodingTypeUrl,
+		KeyMarker: orNil(from.key), VersionIdMarker: orNil(from.version),
 	}
 	var order []element // the SDK parts versions from delete markers, and dates in whole seconds could not put them together again
 	out, err := s.client.ListObjectVersions(ctx, in, expect("ListVersionsResult", &order))
@@ -81,6 +87,10 @@ func (s *Source) listVersions(ctx context.Context, prefix string, from place) (p
 			LastModified: aws.ToTime(v.LastModified), ETag: bareETag(v.ETag), Size: aws.ToInt64(v.Size), isMarker: isMarker,
 		})
 	}
+	for _, folder := range out.CommonPrefixes {
+		page.entries = append(page.entries, version{Key: aws.ToString(folder.Prefix), isFolder: true})
+	}
+	page.skipsKeys = isSeaweedFS(headersOf(out.ResultMetadata), page.entries)
 	return page, page.decode(out.EncodingType)
 }
 
@@ -112,18 +122,40 @@ func (p *sourcePage) decode(encoding types.EncodingType) (err error) {
 
 // eachKey gives all versions of one key after another, the oldest first.
 func (s *Source) eachKey(ctx context.Context, prefix string, visit func([]version) error) error {
+	return s.walk(ctx, prefix, "", visit)
+}
+
+// walk is eachKey. With a delimiter it lists each folder by itself.
+func (s *Source) walk(ctx context.Context, prefix, delimiter string, visit func([]version) error) error {
 	list := s.listObjects
 	if s.versioned {
 		list = s.listVersions
 	}
 	var unfinished []version // of the key at which the last page ended
+	var stems []string       // of that key, which have been visited
 	for at := (place{}); ; {
-		page, err := list(ctx, prefix, at)
+		page, err := list(ctx, prefix, delimiter, at)
+		if err == nil && page.truncated && page.skipsKeys && delimiter == "" && at == (place{}) {
+			return s.walk(ctx, prefix, folderEnd, visit)
+		}
+		entries := slices.DeleteFunc(slices.Concat(unfinished, page.entries), func(v version) bool {
+			return !strings.HasPrefix(v.Key, prefix) || slices.Contains(stems, v.Key) && !v.isFolder || v.isFolder && v.Key <= max(prefix, at.key)
+		})
+		if page.truncated && delimiter != "" {
+			visited := stems
+			stems = stemsOf(prefix, page.next.key)
+			for _, stem := range stems {
+				if err == nil && !slices.Contains(visited, stem) {
+					var own []version
+					own, err = s.versionsOfStem(ctx, stem)
+					entries = append(slices.DeleteFunc(entries, func(v version) bool { return v.Key == stem }), own...)
+				}
+			}
+		}
 		if err != nil {
 			return fmt.Errorf("cannot list %s: %w", s.Bucket, err)
 		}
-		s.noteRandomETags(page.entries)
-		entries := slices.Concat(unfinished, page.entries)
+		s.noteRandomETags(entries)
 		slices.SortStableFunc(entries, func(a, b version) int { return strings.Compare(a.Key, b.Key) })
 		for unfinished = nil; len(entries) > 0; {
 			n := slices.IndexFunc(entries, func(v version) bool { return v.Key != entries[0].Key })
@@ -131,9 +163,15 @@ func (s *Source) eachKey(ctx context.Context, prefix string, visit func([]versio
 				n = len(entries)
 			}
 			// A server may add to the marker, so that it is no key.
-			if goesOn := entries[0].Key == page.next.key || n == len(entries) && unfinished == nil; page.truncated && s.versioned && goesOn {
+			switch goesOn := entries[0].Key == page.next.key || n == len(entries) && unfinished == nil; {
+			case entries[0].isFolder:
+				err = s.walk(ctx, entries[0].Key, "", visit)
+			case page.truncated && s.versioned && goesOn && !slices.Contains(stems, entries[0].Key):
 				unfinished = entries[:n]
-			} else if err := visit(oldestFirst(entries[:n])); err != nil {
+			default:
+				err = visit(oldestFirst(entries[:n]))
+			}
+			if err != nil {
 				return err
 			}
 			entries = entries[n:]

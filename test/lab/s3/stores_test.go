@@ -58,5 +58,12 @@ func (x tools) startSeaweedFS() string {
 	for i, role := range []string{"s3", "master", "volume", "filer"} {
 		args = append(args, fmt.Sprintf("-%s.port=%d", role, ports[2*i]), fmt.Sprintf("-%s.port.grpc=%d", role, ports[2*i+1]))
 	}
-	return x.startStore("seaweedfs/bin/weed", ports[0], []string{"AWS_ACCESS_KEY_ID=" + x.key.AccessKey, "AWS_SECRET_ACCESS_KEY=" + x.key.SecretKey}, args...)
+	address := x.startStore("seaweedfs/bin/weed", ports[0], []string{"AWS_ACCESS_KEY_ID=" + x.key.AccessKey, "AWS_SECRET_ACCESS_KEY=" + x.key.SecretKey}, args...)
+	x.run(nil, "aws", "--endpoint-url", address, "s3", "mb", "s3://probe")
+	x.Must(os.WriteFile(filepath.Join(x.home, "probe"), []byte("probe"), 0o600))
+	x.Eventually("its volume server has joined", func() error {
+		_, err := x.try(nil, "aws", "--endpoint-url", address, "s3", "cp", "probe", "s3://probe")
+		return err
+	})
+	return address
 }

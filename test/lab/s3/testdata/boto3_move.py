@@ -16,9 +16,11 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import boto3
+from botocore.config import Config
 from botocore.exceptions import ClientError
 
-source, archive = (boto3.client("s3", endpoint_url=url) for url in sys.argv[1:3])
+source = boto3.client("s3", endpoint_url=sys.argv[1], config=Config(retries={"total_max_attempts": 10}))  # which is not under test
+archive = boto3.client("s3", endpoint_url=sys.argv[2])
 keys = [f"{['a', 'a.b', 'a/b', 'a b+%5F', 'ü/c'][i % 5]}/{i}" for i in range(int(sys.argv[3]))]
 command = sys.argv[4:]
 theirs = keys[::4]  # which clients of the archive change
