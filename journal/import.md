@@ -68,6 +68,19 @@ The source is read with the SDK's client. That gives versions and delete markers
 
 A store whose ETags only look like MD5s cannot be told from a damaged one by its bytes. To trust any source on which the first few proofs all fail would let a faulty proxy through with exit 0. MinIO's random ETags are UUIDs, which its listing shows with no bytes read. Any other store takes `--read-twice`.
 
+## SeaweedFS's listing
+
+With more than 1,000 versions in a real SeaweedFS 4.18, a run left out 149 of 1,157 and exited with 0. That store fills a page in the order of its directories, sorts it, and goes on after the greatest key. Any client's paged listing skips those keys.
+
+| option | |
+|---|---|
+| Check against the plain listing, which is right | It has no key whose newest version is a delete marker. |
+| Refuse more than a page | No real bucket could move. |
+| List every source a folder at a time | One request after another for each folder, on stores that need none. |
+| **Do that only for SeaweedFS, and only below a page that is truncated** | Inside a folder it can still skip `img` beside `img.aux`, so each key that a page's last one extends is asked for by itself. |
+
+If a page's worth of keys extend one, no listing reaches its versions, and it is named as a failure. `TestEachKeyOfSeaweedFSIsListedWholeOrNamed` tries random keys on a model of that paging.
+
 ## Speed
 
 From one MinIO into a default lab with uncapped links, on 32 cores, all in memory. Three runs of each in turn, on new data, and every copy was compared byte for byte. rclone wrote to the program of 5a7ec521, so the gateway's own gains are in these figures too.

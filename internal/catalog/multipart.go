@@ -232,7 +232,7 @@ func (c *Catalog) abortion(u *Upload) change {
 		reads = append(reads, markReads(u.Bucket, u.Key)...)
 	}
 	return change{
-		group: g, reads: reads,
+		group: g, aborts: Name{Bucket: u.Bucket, Key: u.Key}, reads: reads,
 		decide: func(_ context.Context, _ bucketRecord, seen snapshot) (txn, error) {
 			if seen.first(0) == nil {
 				return txn{}, ErrNoSuchUpload

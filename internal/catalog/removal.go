@@ -36,7 +36,7 @@ func (s *replacement) remove(b bucketRecord, o *Object, own ...string) ([]client
 			ops = append(ops, clientv3.OpDelete(row))
 		}
 	}
-	return ops, nil
+	return append(ops, s.noteRemoval(b, o)...), nil
 }
 
 // mayReplace says whether a writer may take any of a bucket's versions away, or hide one under another.
@@ -52,8 +52,8 @@ func (cond Condition) mayReplace(b bucketRecord) error {
 	return nil
 }
 
-// mayOvertake says that the change does not depend on which version its key holds. rewrites says that it would remove that version
-// or move its record, and not only add another on top.
+// mayOvertake says that the change does not depend on which version its key holds. rewrites says that it would remove that version,
+// and not only add another on top.
 func (s *replacement) mayOvertake(b bucketRecord, rewrites bool) bool {
 	cond := s.cond
 	cond.BypassGovernance = false

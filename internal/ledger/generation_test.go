@@ -37,7 +37,16 @@ func (v *vault) takeAway(steps func()) map[stripe.Blob]ledgertest.Stored {
 
 // The history that was left has had an opening of its own, and has far more entries and segments.
 func TestALongerHistoryThatWasLeftUndoesNothingWhenItTurnsUp(t *testing.T) {
-	simulateVault(t, func(t *testing.T, v *vault) {
+	leaveALongerHistory(t, true)
+}
+
+// Both histories begin in generation zero, where only the index ordered them.
+func TestAHistoryThatWasLeftBeforeAMigrationUndoesNothingWhenItTurnsUp(t *testing.T) {
+	leaveALongerHistory(t, false)
+}
+
+func leaveALongerHistory(t *testing.T, upgraded bool) {
+	simulateUpgraded(t, upgraded, func(t *testing.T, v *vault) {
 		m := v.machines[0]
 		v.mustWrite(m, "v")
 		time.Sleep(time.Second)
@@ -53,6 +62,12 @@ func TestALongerHistoryThatWasLeftUndoesNothingWhenItTurnsUp(t *testing.T) {
 		v.acked = v.acked[:acked]
 		v.start(v.machines...)
 		v.mustWrite(m, "v")
+		if !upgraded {
+			v.halt(v.machines...)
+			v.upgraded.Store(true)
+			v.start(v.machines...)
+			v.mustWrite(m, "v")
+		}
 		v.storage.Add(left)
 		for _, stop := range []func(...*machine){v.halt, v.destroy} {
 			stop(v.machines...)
@@ -218,4 +233,33 @@ func TestSoundLedgersKeepTheirGenerationIfTheNodesHaveOnlyAnEarlierOne(t *testin
 			})
 		})
 	}
+}
+
+func TestAHistoryThatTurnedUpBeforeAMigrationClosesNoSoundLedger(t *testing.T) {
+	simulateUpgraded(t, false, func(t *testing.T, v *vault) {
+		m := v.machines[0]
+		v.mustWrite(m, "v")
+		time.Sleep(time.Second)
+		acked := len(v.acked)
+		left := v.takeAway(func() {
+			for range 20 {
+				v.mustWrite(m, "v")
+			}
+			v.destroy(v.machines...)
+		})
+		v.acked = v.acked[:acked]
+		v.start(v.machines...)
+		v.mustWrite(m, "v")
+		v.storage.Add(left)
+		v.halt(v.machines...)
+		v.upgraded.Store(true)
+		v.start(v.machines...)
+		v.verify(v.machines...)
+		v.mustWrite(m, "v")
+		for _, stop := range []func(...*machine){v.halt, v.destroy} {
+			stop(v.machines...)
+			v.start(v.machines...)
+			v.verify(v.machines...)
+		}
+	})
 }

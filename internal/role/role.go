@@ -77,14 +77,13 @@ type Process struct {
 }
 
 // Open reads the process's certificate and the latest topology that its machine has, and follows the topology until
-// ctx ends. It waits for no other process.
+// ctx ends. It waits for no other process, unless that topology is at an old format.
 func Open(ctx context.Context, c Config) (*Process, error) {
-	held, err := edition.Open(c.PKI, c.Dir, c.Log)
+	held, err := edition.OpenToRun(ctx, c.PKI, c.Dir, c.Name, c.Network, c.Seed.For("migrated"), c.Log)
 	if err != nil {
 		return nil, err
 	}
 	cluster := held.Cluster()
-	cluster.Network = c.Network
 	p := &Process{Config: c, Cluster: held.Cluster, Self: cluster.Process(c.Name), held: held, started: cluster, left: make(chan error, 1)}
 	if p.Self == nil {
 		return nil, fmt.Errorf("version %d of the topology, the latest on this machine, has no process named %q; "+
@@ -329,5 +328,5 @@ func (p *Process) metadata() (groups etcdclient.Conns, _ *clustermap.Map, _ *cat
 	clusterMap := clustermap.New(clients[0], p.Log)
 	clusterMap.RequireStamp(p.Cluster, p.stop)
 	clusterMap.OnEdition(p.takeEdition)
-	return groups, clusterMap, catalog.New(clients[1:]).WithSeed(p.Seed.For("blobs")), nil
+	return groups, clusterMap, catalog.New(clients[1:]).WithSeed(p.Seed.For("blobs")).MayBeFrom020(), nil
 }

@@ -105,13 +105,19 @@ func (s *server) condition(r *request) (_ catalog.Condition, err error) {
 		return c, notImplemented("changes on condition of a list of tags")
 	case r.hasHeader("If-Match") && c.IfMatch == "":
 		return c, errNoMatch // no object has an empty tag
-	case !r.hasHeader(catalog.ImportHeader):
-		return c, nil
-	case r.caller != rootKey || r.permits != nil: // or any writer could backdate an object
-		return c, errAccessDenied
 	}
-	c.Import, err = catalog.ParseImport(r.header(catalog.ImportHeader))
+	c.Import, err = r.importStep()
 	return c, err
+}
+
+// importStep is zero unless the request is an import's.
+func (r *request) importStep() (none catalog.Import, _ error) {
+	if !r.hasHeader(catalog.ImportHeader) {
+		return none, nil
+	} else if r.caller != rootKey || r.permits != nil { // or any writer could backdate an object
+		return none, errAccessDenied
+	}
+	return catalog.ParseImport(r.header(catalog.ImportHeader))
 }
 
 // longestTag is more than any ETag has.

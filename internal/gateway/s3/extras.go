@@ -48,6 +48,7 @@ var idleHeaders = map[string][]string{
 	"bypass-governance-retention": nil, "skip-destination-validation": nil, // which only allow something
 	"security-token": nil, "confirm-remove-self-bucket-access": nil, // the first is part of the signature, and no policy locks a key out
 	"cf-id": nil, "request-id": nil, "id-2": nil, "source-account": nil, "source-arn": nil, // which proxies add
+	"tagging-count": nil, "expiration": nil, "mp-parts-count": nil, "bucket-region": nil, // which only answers have, and s3cmd sends back
 
 	"acl":                          {"private", "bucket-owner-read", "bucket-owner-full-control"},
 	"grant-full-control":           {"id=" + theOwner.ID, "id=" + quoted(theOwner.ID)},

@@ -19,6 +19,7 @@ func TestAHeaderThatAsksForNothingIsAccepted(t *testing.T) {
 		{"X-Amz-Expected-Bucket-Owner", "regrow"}, {"X-Amz-Source-Expected-Bucket-Owner", "regrow"},
 		{"X-Amz-Object-Ownership", "ObjectWriter"}, {"X-Amz-Bucket-Namespace", "global"},
 		{"X-Amz-Cf-Id", "abc"}, {"X-Amz-Request-Id", "abc"}, {"X-Amz-Mfa", "device 123456"},
+		{"X-Amz-Tagging-Count", "1"}, {"X-Amz-Mp-Parts-Count", "2"}, {"X-Amz-Expiration", `rule-id="a"`}, {"X-Amz-Bucket-Region", "us-east-1"},
 	} {
 		f.want(200, "PUT", "/k", data, h...)
 		f.want(200, "PUT", "/copy", nil, append(h, "X-Amz-Copy-Source", bucket+"/k")...)

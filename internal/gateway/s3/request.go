@@ -195,13 +195,13 @@ func (s *server) answer(r *request) (err error) {
 	} else if !r.allowed(op) {
 		return errAccessDenied
 	}
-	defer r.conn.stopWatching()
+	defer r.conn.watched.stopWatching()
 	r.commit = catalog.WhileWanted(catalog.MadeWith(s.ctx, r.caller.ID), func() error { return s.stillWanted(r) })
 	r.body.atEnd = func() {
 		if op.changes() {
-			r.conn.present() // so that nothing is stored in vain
+			r.conn.watched.present() // so that nothing is stored in vain
 		}
-		r.conn.watch()
+		r.conn.watched.watch()
 	}
 	if !r.hasBody() || r.body.complete() {
 		r.body.atEnd()
@@ -246,7 +246,7 @@ func (s *server) stillWanted(r *request) error {
 			return err
 		}
 	}
-	return r.conn.present()
+	return r.conn.watched.present()
 }
 
 func (r *request) account(op *operation) bill.Account {

@@ -5,18 +5,18 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/control/edition"
 	"github.com/regrow-archive/regrow/internal/node/store"
-	"github.com/regrow-archive/regrow/internal/release"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 )
 
 // No healer runs here, so repair cannot hide a fragment that this release fails to read, however small.
 func TestEveryFragmentThatAReleaseStoredIsRead(t *testing.T) {
-	for _, version := range release.Published {
+	for _, version := range recordings {
 		dir, total := t.TempDir(), 0
 		run(t, "tar", "--extract", "--no-same-owner", "--file", releases+version+".tar.xz", "--directory", dir)
 		cluster, err := edition.Read(pki.Folder(filepath.Join(dir, "public")))
@@ -58,7 +58,7 @@ func readAll(t *testing.T, folder string, o store.Options) (fragments int) {
 		t.Fatal(err)
 	}
 	defer s.Close()
-	for _, held := range s.Slots() {
+	for _, held := range slices.Concat(s.Slots(), s.Spares()) {
 		entries, err := s.List(held.Slot, stripe.ID{}, 1000)
 		for _, e := range entries {
 			_, lacking := s.Manifest(held.Slot, e.ID)

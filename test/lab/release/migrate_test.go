@@ -19,6 +19,8 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/control/edition"
+	"github.com/regrow-archive/regrow/internal/release"
+	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
@@ -111,10 +113,35 @@ func completeOpenUpload(t *testing.T, c *labtest.Cluster) {
 	c.Stored = append(c.Stored, openUpload)
 }
 
+// refusesWhatItCannotFinish has the gateways of two sites unable to store a key, and then stopped.
+func refusesWhatItCannotFinish(t *testing.T, c *labtest.Cluster) {
+	gateways := labtest.Names(slices.Concat(c.Processes("gateway", "c"), c.Processes("gateway", "d")))
+	writable := func(s *report.Status) bool { return s.WritesRefused == "" }
+	c.Await("the nodes take writes", writable)
+	for _, name := range gateways {
+		ring := filepath.Join(c.Dir, "data", name, "keyring")
+		c.Must(errors.Join(os.RemoveAll(ring), os.MkdirAll(filepath.Join(ring, "in the way"), 0o700)))
+	}
+	refused(t, c, "need its key on disk, and these lack it: "+gateways[0], "migrate")
+	c.Lab("kill", gateways...)
+	c.Await("the nodes take no writes", func(s *report.Status) bool { return !writable(s) })
+	refused(t, c, "could not be stored", "migrate")
+	if now, err := edition.Read(c.PKI()); err != nil || now.OnLedgers() || now.Edition.ClusterFormat() != release.FirstFormat {
+		t.Fatalf("a migration that cannot finish has changed the topology (%v)", err)
+	}
+	for _, name := range gateways {
+		c.Must(os.RemoveAll(filepath.Join(c.Dir, "data", name, "keyring")))
+	}
+	c.Lab("start", gateways...)
+	c.Await("the nodes take writes again", writable)
+}
+
 // The steps are those of CHANGELOG.md.
 func migrateByTheSteps(t *testing.T) {
 	c, cluster := unpack(t, twoGroups)
 	has := contentsOf(c)
+	c.Must(os.Remove(pki.KeyRingFile(c.PKI()))) // which the new certificates came with
+	refused(t, c, "Start them with this release", "migrate")
 	startAsItIs(c, cluster)
 	c.Await("the step to take", func(s *report.Status) bool {
 		return !s.Healthy && strings.Contains(fmt.Sprint(s.Problems), "regrow migrate")
@@ -125,8 +152,10 @@ func migrateByTheSteps(t *testing.T) {
 	swapEarlier(c, cluster)
 	refused(t, c, "catalog2: it may have gone back", "migrate")
 	swapEarlier(c, cluster)
+	refusesWhatItCannotFinish(t, c)
 
 	fixture.KillAtEachStep(t, c, "migrate")
+	wantNewestFormat(t, c)
 	serveFromLedgers(c, ledgers)
 	wantRevoked(t, c, has)
 	fixture.AwaitWrites(t, c)
@@ -153,7 +182,9 @@ func migrateAfterTornRuns(t *testing.T) {
 	text = regexp.MustCompile(`audit_every: \w+`).ReplaceAll(text, []byte("audit_every: 2s"))
 	last, err := edition.Read(c.PKI())
 	c.Must(err)
-	next, err := edition.Sign(c.PKI(), last.Edition.Next(string(text)))
+	next := last.Edition.Next(string(text))
+	next.Format = release.Supported.Newest
+	next, err = edition.Sign(c.PKI(), next)
 	c.Must(errors.Join(err, edition.Save(c.PKI(), next)))
 	startAsItIs(c, cluster)
 	c.Run("migrate")
@@ -161,7 +192,17 @@ func migrateAfterTornRuns(t *testing.T) {
 	fixture.FreeAsHealers(t, c, func(id stripe.ID, site topology.SiteID, _ code.Position) bool {
 		return id[0] == stripe.FirstLedgerByte+2 && site != 0
 	})
-	c.Run("migrate", "--accept-loss") // for the mark, which a torn run would not have left
+	operator, err := c.Admin()
+	c.Must(err)
+	defer operator.Close()
+	for _, g := range cluster.Groups[1:] { // a torn run would have left no mark
+		etcd, err := operator.DialEtcd(g, 0)
+		c.Must(err)
+		defer etcd.Close()
+		_, err = etcd.Delete(t.Context(), "moved")
+		c.Must(err)
+	}
+	c.Run("migrate")
 	serveFromLedgers(c, ledgers)
 
 	c.Await("the old release's verdicts are freed", func(*report.Status) (gone bool) {
@@ -198,4 +239,31 @@ func migrateFromAnOlderBackup(t *testing.T) {
 	fixture.AwaitWrites(t, c)
 	completeOpenUpload(t, c)
 	c.Must(errors.Join(c.Clients[0].Get(t.Context(), openUpload), c.Clients[0].Delete(t.Context(), c.Stored[0].Key)))
+}
+
+// The group that orders the log keeps its rows from before the migration for good.
+func TestAMigratedClusterThatLosesItsLogLoadsItsBackupAndTrustsNoOldRow(t *testing.T) {
+	c, _ := unpack(t, releases+"0.1.1.tar.xz")
+	ctx, has, backup := t.Context(), contentsOf(c), filepath.Join(c.Dir, "later-backup")
+	c.Up()
+	newer := load.Object{Key: "newer", Size: 3000}
+	c.Eventually("it takes writes", func() error { return c.Clients[0].Put(ctx, newer) })
+	c.Run("key", "revoke", has.Key.ID)
+	c.Run("backup", backup)
+
+	loseTheLog(t, c)
+	refused(t, c, "regrow restore --backup FILE", "migrate")
+	refused(t, c, "later than this backup", "restore", "--backup", filepath.Join(c.Dir, "backup"), "--accept-loss")
+	runUntilItWorks(c, "restore", "--backup", backup, "--accept-loss")
+	c.Run("restore")
+	c.Must(fixture.SettledRead(t, c, c.Clients[0], newer))
+	wantRevoked(t, c, has)
+
+	loseTheLog(t, c)
+	if out := runUntilItWorks(c, "migrate", "--accept-loss"); !strings.Contains(out, "no S3 key works for now") {
+		t.Errorf("taking the old rows again, it says %s", out)
+	}
+	c.Run("restore")
+	c.Must(fixture.SettledRead(t, c, c.Clients[0], c.Stored[1]))
+	wantRevoked(t, c, has)
 }
