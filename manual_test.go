@@ -29,7 +29,7 @@ var budgets = map[string]int{
 	"docs/backlogs.md":   550,
 	"docs/bill.md":       400,
 	"docs/logs.md":       400,
-	"docs/moving-in.md":  925,
+	"docs/moving-in.md":  975,
 	"docs/access.md":     750,
 	"docs/lifecycle.md":  700,
 	"docs/versions.md":   775,

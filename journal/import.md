@@ -81,6 +81,8 @@ With more than 1,000 versions in a real SeaweedFS 4.18, a run left out 149 of 1,
 
 If a page's worth of keys extend one, no listing reaches its versions, and it is named as a failure. `TestEachKeyOfSeaweedFSIsListedWholeOrNamed` tries random keys on a model of that paging.
 
+SeaweedFS also dates a version anew when its hold or retention changes. A mark hashes the date, so such a version looked like another, and was copied again. Marks without the date would not have matched those of 0.3.0. So a version with a real id that matches no mark is tried with the dates of the copies that match no version.
+
 ## Speed
 
 From one MinIO into a default lab with uncapped links, on 32 cores, all in memory. Three runs of each in turn, on new data, and every copy was compared byte for byte. rclone wrote to the program of 5a7ec521, so the gateway's own gains are in these figures too.

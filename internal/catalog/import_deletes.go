@@ -37,7 +37,12 @@ func (s *replacement) noteRemoval(b bucketRecord, o *Object) []clientv3.Op {
 	if o.Headers.Imported.Mark == 0 || s.cond.Import != (Import{}) {
 		return nil
 	}
-	return []clientv3.Op{clientv3.OpPut(s.removalKey(b, o.Headers.Imported.Mark), timeKey("", s.c.now()))}
+	return []clientv3.Op{clientv3.OpPut(s.removalKey(b, o.Headers.Imported.Mark), encode(removalRecord{s.c.now().UnixMilli(), o.Headers.Imported.Date}))}
+}
+
+type removalRecord struct {
+	At   int64 `cbor:"1,keyasint"` // in Unix milliseconds
+	Date int64 `cbor:"2,keyasint"` // the version's Imported.Date
 }
 
 // keyMarks is a read of markReads.
@@ -154,8 +159,8 @@ func (c *Catalog) markImportRefused(bucket, key string, life int64, m keyMarks) 
 
 // Deletes is what the catalog recalls of a key's deletes in its bucket's life.
 type Deletes struct {
-	Last     time.Time       // zero if it recalls none
-	Imported map[uint64]bool // the Marks of the imported versions that were removed
+	Last     time.Time        // zero if it recalls none
+	Imported map[uint64]int64 // the Date of each imported version that was removed, by its Mark
 }
 
 // Deletes sees all that were acknowledged before the call.
@@ -165,12 +170,13 @@ func (c *Catalog) Deletes(ctx context.Context, b *Bucket, key string) (Deletes, 
 	if err != nil {
 		return Deletes{}, err
 	}
-	d, last, removed := Deletes{Imported: make(map[uint64]bool)}, keyMarks{seen}.recentDelete(life, now), removalsOf(b.Name, life, key)
+	d, last, removed := Deletes{Imported: make(map[uint64]int64)}, keyMarks{seen}.recentDelete(life, now), removalsOf(b.Name, life, key)
 	err = g.walk(ctx, seen.revision, removed, func(row *keyValue) error {
+		r, err := decode[removalRecord](row.Value)
 		if mark := row.Key[len(removed.from):]; len(mark) == 8 {
-			d.Imported[binary.BigEndian.Uint64(mark)], last = true, max(last, dateIn(row, now))
+			d.Imported[binary.BigEndian.Uint64(mark)], last = r.Date, max(last, r.At)
 		}
-		return nil
+		return err
 	})
 	if last != 0 {
 		d.Last = fromMillis(last)

@@ -102,7 +102,7 @@ func TestARemovedImportIsRecalledForAsLongAsItsBucketLives(t *testing.T) {
 		w.want(w.tryImport(stepOf(3, 0)), ErrPrecondition)
 		b, err := w.Bucket(ctx, bucket)
 		w.must(err)
-		if d, err := w.Deletes(ctx, b, key); err != nil || d.Last.IsZero() || !d.Imported[2] || d.Imported[1] != versioned {
+		if d, err := w.Deletes(ctx, b, key); err != nil || d.Last.IsZero() || d.Imported[2] != longAgo.UnixMilli() || (d.Imported[1] != 0) != versioned {
 			t.Errorf("it recalls %+v, %v", d, err)
 		}
 		w.must(w.DeleteBucket(ctx, bucket))

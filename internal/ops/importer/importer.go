@@ -105,7 +105,7 @@ func (j *Job) importKey(ctx context.Context, s sides) (outcome, error) {
 	o := p.outcome
 	o.changed = len(copied) > 0
 	for _, c := range p.copies {
-		if c.DeleteMarker || copied[c.original.mark()] {
+		if c.DeleteMarker || copied[c.Headers.Imported.Mark] {
 			continue
 		}
 		amended, failure := j.amend(ctx, c)

@@ -24,9 +24,11 @@ type version struct {
 	ETag         string // without quotes
 	Size         int64
 	isMarker     bool
-	noMD5        bool // whatever its ETag looks like
-	isFolder     bool // it is no version, but stands for all keys that begin with Key
-	unlisted     bool // it is no version, but stands for those of Key: see versionsOfStem
+	noMD5        bool   // whatever its ETag looks like
+	formerMark   uint64 // see recognise
+	inOrder      bool   // among its key's others, whatever their dates
+	isFolder     bool   // it is no version, but stands for all keys that begin with Key
+	unlisted     bool   // it is no version, but stands for those of Key: see versionsOfStem
 }
 
 const folderEnd = "/"
@@ -85,6 +87,7 @@ func (s *Source) listVersions(ctx context.Context, prefix, delimiter string, fro
 		page.entries = append(page.entries, version{
 			Key: aws.ToString(v.Key), VersionId: aws.ToString(v.VersionId), IsLatest: aws.ToBool(v.IsLatest),
 			LastModified: aws.ToTime(v.LastModified), ETag: bareETag(v.ETag), Size: aws.ToInt64(v.Size), isMarker: isMarker,
+			inOrder: namesSeaweedFS(headersOf(out.ResultMetadata)),
 		})
 	}
 	for _, folder := range out.CommonPrefixes {
@@ -220,6 +223,8 @@ func oldestFirst(listed []version) (ordered []version) {
 	newer := func(i, j int) bool {
 		if a, b := listed[i], listed[j]; a.IsLatest != b.IsLatest {
 			return a.IsLatest
+		} else if a.inOrder {
+			return i < j
 		}
 		return cmp.Or(listed[i].LastModified.Compare(listed[j].LastModified), j-i) > 0
 	}

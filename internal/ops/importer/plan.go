@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -13,11 +14,14 @@ import (
 
 // imported is what the version's copy will say of it.
 func (v version) imported(source uint64) catalog.Imported {
-	return catalog.Imported{Date: v.LastModified.UnixMilli(), Mark: v.mark(), Source: source}
+	date := v.LastModified.UnixMilli()
+	return catalog.Imported{Date: date, Mark: v.markAt(date), Source: source}
 }
 
-func (v version) mark() uint64 {
-	return hashOf(cmp.Or(v.VersionId, catalog.NullVersion), v.ETag, v.LastModified.UnixMilli())
+func (v version) mark() uint64 { return cmp.Or(v.formerMark, v.markAt(v.LastModified.UnixMilli())) }
+
+func (v version) markAt(date int64) uint64 {
+	return hashOf(cmp.Or(v.VersionId, catalog.NullVersion), v.ETag, date)
 }
 
 func (s *Source) mark() uint64 { return hashOf(strings.ToLower(s.URL.Host), s.Bucket) }
@@ -81,6 +85,43 @@ type plan struct {
 	err    error
 }
 
+// recognise finds the versions whose dates have moved since they were imported, as SeaweedFS moves them for a change of their locks.
+// It gives each the mark that its copy has, or had. Only a real id can show that it is still the same version.
+func (s *sides) recognise() {
+	unclaimed := maps.Clone(s.deletes.Imported) // the dates of marks that no version of the source has
+	if unclaimed == nil {
+		unclaimed = make(map[uint64]int64)
+	}
+	for _, o := range s.here {
+		if i := o.Headers.Imported; i.Mark != 0 {
+			unclaimed[i.Mark] = i.Date
+		}
+	}
+	var strangers []*version
+	s.source = slices.Clone(s.source)
+	for i := range s.source {
+		v := &s.source[i]
+		if _, known := unclaimed[v.mark()]; known {
+			delete(unclaimed, v.mark())
+		} else if v.VersionId != "" && v.VersionId != catalog.NullVersion {
+			strangers = append(strangers, v)
+		}
+	}
+	for _, v := range strangers {
+		for mark, date := range unclaimed {
+			// A copy that is here goes before an earlier one that was removed.
+			if v.markAt(date) == mark && (v.formerMark == 0 || s.removed(*v)) {
+				v.formerMark = mark
+			}
+		}
+	}
+}
+
+func (s sides) removed(v version) bool {
+	_, is := s.deletes.Imported[v.mark()]
+	return is
+}
+
 // match also parts the versions that are absent here into those below the last that is present, and those above it.
 func (s sides) match() (copies []copyOf, below, above []version) {
 	byMark, seen := make(map[uint64]*catalog.Object), make(map[uint64]bool)
@@ -102,6 +143,7 @@ func (s sides) match() (copies []copyOf, below, above []version) {
 // compare decides what to copy. A version can only go on top, and never on top of what a client has written. Nor does it go
 // where a client has deleted, unless takeSource says so.
 func (s sides) compare(takeSource bool) (p plan) {
+	s.recognise()
 	copies, below, above := s.match()
 	p.copies = copies
 	current := make(map[uint64]bool)
@@ -112,8 +154,7 @@ func (s sides) compare(takeSource bool) (p plan) {
 	p.gone = s.versioned && slices.ContainsFunc(s.here, func(o *catalog.Object) bool {
 		return o.Headers.Imported.Source == s.from && !current[o.Headers.Imported.Mark]
 	})
-	removed := func(v version) bool { return s.deletes.Imported[v.mark()] }
-	if slices.ContainsFunc(below, func(v version) bool { return !removed(v) }) {
+	if slices.ContainsFunc(below, func(v version) bool { return !s.removed(v) }) {
 		p.err = errBelow
 	} else if len(below) > 0 {
 		p.newerHere = true
@@ -125,7 +166,7 @@ func (s sides) compare(takeSource bool) (p plan) {
 	}
 	last := newest.Headers.Imported
 	leave := func(since int64, conflict error) {
-		if slices.ContainsFunc(above, func(v version) bool { return !removed(v) && v.LastModified.UnixMilli() > since }) {
+		if slices.ContainsFunc(above, func(v version) bool { return !s.removed(v) && v.LastModified.UnixMilli() > since }) {
 			p.err = conflict
 		} else {
 			p.newerHere = true
@@ -136,7 +177,7 @@ func (s sides) compare(takeSource bool) (p plan) {
 		leave(newest.Modified.UnixMilli(), errConflict)
 	case len(s.here) > 0 && last.Source != s.from && !current[last.Mark]:
 		p.err = errElsewhere
-	case !takeSource && (len(s.here) == 0 && !s.deletes.Last.IsZero() || slices.ContainsFunc(above, removed)):
+	case !takeSource && (len(s.here) == 0 && !s.deletes.Last.IsZero() || slices.ContainsFunc(above, s.removed)):
 		leave(s.deletes.Last.UnixMilli(), errDeleted)
 	case len(above) == 0 && copies[len(copies)-1].Object != s.here[0]:
 		p.err = errWentBack

@@ -52,6 +52,8 @@ func TestEachVersionIsHereOrToBeCopiedOrItsKeyIsNamed(t *testing.T) {
 		"erased there":                 {here: all + " v9@30", named: "gone", err: errWentBack},
 		"another is current there":     {here: "v1@10 v3@20 m2@20", err: errWentBack},
 		"one has appeared underneath":  {here: "m2@20", todo: "v3", err: errBelow},
+		"a date has moved there":       {here: "v1@5 m2@20", todo: "v3", named: "redated"},
+		"and it was erased here":       {here: "v1@10 m2@20", removed: "v3@15", deleted: 19, named: "newer"},
 		"of another source":            {here: "x9@15", err: errElsewhere},
 		"written here since":           {here: "v1@10 c@21", named: "newer"},
 		"written here before":          {here: "v1@10 c@19", err: errConflict},
@@ -64,9 +66,9 @@ func TestEachVersionIsHereOrToBeCopiedOrItsKeyIsNamed(t *testing.T) {
 		"deleted here, and asked for":  {removed: all, deleted: 21, takeSource: true, todo: "v1 m2 v3"},
 		"a client's came and has gone": {here: "v1@10", deleted: 21, todo: "m2 v3"},
 	} {
-		s := sides{source: history("k", all), from: 1, versioned: true, here: archived(c.here), deletes: catalog.Deletes{Imported: map[uint64]bool{}}}
+		s := sides{source: history("k", all), from: 1, versioned: true, here: archived(c.here), deletes: catalog.Deletes{Imported: map[uint64]int64{}}}
 		for _, v := range history("k", c.removed) {
-			s.deletes.Imported[v.mark()] = true
+			s.deletes.Imported[v.mark()] = v.LastModified.UnixMilli()
 		}
 		if c.deleted != 0 {
 			s.deletes.Last = time.Unix(c.deleted, 0)

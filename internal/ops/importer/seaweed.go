@@ -19,10 +19,11 @@ import (
 
 const errUnlisted keyError = "SeaweedFS cannot list all its versions, since too many other keys begin with it; copy it by hand"
 
+func namesSeaweedFS(h http.Header) bool { return strings.HasPrefix(h.Get("Server"), "SeaweedFS") }
+
 // isSeaweedFS also knows it behind a proxy, by its version ids. To take another server for it only costs requests.
 func isSeaweedFS(h http.Header, entries []version) bool {
-	server := h.Get("Server")
-	return strings.HasPrefix(server, "SeaweedFS") || server != "regrow" && slices.ContainsFunc(entries, func(v version) bool {
+	return namesSeaweedFS(h) || h.Get("Server") != "regrow" && slices.ContainsFunc(entries, func(v version) bool {
 		id, err := hex.DecodeString(v.VersionId)
 		return err == nil && len(id) == 16
 	})

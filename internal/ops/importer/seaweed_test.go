@@ -93,3 +93,14 @@ func TestEachKeyOfSeaweedFSIsListedWholeOrNamed(t *testing.T) {
 		t.Errorf("%d keys are whole, and %d only named", whole, named)
 	}
 }
+
+// SeaweedFS dates a version anew when its lock changes.
+func TestSeaweedFSsOrderOfVersionsGoesBeforeTheirDates(t *testing.T) {
+	listed := history("k", "v3@3 m2@2 v1@9")
+	for i := range listed {
+		listed[i].inOrder, listed[i].IsLatest = true, i == 0
+	}
+	if got := ids(oldestFirst(listed)); got != "v1 m2 v3" {
+		t.Errorf("got %s", got)
+	}
+}

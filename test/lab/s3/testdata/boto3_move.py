@@ -120,7 +120,7 @@ with ThreadPoolExecutor(8) as pool:
     def check(key: str) -> None:
         there, here = history(source, "old", key), history(archive, "new", key)
         assert not [v for v in here if (key, v["etag"]) in erased], f"a delete of {key} was undone"
-        if key in report["redated_keys"]:  # S3 dates an upload by its start, so one may lie on top of a later date
+        if key in report["redated_keys"]:  # an upload is dated by its start, and SeaweedFS dates a version anew when it is locked
             there, here = ([v | {"date": None} for v in side] for side in (there, here))
         assert there == here or key in named, f"{key}\n{there}\n{here}"
 
