@@ -58,6 +58,7 @@ These twelve decisions shape the rest. In this order they take about two hours.
 | [folders-of-the-metadata](folders-of-the-metadata.md) | The catalog, the map and etcd's client are packages apart from the servers, and commands fetch the topology once. |
 | [encryption](encryption.md) | Blocks and labels are sealed before they are coded, with a salt beside each block. A missing key is no damage. |
 | [key-ring](key-ring.md) | Data has keys of its own, in copies that merge on the gateways' disks. A new S3 key makes no read dearer. |
+| [distrust](distrust.md) | The catalog names the distrusted keys, and a write begins only if its gateway has read that in the last 5 s. |
 | [grants](grants.md) | Keys can be limited to a prefix or to adding, and a public bucket is one more key. |
 | [giving-access](giving-access.md) | A policy can only take away from a key, and temporary credentials are not stored. |
 | [import](import.md) | An imported version carries its old date and names its original, and goes only on top of the one before it. |
@@ -94,6 +95,7 @@ These twelve decisions shape the rest. In this order they take about two hours.
 | [late-by-real-calls](late-by-real-calls.md) | Real calls less their wait for a disk, and trials, find starved nodes, gateways and links. Access times find a site of slow disks. Lookups and reads are hedged. |
 | [saturated-processors](saturated-processors.md) | While most peers are late now and then, rates, blames and trials do not count, since acting on them adds to the load. |
 | [bounded-verdicts](bounded-verdicts.md) | At most a sixth of a site is slow, and a weak disk is emptied only after an hour. |
+| [deposing-a-late-leader](deposing-a-late-leader.md) | Followers whose commits are late time trials of every member, and elect a prompter one without the leader's help. |
 | [slow-peers](slow-peers.md) | One estimate of each peer's delay, from probes that need no disk, sends reads, writes and the log round late sites, gateways and ledgers. |
 | [recoding](recoding.md) | What was written on three sites during an outage is copied to four, one write at a time. |
 | [hot-keys](hot-keys.md) | A PUT that loses a race to another plain PUT counts as made just before it, if that was still wanted. So none needs a third try. |
@@ -151,6 +153,8 @@ These twelve decisions shape the rest. In this order they take about two hours.
 |---|---|
 | [catalog-transactions](catalog-transactions.md) | A commit is one etcd transaction, which applies at most once. |
 | [absence-is-no-proof](absence-is-no-proof.md) | Empty ledgers open by themselves only if every holder of the log answers from its own disk, undamaged. Otherwise they wait for `regrow restore`. |
+| [evidence-of-the-end](evidence-of-the-end.md) | A swap needs a verified witness or marks its volume, and gateways remember how far the log went. |
+| [rollbacks-left](rollbacks-left.md) | Which rollbacks and losses nothing can notice, and for which a fix is left to try. |
 | [catalog-at-size](catalog-at-size.md) | The catalog stays a fixed number of etcd groups, of 10 million objects each. |
 | [small-records](small-records.md) | Old references are compressed into bundles, so that an object takes little more than one key. |
 | [etcd-latency](etcd-latency.md) | Reads go to the site's own etcd member, and take two round trips between sites. |
@@ -316,6 +320,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [hot-key-conditions-starve](bug-hot-key-conditions-starve.md) | fixed | With `If-Match: *`, writers of one key starved each other, and got 503 "the catalog cannot be reached" from a sound cluster. |
 | [markers-count-as-kept-versions](bug-markers-count-as-kept-versions.md) | fixed | A repeated delete let a rule erase the version that it was to keep. |
 | [tls-close-is-not-heard](bug-tls-close-is-not-heard.md) | fixed | Over HTTPS, a write that was given up undid a later one. |
+| [batch-drops-conditions](bug-batch-drops-conditions.md) | fixed | A batch delete dropped a misspelt condition or id, and deleted without it. |
 | [amendments-bypass-rounds](bug-amendments-bypass-rounds.md) | fixed | A write that was given up undid later tags, and one client's tags starved others. |
 | [limited-key-remakes-bucket](bug-limited-key-remakes-bucket.md) | fixed | A key with `--write b --read b/raw/` could delete the empty bucket and make it again, which ended uploads in `raw/` and its versioning. |
 | [limited-key-sets-cors](bug-limited-key-sets-cors.md) | fixed | A limited key could change a bucket's CORS rules. |
@@ -583,6 +588,9 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [only-server-vetoes-removal](bug-only-server-vetoes-removal.md) | fixed | A thief who had a site's only healer or gateway could keep it from being removed, by forging the map's stamp. |
 | [trailer-drops-presigned-pins](bug-trailer-drops-presigned-pins.md) | fixed | An unsigned header turned off the checksum and metadata that a presigned URL had pinned. |
 | [comma-widens-a-key](bug-comma-widens-a-key.md) | fixed | A comma in a grant's prefix silently made a second grant. |
+| [distrust-does-not-hold](bug-distrust-does-not-hold.md) | fixed | A distrusted key went on writing and sealing, or was trusted again. |
+| [ring-set-aside-is-overwritten](bug-ring-set-aside-is-overwritten.md) | fixed | An error in reading the key ring could overwrite the last copy with some key. |
+| [log-gap-is-missing](bug-log-gap-is-missing.md) | fixed | The access log lost changes and showed no gap. |
 | [public-row-signs](bug-public-row-signs.md) | fixed | A ledger's disk opened a whole bucket that had one public prefix. |
 | [policy-burns-processor](bug-policy-burns-processor.md) | fixed | One batch delete took a gateway's core for 25 s. |
 | [narrow-key-learns-too-much](bug-narrow-key-learns-too-much.md) | fixed | A narrow key or session learned of things outside its grant. |
@@ -683,6 +691,9 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [confirming-waits-for-silent-site](bug-confirming-waits-for-silent-site.md) | fixed | Reads of data without usable MACs stood still for 14 s when another site was cut off. |
 | [one-segment-stops-compaction](bug-one-segment-stops-compaction.md) | fixed | One file that could not be opened stopped a node's compaction. |
 | [writes-fail-until-a-fault-is-noticed](bug-writes-fail-until-a-fault-is-noticed.md) | fixed | Writes stopped for many seconds when one site's gateways lost their nodes. |
+| [late-etcd-leader-stays](bug-late-etcd-leader-stays.md) | fixed | A late etcd leader failed every site's writes, or stopped all repair. |
+| [late-commits-fail-reads](bug-late-commits-fail-reads.md) | fixed | Reads failed while only commits were late. |
+| [hung-healer-keeps-the-lead](bug-hung-healer-keeps-the-lead.md) | fixed | A leading healer whose disk hung kept the lead, and its site stopped freeing or repairing. |
 | [site-stalls-with-its-member](bug-site-stalls-with-its-member.md) | fixed | A site's writes stalled while its etcd member was not heard, or hung. |
 | [conditional-upload-is-refused](bug-conditional-upload-is-refused.md) | fixed | minio-go's conditional upload and the JavaScript SDK's presigned PUT were refused. |
 | [long-copy-never-ends](bug-long-copy-never-ends.md) | fixed | A long copy never ended for a client that gets no early 200. |
@@ -694,7 +705,9 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [settings-starve-changes](bug-settings-starve-changes.md) | fixed | Settings that kept arriving starved a bucket's other changes. |
 | [far-settings-starve-a-hot-key](bug-far-settings-starve-a-hot-key.md) | open | Between far sites, settings that differ still can. |
 | [s3cmd-echoes-answer-headers](bug-s3cmd-echoes-answer-headers.md) | fixed | s3cmd could not modify an object with a tag or a lifecycle rule. |
+| [clients-that-failed](bug-clients-that-failed.md) | fixed | Event filters, forms, mc, GDAL, OpenTofu and `undelete` did not work as on S3. |
 | [pruning-forgets-unread-deletes](bug-pruning-forgets-unread-deletes.md) | fixed | After a day switched off, deleted objects were called lost. |
+| [full-fifth-site-stops-writes](bug-full-fifth-site-stops-writes.md) | fixed | A full fifth site made any other site's outage stop all writes. |
 | [slow-clock-raises-theft-alarm](bug-slow-clock-raises-theft-alarm.md) | fixed | One site's slow clock raised the alarm for a theft after a lawful delete. |
 | [repair-throws-a-targets-work-away](bug-repair-throws-a-targets-work-away.md) | fixed | A late or rebooted target lost its work, which crossed the links again. |
 | [narrow-gateway-stops-repair](bug-narrow-gateway-stops-repair.md) | fixed | One narrow gateway stopped its site's repair. |
@@ -830,6 +843,15 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [migrated-cluster-refuses-its-backup](bug-migrated-cluster-refuses-its-backup.md) | fixed | A cluster that began with 0.1 refused its backup, and its advice loaded the catalog of 0.1. |
 | [names-keep-a-backup-out](bug-names-keep-a-backup-out.md) | fixed | If the nodes named the segments that they had lost, a backup was refused while the ledgers were down. |
 | [backup-passes-paused-ledgers](bug-backup-passes-paused-ledgers.md) | fixed | A backup was loaded beside paused ledgers, whose later changes a restart then undid. |
+| [repair-spreads-an-old-log](bug-repair-spreads-an-old-log.md) | fixed | Repair spread the log from two old disks. |
+| [restore-believes-old-holders](bug-restore-believes-old-holders.md) | fixed | A plain restore opened on two old disks. |
+| [rot-after-a-power-cut](bug-rot-after-a-power-cut.md) | fixed | Old ledgers opened past a segment that rotted after a power cut. |
+| [backup-passes-firewalled-ledgers](bug-backup-passes-firewalled-ledgers.md) | fixed | A backup was loaded beside ledgers behind a firewall. |
+| [completion-beside-down-holders](bug-completion-beside-down-holders.md) | fixed | A completion got 200 while its holders were known to be down. |
+| [swap-waits-for-the-log](bug-swap-waits-for-the-log.md) | fixed | Repair waited for a log that waited for repair. |
+| [ledgers-and-repair-wait](bug-ledgers-and-repair-wait.md) | fixed | Empty ledgers and repair waited for each other. |
+| [backup-refused-without-map](bug-backup-refused-without-map.md) | fixed | A backup was refused if the map was lost too. |
+| [restore-ends-encryption](bug-restore-ends-encryption.md) | fixed | A restore ended the encryption of old data. |
 | [late-migrate-undoes-writes](bug-late-migrate-undoes-writes.md) | fixed | A load of a backup that stalled, and went on after another, undid the changes since. |
 | [overlapping-loads-undo-writes](bug-overlapping-loads-undo-writes.md) | fixed | It still could if both ran at once, and it stalled right after its last look. |
 | [old-witnesses-end-the-log](bug-old-witnesses-end-the-log.md) | fixed | Empty ledgers believe two holders on old disks while the others are off. |
