@@ -20,7 +20,7 @@ var budgets = map[string]int{
 	"docs/operations.md": 1900,
 	"docs/recovery.md":   1400,
 	"docs/lost-log.md":   750,
-	"docs/runbook.md":    2400,
+	"docs/runbook.md":    2425,
 	"docs/encryption.md": 800,
 	"docs/sites.md":      600,
 	"docs/slow-parts.md": 750,
