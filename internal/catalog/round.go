@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -130,7 +131,8 @@ func (c *Catalog) inTurn(ch change, row string) change {
 		} else if tries++; tries > mostStrictTries {
 			return txn{}, ErrContended
 		}
-		t.otherwise = []clientv3.Op{e.openRound(row, c.now())}
+		// A try that has lost only to the end of a round opens none, or changes that are no rivals would keep rounds going.
+		t.otherwise = []clientv3.Op{clientv3.OpTxn(slices.Clone(t.when), nil, []clientv3.Op{e.openRound(row, c.now())})}
 		return e.keepTo(t, row, round), nil
 	}
 	return ch

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 )
@@ -209,6 +210,27 @@ func TestTagsStarveNoDeleteOfAnOldVersion(t *testing.T) {
 		return nil
 	}
 	w.must(w.againstLaterRivals(erase, tag, 0, 3))
+}
+
+func TestAnAmendmentThatLosesToNoRivalOpensNoRound(t *testing.T) {
+	t.Parallel()
+	w, tries := startVersioned(t, 1), 0
+	old := w.put(key, "old")
+	w.put(key, "current")
+	w.must(w.home().writeAll(ctx, []clientv3.Op{clientv3.OpPut(roundOf(bucket, key), encode(roundRecord{}))}))
+	slow := w.gateway(func(sent *call) (*pb.TxnResponse, error) {
+		if sent.writes() {
+			if tries++; tries == 1 {
+				w.put(key, "which ends the round")
+			} else if w.count(roundSpace) > 0 {
+				t.Error("it has opened one")
+			}
+		}
+		return sent.send()
+	})
+	if w.must(failure(slow.SetTags(ctx, named(old), nil))); tries != 2 {
+		t.Errorf("it took %d tries", tries)
+	}
 }
 
 func TestChangesOfABucketsTagsTakeTurns(t *testing.T) {

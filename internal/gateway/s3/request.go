@@ -230,6 +230,12 @@ func (s *server) answer(r *request) (err error) {
 			return err
 		}
 	}
+	// A close of TLS lies behind the body, so a change that has no use for one must read it all the same.
+	if op.changes() && r.hasBody() && (op.method == http.MethodDelete || op.copies || op.selector == "uploads") {
+		if _, err := io.Copy(io.Discard, &r.body); err != nil {
+			return err
+		}
+	}
 	r.began = op.changes()
 	if err := op.run(s, r); err != nil {
 		return err

@@ -106,6 +106,7 @@ func TestNoChangeIsMadeOnceItsClientHasClosed(t *testing.T) {
 			{"PUT", "/k", ""},
 			{"PUT", "/copy", "", "X-Amz-Copy-Source", bucket + "/k"},
 			{"DELETE", "/k", ""},
+			{"DELETE", "/k", strings.Repeat("unread", 10_000)},
 			{"POST", "?delete", "<Delete><Object><Key>k</Key></Object></Delete>"},
 			{"POST", "/k?uploads", ""},
 			{"PUT", part, "stale"},

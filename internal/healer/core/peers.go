@@ -334,6 +334,9 @@ func (c *Core) present(id topology.NodeID) bool {
 	return n != nil && n.State().Present()
 }
 
+// longAbsent says that a node has been absent for dead_after on end. Unless it is in maintenance, it is dead too.
+func (c *Core) longAbsent(n *node) bool { return n.Missed() && c.now.Sub(n.missedAt) >= c.deadAfter() }
+
 // leaving says that a node's slots are to go elsewhere.
 func (c *Core) leaving(n *node) bool { return c.retiring(n) || n.Flapping() && !c.siteFlaps }
 

@@ -110,16 +110,13 @@ func (c *Core) formerTargets(v *volume.Volume) (former []volume.Former) {
 }
 
 // awaitsSalvage says that a job should first let a former target's fragments be copied. That node is waited for as any helper is: not
-// by an urgent job, and not once it has failed so often. But one that is absent has had its time already.
+// by an urgent job, not once it has failed so often, and not once it has been absent for dead_after.
 func (c *Core) awaitsSalvage(j *job) bool {
 	return j.order.Crosses && !j.order.Urgent && slices.ContainsFunc(c.salvages[j.id], func(s *salvage) bool {
 		former := j.order.Unusable.Has(s.at) && slices.Contains(s.volume.Former, volume.Former{Position: s.at, Node: s.from.ID})
-		return former && !s.done() && c.ready(s) && s.failedAttempts < c.tuning.Postponements
+		hopeful := c.possible(s) && !c.longAbsent(s.from) && !s.to.unmendable(j.id) && s.failedAttempts < c.tuning.Postponements
+		return former && !s.done() && hopeful
 	})
-}
-
-func (c *Core) ready(s *salvage) bool {
-	return c.possible(s) && c.present(s.from.ID) && c.present(s.to.ID) && !s.to.unmendable(s.volume.ID)
 }
 
 // reviewSalvage takes in what has happened to the two nodes. Where messages are lost, they are often absent for a moment
@@ -136,7 +133,8 @@ func (c *Core) reviewSalvage(s *salvage) {
 
 // pursue makes a salvage's next call, if it can.
 func (c *Core) pursue(s *salvage) {
-	if s.call != nil || !c.ready(s) || c.now.Before(s.retry) {
+	ready := c.possible(s) && c.present(s.from.ID) && c.present(s.to.ID) && !s.to.unmendable(s.volume.ID)
+	if s.call != nil || !ready || c.now.Before(s.retry) {
 		return
 	}
 	if len(s.wanted) > 0 {
