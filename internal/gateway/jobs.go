@@ -88,14 +88,15 @@ func (g *Gateway) prune(ctx context.Context, _ []byte) (jobs.Progress, error) {
 	}
 	_, unlisted := g.S3.Catalog.Buckets(ctx) // which finishes the changes of settings that were broken off
 	unsealed := g.sealSecrets(ctx)
-	pruned, err := g.backlogs().ForPruning(ctx)
+	pruned, lag, err := g.backlogs().ForPruning(ctx)
 	if err == nil {
 		err = pruned.Prune(ctx)
 	}
 	if errors.Is(err, catalog.ErrMoreToPrune) {
 		return jobs.Progress{}, nil
 	}
-	return jobs.Progress{Finished: true}, cmp.Or(err, unlisted, unsealed, g.notifier.Trim(ctx))
+	// A pass that the healers hold back goes on, so that it follows them as soon as they have caught up.
+	return jobs.Progress{Finished: lag < pruneEvery}, cmp.Or(err, unlisted, unsealed, g.notifier.Trim(ctx))
 }
 
 // mirrorSettings does what an operator's command has left undone, because the catalog was down or the command was broken off.

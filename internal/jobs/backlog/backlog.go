@@ -92,7 +92,7 @@ func (c Counter) thinned(ctx context.Context) (n int64, _ time.Time, err error) 
 }
 
 func (c Counter) unpruned(ctx context.Context) (int64, time.Time, error) {
-	pruned, err := c.ForPruning(ctx)
+	pruned, _, err := c.ForPruning(ctx)
 	if err != nil {
 		return 0, time.Time{}, err
 	}
@@ -101,19 +101,19 @@ func (c Counter) unpruned(ctx context.Context) (int64, time.Time, error) {
 }
 
 // ForPruning gives the catalog, set to keep its log of released stripes until two sites have read it. Stripes whose entries went
-// unread would look like lost objects. Any other site can go by the word of those two.
-func (c Counter) ForPruning(ctx context.Context) (*catalog.Catalog, error) {
+// unread would look like lost objects. Any other site can go by the word of those two. lag is how far behind the second is.
+func (c Counter) ForPruning(ctx context.Context) (_ *catalog.Catalog, lag time.Duration, _ error) {
 	var lags []time.Duration
 	for _, site := range c.Cluster().LiveSites() {
 		_, due, err := c.unfreedIn(ctx, site.ID)
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		now := c.Now()
 		lags = append(lags, now.Sub(cmp.Or(due, now)))
 	}
 	slices.Sort(lags)
-	return c.Catalog.WithReclaimAfter(c.Cluster().Timing.ReclaimAfter + lags[1]), nil
+	return c.Catalog.WithReclaimAfter(c.Cluster().Timing.ReclaimAfter + lags[1]), lags[1], nil
 }
 
 // undelivered leaves out the events that are merely on their way.
