@@ -71,6 +71,7 @@ func (c *certsRenewCmd) Run(ctx context.Context) error {
 		switch {
 		case len(waiting) > 0:
 			fmt.Fprintf(w, "%d have not taken theirs: %s. One that is down will when it starts, unless its own has run out. "+
+				"If its site's healers are down too, run this again once they are back. "+
 				"For any other, read its log, or copy its pki/identity/NAME to its machine.\n", len(waiting), report.Some(waiting))
 		default:
 			fmt.Fprintln(w, "All processes have taken theirs.")

@@ -8,6 +8,8 @@ import (
 	"os"
 	"slices"
 
+	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/ops/admin"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
 )
@@ -42,8 +44,31 @@ func (c *reformCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%w; it is safe to run this again", err)
 	}
-	if len(from) == 0 {
-		fmt.Fprintln(os.Stderr, "Every group has a majority, so none was re-formed.")
-	}
+	fmt.Fprint(os.Stderr, describeUnreformed(cluster.Cluster().GroupsInUse(), c.Groups, len(from) > 0))
 	return c.restore(ctx, recovery.Options{AcceptLoss: c.AcceptLoss}) // also if an earlier run was cut short here
+}
+
+// describeUnreformed vouches only for the groups that were looked at: those named, or with no names all whose members regrow runs.
+func describeUnreformed(inUse []*topology.Group, named []string, reformed bool) (text string) {
+	var external []string
+	looked := slices.Clone(named)
+	for _, g := range inUse {
+		switch {
+		case len(named) > 0:
+		case len(g.Members) == 0:
+			external = append(external, g.Name)
+		default:
+			looked = append(looked, g.Name)
+		}
+	}
+	if len(external) > 0 {
+		text = fmt.Sprintf("Your own etcd has %s, which regrow cannot re-form. If it has lost its majority, recover it with etcd's tools.\n", report.Some(external))
+	}
+	switch {
+	case reformed || len(looked) == 0:
+		return text
+	case len(named)+len(external) == 0:
+		return "Every group has a majority, so none was re-formed.\n"
+	}
+	return text + fmt.Sprintf("There is a majority in %s, so nothing was re-formed.\n", report.Some(looked))
 }

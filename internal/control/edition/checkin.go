@@ -121,7 +121,8 @@ func (h *Holder) checkIn(ctx context.Context, client *wire.Client, healer, self 
 
 // Desk is where a healer hands its edition out, and hears what each process runs.
 type Desk struct {
-	held *Holder
+	held   *Holder
+	saving chan struct{} // is full while the renewals are being written
 
 	mu       sync.Mutex
 	heard    map[string]*visit       // by caller, who is in the topology
@@ -138,9 +139,14 @@ type visit struct {
 	at      time.Time
 }
 
-// NewDesk returns a desk that has heard from nobody.
+// NewDesk returns a desk that has heard from nobody, and has the renewals that its healer was last offered.
 func NewDesk(held *Holder) *Desk {
-	return &Desk{held: held, heard: map[string]*visit{}, drives: map[string]report.Drive{}, renewals: map[string]renewal{}, offered: make(chan struct{})}
+	d := &Desk{
+		held: held, saving: make(chan struct{}, 1), heard: map[string]*visit{}, drives: map[string]report.Drive{},
+		renewals: map[string]renewal{}, offered: make(chan struct{}),
+	}
+	d.loadRenewals()
+	return d
 }
 
 // Serve adds the desk's calls to a server. They are held no longer than open lasts.

@@ -2,15 +2,25 @@ package edition
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"hash/fnv"
+	"io/fs"
+	"os"
+	"path/filepath"
 
+	"github.com/regrow-archive/regrow/internal/base/atomicfile"
+	"github.com/regrow-archive/regrow/internal/base/versioned"
 	"github.com/regrow-archive/regrow/internal/rpc/pki"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 )
 
-// Renewed certificates wait at the desks of a site's healers, in memory, and go out with the answers to check-ins. A process that
-// misses them all is still warned of 30 days before its own run out.
+// Renewed certificates wait at the desks of a site's healers, which keep them in their folders, and go out with the answers to
+// check-ins. A process that misses them all is still warned of 30 days before its own run out.
+
+const renewalsFile = "renewals"
+
+var renewalsFormat = versioned.Format{Version: 1}
 
 // markOf tells a renewal from others, and is zero for none.
 func markOf(r pki.Renewal) uint64 {
@@ -23,13 +33,63 @@ func markOf(r pki.Renewal) uint64 {
 }
 
 // offer keeps renewals, and names the processes that have taken theirs.
-func (d *Desk) offer(_ context.Context, renewals *map[string]pki.Renewal) (*[]string, error) {
+func (d *Desk) offer(ctx context.Context, renewals *map[string]pki.Renewal) (*[]string, error) {
+	taken, news := d.remember(*renewals)
+	if !news || d.held.dir == "" {
+		return &taken, nil
+	}
+	select {
+	case d.saving <- struct{}{}:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	saved := make(chan struct{})
+	go func() { // so that a disk which hangs holds up nothing else
+		defer close(saved)
+		if err := d.saveRenewals(); err != nil {
+			d.held.log.Warn("cannot keep the renewed certificates, so a restart would forget them", "error", err)
+		}
+		<-d.saving
+	}()
+	select {
+	case <-saved:
+		return &taken, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (d *Desk) saveRenewals() error {
+	all := map[string]pki.Renewal{}
+	d.mu.Lock()
+	for name, r := range d.renewals {
+		all[name] = r.Renewal
+	}
+	d.mu.Unlock()
+	return atomicfile.Write(filepath.Join(d.held.dir, renewalsFile), renewalsFormat.EncodeFile(all), 0o600)
+}
+
+func (d *Desk) loadRenewals() {
+	if d.held.dir == "" {
+		return
+	}
+	var all map[string]pki.Renewal
+	data, err := os.ReadFile(filepath.Join(d.held.dir, renewalsFile))
+	if err == nil {
+		err = renewalsFormat.DecodeFile(data, &all)
+	}
+	if err == nil {
+		d.remember(all)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		d.held.log.Warn("cannot read the renewed certificates that were kept; run `regrow certs renew` again", "error", err)
+	}
+}
+
+func (d *Desk) remember(renewals map[string]pki.Renewal) (taken []string, news bool) {
 	c := d.held.Cluster()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	var taken []string
-	var news bool
-	for name, r := range *renewals {
+	for name, r := range renewals {
 		mark := markOf(r)
 		if c.Process(name) != nil && d.renewals[name].mark != mark {
 			d.renewals[name], news = renewal{r, mark}, true
@@ -42,7 +102,7 @@ func (d *Desk) offer(_ context.Context, renewals *map[string]pki.Renewal) (*[]st
 		close(d.offered)
 		d.offered = make(chan struct{})
 	}
-	return &taken, nil
+	return taken, news
 }
 
 type renewal struct {

@@ -50,6 +50,7 @@ type Notifier struct {
 	// Only the job's worker uses these. They are not the job's own cursors, since they must move on after a failure too.
 	// Otherwise events that a receiver always refuses would hold up all the others.
 	places  map[catalog.Outbox]string
+	tried   map[catalog.Outbox]string // the place after the newest event that was posted, while any has failed
 	trimDue map[catalog.Outbox]time.Time
 }
 
@@ -63,7 +64,7 @@ func New(cluster func() *topology.Cluster, c *catalog.Catalog, dial func(ctx con
 	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	return &Notifier{
 		cluster: cluster, catalog: c, client: &http.Client{Transport: transport, CheckRedirect: stay, Timeout: postLimit},
-		places: make(map[catalog.Outbox]string), trimDue: make(map[catalog.Outbox]time.Time),
+		places: make(map[catalog.Outbox]string), tried: make(map[catalog.Outbox]string), trimDue: make(map[catalog.Outbox]time.Time),
 	}
 }
 
@@ -94,12 +95,28 @@ func (n *Notifier) step(ctx context.Context, hook topology.Webhook) (p jobs.Prog
 	return p, failure
 }
 
-// deliver gives up the rest of a page once a whole round of posts has failed.
-func (n *Notifier) deliver(ctx context.Context, o catalog.Outbox, to string) (int64, error) {
-	notices, next, err := n.catalog.Notices(ctx, o, n.places[o])
-	if err != nil {
-		return 0, err
+// deliver posts the events that were never tried before it goes on round those that have failed.
+func (n *Notifier) deliver(ctx context.Context, o catalog.Outbox, to string) (fresh int64, failure error) {
+	if place := n.tried[o]; place != "" {
+		fresh, _, failure = n.deliverPage(ctx, o, to, place)
 	}
+	from := n.places[o]
+	others, next, err := n.deliverPage(ctx, o, to, from)
+	if n.places[o] = next; from == "" && next == "" && err == nil {
+		delete(n.tried, o)
+	}
+	return fresh + others, cmp.Or(failure, err)
+}
+
+// deliverPage gives up the rest of a page once a whole round of posts has failed, and gives the place to go on from. An event that
+// is rejected at its first try does not count: its receiver is up, and may take the next.
+func (n *Notifier) deliverPage(ctx context.Context, o catalog.Outbox, to, from string) (_ int64, next string, _ error) {
+	notices, next, err := n.catalog.Notices(ctx, o, from)
+	if err != nil {
+		return 0, from, err
+	}
+	tried := n.tried[o]
+	reached := tried
 	var mu sync.Mutex
 	var taken []catalog.Notice
 	failed := 0
@@ -115,21 +132,36 @@ func (n *Notifier) deliver(ctx context.Context, o catalog.Outbox, to string) (in
 			err := n.post(ctx, to, message(notice, n.cluster().Region))
 			mu.Lock()
 			defer mu.Unlock()
-			if err != nil {
-				failed++
-			} else {
+			if answer, _ := errors.AsType[refusal](err); err == nil {
 				taken = append(taken, notice)
+			} else if !answer.rejects() || notice.Place() <= tried {
+				failed++
 			}
 			return err
 		})
+		reached = max(reached, notice.Place())
 		if givenUp() && i+1 < len(notices) {
 			next = notice.Place()
 			break
 		}
 	}
 	refused := posts.Wait()
-	n.places[o] = next
-	return int64(len(taken)), cmp.Or(n.catalog.Delivered(ctx, o, taken), refused)
+	if refused != nil || tried != "" {
+		n.tried[o] = reached
+	}
+	return int64(len(taken)), next, cmp.Or(n.catalog.Delivered(ctx, o, taken), refused)
+}
+
+// refusal is the status of a receiver's answer.
+type refusal int
+
+func (r refusal) Error() string {
+	return fmt.Sprintf("the webhook answers %d %s", int(r), http.StatusText(int(r)))
+}
+
+// rejects says that the receiver blames the post, and does not ask for a rest.
+func (r refusal) rejects() bool {
+	return r/100 == 4 && r != http.StatusRequestTimeout && r != http.StatusTooManyRequests
 }
 
 func (n *Notifier) post(ctx context.Context, to string, body []byte) error {
@@ -148,7 +180,7 @@ func (n *Notifier) post(ctx context.Context, to string, body []byte) error {
 	defer answer.Body.Close()
 	_, _ = io.CopyN(io.Discard, answer.Body, longestAnswer) // the status has said it all
 	if answer.StatusCode/100 != 2 {
-		return fmt.Errorf("the webhook answers %d %s", answer.StatusCode, http.StatusText(answer.StatusCode))
+		return refusal(answer.StatusCode)
 	}
 	return nil
 }

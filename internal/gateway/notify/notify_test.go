@@ -99,6 +99,33 @@ func TestEventsThatAreAlwaysRefusedHoldUpNoOthers(t *testing.T) {
 	}
 }
 
+func TestANewEventGoesOutInTheNextStepHoweverManyAreRefused(t *testing.T) {
+	const refused = 8 * postsAtOnce
+	for status, stepsToTryAll := range map[int]int{http.StatusBadRequest: 1, http.StatusInternalServerError: 8} {
+		var mended atomic.Bool
+		w := start(t, 1000, func(key string) int {
+			return map[bool]int{true: status, false: http.StatusOK}[strings.HasPrefix(key, "bad") && !mended.Load()]
+		})
+		w.write("bad", refused)
+		w.steps(stepsToTryAll)
+		for _, prefix := range []string{"first", "second"} {
+			time.Sleep(2 * time.Millisecond) // events are in the order of their milliseconds
+			w.write(prefix, 1)
+			before := w.posts.Load()
+			if w.steps(1); !w.has(prefix+"0") || w.posts.Load()-before > 2*postsAtOnce+2 {
+				t.Errorf("with %d, after %d posts the %s has come: %v", status, w.posts.Load()-before, prefix, w.has(prefix+"0"))
+			}
+		}
+		mended.Store(true)
+		w.must(w.steps(3))
+		for i := range refused {
+			if !w.has(fmt.Sprint("bad", i)) {
+				t.Fatalf("with %d, event %d was never tried again", status, i)
+			}
+		}
+	}
+}
+
 func TestADeadReceiverGetsFewPostsAndThenAGapAndTheNewestEvents(t *testing.T) {
 	var answer atomic.Int64
 	answer.Store(http.StatusTemporaryRedirect)

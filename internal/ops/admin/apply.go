@@ -164,6 +164,9 @@ func (c *Client) review(ctx context.Context, ch Change, next *topology.Cluster) 
 		}
 	}
 	r.Review, r.was, r.From = p.Review(), p.Was.Edition, p.Was.Edition.Version
+	if len(r.Refusals) == 0 {
+		c.checkEndpoints(ctx, p.Was, r)
+	}
 	return r, nil
 }
 

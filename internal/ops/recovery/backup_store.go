@@ -17,6 +17,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/backup"
 	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/clustermap"
 	"github.com/regrow-archive/regrow/internal/etcd/etcdport"
 	"github.com/regrow-archive/regrow/internal/etcd/ledgerapi"
 	"github.com/regrow-archive/regrow/internal/ledger/archive"
@@ -57,6 +58,12 @@ func (c Cluster) StoreOf(ctx context.Context, b *backup.File, dir string, progre
 	held, err := c.heldBack(ctx, store)
 	if err != nil {
 		return nil, 0, err
+	}
+	live, err := clustermap.Load(ctx, c.Map)
+	if err != nil {
+		return nil, 0, err
+	} else if live.Founded() && !live.Unsettled { // the backup's copy of the settings would be put back into a map of a later era
+		held = append(held, deleteCommand(etcdport.LedgerNamespace(0), catalog.MapSettingsRow(nil).Key))
 	}
 	latest, err := c.latestToken(ctx)
 	if err != nil {
