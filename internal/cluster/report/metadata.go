@@ -50,6 +50,7 @@ const (
 	ServerLate  Kind = "server-late"
 	QuotaLow    Kind = "quota-low"
 	LogUntidy   Kind = "log-untidy"
+	LogUndone   Kind = "log-undone"
 )
 
 // quotaWarning is the percentage of its quota from which a group is warned of.
