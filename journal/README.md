@@ -499,6 +499,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [search-takes-a-live-reference](bug-search-takes-a-live-reference.md) | fixed | `restore --lost-objects` could have a live object erased. |
 | [lost-records-stay-lost](bug-lost-records-stay-lost.md) | fixed | On ledgers, an object whose record was lost or forged is named, but nothing brings it back. |
 | [sequencer-goes-back](bug-sequencer-goes-back.md) | fixed | When one backup was loaded twice, later events of a key got lower sequencers than earlier ones. |
+| [refused-events-delay-others](bug-refused-events-delay-others.md) | fixed | Events that a receiver always refuses delayed all later ones. |
 
 ## With a stolen key or certificate
 
@@ -538,6 +539,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [forged-moves-hide-lost-objects](bug-forged-moves-hide-lost-objects.md) | fixed | A healer's certificate could keep the warning about an object that the catalog had lost from being raised, by forging moves of its slots. |
 | [forged-date-undoes-deletes](bug-forged-date-undoes-deletes.md) | fixed | After a healer's certificate had dated one token ahead, the restore of a group that had gone back brought deleted objects back. |
 | [returning-node-stops-erasing](bug-returning-node-stops-erasing.md) | fixed | After many moves in one volume, a former holder's copy raised a false `unreferenced-data`, and the erasing stopped. |
+| [long-outage-calls-locked-deletes-lost](bug-long-outage-calls-locked-deletes-lost.md) | open | A site that was out for over a day calls a locked bucket's lawful deletes lost. |
 | [removed-healer-leads](bug-removed-healer-leads.md) | fixed | A stolen healer could leave its site without a leader for good, even after it had been removed. |
 | [log-hides-lost-pack](bug-log-hides-lost-pack.md) | fixed | The release of one part could pass for the delete of a stripe that it shared, if the catalog then lost the object. |
 | [backdated-tokens](bug-backdated-tokens.md) | fixed | A stolen healer that turned verdicts off and backdated a group's tokens had a restore repeat an old delete. |
@@ -655,6 +657,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [drain-too-few-nodes](bug-drain-too-few-nodes.md) | fixed | `regrow drain` accepted a drain that left a site too few nodes for a stripe, and it never ended. Also known as `endless_drain` and `endless_drain_accepted`. |
 | [apply-members-twice](bug-apply-members-twice.md) | fixed | `regrow apply` let a third member of a group be replaced while two new ones had yet to start, and the group stopped. |
 | [apply-strands-healers](bug-apply-strands-healers.md) | fixed | `apply` removed the last etcd member that gateways and healers knew, if only some had been restarted. |
+| [apply-takes-another-etcd](bug-apply-takes-another-etcd.md) | fixed | `apply` took the endpoints of an etcd that lacked the map. |
 | [apply-addresses-twice](bug-apply-addresses-twice.md) | fixed | `regrow apply` accepted wrong addresses for one site's nodes after another, and the data became unreadable when the gateways next restarted. |
 | [apply-stored-width](bug-apply-stored-width.md) | fixed | After the code had been narrowed, `regrow apply` let a site shrink below the width of its stored volumes, which could then never be made whole. |
 | [room-for-a-rack](bug-room-for-a-rack.md) | fixed | `regrow apply` said nothing when a change left a site too few nodes to rebuild a lost rack on. |
@@ -670,6 +673,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [flood-starts-slowly](bug-flood-starts-slowly.md) | fixed | The PUTs of a sudden flood's first seconds took 8 to 10 s on slow disks, and the flood then stored only about 17 a second, where it had stored 56 to 80 before there were verdicts. |
 | [half-open-stream](bug-half-open-stream.md) | fixed | After a power cut, a member that already served could get a new leader that still listened to its dead stream, and about half of that site's writes failed for up to 30 s. |
 | [apply-is-not-resumed](bug-apply-is-not-resumed.md) | fixed | If `regrow apply` was cut short after the map had the new version, running it again did nothing, and new processes had no certificates. |
+| [reform-vouches-for-own-etcd](bug-reform-vouches-for-own-etcd.md) | fixed | `reform` said that a user's own etcd had a majority, without looking. |
 | [fixed-build-passes-for-old](bug-fixed-build-passes-for-old.md) | fixed | During an upgrade from 0.1.0, `regrow apply` did not refuse changes as it should, since old and new processes gave the same version. |
 | [operators-race](bug-operators-race.md) | fixed | Two `regrow drain` commands at the same moment, or a drain or a maintenance beside an `apply`, were each found safe alone and all took effect, although together they left too little. |
 | [hung-node-counts-as-back](bug-hung-node-counts-as-back.md) | fixed | On a starved machine a node with a hung disk could count as up again for some seconds, so repair waited for it. |
@@ -692,6 +696,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [site-stalls-with-its-member](bug-site-stalls-with-its-member.md) | fixed | A site's writes stalled while its etcd member was not heard, or hung. |
 | [conditional-upload-is-refused](bug-conditional-upload-is-refused.md) | fixed | minio-go's conditional upload and the JavaScript SDK's presigned PUT were refused. |
 | [long-copy-never-ends](bug-long-copy-never-ends.md) | fixed | A long copy never ended for a client that gets no early 200. |
+| [early-answer-lacks-headers](bug-early-answer-lacks-headers.md) | fixed | An early answer lacked the headers for expiry and encryption. |
 | [parts-starve-an-abort](bug-parts-starve-an-abort.md) | fixed | Parts that kept arriving starved an abort or a completion. |
 | [ledger-restart-fails-a-put](bug-ledger-restart-fails-a-put.md) | fixed | A ledger's restart could fail a PUT of a key that others were overwriting. |
 | [one-part-sent-by-many-starves](bug-one-part-sent-by-many-starves.md) | fixed | Clients that kept sending the same part could get 503 from a sound cluster. |
@@ -747,6 +752,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [unsent-bytes-are-counted](bug-unsent-bytes-are-counted.md) | fixed | When a write failed in one site, the links' counters charged clients for the other sites' shares, although those had not been sent. |
 | [apply-is-not-logged](bug-apply-is-not-logged.md) | fixed | Given only its file, `regrow apply` changed the topology and left no entry in the log of commands. |
 | [renew-from-older-folder](bug-renew-from-older-folder.md) | fixed | `certs renew` from an older `pki` folder left out the processes that had been added since. |
+| [renewal-is-lost-with-healers](bug-renewal-is-lost-with-healers.md) | fixed | A renewed certificate was lost when the healers restarted. |
 | [log-search-stops-at-wrong-clock](bug-log-search-stops-at-wrong-clock.md) | fixed | One request under a wrong clock hid all earlier ones from a search of the log with `--since`. |
 | [search-hides-gap](bug-search-hides-gap.md) | fixed | A search of a time in which the access log had lost entries could show neither entries nor a gap, as if nothing had happened. |
 | [search-misses-copies](bug-search-misses-copies.md) | fixed | A search of the access log for an object did not show who had read it by copying it. |
@@ -906,7 +912,9 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [change-lands-after-revoke](bug-change-lands-after-revoke.md) | fixed | A revoked key's changes landed when a link returned. |
 | [deletes-by-id-starve-a-put](bug-deletes-by-id-starve-a-put.md) | fixed | Deletes by id starved a PUT of the same key. |
 | [loaded-backup-is-never-packed](bug-loaded-backup-is-never-packed.md) | fixed | A backup's small objects were never packed. |
+| [killed-backup-leaves-its-file](bug-killed-backup-leaves-its-file.md) | fixed | A killed backup left its hidden file for good. |
 | [loaded-backup-drops-limits](bug-loaded-backup-drops-limits.md) | fixed | A loaded backup did not bring back limits and pauses, and a rebuilt map had none at first. |
+| [backup-overwrites-settings](bug-backup-overwrites-settings.md) | fixed | A loaded backup overwrote a sound map's pauses and drains. |
 | [resume-erasing-misses-new-site](bug-resume-erasing-misses-new-site.md) | fixed | `reclaim resume` from an older folder did not know a new site. |
 | [planted-junk-outlives-a-drain](bug-planted-junk-outlives-a-drain.md) | fixed | Junk that a gateway had planted took a drained fragment's place. |
 | [planted-junk-has-the-true-digest](bug-planted-junk-has-the-true-digest.md) | fixed | Planted junk with the true digest took a drained fragment's place. |

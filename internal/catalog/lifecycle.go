@@ -158,6 +158,11 @@ func (c *Catalog) ExpirationOf(ctx context.Context, bucket string, o *Object, da
 	return c.cachedRules(ctx, bucket, o.rules).ofCurrent(o, day)
 }
 
+// Foreseen is what ExpirationOf needs of a version that is committed now.
+func (a *Admission) Foreseen(key string, size int64, tags Tags) *Object {
+	return &Object{Key: key, Size: size, Tags: tags, Modified: a.c.now(), rules: a.rules}
+}
+
 // AbortOf is ExpirationOf for an upload.
 func (c *Catalog) AbortOf(ctx context.Context, u *Upload, day Day) Expiration {
 	return c.cachedRules(ctx, u.Bucket, u.rules).ofUpload(u, day)

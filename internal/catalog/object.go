@@ -54,6 +54,7 @@ type Admission struct {
 	guess   *snapshot
 	drawnID string
 	locking Locking
+	rules   uint64
 	began   <-chan int64 // on a hot key; see beginning
 }
 
@@ -85,7 +86,7 @@ func (c *Catalog) Admit(ctx context.Context, bucket, key string, cond Condition)
 		if err != nil {
 			return err
 		}
-		a.Quota, a.Life, a.locking = b.Settings.Quota, b.Created, b.Locking
+		a.Quota, a.Life, a.locking, a.rules = b.Settings.Quota, b.Created, b.Locking, b.rulesOfVersions()
 		a.foresee(b.Versioning)
 		old, err := decodeObject(key, seen.first(seenRecord))
 		if err != nil {

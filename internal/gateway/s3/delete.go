@@ -151,7 +151,7 @@ func (s *server) deleteObjects(r *request) error {
 		Code, Message         string `xml:",omitempty"`
 	}
 	var result struct{ Deleted, Error []outcome }
-	r.keepAlive("")
+	r.keepAlive(func() {})
 	done, errs := s.deleteAll(r, batch.Object)
 	for i, err := range errs {
 		o := outcome{Key: echo(batch.Object[i].Key), VersionID: batch.Object[i].version()}

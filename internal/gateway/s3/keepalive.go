@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"github.com/regrow-archive/regrow/internal/catalog"
 )
 
 // A copy can take longer than a client waits for its next byte. So S3 says 200 early, sends spaces while it works, and tells
@@ -36,17 +38,26 @@ func (r *request) mayBeKeptAlive() bool {
 }
 
 // keepAlive is for an operation that has passed its checks, so that a refusal keeps its own status. Its answer may begin
-// from now on, with the headers that it has so far, and the id of the version that it expects to write, if any.
-func (r *request) keepAlive(newVersion string) {
+// from now on, with the headers that it has so far, and those that foretell sets, which only an early answer keeps.
+func (r *request) keepAlive(foretell func()) {
 	if r.working == nil || r.response != &r.http.Response {
 		return
 	}
 	r.finishCORS()
 	final := new(fasthttp.Response)
 	r.response.CopyTo(final)
-	r.set(versionHeader, writtenVersion(newVersion))
+	foretell()
 	r.foretold, r.response = versionsIn(r.response), final
 	close(r.working)
+}
+
+// keepWriteAlive is keepAlive for an operation that expects to write a version.
+func (s *server) keepWriteAlive(r *request, id string, foreseen *catalog.Object, encrypted bool) {
+	r.keepAlive(func() {
+		r.set(versionHeader, writtenVersion(id))
+		r.setEncrypted(encrypted)
+		s.describeExpiration(r, foreseen)
+	})
 }
 
 // namedVersions are those that an answer says were read and written.

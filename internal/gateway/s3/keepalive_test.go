@@ -107,6 +107,38 @@ func (f *fixture) awaitSpaces(answer *http.Response, err error) *http.Response {
 	return answer
 }
 
+func TestAnEarlyAnswerTellsOfExpiryAndEncryption(t *testing.T) {
+	t.Parallel()
+	n, slow := newSlowNodes(t)
+	f := start(t, func(o *Options) {
+		encrypting := &upgrading{Archive: o.Archive}
+		encrypting.finished.Store(true)
+		o.Catalog, o.Archive, o.Encrypts = slow, encrypting, true
+	})
+	f.want(200, "PUT", "?lifecycle", rulesDocument("<ID>tagged</ID><Filter><Tag><Key>a</Key><Value>b</Value></Tag></Filter>"+enabled+
+		"<Expiration><Date>2130-01-31T00:00:00Z</Date></Expiration>"))
+	expiry := f.want(200, "PUT", "/k", []byte("scene"), taggingHeader, "a=b").Header.Get("x-amz-expiration")
+	var begun struct{ UploadId string }
+	f.must(xml.Unmarshal(f.want(200, "POST", "/up?uploads", nil, taggingHeader, "a=b").body, &begun))
+	upload := "/up?uploadId=" + begun.UploadId
+	tag := f.want(200, "PUT", upload+"&partNumber=1", []byte("part")).Header.Get("ETag")
+	copying := append([]string{"X-Amz-Copy-Source", bucket + "/k"}, fromSDK...)
+	n.slow.Store(true)
+	defer n.end(nil)
+	for request, want := range map[*http.Request]string{
+		f.request("PUT", "/copy", nil, copying...):                                                                          expiry,
+		f.request("PUT", "/untagged", nil, append(copying, "X-Amz-Tagging-Directive", "REPLACE")...):                        "",
+		f.request("POST", upload, []byte("<C><Part><PartNumber>1</PartNumber><ETag>"+tag+"</ETag></Part></C>"), fromSDK...): expiry,
+	} {
+		answer, err := f.Options().HTTPClient.Do(request)
+		f.must(err)
+		defer answer.Body.Close()
+		if h := answer.Header; expiry == "" || answer.ContentLength >= 0 || h.Get("x-amz-expiration") != want || h.Get(encryptionHeader) != aes256 {
+			t.Errorf("%s is answered with %v, want the expiry %q", request.URL, h, want)
+		}
+	}
+}
+
 func TestALongAnswerIsKeptAliveAndThenTellsTheOutcome(t *testing.T) {
 	for _, result := range []string{"CopyObjectResult", "CopyPartResult", "CompleteMultipartUploadResult", "DeleteResult"} {
 		for _, failure := range []error{nil, stripe.ErrNoPlacement} {

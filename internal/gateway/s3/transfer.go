@@ -30,7 +30,7 @@ type original struct {
 }
 
 // findOriginal looks up all of a copy's source, or a range such as "bytes=0-99".
-func (s *server) findOriginal(r *request, from objectName, byteRange, newVersion string) (none original, err error) {
+func (s *server) findOriginal(r *request, from objectName, byteRange string) (none original, err error) {
 	o := s.final(r.ctx, from)
 	if o == nil {
 		o, err = s.Catalog.LookupVersion(r.ctx, from.bucket, from.key, from.version)
@@ -49,7 +49,6 @@ func (s *server) findOriginal(r *request, from objectName, byteRange, newVersion
 	}
 	r.ticket.Resize(sp.step(0))
 	r.set(sourceVersionHeader, o.VersionID)
-	r.keepAlive(newVersion)
 	return original{from, o, sp}, nil
 }
 

@@ -374,7 +374,7 @@ func (s *server) copyOnce(r *request, from objectName, keep kept, checksum claim
 	if err != nil {
 		return nil, err
 	}
-	original, err := s.findOriginal(r, from, "", admission.VersionID)
+	original, err := s.findOriginal(r, from, "")
 	if err != nil {
 		return nil, err
 	}
@@ -398,7 +398,9 @@ func (s *server) copyOnce(r *request, from objectName, keep kept, checksum claim
 	checksum.algorithm = cmp.Or(checksum.algorithm, was.Checksum.Algorithm)
 	// A copy that changes nothing is a request to write the bytes anew, in today's format and under today's keys.
 	sameBytes := checksum == claim{algorithm: was.Checksum.Algorithm} && (was.Encrypted() || r.header(encryptionHeader) == "")
-	if admission.MayRestamp() && sameBytes && !p.DescribeAlike(was) {
+	restamps := admission.MayRestamp() && sameBytes && !p.DescribeAlike(was)
+	s.keepWriteAlive(r, admission.VersionID, admission.Foreseen(r.key, was.Size, p.Tags), restamps && was.Encrypted() || !restamps && s.Encrypts)
+	if restamps {
 		return s.restamp(r, admission, p)
 	}
 	return s.storeObject(r, p, admission, s.copyOf(r, original, checksum))
