@@ -25,6 +25,7 @@
 //	l blob               the log of released stripes, by time
 //	K blob offset date   a lock that a version was given after it was written
 //	X date blob offset   the same by its date, unless it is a hold
+//	D name hash mark     an imported version that was removed, and when. The name has the bucket's life for a key
 //	e target 0 blob      an event that waits for its webhook
 //	E target             a gap: some of its events were dropped
 //	b bucket             this group's copy of the bucket's record
@@ -39,6 +40,7 @@
 //	N deleted hash       a cell: the date of the last delete of any key with this hash of two bytes
 //	N refused hash       a cell for the aborts, and for the writes that were stored and then refused
 //	N gone hash          a key's own mark: the date of its last delete, abort or refusal
+//	N gone hash i        written together with the key's own mark, if only imports have dated that
 //	N crowded hash       a cell for the deletes of absent keys in a full catalog, which make no such mark
 //	N exact              the date since which no key's own mark is missing
 //	N accounted          nor is that of any key with a reference that has lost its owner

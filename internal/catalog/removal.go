@@ -36,7 +36,7 @@ func (s *replacement) remove(b bucketRecord, o *Object, own ...string) ([]client
 			ops = append(ops, clientv3.OpDelete(row))
 		}
 	}
-	return ops, nil
+	return append(ops, s.noteRemoval(b, o)...), nil
 }
 
 // mayReplace says whether a writer may take any of a bucket's versions away, or hide one under another.
