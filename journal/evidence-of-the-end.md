@@ -55,7 +55,8 @@ A single lost segment leaves no such proof: it is the same as a write that reach
 ## Wrong guesses
 
 - **That two sites must repair at once in the model.** With every fault on every holder it passed 37 million states without an end. With one repair at a time, and one holder that is away, it takes 258,000 and 473,000, and each of five safeguards still has a counterexample.
-- **That the mark's sync could go back where it was,** inside the store's turn. Small PUTs that shared its round waited too, and their p99 missed even the limit from before the sync was removed. Only the segment's writer waits now.
+- **That the mark's sync could go back where it was,** inside the store's turn. The p99 of small PUTs on spinning disks, less a commit's least time, was then 416.2 ms. Outside the turn it is 413.6 ms, so little was gained: the disk is busy either way.
+- **That every replacement of the log may fence the ledgers.** One that had just stored its bequest started again, and the restore then refused. Now they are fenced unless most say that they are stuck.
 - **That a refused port need not count as a stopped ledger.** [Backups are loaded beside stopped ledgers](bug-backup-passes-firewalled-ledgers.md), so the ledgers are fenced instead.
 
 ## The cost

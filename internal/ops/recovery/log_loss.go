@@ -154,9 +154,11 @@ func (c Cluster) Leap(ctx context.Context, survey *archive.Survey, store *kv.Sto
 	if err != nil {
 		return err
 	}
-	if err := c.FenceLedgers(ctx, at.Epoch); err != nil && c.LedgersStuck(ctx) != nil {
-		return fmt.Errorf("nothing was given up, because ledgers that may still run cannot be told: %w. Start the members of group %s",
-			err, c.File.LogGroup().Name)
+	if c.LedgersStuck(ctx) != nil { // or else none can serve without a new survey, and one that has stored its bequest need not restart
+		if err := c.FenceLedgers(ctx, at.Epoch); err != nil {
+			return fmt.Errorf("nothing was given up, because ledgers that may still run cannot be told: %w. Start the members of group %s",
+				err, c.File.LogGroup().Name)
+		}
 	}
 	at.Members = consensus.Members{Index: at.Index, Voters: nodes.Voters(c.File)}
 	return store.Leap(at, int64(latest.Reached()), append(deletes, commands...)...)

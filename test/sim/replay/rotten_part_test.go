@@ -26,6 +26,7 @@ func TestRotInASegmentThatWasPartlyStoredLetsEmptyLedgersOpen(t *testing.T) {
 			}
 			return slices.ContainsFunc(end, func(f stripe.File) bool { return f.Ref.ID == id })
 		})
+		c.Lab("restart", gateways(c)...) // since none would remember a write that had failed
 		rot(c, end)
 		fixture.EraseMembers(c, "catalog")
 		time.Sleep(30 * time.Second)

@@ -39,7 +39,8 @@ func TestSmallObjectsCostTheDisksLittle(t *testing.T) {
 		fixture.AtMost(t, "syncs for a small PUT", spent.Syncs/float64(len(record)), 1*syncsPerRound)
 		// No verdict is quicker than two syncs and a round trip between sites. So the rest of a PUT takes at most this.
 		const leastVerdict = 30*time.Millisecond + (3+markAccesses)*disk.AccessTime
-		fixture.AtMost(t, "their p99 less the least that a verdict takes, in ms", record.Summary().P99-float64(leastVerdict.Milliseconds()), 400)
+		const markMillis = markAccesses * float64(disk.AccessTime/time.Millisecond) // since its stripe shares a disk with others' verdicts
+		fixture.AtMost(t, "their p99 less the least that a verdict takes, in ms", record.Summary().P99-float64(leastVerdict.Milliseconds()), 400+markMillis)
 		fixture.AtMost(t, "the busiest disk's share", spent.Busiest, 0.1*(3+markAccesses)/3)
 
 		spent = fixture.DiskCost(c, func() { record = runFor(t, c.Clients, 5*time.Second, load.Mix{ReadRate: 640, Objects: c.Stored}) })
