@@ -23,7 +23,7 @@ A swap is **blind** unless a witness is verified in its present boot, or all hol
 | serve, but can store nothing | goes on, and marks its positions `Unproven` in the same change of the map |
 | do not serve | waits. The copies are made all the same |
 
-To the census a marked volume is as doubtful as it was before the swap. Holders that have only what repair gave them are also `Heirs`, and are no witnesses. A later end clears both.
+No later swap takes a marked holder for verified. Those that have only what repair gave them are also `Heirs`, and are no witnesses, to repair or to the census. A later end clears both.
 
 | option | why not |
 |---|---|
@@ -50,13 +50,14 @@ Each segment passes through a gateway, which now keeps the furthest generation a
 ## Holders that return
 
 If no gateway knew, a restore may have gone by old disks. Each segment names an entry that was safe when it was written. So tidying reads the furthest one of an abandoned generation, and raises `log-undone` if the ledger's log has another entry there.
-A single lost segment leaves no such proof: it is the same as a write that reached ten holders of twelve.
+A single lost segment leaves no such proof: it is the same as a write that reached ten holders of twelve. A simulation that lost only two changes raised nothing either, which was not traced. One that lost five did.
 
 ## Wrong guesses
 
-- **That two sites must repair at once in the model.** With every fault on every holder it passed 37 million states without an end. With one repair at a time, and one holder that is away, it takes 258,000 and 473,000, and each of five safeguards still has a counterexample.
+- **That two sites must repair at once in the model.** With every fault on every holder it passed 37 million states without an end. With one repair at a time, and one holder that is away, it takes 257,000 and 494,000, and each of five safeguards still has a counterexample.
 - **That the mark's sync could go back where it was,** inside the store's turn. The p99 of small PUTs on spinning disks, less a commit's least time, was then 416.2 ms. Outside the turn it is 413.6 ms, so little was gained: the disk is busy either way.
 - **That every replacement of the log may fence the ledgers.** One that had just stored its bequest started again, and the restore then refused. Now they are fenced unless most say that they are stuck.
+- **That the census must doubt every marked holder.** After restarts with one of three sites out, empty ledgers then stayed closed although every true holder was back. Only heirs hide anything.
 - **That a refused port need not count as a stopped ledger.** [Backups are loaded beside stopped ledgers](bug-backup-passes-firewalled-ledgers.md), so the ledgers are fenced instead.
 
 ## The cost

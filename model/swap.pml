@@ -29,7 +29,7 @@ byte old, erased;
 #ifdef WITHOUT_VERIFIED_WITNESS
 #define BLIND (size(witnesses) < 2)
 #else
-#define BLIND (size(witnesses) < 2 || !(witnesses & verified) && up != ALL)
+#define BLIND (size(witnesses) < 2 || !(witnesses & verified & ~unproven) && up != ALL)
 #endif
 
 #define boot(p) verified = verified & ~p; restarted = restarted || sealed == p
@@ -47,7 +47,7 @@ end:
 	:: d_step { serving && up == ALL && !sealed -> has = ALL; end_here = 1 }
 	:: d_step { serving -> serving = 0 } /* they lose their disks */
 	/* Empty ledgers open by themselves, or on an operator's word. That word is wrong if two disks are old. */
-	:: d_step { !serving && own == ALL && !unproven -> assert(has); serving = 1 }
+	:: d_step { !serving && witnesses == ALL -> assert(has); serving = 1 }
 	:: d_step { !serving && OLD < 2 && size(witnesses) >= 2 -> assert(has & up); serving = 1 }
 	od
 }

@@ -3,8 +3,8 @@ package volume
 import "github.com/regrow-archive/regrow/internal/cluster/topology"
 
 // Nothing refers to the last segment of the ledgers' log, so a repair whose lists may lack it first has the ledgers store a later
-// one. If no volume takes writes, they cannot. The swap then goes on, and marks its positions as Unproven. Empty ledgers trust
-// such a volume no more than they did before the swap. model/swap.pml checks the rules.
+// one. If no volume takes writes, they cannot. The swap then goes on, and marks its positions as Unproven. No later swap takes
+// those for verified, and empty ledgers take the Heirs among them for no witnesses. model/swap.pml checks the rules.
 
 // Proven clears a site's marks. The ledgers must have stored a later end since the volume was seen at the given epoch.
 func (v *Volume) Proven(site topology.SiteID, seen Epoch) *Volume {

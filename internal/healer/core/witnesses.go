@@ -87,7 +87,7 @@ func (c *Core) clean(v *volume.Volume, witnesses code.Set, boots map[code.Positi
 // on an old copy of its disk, so without one that is, only the lists of all holders will do. See model/swap.pml.
 func (c *Core) blind(v *volume.Volume, witnesses code.Set, boots map[code.Position]health.Boot) bool {
 	clean := c.clean(v, witnesses, boots)
-	shown := placement.ShowsLog(v, clean) && (witnesses == v.Everywhere() || c.anyVerified(v, clean, boots))
+	shown := placement.ShowsLog(v, clean) && (witnesses == v.Everywhere() || c.anyVerified(v, clean.Minus(v.Unproven), boots))
 	return placement.TakesLog(c.world.Cluster, v.Shape) && !shown
 }
 

@@ -61,7 +61,7 @@ func (said answers) doubts(c *topology.Cluster, m Layout, silent map[volume.ID]c
 		}
 		unclean := silent[id].Union(v.Heirs).Union(v.Where(func(n topology.NodeID) bool { return said.damage(c, v, n) != 0 }))
 		if placement.ShowsLog(v, v.Everywhere().Minus(unclean)) {
-			all.add(c, said, v, unclean.Union(v.Guessed).Union(v.Unproven))
+			all.add(c, said, v, unclean.Union(v.Guessed))
 			continue
 		}
 		lost = append(lost, id)
@@ -135,7 +135,7 @@ func (d *doubtful) add(c *topology.Cluster, said answers, v *volume.Volume, posi
 			d.Silent = append(d.Silent, n.Name)
 		case isNew || v.Guessed.Has(p):
 			d.Unfilled = append(d.Unfilled, n.Name)
-		case v.Unproven.Has(p) && said.damage(c, v, n.ID) == 0:
+		case v.Heirs.Has(p) && said.damage(c, v, n.ID) == 0:
 			d.Refilled = append(d.Refilled, n.Name)
 		default:
 			d.Damaged = append(d.Damaged, n.Name)
