@@ -580,6 +580,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [only-server-vetoes-removal](bug-only-server-vetoes-removal.md) | fixed | A thief who had a site's only healer or gateway could keep it from being removed, by forging the map's stamp. |
 | [trailer-drops-presigned-pins](bug-trailer-drops-presigned-pins.md) | fixed | An unsigned header turned off the checksum and metadata that a presigned URL had pinned. |
 | [comma-widens-a-key](bug-comma-widens-a-key.md) | fixed | A comma in a grant's prefix silently made a second grant. |
+| [old-secret-stays-in-ledgers](bug-old-secret-stays-in-ledgers.md) | fixed | S3 secrets from before an upgrade stayed in the ledgers' files. |
+| [old-secret-stays-in-etcd](bug-old-secret-stays-in-etcd.md) | open | S3 secrets from before an upgrade stay in an idle etcd member's log. |
 | [distrust-does-not-hold](bug-distrust-does-not-hold.md) | fixed | A distrusted key went on writing and sealing, or was trusted again. |
 | [ring-set-aside-is-overwritten](bug-ring-set-aside-is-overwritten.md) | fixed | An error in reading the key ring could overwrite the last copy with some key. |
 | [log-gap-is-missing](bug-log-gap-is-missing.md) | fixed | The access log lost changes and showed no gap. |

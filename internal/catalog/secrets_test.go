@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/keyring"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/etcd/etcdtest"
 )
 
 func TestSecretsAreSealedAndNoRevokedKeyComesBack(t *testing.T) {
@@ -71,5 +73,45 @@ func TestAGatewayWithNoRecentConfirmationReadsTheDistrustedKeysBeforeItWrites(t 
 	gateway.home().memory.confirmed.Store(&confirmation{asked: time.Now().Add(time.Hour), revision: 1})
 	if w.must(gateway.AwaitDistrust(ctx)); calls != 1 {
 		t.Error("it has asked again, in spite of a recent confirmation")
+	}
+}
+
+func TestOnlyASecretThatWasSealedAfterwardsAsksForAPurge(t *testing.T) {
+	t.Parallel()
+	w := start(t, 1)
+	drawn, _ := keyring.Ring{}.WithNewKey(time.Now())
+	ring := drawn.Keys(drawn.Entries[0])
+	key, _ := ring.Sealing()
+	lastSealing := func() int64 {
+		from, to := SecretKeys()
+		seen, err := w.home().read(ctx, linearizable, span{from: from, to: to})
+		w.must(err)
+		return LastSealing(seen.all(0))
+	}
+	ended := NewAccessKey("", nil)
+	w.must(errors.Join(w.CreateAccessKey(ctx, ended), w.RevokeAccessKey(ctx, ended.ID), w.Publish(ctx, bucket), w.Publish(ctx, bucket)))
+	w.must(errors.Join(w.CreateAccessKey(ctx, NewAccessKey("", nil).SealedWith(key)), w.CreateAccessKey(ctx, NewAccessKey("", nil))))
+	before := lastSealing()
+	if w.must(w.SealSecrets(ctx, ring)); before != 0 || lastSealing() == 0 {
+		t.Errorf("the last sealing was at %d, and then at %d", before, lastSealing())
+	}
+}
+
+func TestTheRowsThatAMigrationLeavesInEtcdAreSealed(t *testing.T) {
+	t.Parallel()
+	old, k := OldGroup{KV: etcdtest.Start(t), Of: 1}, NewAccessKey("", nil)
+	drawn, _ := keyring.Ring{}.WithNewKey(time.Now())
+	ring := drawn.Keys(drawn.Entries[0])
+	_, err := old.KV.Put(ctx, accessSpace+k.ID, encodeAccessKey(k))
+	if err := errors.Join(err, old.SealSecrets(ctx, ring)); err != nil {
+		t.Fatal(err)
+	}
+	r, err := old.get(ctx, accessSpace+k.ID)
+	if err != nil {
+		t.Fatal(err)
+	}
+	sealed, _ := decodeAccessKey(r.Kvs[0])
+	if got, err := sealed.OpenSecret(ring.Find); err != nil || got != k.Secret || bytes.Contains(r.Kvs[0].Value, []byte(got)) {
+		t.Errorf("%q gives %q: %v", r.Kvs[0].Value, got, err)
 	}
 }

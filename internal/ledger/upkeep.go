@@ -3,6 +3,9 @@ package ledger
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"math"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
@@ -88,16 +91,31 @@ func (l *Ledger) trim(ctx context.Context) error {
 		if l.log.Bytes() <= most {
 			continue
 		}
-		durable, err := l.store.Flush(ctx)
-		if archived, _ := l.Archiving(); l.config.Archive != nil {
-			durable.Index = min(durable.Index, archived.Index)
-		}
-		if err == nil {
-			err = l.ask(ctx, func(*driver) error { return l.log.Trim(kept, durable.Index) })
-		}
-		if err != nil {
+		if err := l.trimTo(ctx, kept, math.MaxUint64); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// trimTo is wal.Log's Trim, but keeps each entry that the store's files or the archive lack.
+func (l *Ledger) trimTo(ctx context.Context, keepBytes, atMost uint64) error {
+	durable, err := l.store.Flush(ctx)
+	if err != nil {
+		return err
+	} else if archived, _ := l.Archiving(); l.config.Archive != nil {
+		atMost = min(atMost, archived.Index)
+	}
+	return l.ask(ctx, func(*driver) error { return l.log.Trim(keepBytes, min(atMost, durable.Index)) })
+}
+
+// Purge has the files keep none of the values that the keys from one to another had lost by some entry. The log has those values
+// too, so it is trimmed up to that entry, and a ledger that is further behind must load the archive.
+func (l *Ledger) Purge(ctx context.Context, from, to []byte, entry uint64) error {
+	if err := l.trimTo(ctx, 0, entry); err != nil {
+		return err
+	} else if l.log.Trimmed() < entry {
+		return fmt.Errorf("entry %d of the log is not on the nodes yet", entry)
+	}
+	return errors.Join(l.log.Purge(ctx), l.store.Purge(ctx, from, to))
 }

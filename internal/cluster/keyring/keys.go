@@ -32,6 +32,12 @@ func (r Ring) Keys(writing Entry) *Keys {
 	return k
 }
 
+// NewestKeys gives keys that write with the Newest entry, and only read if there is none.
+func (r Ring) NewestKeys() *Keys {
+	newest, _ := r.Newest()
+	return r.Keys(newest)
+}
+
 // Only gives the keys of a gateway that knows nothing but its first S3 key.
 func Only(rootSecret string) *Keys {
 	r := OfRootKey("", rootSecret, time.Time{})

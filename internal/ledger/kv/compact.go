@@ -10,3 +10,8 @@ func (s *Store) Compact(ctx context.Context, sliceBytes uint64) error {
 	}
 	return s.db.CompactAll(ctx, sliceBytes)
 }
+
+// Purge is Compact for the keys from one to another.
+func (s *Store) Purge(ctx context.Context, from, to []byte) error {
+	return s.db.Purge(ctx, append([]byte(keySpace), from...), append([]byte(keySpace), to...))
+}

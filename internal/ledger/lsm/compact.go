@@ -2,6 +2,7 @@ package lsm
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -26,6 +27,18 @@ func (db *DB) CompactAll(ctx context.Context, sliceBytes uint64) error {
 		}
 	}
 	return db.Err()
+}
+
+// Purge has the files keep nothing between two keys that has been replaced or deleted.
+func (db *DB) Purge(ctx context.Context, from, to []byte) error {
+	if err := db.Use(); err != nil {
+		return err
+	}
+	defer db.Done()
+	if err := db.Flush(ctx); err != nil {
+		return err
+	}
+	return cmp.Or(db.Compact(ctx, from, to, false), db.Err())
 }
 
 // cutsOf gives rising keys from before all tables to after them, with about so many bytes beginning between each two.

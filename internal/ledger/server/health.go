@@ -69,6 +69,7 @@ func (s *server) watchVitals(ctx context.Context) error {
 	var jobs sync.WaitGroup
 	jobs.Go(func() { pace.Every(ctx, measureEvery, s.measureRoom) })
 	jobs.Go(func() { s.makeRoom(ctx) })
+	jobs.Go(func() { s.purgeSecrets(ctx) })
 	pace.Every(ctx, pulseEvery, func() {
 		s.asked.CompareAndSwap(nil, new(time.Now()))
 		if l.Probe(ctx) == nil {

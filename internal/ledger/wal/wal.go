@@ -7,6 +7,7 @@
 package wal
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -196,6 +197,11 @@ func (l *Log) Trim(keepBytes, atMost uint64) error {
 		r.Trimmed, err = r.place(first + uint64(n))
 		return errors.Join(err, batch.DeleteRange(entryKey(first+1), entryKey(r.Trimmed.Index+1), nil))
 	})
+}
+
+// Purge has the files keep none of the entries that were trimmed.
+func (l *Log) Purge(ctx context.Context) error {
+	return l.db.Purge(ctx, entryKey(0), entryKey(l.Trimmed()+1))
 }
 
 // Stable gives the stable entries after an index, until they have about so many bytes.

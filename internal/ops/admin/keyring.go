@@ -69,7 +69,7 @@ func (c *Client) Distrust(ctx context.Context, ids []stripe.KeyID) (*SyncedRing,
 		if err != nil {
 			return err
 		}
-		return cat.SealSecrets(ctx, sealingKeys(s.Heeding(distrusted)))
+		return cat.SealSecrets(ctx, s.Heeding(distrusted).NewestKeys())
 	})
 	if err != nil {
 		return nil, fmt.Errorf("only the gateways that answered know of the distrust, so run the command again: %w", err)
@@ -91,19 +91,14 @@ func (s *SyncedRing) sitesWithSilence(c *topology.Cluster) (n int) {
 	return n
 }
 
-func sealingKeys(r keyring.Ring) *keyring.Keys {
-	newest, _ := r.Newest()
-	return r.Keys(newest)
-}
-
 // Sealed gives an S3 key as it is to be stored. The catalog says which keys not to seal with, since the pki folder may be an old one.
 func (c *Client) Sealed(ctx context.Context, cat *catalog.Catalog, k *catalog.AccessKey) (*catalog.AccessKey, error) {
 	distrusted, err := cat.Distrust(ctx)
 	if err != nil {
 		return nil, err
 	}
-	ring, err := c.ringThat(ctx, func(r keyring.Ring) bool { return sealingKeys(r.Heeding(distrusted)).Refusal() == nil })
-	keys := sealingKeys(ring.Heeding(distrusted))
+	ring, err := c.ringThat(ctx, func(r keyring.Ring) bool { return r.Heeding(distrusted).NewestKeys().Refusal() == nil })
+	keys := ring.Heeding(distrusted).NewestKeys()
 	key, _ := keys.Sealing()
 	return k.SealedWith(key), cmp.Or(err, keys.Refusal())
 }

@@ -167,14 +167,23 @@ func (all *groups) fence(ctx context.Context, g catalog.OldGroup) error {
 	return all.sound(h)
 }
 
-// markMoved leaves alone a group that was never closed for a migration.
-func (all *groups) markMoved(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, callLimit)
-	defer cancel()
-	return all.each(ctx, func(ctx context.Context, g catalog.OldGroup) (err error) {
-		if g.KV != nil {
-			_, err = g.KV.Txn(ctx).If(catalog.FenceOf(nil).Open()).Else(clientv3.OpPut(movedKey, "")).Commit()
+// leave marks each group that was taken over, and seals its secrets, since the first keeps its rows for good.
+// It leaves alone a group that was never closed for a migration.
+func (all *groups) leave(ctx context.Context, client *admin.Client) error {
+	return all.each(ctx, func(ctx context.Context, g catalog.OldGroup) error {
+		if g.KV == nil {
+			return nil
 		}
-		return err
+		marking, cancel := context.WithTimeout(ctx, callLimit)
+		defer cancel()
+		unused, err := g.KV.Txn(marking).If(catalog.FenceOf(nil).Open()).Else(clientv3.OpPut(movedKey, "")).Commit()
+		if err != nil || unused.Succeeded || g.Group > 0 {
+			return err
+		}
+		ring, err := client.SyncKeyRing(ctx, nil)
+		if err != nil {
+			return err
+		}
+		return g.SealSecrets(ctx, ring.NewestKeys())
 	})
 }

@@ -10,7 +10,7 @@
 //   - Ledgers do not start in a cluster that has been used until there is a checkpoint. Storing its list is the one step that counts.
 //   - So a migration may be broken off anywhere, and run again. Once the archive has a log it reads nothing, unless a backup
 //     is to replace one that the ledgers cannot load.
-//   - The old rows are left as they are, but for a mark that keeps them from being taken over twice.
+//   - The old rows are left as they are, but for their secrets, which are sealed, and a mark that keeps them from being taken over twice.
 package migrate
 
 import (
@@ -119,7 +119,7 @@ func Run(ctx context.Context, client *admin.Client, o Options) (report *Report, 
 				}
 				broken = true
 			} else if report.Done = survey.Begun() || survey.NewCluster; report.Done {
-				return old.markMoved(ctx)
+				return old.leave(ctx, client)
 			}
 		}
 		if err := from.check(ctx); err != nil {
@@ -160,7 +160,7 @@ func Run(ctx context.Context, client *admin.Client, o Options) (report *Report, 
 			return err
 		}
 		c.Consent(ctx) // this run knows where the log ends
-		return old.markMoved(ctx)
+		return old.leave(ctx, client)
 	})
 }
 
