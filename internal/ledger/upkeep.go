@@ -115,7 +115,7 @@ func (l *Ledger) Purge(ctx context.Context, from, to []byte, entry uint64) error
 	if err := l.trimTo(ctx, 0, entry); err != nil {
 		return err
 	} else if l.log.Trimmed() < entry {
-		return fmt.Errorf("entry %d of the log is not on the nodes yet", entry)
+		return fmt.Errorf("entry %d of the log is not yet both in the store and on the nodes", entry)
 	}
 	return errors.Join(l.log.Purge(ctx), l.store.Purge(ctx, from, to))
 }

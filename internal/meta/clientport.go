@@ -37,7 +37,8 @@ func serveClients(r *run, listener net.Listener, config *tls.Config, c callers) 
 	ctx, cancel := context.WithCancel(context.Background())
 	closing, refuse := context.WithCancel(ctx)
 	port := &clientPort{run: r, callers: c, closing: closing}
-	port.barrier = newBarrier(ctx, r.untilNewLeader(r.readIndex), r.untilNewLeader(r.commitNothing))
+	port.barrier = newBarrier(ctx, r.untilNewLeader(r.calls.timed(r.readIndex)), r.untilNewLeader(r.commitNothing))
+	port.barrier.join() // which shows r.calls how long a round usually takes
 	port.door = etcdport.Door{Latest: c.latest, Admit: port.admit}
 	server := v3rpc.Server(r.EtcdServer, config, port.call, etcdport.ServerOptions(
 		grpc.ChainStreamInterceptor(port.door.CheckStream, port.endWithPort, port.holdStream),
@@ -91,6 +92,9 @@ func (p *clientPort) call(ctx context.Context, req any, _ *grpc.UnaryServerInfo,
 		p.door.StateFormats(ctx)
 		if p.lags.Load() {
 			_ = grpc.SetHeader(ctx, metadata.Pairs(etcdport.LagHeader, "")) // which fails only once it is sent
+		}
+		if by := p.run.calls.delay(); by > tellAfter {
+			_ = grpc.SetHeader(ctx, metadata.Pairs(etcdport.LateHeader, by.Round(10*time.Millisecond).String()))
 		}
 		if p.run.hung() {
 			_ = grpc.SendHeader(ctx, metadata.Pairs(etcdport.HungHeader, "")) // which fails only if the client has gone
@@ -176,6 +180,7 @@ func (p *clientPort) write(ctx context.Context, req any, handle grpc.UnaryHandle
 		outlast(ctx)
 		cancel(rpctypes.ErrGRPCTimeoutDueToLeaderFail)
 	}()
+	defer p.run.calls.wrote(time.Now())
 	resp, err := handle(ctx, req)
 	if cause := context.Cause(ctx); err != nil && cause == rpctypes.ErrGRPCTimeoutDueToLeaderFail {
 		err = cause

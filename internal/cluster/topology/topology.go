@@ -105,6 +105,9 @@ type Cluster struct {
 	Network Network // not in the file; nil is TCP
 	Meter   Meter   // nor this; nil counts nothing
 
+	// Dialed, which is optional and not in the file either, wraps each connection to another process, so that a lab can slow it.
+	Dialed func(_ net.Conn, addr string) net.Conn `json:"-"`
+
 	byName map[string]*Process
 	byID   map[NodeID]*Process
 }

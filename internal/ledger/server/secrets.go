@@ -25,7 +25,7 @@ func (s *server) purgeSecrets(ctx context.Context) {
 	from, to := catalog.SecretKeys()
 	keys := &pb.RangeRequest{Key: []byte(etcdport.LedgerNamespace(0) + from), RangeEnd: []byte(etcdport.LedgerNamespace(0) + to)}
 	var sealed int64 // the revision of the last sealing, as of the round before
-	var entry uint64 // which had been applied then
+	var entry uint64 // the last that was on the nodes then. Later ones that change nothing may never be
 	for pace.Sleep(ctx, purgeEvery) == nil {
 		if sealed > s.purged() {
 			if err := s.ledger.Purge(ctx, keys.Key, keys.RangeEnd, entry); err != nil {
@@ -38,8 +38,13 @@ func (s *server) purgeSecrets(ctx context.Context) {
 		if err != nil {
 			continue
 		}
-		if rows, err := store.Read(&pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: keys}}}}); err == nil {
-			sealed, entry = catalog.LastSealing(rows.Responses[0].GetResponseRange().Kvs), store.Applied().Index
+		rows, err := store.Read(&pb.TxnRequest{Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: keys}}}})
+		if err != nil {
+			continue
+		}
+		if last := catalog.LastSealing(rows.Responses[0].GetResponseRange().Kvs); last > s.purged() && s.ledger.Archived(ctx) == nil {
+			archived, _ := s.ledger.Archiving()
+			sealed, entry = last, archived.Index
 		}
 	}
 }
