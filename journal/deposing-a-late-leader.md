@@ -60,6 +60,14 @@ No fault caused more than one change of leader. A site under 400 ms late still t
 - **The usual time is known by then.** A leader that was starved from a member's first round on set the usual time itself, and went undoubted for 20 s. A member now times a round as it begins to serve.
 - **Drop a trial that the second's end cuts short.** That left a starved leader with one quick trial and one late one, which acquits. With both changes, deposing it took about 3 s in eight runs of eight. It had taken up to 34 s.
 
+## On saturated processors
+
+Noise acquits, by design, so a leader that is truly late can stay while the processors are saturated too. The testers' five scripts all held on cores that were merely busy. With other labs and builds on the same cores, a leader in a site 700 ms late once failed every PUT and half of the GETs, and beside one with slow syncs a PUT once took 1.7 s. The members' logs were not kept, so we do not know whether those leaders were deposed.
+
+To judge heirs by their median trial would convict sooner, and more often wrongly. It was not tried. In the first six minutes of a fault run on saturated cores, no leader was deposed.
+
+The manual's row for a late site was not measured again with Raft delayed, for want of a quiet machine.
+
 ## What it costs
 
 - Writes that are under way at a deposed leader are lost with it, as in a crash. The ledgers propose theirs again, and the map's writers try again. A starved leader used to hand over without that, and about 2 s sooner.
