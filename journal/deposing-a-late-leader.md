@@ -64,7 +64,7 @@ No fault caused more than one change of leader. A site under 400 ms late still t
 
 Noise acquits, by design, so a leader that is truly late can stay while the processors are saturated too. The testers' five scripts all held on cores that were merely busy. With other labs and builds on the same cores, a leader in a site 700 ms late once failed every PUT and half of the GETs, and beside one with slow syncs a PUT once took 1.7 s. The members' logs were not kept, so we do not know whether those leaders were deposed.
 
-To judge heirs by their median trial would convict sooner, and more often wrongly. It was not tried. In the first six minutes of a fault run on saturated cores, no leader was deposed.
+To judge heirs by their median trial would convict sooner, and more often wrongly. It was not tried. In a fault run of nine minutes on saturated cores, no leader was deposed.
 
 The manual's row for a late site was not measured again with Raft delayed, for want of a quiet machine.
 
