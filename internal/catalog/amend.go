@@ -62,6 +62,7 @@ func (c *Catalog) amend(
 	if err := checkVersionID(n.Version); err != nil {
 		return nil, err
 	}
+	edit = asImport(ctx, edit)
 	g := c.groupOf(n.Bucket, n.Key)
 	decide := func(ctx context.Context, b bucketRecord, seen snapshot) (txn, error) {
 		o, record, err := g.resolveName(ctx, n, b, seen)
