@@ -209,6 +209,9 @@ func (c *Checker) Run(ctx context.Context, w catalog.Walk, depth protocol.Depth,
 		c.askDonors(ctx, found)
 		grades := make(map[catalog.Name]Grade)
 		for _, f := range found {
+			if f.Grade == Unreadable && f.Seen.awaitsSpares(f.Stored) {
+				f.Grade = Unreachable
+			}
 			grades[f.Name] = min(f.Grade, f.Seen.proven(f.Stored, f.Seen.silent))
 			if grades[f.Name] < f.Grade {
 				result.OnDeadNodes = append(result.OnDeadNodes, f.String())

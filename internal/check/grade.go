@@ -116,6 +116,13 @@ func (s *Sighting) proven(o catalog.Stored, away func(*volume.Volume) code.Set) 
 	return grade
 }
 
+// awaitsSpares says that an object is not lost if repair brings back what spare parities may have.
+func (s *Sighting) awaitsSpares(o catalog.Stored) bool {
+	return s.gradeBy(o, func(v *volume.Volume, id stripe.ID) code.Set {
+		return s.Lacking[id].Union(s.silent(v).Intersect(v.Where(s.dead))).Minus(s.bySpares[id])
+	}) != Unreadable && slices.ContainsFunc(o.Extents, func(e stripe.Extent) bool { return !s.bySpares[e.Stripe].Empty() })
+}
+
 // gradeWithout counts as lost what nodes said that they lack, and the positions that are away.
 func (s *Sighting) gradeWithout(o catalog.Stored, away func(*volume.Volume) code.Set) Grade {
 	return s.gradeBy(o, func(v *volume.Volume, id stripe.ID) code.Set { return s.Lacking[id].Union(away(v)) })

@@ -64,7 +64,10 @@ func checkWithSpare(t *testing.T, itsNode string) report.Check {
 	w.Inspect = func(ctx context.Context, _ topology.SiteID, q *protocol.InspectRequest) (*protocol.Inspection, error) {
 		return Site{have, func(node topology.NodeID) bool { return node == spareNode && itsNode == "is down" }}.Inspect(ctx, q)
 	}
-	_, err := w.Run(t.Context(), catalog.Walk{}, protocol.InIndex, w.register, func(int64) {})
+	result, err := w.Run(t.Context(), catalog.Walk{}, protocol.InIndex, w.register, func(int64) {})
 	w.must(err)
+	if !slices.Equal(result.Unreadable, w.status().Check.Unreadable) {
+		t.Errorf("the check calls %q unreadable, unlike the status", result.Unreadable)
+	}
 	return w.status().Check
 }
