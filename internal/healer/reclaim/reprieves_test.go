@@ -137,9 +137,12 @@ func TestReprievesGoBackToAFolderThatWorksAgain(t *testing.T) {
 		t.Fatalf("it is lost on the way: %v", err)
 	}
 	r, err := restarted(r, dir, "test")
+	if err != nil {
+		t.Fatal(err)
+	}
 	defer r.Close()
-	if _, all := r.some(2); err != nil || all != 1 || !isDue(r, s) {
-		t.Errorf("a restart finds %d, or their time is lost: %v", all, err)
+	if _, all := r.some(2); all != 1 || !isDue(r, s) {
+		t.Errorf("a restart finds %d, or their time is lost", all)
 	}
 }
 

@@ -114,7 +114,7 @@ func (r *Reprieves) save(grace time.Duration) error {
 	if !due {
 		return fault
 	}
-	err := os.MkdirAll(filepath.Dir(r.path), 0o700)
+	err := atomicfile.MkdirAll(filepath.Dir(r.path), 0o700)
 	if err == nil {
 		err = atomicfile.Write(r.path, reprievesFormat.EncodeFile(s), 0o600)
 	}

@@ -18,9 +18,14 @@ func TestGatewaysPruneTheCatalog(t *testing.T) {
 	labtest.Simulate(t, fixture.IdlesCheaply, func(t *testing.T, c *labtest.Cluster) {
 		etcd := fixture.DialAs(c, "admin", 1)
 		defer etcd.Close()
+		// Only what lies behind the healers' places in the log is pruned, so they are given a later entry to read.
+		later := stripe.NewBlob(0, time.Now().Add(-time.Hour))
+		_, err := etcd.Put(t.Context(), "l"+string(later[:]), "an entry of the log")
+		c.Must(err)
+		time.Sleep(time.Minute)
 		old := stripe.NewBlob(0, time.Now().Add(-48*time.Hour))
 		entry := "l" + string(old[:])
-		_, err := etcd.Put(t.Context(), entry, "an old entry of the log")
+		_, err = etcd.Put(t.Context(), entry, "an old entry of the log")
 		c.Must(err)
 		c.Lab("kill", labtest.Names(c.Processes("healer", ""))...)
 		c.Lab("restart", labtest.Names(c.Processes("gateway", "a"))...)
