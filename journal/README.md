@@ -376,6 +376,8 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [import-infers-progress](bug-import-infers-progress.md) | fixed | A later import undid deletes, and missed later locks, tags and versions, all with exit 0. |
 | [import-loses-dates](bug-import-loses-dates.md) | fixed | An import took its own aborted uploads for deletes, and gave objects a recent date in silence. |
 | [import-guesses-at-answers](bug-import-guesses-at-answers.md) | fixed | An import took odd answers for "no locks", skipped keys of an older Ceph, and refused sound sources. |
+| [import-drops-clients-tags](bug-import-drops-clients-tags.md) | fixed | Without versioning, a later import erased a client's tags with the object that it replaced. |
+| [import-puts-back-what-both-sides-had](bug-import-puts-back-what-both-sides-had.md) | open | A later import puts back a tag or hold that both stores had, and a client took off. |
 | [import-hangs](bug-import-hangs.md) | fixed | An import waited for an hour if its gateway froze in the middle of an object. |
 | [absent-spare-called-lost](bug-absent-spare-called-lost.md) | fixed | Objects were called unreadable while the nodes with their spares were only absent. |
 | [spares-in-one-rack](bug-spares-in-one-rack.md) | fixed | Spares that shared a rack counted as ready, although a rack and a node beside a lost site took every object. |

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/zeebo/xxh3"
@@ -23,6 +24,11 @@ func DigestsOf(tags Tags, l Lock) Digests {
 		return uint32(xxh3.HashString(encode(value))) | 2
 	}
 	return Digests{digest(len(tags) > 0, tags), digest(l.Mode != "", l.Retention), digest(l.Hold == HoldOn, HoldOn)}
+}
+
+// Retagged says that a client may have changed the tags of an imported version.
+func (o *Object) Retagged() bool {
+	return DigestsOf(o.Tags, Lock{}).Tags != cmp.Or(o.AsImported.Tags, DigestsOf(nil, Lock{}).Tags)
 }
 
 type importStepKey struct{}

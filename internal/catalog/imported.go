@@ -60,6 +60,11 @@ func (i Import) follows(newest *Object) bool {
 	return i.After != 0 && newest.Headers.Imported.Mark == i.After
 }
 
+// mayReplace is follows for a bucket without versioning, where the old version's tags go with it.
+func (i Import) mayReplace(old *Object) bool {
+	return i.follows(old) && (i.After == 0 || i.Overrides || !old.Retagged())
+}
+
 // checkImport is for a bucket with versioning, where the newest may be a delete marker.
 func (s *replacement) checkImport(h head) error {
 	if s.cond.Import == (Import{}) {

@@ -24,7 +24,7 @@ func (cond Condition) check(b bucketRecord, old *Object) error {
 	switch {
 	case cond.Basis != Basis{} && b.Versioning != Enabled, cond.Import != Import{} && b.Versioning == Suspended:
 		return ErrNotEnabled
-	case b.Versioning == Unversioned && !cond.Import.follows(old):
+	case b.Versioning == Unversioned && !cond.Import.mayReplace(old):
 		return ErrPrecondition
 	case cond.Still != nil && (old == nil || !old.sameAs(cond.Still) || !slices.Equal(old.Tags, cond.Still.Tags)):
 		return ErrReplaced

@@ -10,7 +10,7 @@ import (
 
 // leaves visits each value that the cluster file gives, however deep it lies.
 func leaves(v reflect.Value, path string, visit func(path string, v reflect.Value)) {
-	derived := []string{".Edition", ".Network", ".Meter", ".ID"}
+	derived := []string{".Edition", ".Network", ".Meter", ".Dialed", ".ID"}
 	switch {
 	case slices.ContainsFunc(derived, func(s string) bool { return strings.HasSuffix(path, s) }):
 	case v.Kind() == reflect.Pointer:

@@ -67,7 +67,7 @@ func (j *Job) Run(ctx context.Context, c *catalog.Catalog) error {
 		here, err := cursor.seek(working, key)
 		if err == nil {
 			keys.Go(func() error {
-				o, err := j.importKey(working, sides{source: versions, from: j.Source.mark(), versioned: j.Source.versioned, here: here})
+				o, err := j.importKey(working, sides{source: versions, from: j.Source.mark(), versioned: j.Source.versioned, here: here, replaces: j.replaces()})
 				return j.settle(working, key, o, err)
 			})
 		}
@@ -94,6 +94,11 @@ func (j *Job) prepareBucket(ctx context.Context) (err error) {
 		return c.SetVersioning(ctx, j.Bucket, catalog.Enabled)
 	}
 	return nil
+}
+
+// replaces says that the bucket has no versioning, and that prepareBucket has given it none.
+func (j *Job) replaces() bool {
+	return j.bucket.Versioning == catalog.Unversioned && !j.Source.versioned
 }
 
 // importKey copies the versions that are absent, and then amends the others. One's failure does not keep a hold from the rest.

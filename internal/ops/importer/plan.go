@@ -46,6 +46,7 @@ const (
 	errWentBack  keyError = "an older version is current at the source than the one that was imported last; " + toStartOver
 	errBelow     keyError = "the source has a version that is not here, and belongs under one that is; " + toStartOver
 	errAmended   keyError = "its tags or its lock differ from the source's, and may have been set here; to take the source's, run with --take-source"
+	errRetagged  keyError = "it was written again at the source, and its tags here may be a client's; to take the source's, run with --take-source"
 	errShorter   keyError = "the source retains it in compliance mode, and the archive for longer in governance mode; set the retention that you want here"
 )
 
@@ -73,6 +74,7 @@ type sides struct {
 	from      uint64            // the source's mark
 	versioned bool              // likewise the source
 	here      []*catalog.Object // newest first
+	replaces  bool              // the bucket here has no versioning
 	deletes   catalog.Deletes   // needed only if some version is absent here
 }
 
@@ -181,6 +183,8 @@ func (s sides) compare(takeSource bool) (p plan) {
 		leave(s.deletes.Last.UnixMilli(), errDeleted)
 	case len(above) == 0 && copies[len(copies)-1].Object != s.here[0]:
 		p.err = errWentBack
+	case !takeSource && len(above) > 0 && s.replaces && newest.Retagged():
+		p.err = errRetagged
 	default:
 		p.todo, p.after = above, last.Mark
 	}

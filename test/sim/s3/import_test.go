@@ -20,6 +20,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/ops/importer"
+	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -170,6 +171,48 @@ func TestAnImportTakesLaterTagsAndLocksAndKeepsThoseOfClients(t *testing.T) {
 		m.run("copied 0 amended 0, failed both, failed tagged, newer here covered, newer here lifted")
 		m.beforeRead, m.takeSource = nil, true
 		m.run("copied 0 amended 3, newer here covered")
+	})
+}
+
+func TestAnImportReplacesNoObjectThatAClientHasTagged(t *testing.T) {
+	simulateMove(t, false, func(m *move) {
+		keys := []string{"raced", "tagged", "untouched"}
+		for _, key := range keys {
+			m.put(there, key, "first")
+			m.tag(there, key, "scratch")
+		}
+		m.run("copied 3 amended 0")
+		time.Sleep(time.Minute)
+		for _, key := range keys {
+			m.put(there, key, "second")
+		}
+		m.tag(here, "tagged", "mine")
+		m.beforeRead = func(r *http.Request) { // after the run has listed the archive
+			if strings.HasSuffix(r.URL.Path, "/raced") && r.URL.Query().Has("tagging") {
+				m.tag(here, "raced", "mine")
+			}
+		}
+		m.run("copied 1 amended 0, failed raced, failed tagged")
+		for _, key := range keys[:2] {
+			if tags := m.versions(key)[0].Tags; len(tags) != 1 || tags[0].Value != "mine" {
+				m.t.Errorf("%s has the tags %v", key, tags)
+			}
+		}
+		m.beforeRead, m.takeSource = nil, true
+		m.run("copied 2 amended 0")
+	})
+}
+
+func TestAnImportPutsBackNoHoldThatWasSetOnBothSidesAndLiftedHere(t *testing.T) {
+	bug.Known(t, "import_puts_back_what_both_sides_had")
+	simulateMove(t, true, func(m *move) {
+		m.put(there, "held", "held")
+		m.run("copied 1 amended 0")
+		m.hold(there, "held", "ON")
+		m.hold(here, "held", "ON")
+		m.run("copied 0 amended 0")
+		m.hold(here, "held", "OFF")
+		m.run("copied 0 amended 0, newer here held")
 	})
 }
 
