@@ -6,7 +6,7 @@ The rule that should replace today's separate budgets is: *of a peer that answer
 
 | bound | before | now |
 |---|---|---|
-| Slow or weak nodes of a site | Up to half, by the median: 20 of 40 were slow, and of 21 none. Blame could make it all. | A sixth, and at least two. Slow goes before weak, and the longer delay first. |
+| Slow or weak nodes of a site | Up to half, by the median: 20 of 40 were slow, and of 21 none. Blame could make it all. | A sixth, and at least three. Slow goes before weak, and the longer delay first. |
 | A drain of a weak disk | Began once the site was calm, on a verdict of one poll, so a wandering false alarm never stopped. | Needs a verdict that has held for four times `dead_after` without a break, which is an hour. |
 
 **Why a sixth, and not a tenth.** A rack behind a bad switch is an ordinary fault, and the example cluster's rack is 13% of its site. A tenth would leave a quarter of that rack to be waited for.
@@ -20,3 +20,5 @@ The rule that should replace today's separate budgets is: *of a peer that answer
 - Going round a node that is *called* slow is still free, and its extra calls still earn hedges (`gather.plan`, `decodeAs`). By arithmetic one slow node of 64 adds 14% to the calls of ranges, so today's share of a tenth would not pay for even one. The share must be chosen from `bench slow`.
 - Three-site writes and new volumes still follow a verdict of three seconds.
 - The three budgets and the four measures of noise are still apart, and labs still have ten cores.
+
+**Why three, and not two.** With two, a site of five whose gateway could not reach three nodes kept opening volumes on the third. Writes then paused for 11 s on most seeds, against 5 to 7 s (virtual time). With three, the pauses are those of 0.3.0 on eight seeds of eight. Two of those take 12.6 s, where the test allows 12 s, as they do in 0.3.0.
