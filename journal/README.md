@@ -378,6 +378,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [import-guesses-at-answers](bug-import-guesses-at-answers.md) | fixed | An import took odd answers for "no locks", skipped keys of an older Ceph, and refused sound sources. |
 | [import-drops-clients-tags](bug-import-drops-clients-tags.md) | fixed | Without versioning, a later import erased a client's tags with the object that it replaced. |
 | [import-puts-back-what-both-sides-had](bug-import-puts-back-what-both-sides-had.md) | open | A later import puts back a tag or hold that both stores had, and a client took off. |
+| [narrow-node-delays-a-later-write](bug-narrow-node-delays-a-later-write.md) | open | A node with a narrow port can hold up a PUT well after the fault began. |
 | [import-hangs](bug-import-hangs.md) | fixed | An import waited for an hour if its gateway froze in the middle of an object. |
 | [absent-spare-called-lost](bug-absent-spare-called-lost.md) | fixed | Objects were called unreadable while the nodes with their spares were only absent. |
 | [spares-in-one-rack](bug-spares-in-one-rack.md) | fixed | Spares that shared a rack counted as ready, although a rack and a node beside a lost site took every object. |

@@ -933,3 +933,15 @@ A second model read `test/races` in virtual time and `TestRevisionsRiseWhenOneBa
 `TestAClientKeepsToItsSiteWhileAllMembersAreLateNowAndThen` replaced a test that was an hour old. Its lags are random where they had taken turns, it asks for 75% of writes at home and not 80%, and it also counts probes. The second reader could not call it as strict.
 
 `TestGatewaysPruneTheCatalog` was **changed after it failed.** It had a gateway prune an entry that no healer had read, which is [the bug](bug-pruning-forgets-unread-deletes.md). The healers now read a later entry before they are killed, and its assertion is the same.
+
+`TestClientsFeelOneSlowPartForThreeSecondsAtMost` **lost its row for a narrow node after it failed.** The row is now [a marked bug](bug-narrow-node-delays-a-later-write.md) with the same limits, and `TestANarrowNodeFailsNoRequestAndDelaysFew` holds it to all but the PUTs' p99.
+
+A second model read the tests that changed with the one format and with recovery. It found three weaker:
+
+- Three stories of `TestTheWorstTenNodesDoNotSurviveAPowerCut` now run `restore`.
+- Bounds on syncs and latency are up to twice as loose, for the mark's second sync. `TestSmallObjectsCostTheDisksLittle` allows for that sync twice.
+- The test of a backup from a clock that is ahead went with the old formats, since only their kind of backup could be taken so. Such backups still load.
+
+Another read those of the import, the keys and the clients, and found none weaker for what 0.3.1 serves. It noted that the checks of 501 and 404 in a lab without encryption are gone.
+
+A third read those of the leaders. Only the holder's are weaker, by design: they call `Flush`, since `Take` no longer waits for the disk.

@@ -73,3 +73,9 @@ The manual's row for a late site was not measured again with Raft delayed, for w
 - Writes that are under way at a deposed leader are lost with it, as in a crash. The ledgers propose theirs again, and the map's writers try again. A starved leader used to hand over without that, and about 2 s sooner.
 - While a quorum's commits stay late through no fault of the leader, trials cost up to 48 syncs and 200 kB every 3 s.
 - Members of 0.3.0 take no part. A leader is judged this way once three of its followers run 0.3.1.
+
+A tester (a model) later kept the logs of such a run, on one core. The leader was deposed after 5 s, and yet PUTs failed for 20 s more. The sound sites' ledgers kept changing their etcd member, each change ended a watch, and three new epochs followed. That those changes caused the stalls is inference. On two and five cores the script held.
+
+## After several in a row
+
+The hold after three deposals left a fourth leader in place, 600 ms late, and 15 of 146 PUTs failed. A first fault had failed none of 243. Nothing was lost, and no read was stale. This is not mended, and has no test.

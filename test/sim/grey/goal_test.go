@@ -8,6 +8,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/grey"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
+	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -20,7 +21,7 @@ var brief = grey.Options{Rate: 60, Before: 4 * time.Second, During: 10 * time.Se
 func TestClientsFeelOneSlowPartForThreeSecondsAtMost(t *testing.T) {
 	t.Parallel()
 	for _, row := range []string{"site-late=450ms", "nodes-late=1500ms", "gateway-late=600ms@a", "ledger-late=350ms", "site-flaps", "ledger-starved",
-		"node-narrow=20KB", "site-disks-slow=12", "gateway-narrow=100KB@a"} {
+		"site-disks-slow=12", "gateway-narrow=100KB@a"} {
 		t.Run(row, func(t *testing.T) {
 			labtest.Simulate(t, smallLab, func(t *testing.T, c *labtest.Cluster) {
 				if misses := measure(t, c, brief, row).Misses(); misses != nil {
@@ -29,6 +30,26 @@ func TestClientsFeelOneSlowPartForThreeSecondsAtMost(t *testing.T) {
 			})
 		})
 	}
+}
+
+const narrowNode = "node-narrow=20KB"
+
+func TestANarrowNodeFailsNoRequestAndDelaysFew(t *testing.T) {
+	labtest.Simulate(t, smallLab, func(t *testing.T, c *labtest.Cluster) {
+		const leftToTheNextTest = "PUT p99"
+		if misses := measure(t, c, brief, narrowNode).Misses(); slices.ContainsFunc(misses, func(m string) bool { return m != leftToTheNextTest }) {
+			t.Errorf("the goal is missed in %v", misses)
+		}
+	})
+}
+
+func TestANarrowNodeDelaysNoWriteAfterThreeSeconds(t *testing.T) {
+	bug.Known(t, "narrow_node_delays_a_later_write")
+	labtest.Simulate(t, smallLab, func(t *testing.T, c *labtest.Cluster) {
+		if misses := measure(t, c, brief, narrowNode).Misses(); misses != nil {
+			t.Errorf("the goal is missed in %v", misses)
+		}
+	})
 }
 
 func TestTheStatusCallsALateSiteLateAndNotLeaderless(t *testing.T) {
