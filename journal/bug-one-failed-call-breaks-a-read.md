@@ -40,3 +40,5 @@ A tester (a model) showed the last row on real processes: 503 after 30 s, with o
 
 To wait 25 s for any absent node would make every read that cannot succeed hold its memory that long. So each gateway keeps one patient probe of each absent node of its site, every 30 s (`relay/absent.go`). A read waits twice as long as that took, if it was answered, and no longer than before for a node that is silent.
 `TestAReadWithNoMarginWaitsForANodeThatAnswersSecondsLate` shows it. A read that begins after the node was called absent, and before that probe is answered, still fails. So does one that needs a node which is over 10 s late, since no connection to it is made.
+
+A probe's time counts only until its node is back. At first it was kept, so a node that had stood still once was waited for when it fell silent again. `TestAReadDoesNotWaitOutEachSilentNode` caught that, with reads of 28 s.

@@ -2,7 +2,9 @@ package relay
 
 import (
 	"context"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
@@ -19,45 +21,56 @@ import (
 // patientProbe is how long such a probe may take, and how often one is sent. No client's call lasts longer: see lostAfter.
 const patientProbe = lostAfter * health.LeastProbeLimit
 
-// timeAbsent sends the patient probes that are due.
+// absence lasts from when a node is found absent until it is back. What was timed in one says nothing of the next, since a node that
+// has stood still answers its probe when it goes on.
+type absence struct {
+	delay atomic.Int64 // of the last patient probe, or zero if that failed
+	end   context.CancelFunc
+}
+
+// timeAbsent keeps patient probes going to just the nodes that are absent.
 func (r *Relay) timeAbsent(ctx context.Context, wg *sync.WaitGroup) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, node := range r.views[r.Site].Down() {
-		if _, timing := r.absentDelays[node]; !timing {
-			r.absentDelays[node] = 0
-			wg.Go(func() { r.timeWhileAbsent(ctx, node) })
+	down := r.views[r.Site].Down()
+	for node, a := range r.absences {
+		if !slices.Contains(down, node) {
+			a.end()
+			delete(r.absences, node)
+		}
+	}
+	for _, node := range down {
+		if r.absences[node] == nil {
+			ctx, end := context.WithCancel(ctx)
+			a := &absence{end: end}
+			r.absences[node] = a
+			wg.Go(func() { r.probePatiently(ctx, node, a) })
 		}
 	}
 }
 
-func (r *Relay) timeWhileAbsent(ctx context.Context, node topology.NodeID) {
-	for absent := true; absent && ctx.Err() == nil; {
+func (r *Relay) probePatiently(ctx context.Context, node topology.NodeID, a *absence) {
+	for ctx.Err() == nil {
 		limited, cancel := context.WithTimeout(ctx, patientProbe)
 		began := time.Now()
 		stalled, err := protocol.ProbeNode.CallNode(limited, r.Client, wire.Control, node, new(wire.Empty))
 		cancel()
 		took := time.Since(began)
-		r.mu.Lock()
-		r.absentDelays[node] = 0
 		if err == nil && *stalled < took { // a node whose disk hangs is of no use, however soon it says so
-			r.absentDelays[node] = took
+			a.delay.Store(int64(took))
+		} else {
+			a.delay.Store(0)
 		}
-		r.mu.Unlock()
 		pace.Sleep(ctx, patientProbe-took)
-		absent = r.view().Nodes[node].Absent
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	delete(r.absentDelays, node)
 }
 
 // lastResortWait is what a call to an absent node may need beyond the usual: one round trip to connect, and one for the answer.
 func (r *Relay) lastResortWait(node topology.NodeID) time.Duration {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.views[r.Site].Nodes[node].Absent {
-		return 0
+	if a := r.absences[node]; a != nil {
+		return 2 * time.Duration(a.delay.Load())
 	}
-	return 2 * r.absentDelays[node]
+	return 0
 }
