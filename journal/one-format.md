@@ -22,3 +22,9 @@ Only the last was built. The others were weighed by reading.
 **What it costs.** A cluster at format 1 or 2 needs a full stop, or else goes through 0.3.0 a rack at a time. A process whose machine has only an old topology takes up to a few seconds longer to start.
 
 **Tests.** `TestWhatEachReleaseStoredIsRead` has two more recordings, made by the program of 0.3.0: a finished cluster with locks, tags and spare parities, and a lab of 0.2.1 that 0.3.0 filled without finishing. `TestAStoppedClusterOfAnOldFormatIsMigratedByOneCommand` follows the changelog's steps. Tests that need other old data have writers of their own: `fixture.BackUpEntries`, the simulator's `--unencrypted`, and the ledger's `inGenerationZero`.
+
+## The upgrade from 0.3.0
+
+A tester (a model) upgraded a lab from the real 0.3.0 a rack at a time, once. Of 2,070 operations none failed or was wrong, seven disks were erased and healed while the releases were mixed, and `check --read` was clean. The way up and back again failed none of 1,724.
+
+From reading, and not tried: a healer of 0.3.0 drops a volume's `Unproven` and `Heirs`, so members of 0.3.1 may refuse its changes to such a volume.
