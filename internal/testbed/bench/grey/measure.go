@@ -74,7 +74,7 @@ func (b *Bench) Measure(ctx context.Context, row Row) (Score, error) {
 	_ = pace.Sleep(ctx, b.Before) // ail sees ctx end
 	from, atFault := time.Now(), b.Crossed()
 	more := clients.Start(ctx, b.mixes(seed+1, row.load-1)...)
-	err := row.ail(ctx, b.Faults, b.During)
+	err := row.ail(ctx, b.Faults, b.During, seed)
 	more.Cease()
 	to, atMend := from.Add(b.During), b.Crossed()
 	_ = pace.Sleep(ctx, b.After)

@@ -30,6 +30,7 @@ var Table = []string{
 	"site-late=300ms", "site-late=700ms", "site-late=1900ms", "site-late=700ms@a+clients-stay",
 	"nodes-late=500ms", "nodes-late=2800ms", "site-disks-slow=10", "site-narrow=200KB",
 	"link-cut", "link-cut-one-way", "link-flaps", "site-flaps", "site-cut", "site-killed", "load=3+disks-slow=4",
+	"many-starved=200ms",
 }
 
 // rhythm is for how long a fault is on, and then off. The zero value is one that lasts.
@@ -66,6 +67,8 @@ type fault struct {
 	set func(f Faults, on bool) error
 	rhythm
 	hits []*topology.Process // the gateways that clients leave, as behind a perfect load balancer
+	// wander, if set, takes the place of set and rhythm. It lasts until its context ends.
+	wander func(_ context.Context, _ Faults, seed uint64) error
 }
 
 func (f fault) reaches(gateway *topology.Process) bool {
@@ -123,6 +126,7 @@ var kinds = map[string]struct {
 	"link-cut":         {noAmount, false, func(p place) fault { return p.link(true, rhythm{}) }},
 	"link-cut-one-way": {noAmount, false, func(p place) fault { return p.link(false, rhythm{}) }},
 	"link-flaps":       {noAmount, false, func(p place) fault { return p.link(true, flapping) }},
+	"many-starved":     {aDelay, false, place.manyStarved},
 	"clients-stay":     {noAmount, false, nil},
 	"load":             {aFactor, false, nil},
 }
@@ -255,19 +259,22 @@ func (p place) link(bothWays bool, r rhythm) fault {
 }
 
 // ail makes the row's faults, and undoes them after so long.
-func (r Row) ail(ctx context.Context, f Faults, length time.Duration) error {
+func (r Row) ail(ctx context.Context, f Faults, length time.Duration, seed uint64) error {
 	lasting, cancel := context.WithTimeout(ctx, length)
 	defer cancel()
 	var faults errgroup.Group
 	for _, fault := range r.faults {
-		faults.Go(func() error { return fault.make(lasting, f) })
+		faults.Go(func() error { return fault.make(lasting, f, seed) })
 	}
 	<-lasting.Done()
 	return cmp.Or(faults.Wait(), ctx.Err())
 }
 
 // make keeps a fault up in its rhythm until ctx ends.
-func (a fault) make(ctx context.Context, f Faults) (err error) {
+func (a fault) make(ctx context.Context, f Faults, seed uint64) (err error) {
+	if a.wander != nil {
+		return a.wander(ctx, f, seed)
+	}
 	for err == nil && ctx.Err() == nil {
 		if err = a.set(f, true); err == nil {
 			_ = pace.Sleep(ctx, cmp.Or(a.on, math.MaxInt64)) // the loop sees ctx end
