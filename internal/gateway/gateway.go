@@ -19,6 +19,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/base/random"
 	"github.com/regrow-archive/regrow/internal/check"
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
@@ -63,7 +64,8 @@ type Config struct {
 	Counter  *billing.Counter
 	Dir      string // for the logbook
 	Seed     random.Seed
-	CacheFS  vfs.FS // nil is the real disk
+	CacheFS  vfs.FS      // nil is the real disk
+	Runs     func() bool // for a simulation, whose timers go on in a pause; nil is always
 	Log      *slog.Logger
 }
 
@@ -76,6 +78,7 @@ type Gateway struct {
 	watcher      *fence.Watcher
 	relay        *relay.Relay
 	archive      *object.Archive
+	stops        health.Stops
 	writes       underway.Writes
 	opener       *opener
 	diskCache    *diskcache.Cache // nil if there is none
@@ -110,6 +113,7 @@ func New(c Config) *Gateway {
 		Led: c.Groups.Led,
 	})
 	g.S3.Gate, g.S3.RoundTrip = admission.New(func() int { return leastAdmitted(c.Cluster()) }), g.clock.RoundTrip
+	g.S3.Gate.Stops = &g.stops
 	g.S3.Held = func() time.Duration { return g.relay.Health().WriteDelay() }
 	for _, group := range c.Groups {
 		group.OnStall(func(lasted time.Duration) {
@@ -122,7 +126,7 @@ func New(c Config) *Gateway {
 	g.relay = relay.New(relay.Config{
 		Cluster: c.Cluster, Site: c.Self.Site, Name: c.Self.Name, Dir: c.Dir, Client: g.client, Map: c.Map, Log: c.Log,
 		Refusing: func() float32 { return g.S3.Gate.State().Refusing }, Silenced: g.S3.Gate.Stalled,
-		Requests: g.S3.Counter.Requests, Failing: g.failing, Seed: c.Seed.For("relay"),
+		Requests: g.S3.Counter.Requests, Failing: g.failing, Seed: c.Seed.For("relay"), Stops: &g.stops,
 	}, g.server)
 	g.opener = g.newOpener()
 	g.disputes = dispute.NewQueue()
@@ -166,6 +170,12 @@ func New(c Config) *Gateway {
 	protocol.Reach.Handle(g.server, g.serveReach)
 	protocol.SiteStatusOf.Handle(g.server, g.serveSiteStatus)
 	return g
+}
+
+func (g *Gateway) pulse() {
+	if g.Runs == nil || g.Runs() {
+		g.stops.Ran(time.Now())
+	}
 }
 
 // leastAdmitted is how many requests a gateway takes at once, however slow they are: its share of eight for each disk.
@@ -225,6 +235,7 @@ func (g *Gateway) Run(ctx context.Context, inside, outside net.Listener) error {
 	rest, stopRest := context.WithCancel(context.WithoutCancel(ctx))
 	var wg sync.WaitGroup
 	defer wg.Wait()
+	wg.Go(func() { pace.Every(rest, health.Pulse, g.pulse) })
 	wg.Go(func() { g.logbook.Run(rest) })
 	wg.Go(func() { g.Map.Follow(rest) })
 	wg.Go(func() { g.S3.Catalog.Watch(rest) })

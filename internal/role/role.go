@@ -63,6 +63,7 @@ type Config struct {
 	Drive        report.Drive                               // for a node
 	Seed         random.Seed                                // zero, unless it is simulated
 	Unencrypted  bool                                       // for a gateway: see ringkeeper.Config
+	Runs         func() bool                                // for a simulation: see gateway.Config
 	Log          *slog.Logger
 }
 
@@ -276,7 +277,7 @@ func (p *Process) gateway(ctx context.Context) error {
 	}
 	g := gateway.New(gateway.Config{
 		Cluster: p.Cluster, Self: p.Self, Identity: p.Identity, Groups: groups, Map: clusterMap, S3: face, Wall: p.Wall, Log: p.Log,
-		Ring: ring, Dir: p.Dir, CacheFS: p.FS, Counter: p.counter, Seed: p.Seed,
+		Ring: ring, Dir: p.Dir, CacheFS: p.FS, Counter: p.counter, Seed: p.Seed, Runs: p.Runs,
 	})
 	p.Metrics.SetHealth(g.Ready)
 	p.Metrics.Unlogged(g.Unlogged)

@@ -40,6 +40,7 @@ type Trial[Peer any] struct {
 type Group[Peer cmp.Ordered] struct {
 	// TrialsDecide lets real calls be only the first of the two signs that make a peer late. It is for peers at which a call may wait for more than they can say.
 	TrialsDecide bool
+	Own          *Stops // of this process, if it watches them
 
 	mu     sync.Mutex
 	peers  map[Peer]*member
@@ -100,7 +101,7 @@ func (g *Group[Peer]) Served(now time.Time, peer Peer, s Sample) {
 		m.raiseDoubt(now, s.Bytes)
 		if !g.TrialsDecide {
 			m.Served(now, s.Took, excess)
-			m.Judge(now, g.noise) // before a quick call follows
+			m.Judge(now, max(g.noise, g.Own.Longest(now))) // before a quick call follows
 		} else if m.calls.last[0] <= Noticeable || now.Sub(m.servedAt) > callMemory {
 			m.calls.last, m.servedAt = [2]time.Duration{excess}, now
 		} else {
@@ -160,7 +161,10 @@ func (g *Group[Peer]) Trials(now time.Time, mostBytes int, excuse func(Trial[Pee
 		for larger := trial.Bytes; !known && classOf(larger) < sizeClasses-1; larger *= 4 { // that of larger calls will do
 			allowed, known = g.allowance(peer, 4*larger)
 		}
-		if excused, worth := excuse(trial); known && worth && len(due) < room {
+		if !known || len(due) >= room {
+			continue
+		}
+		if excused, worth := excuse(trial); worth {
 			m.triedAt, m.calls.waiting = now, now.Add(2*(allowed+excused)) // it goes both ways
 			due = append(due, trial)
 		}
@@ -210,7 +214,7 @@ func (g *Group[Peer]) Judge(now time.Time) (late map[Peer]time.Duration) {
 			noises = append(noises, m.Noise(now))
 		}
 	}
-	g.noise = median(noises)
+	g.noise = max(median(noises), g.Own.Longest(now))
 	for peer, m := range g.peers {
 		if by := m.Judge(now, g.noise); by > 0 {
 			if late == nil {

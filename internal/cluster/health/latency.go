@@ -167,7 +167,7 @@ func (l *Latency) Judge(now time.Time, noise time.Duration) time.Duration {
 		}
 		if now.Sub(l.late.at) > l.hold+relapseWindow {
 			l.hold = firstHold
-		} else if !was {
+		} else if now.Sub(l.late.at) > l.hold && !was { // a starved peer relapses many times within one hold
 			l.hold = min(2*l.hold, longestHold)
 		}
 		l.late.note(now, delay)

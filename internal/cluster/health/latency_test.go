@@ -132,3 +132,14 @@ func TestAPeerThatIsLateForEveryOtherProbeIsLate(t *testing.T) {
 		t.Errorf("after two hitches that were seconds apart it is late by %v", by)
 	}
 }
+
+func TestASpellOfStarvationIsOneRelapse(t *testing.T) {
+	const quick = 30 * time.Millisecond
+	p := newProbed(quick)
+	for range 6 {
+		p.answers(700*time.Millisecond, quick, quick)
+	}
+	if late := p.answers(quick, quick, quick, quick, quick, quick, quick); late > 0 {
+		t.Errorf("it is still held out, for %v in all", p.hold)
+	}
+}

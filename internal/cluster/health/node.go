@@ -15,6 +15,9 @@ type Node struct {
 	Flapping   bool `json:"flapping,omitempty" cbor:"6,keyasint,omitzero"`   // it has died too often to be trusted with data
 	Unverified bool `json:"unverified,omitempty" cbor:"7,keyasint,omitzero"` // it may lack fragments
 
+	// Lasting says that it has been Slow or Weak for so long that it will probably stay so.
+	Lasting bool `json:"-" cbor:"15,keyasint,omitzero"`
+
 	// What an operator has said.
 	Draining    bool `json:"draining,omitempty" cbor:"8,keyasint,omitzero"`
 	Maintenance bool `json:"maintenance,omitempty" cbor:"9,keyasint,omitzero"` // it may be stopped at any moment

@@ -47,6 +47,9 @@ const (
 // A call is late only beside the other calls of its kind, to all peers, so when all are slow nobody is. A late peer may
 // just be busy. It is gone only if it fails a probe too.
 type Table struct {
+	Budget Budget // for going round them
+	Own    *Stops // of this process, if it watches them
+
 	mu    sync.Mutex
 	usual [calls]struct{ mean, spread time.Duration }
 	peers map[string]record
@@ -181,7 +184,7 @@ func (t *Table) Latency(peer string) *Latency { return new(t.get(peer).latency) 
 // Overdue says that a peer's latest probe alone is later than its peers' have been.
 func (t *Table) Overdue(now time.Time, peer string) bool {
 	l := t.Latency(peer)
-	return l.known && Outlying(max(l.Waiting(now), l.probes.last[0])-l.Usual(), t.Noise(now))
+	return l.known && Outlying(max(l.Waiting(now), l.probes.last[0])-l.Usual(), max(t.Noise(now), t.Own.Longest(now)))
 }
 
 // JudgeLatencies decides who is late, among the peers of some sites. Each is held against the median of the other sites,
@@ -194,7 +197,7 @@ func (t *Table) JudgeLatencies(now time.Time, sites [][]string) {
 		}
 	}
 	for i := 0; len(sites) > 1 && i < len(sites); i++ {
-		usual := median(slices.Concat(noise[:i], noise[i+1:]))
+		usual := max(median(slices.Concat(noise[:i], noise[i+1:])), t.Own.Longest(now))
 		for _, peer := range sites[i] {
 			t.update(peer, func(p *record) { p.latency.Judge(now, usual) })
 		}

@@ -83,3 +83,24 @@ func TestHedgesAddATenthAndLeaveWritesTheirPart(t *testing.T) {
 		t.Error("rewrites have no bound, or their debt has none")
 	}
 }
+
+func TestAllGoingRoundTogetherAddsATenth(t *testing.T) {
+	var b Budget
+	now, extra, segments := time.Unix(1e6, 0), 0, 0
+	const reads = 100_000
+	for i := range reads {
+		b.Earn(now, 1)
+		if b.Detour(now, 9) {
+			extra += 9
+		}
+		if b.Hedge(now, 9) {
+			extra += 9
+		}
+		if i%1000 == 0 && b.HedgeSegment(now, 12) {
+			extra, segments = extra+12, segments+1
+		}
+	}
+	if extra < reads/10 || extra > reads/10+3*budgetBurst || segments != reads/1000 {
+		t.Errorf("%d reads added %d calls, with %d hedges of segments", reads, extra, segments)
+	}
+}

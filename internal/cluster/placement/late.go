@@ -47,13 +47,16 @@ func (h *Health) ForObjects() *Health {
 
 // WriteDelay is that of the latest site that writes of objects wait for all the same.
 func (h *Health) WriteDelay() time.Duration {
-	site, by := h.Latest()
-	if by < worthRecoding || len(h.in) <= h.least {
+	if _, by := h.Latest(); by < worthRecoding || len(h.in) <= h.least {
 		return by
 	}
-	by = 0
-	for other, view := range h.reachable {
-		if other != site {
+	return h.nextDelay()
+}
+
+// nextDelay is that of the latest site but one.
+func (h *Health) nextDelay() (by time.Duration) {
+	for site, view := range h.reachable {
+		if site != h.latest {
 			by = max(by, view.Delay)
 		}
 	}

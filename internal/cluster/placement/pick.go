@@ -12,7 +12,7 @@ import (
 // pick chooses one volume's nodes in a site, and counts their new slots.
 func (h *Health) pick(site topology.SiteID, id volume.ID, width int, spread *Spread, layout Layout, rng *rand.Rand) []topology.NodeID {
 	var candidates []*topology.Process
-	for _, without := range []trouble{gone | full | leaving | slow, gone | full | leaving, gone | full} {
+	for _, without := range []trouble{anyTrouble, gone | full | leaving | weak, gone | full} {
 		candidates = slices.DeleteFunc(h.nodes(site, without), func(n *topology.Process) bool {
 			return spread.nodes[n.ID].slots >= mostSlotsPerNode
 		})

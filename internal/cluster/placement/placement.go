@@ -179,10 +179,7 @@ func (h *Health) Down(n topology.NodeID) bool { return h.trouble[n]&down != 0 }
 
 // Trouble gives the positions of a volume that are out of reach, and those that are slow.
 func (h *Health) Trouble(v *volume.Volume) (isDown, isSlow code.Set) {
-	if len(h.trouble) > 0 {
-		isDown = v.Where(func(n topology.NodeID) bool { return h.trouble[n]&down != 0 })
-		isSlow = v.Where(func(n topology.NodeID) bool { return h.trouble[n]&slow != 0 })
-	}
+	isDown, isSlow = h.where(v, down), h.where(v, slow)
 	for _, site := range v.Sites {
 		if _, ok := h.reachable[site]; !ok {
 			isDown = isDown.Union(v.Positions(site))
@@ -192,6 +189,28 @@ func (h *Health) Trouble(v *volume.Volume) (isDown, isSlow code.Set) {
 		isSlow = isSlow.Union(v.Positions(site))
 	}
 	return isDown, isSlow
+}
+
+// Charged gives those of a volume's slow positions that a read must pay to go round: see health.Budget. A hung disk is not among
+// them, and nor is the one late site. The cluster is sized to do without a site, but a second one that is about as late casts doubt on both.
+func (h *Health) Charged(v *volume.Volume) code.Set {
+	charged := h.where(v, slow).Minus(h.where(v, stalling))
+	site, by := h.Latest()
+	switch {
+	case by == 0 || v.Index(site) < 0:
+		return charged
+	case h.nextDelay() > by/2:
+		return charged.Union(v.Positions(site))
+	}
+	return charged.Minus(v.Positions(site))
+}
+
+// where gives the positions of a volume whose nodes have any of some troubles.
+func (h *Health) where(v *volume.Volume, troubles trouble) code.Set {
+	if len(h.trouble) == 0 {
+		return code.Set{}
+	}
+	return v.Where(func(n topology.NodeID) bool { return h.trouble[n]&troubles != 0 })
 }
 
 // Bottlenecks gives the positions of a volume whose disks repair is waiting for. Reads leave them out, unless that
@@ -225,7 +244,8 @@ const (
 	unwritable
 )
 
-func (h *Health) grade(v *volume.Volume, shape code.Shape) int {
+// grade is told which of the verdicts count.
+func (h *Health) grade(v *volume.Volume, shape code.Shape, heeded trouble) int {
 	isOut := func(s topology.SiteID) bool { return !slices.Contains(h.in, s) }
 	// A stand-in that took a write would contest the claim of the slot's true holder.
 	if !v.Open() || !v.Guessed.Empty() || v.Shape.Straight() != shape.Straight() || slices.ContainsFunc(v.Sites, isOut) {
@@ -241,7 +261,7 @@ func (h *Health) grade(v *volume.Volume, shape code.Shape) int {
 	switch {
 	case all&(gone|full) != 0:
 		return unwritable
-	case all != 0:
+	case all&^(verdicts&^heeded) != 0:
 		return sluggish
 	case v.Full:
 		return overfull
@@ -255,17 +275,18 @@ func (h *Health) Writable(volumes map[volume.ID]*volume.Volume) ([]*volume.Volum
 	if len(h.in) < h.least {
 		return nil, h.Refusal()
 	}
-	var byGrade [unwritable + 1][]*volume.Volume
 	shape := h.shape(h.Sites())
-	for _, v := range volumes {
-		grade := h.grade(v, shape)
-		byGrade[grade] = append(byGrade[grade], v)
-	}
-	for _, best := range byGrade[:unwritable] {
-		if len(best) > 0 {
-			slices.SortFunc(best, func(a, b *volume.Volume) int { return int(a.ID) - int(b.ID) })
-			return h.uncrowded(best, shape), nil
+	// Verdicts choose among volumes only while those that they leave can bear all the writes. Where many nodes are called slow,
+	// a few volumes have none of them by chance, and their disks would be the next to be slow.
+	var best []*volume.Volume
+	for _, heeded := range []trouble{verdicts, lasting, 0} {
+		var grade int
+		if best, grade = h.best(volumes, shape, heeded); grade < sluggish && len(best) >= h.fewestWritable(shape) {
+			break
 		}
+	}
+	if len(best) > 0 {
+		return h.uncrowded(best, shape), nil
 	}
 	if err := h.Refusal(); err != nil {
 		return nil, err
@@ -273,12 +294,28 @@ func (h *Health) Writable(volumes map[volume.ID]*volume.Volume) ([]*volume.Volum
 	return nil, fmt.Errorf("%w: no volume is open on nodes that all answer", stripe.ErrNoPlacement)
 }
 
+// best gives the writable volumes of the best grade, by id.
+func (h *Health) best(volumes map[volume.ID]*volume.Volume, shape code.Shape, heeded trouble) (_ []*volume.Volume, grade int) {
+	var byGrade [unwritable + 1][]*volume.Volume
+	for _, v := range volumes {
+		grade := h.grade(v, shape, heeded)
+		byGrade[grade] = append(byGrade[grade], v)
+	}
+	for grade, best := range byGrade[:unwritable] {
+		if len(best) > 0 {
+			slices.SortFunc(best, func(a, b *volume.Volume) int { return int(a.ID) - int(b.ID) })
+			return best, grade
+		}
+	}
+	return nil, unwritable
+}
+
 // uncrowded takes the first volumes, up to as many as are wanted, in which no node has over mostAhead slots more than its share.
 // Opening, reopening, repair and rebalancing all aim at that. But they choose among few, and healers act at once, so none can ensure it.
 func (h *Health) uncrowded(volumes []*volume.Volume, shape code.Shape) (taken []*volume.Volume) {
 	want, most, slots := h.wanted(), make(map[topology.SiteID]int), make(map[topology.NodeID]int)
 	for _, s := range h.cluster.Sites {
-		most[s.ID] = mostGrowing(want, shape.Width(), len(h.nodes(s.ID, gone|full|slow|leaving)))
+		most[s.ID] = mostGrowing(want, shape.Width(), len(h.nodes(s.ID, anyTrouble)))
 	}
 	crowded := func(n topology.NodeID) bool { return slots[n] >= most[h.cluster.Node(n).Site] }
 	for _, v := range volumes {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/regrow-archive/regrow/code"
 	"github.com/regrow-archive/regrow/internal/cluster/health"
@@ -357,6 +358,84 @@ func TestAFullFifthSiteAndAnOutageLeaveWritesOnThree(t *testing.T) {
 		h := placement.NewHealth(five, c.views)
 		if err := h.Refusal(); errors.Is(err, stripe.ErrNoSpace) != (c.sites == 0) || err == nil && h.Sites() != c.sites {
 			t.Errorf("if %s, writes go to %d sites: %v", name, h.Sites(), err)
+		}
+	}
+}
+
+// ailing gives every site's view, with about one in so many of the nodes in a state.
+func ailing(c *topology.Cluster, state health.Node, oneIn int, rng *rand.Rand) views {
+	all := views{}
+	for _, s := range c.Sites {
+		var v placement.View
+		for _, n := range s.Nodes {
+			if rng.IntN(oneIn) == 0 {
+				v.Set(n.ID, state)
+			}
+		}
+		all[s.ID] = v
+	}
+	return all
+}
+
+func TestVerdictsDoNotGatherTheWritesOnAFewDisks(t *testing.T) {
+	c, h, volumes := atSize(0)
+	topUp(h, volumes)
+	rng := rand.New(rand.NewPCG(5, 6))
+	for _, state := range []health.Node{slow, {Weak: true}, {Slow: true, Lasting: true}} {
+		for oneIn := 6; oneIn < 100; oneIn += 3 {
+			writable, _ := placement.NewHealth(c, ailing(c, state, oneIn, rng)).Writable(volumes)
+			if slots, _ := slotsOf(writable); len(slots) < 1200/5 {
+				t.Fatalf("with one node in %d %+v, %d disks take all writes", oneIn, state, len(slots))
+			}
+		}
+	}
+}
+
+func TestOnlyLastingVerdictsOpenASecondBatchOfVolumes(t *testing.T) {
+	c, h, volumes := atSize(0)
+	topUp(h, volumes)
+	usual, rng := len(volumes), rand.New(rand.NewPCG(7, 8))
+	for range 10 {
+		topUp(placement.NewHealth(c, ailing(c, slow, 8, rng)), volumes)
+	}
+	if len(volumes) > usual*3/2 {
+		t.Errorf("%d volumes are open, and usually %d", len(volumes), usual)
+	}
+	lasting := ailing(c, health.Node{Slow: true, Lasting: true}, 8, rng)
+	for site, young := range ailing(c, slow, 20, rng) {
+		maps.Copy(young.Nodes, lasting[site].Nodes)
+		lasting[site] = young
+	}
+	h = placement.NewHealth(c, lasting)
+	topUp(h, volumes)
+	writable, err := h.Writable(volumes)
+	slots, _ := slotsOf(writable)
+	for n := range slots {
+		if lasting[c.Node(n).Site].Nodes[n].Lasting {
+			t.Fatalf("%s has long been slow, and takes writes", c.NodeName(n))
+		}
+	}
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestReadsPayToGoRoundAllButAHungDiskAndOneLateSite(t *testing.T) {
+	v := fresh()[0]
+	node, site := v.Nodes[0], v.Sites[0]
+	hung, late := health.Node{Slow: true, Fault: health.Hung}, placement.View{Delay: time.Second}
+	for name, c := range map[string]struct {
+		own, other placement.View
+		charged    int
+	}{
+		"a slow node":            {own: with(slow, node), charged: 1},
+		"a hung disk":            {own: with(hung, node)},
+		"a late site":            {own: late.With(slow, node)},
+		"two sites, about alike": {own: late, other: placement.View{Delay: 700 * time.Millisecond}, charged: v.Width()},
+	} {
+		h := placement.NewHealth(cluster, views{site: c.own, v.Sites[1]: c.other, v.Sites[2]: {}, v.Sites[3]: {}})
+		if got := h.Charged(v); got.Len() != c.charged {
+			t.Errorf("%s: reads pay to go round %v", name, got)
 		}
 	}
 }

@@ -65,11 +65,14 @@ func (v View) Equal(w View) bool {
 }
 
 // trouble is what a node's state means for placement. It is bits, so that a volume's is the union of its nodes'.
-type trouble uint8
+type trouble uint16
 
 const (
 	down trouble = 1 << iota
 	slow
+	weak     // its disk streams far less than its peers'
+	lasting  // it has long been slow or weak
+	stalling // its disk has only just hung
 	full
 	leaving  // it gets no new slots, and writes only for want of others
 	stopping // it is read from, but its site must do without it for writes
@@ -77,6 +80,10 @@ const (
 	broken   // it is spent, and room would not help
 
 	gone = down | stopping // as far as writes are concerned
+	// Verdicts are on nodes that answer, and may be wrong or soon out of date.
+	verdicts = slow | weak | lasting
+	// A new volume is opened on nodes that have none of these, if there are enough.
+	anyTrouble = gone | full | leaving | stalling | verdicts
 )
 
 // troubleOf is told how to count a node that may stop at any moment, and a broken one.
@@ -88,10 +95,13 @@ func troubleOf(n health.Node, ifUnsure, ifBroken trouble) (t trouble) {
 	}
 	add(n.Absent, down)
 	add(n.Slow, slow)
+	add(n.Weak, weak)
+	add(n.Lasting, lasting)
+	add(n.Slow && n.Fault == health.Hung, stalling)
 	add(!n.TakesObjects(), full)
 	add(n.Exhausted, spent)
 	add(n.Exhausted && n.ReadOnly, broken|ifBroken)
-	add(n.Shunned(), leaving)
+	add(n.Draining || n.Flapping, leaving)
 	add(n.Maintenance || n.Refused, ifUnsure)
 	return t
 }

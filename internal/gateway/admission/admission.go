@@ -2,7 +2,7 @@
 // there are too many.
 //
 // Each request has an allowance: the time that the cluster may take over one of its kind and size. Time spent waiting
-// for its client does not count. While it is under way it takes a place, or several if it is large. Behind a
+// for its client does not count, nor does time for which the process stood still. While it is under way it takes a place, or several if it is large. Behind a
 // bottleneck, requests take longer in proportion to the places taken, whether that is a disk, a processor, a link or
 // memory. So the limit is the places taken, divided by the share of their allowances that recent requests used.
 // While they use less than all, it stays ahead of the load, however high that is.
@@ -27,6 +27,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
 
@@ -63,6 +64,9 @@ type Request struct {
 
 // Gate is one gateway's limit and queue.
 type Gate struct {
+	// Stops, if set, are the gateway's own. To refuse requests would not shorten them.
+	Stops *health.Stops
+
 	floor func() int
 
 	mu               sync.Mutex
@@ -100,7 +104,7 @@ type Ticket struct {
 	given    chan struct{}
 	underWay bool
 	beside   int
-	since    time.Time // when it was admitted, and later by each wait for its client
+	since    time.Time // by Gate.running: when it was admitted, and later by each wait for its client
 	idle     bool      // it waits for its client now
 }
 
@@ -230,7 +234,7 @@ func (g *Gate) admit(t *Ticket) {
 	if !g.overloaded() && (g.underWay > g.pile || time.Since(g.piledAt) >= lasts) {
 		g.pile, g.piledAt = g.underWay, time.Now()
 	}
-	t.underWay, t.beside, t.since = true, g.places, time.Now()
+	t.underWay, t.beside, t.since = true, g.places, g.running()
 	close(t.given)
 }
 
@@ -299,21 +303,29 @@ func (t *Ticket) Idle() (start time.Time) {
 	t.gate.mu.Lock()
 	defer t.gate.mu.Unlock()
 	t.idle = true
-	return time.Now()
+	return t.gate.running()
 }
 
 // Excuse takes off the time since start, for which the request has waited for its client.
 func (t *Ticket) Excuse(start time.Time) {
 	t.gate.mu.Lock()
 	defer t.gate.mu.Unlock()
-	t.since, t.idle = t.since.Add(time.Since(start)), false
+	t.since, t.idle = t.since.Add(t.gate.running().Sub(start)), false
 }
+
+// running is the time, by a clock that stands still when the process does.
+func (g *Gate) running() time.Time {
+	now := time.Now()
+	return now.Add(-g.Stops.Total(now))
+}
+
+func (t *Ticket) taken() time.Duration { return t.gate.running().Sub(t.since) }
 
 func (t *Ticket) allowed() time.Duration { return t.Allowance + time.Duration(t.Bytes)*timePerByte }
 
 // used is the share of its allowance that the request has taken.
 func (t *Ticket) used() float64 {
-	return min(time.Since(t.since).Seconds()/t.allowed().Seconds(), mostOverdue)
+	return min(t.taken().Seconds()/t.allowed().Seconds(), mostOverdue)
 }
 
 func (g *Gate) noteOverrun(t *Ticket) {

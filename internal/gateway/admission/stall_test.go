@@ -4,6 +4,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/regrow-archive/regrow/internal/cluster/health"
 )
 
 // A link is cut again and again. Each time the requests that waited for it go on at once, and for a second every read is dearer.
@@ -44,6 +46,30 @@ func TestAPeerThatComesAndGoesHidesNoOverloadForLong(t *testing.T) {
 		}
 		if w.running.Wait(); len(flood.refused) == 0 {
 			t.Error("none was refused")
+		}
+	})
+}
+
+// The host runs the gateway for 100 ms at a time. That is enough for all the work, and fewer requests would be no quicker.
+func TestAGatewaysOwnStopsAreNoSignOfOverload(t *testing.T) {
+	inWorld(t, func(w *world) {
+		const length, stop, period = 20 * time.Second, 400 * time.Millisecond, 500 * time.Millisecond
+		began := time.Now()
+		awaitRunning := func() { time.Sleep(stop - min(time.Since(began)%period, stop)) }
+		w.Stops = new(health.Stops)
+		w.running.Go(func() {
+			for ; time.Since(began) < length+time.Second; time.Sleep(health.Pulse) {
+				awaitRunning()
+				w.Stops.Ran(time.Now())
+			}
+		})
+		usual := w.send(small, 300, length, func(*Ticket) {
+			awaitRunning()
+			time.Sleep(trip)
+			awaitRunning()
+		})
+		if w.running.Wait(); len(usual.refused) > 0 {
+			t.Errorf("%d requests were refused", len(usual.refused))
 		}
 	})
 }

@@ -76,9 +76,9 @@ func (w *Watch) limit() time.Duration {
 // left is less for a write that is held, which has all its work before it, and costs nothing to give up.
 func (w *Watch) left() time.Duration {
 	if w.turn != nil {
-		return w.limit()/2 - time.Since(w.ticket.since)
+		return w.limit()/2 - w.ticket.taken()
 	}
-	return w.limit() - time.Since(w.ticket.since)
+	return w.limit() - w.ticket.taken()
 }
 
 // kind puts sizes together that are within four times each other, and all up to 256 KiB.

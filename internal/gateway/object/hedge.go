@@ -23,12 +23,6 @@ const (
 	hedgeAfterTiming = 12
 )
 
-// hedging is what a gateway's segments share.
-type hedging struct {
-	budget health.Budget // of its own, so that late reads do not use it up
-	timed  atomic.Int64
-}
-
 // race is one attempt at a segment, and its hedges.
 type race struct {
 	*route
@@ -56,7 +50,6 @@ func (r *race) run(ctx context.Context, v *volume.Volume, release func()) ([]str
 	defer context.AfterFunc(ctx, cancel)()
 	r.ended = make(chan ending, 1+mostHedges)
 	first := r.start(attempts, v, func(context.Context) (func(), error) { return release, nil })
-	r.hedging.budget.Earn(time.Now(), len(v.Nodes))
 	late := time.NewTicker(r.Sites.Peers().Patience(health.Segment))
 	defer late.Stop()
 	for hedges := 0; ; {
@@ -70,10 +63,10 @@ func (r *race) run(ctx context.Context, v *volume.Volume, release func()) ([]str
 				return e.extents, e.err
 			}
 		case <-late.C:
-			if hedges == mostHedges || r.hedging.timed.Load() < hedgeAfterTiming {
+			if hedges == mostHedges || r.segmentsTimed.Load() < hedgeAfterTiming {
 				continue
 			}
-			if other := r.avoiding(r.kind, r.suspects()); other != nil && r.hedging.budget.Hedge(time.Now(), len(other.Nodes)) {
+			if other := r.avoiding(r.kind, r.suspects()); other != nil && r.budget().HedgeSegment(time.Now(), len(other.Nodes)) {
 				r.start(attempts, other, r.memory)
 				hedges++
 			}
@@ -95,7 +88,7 @@ func (r *race) start(ctx context.Context, v *volume.Volume, memory func(context.
 		// An attempt that was overtaken says nothing of the usual time.
 		if err == nil && !r.won.Swap(true) {
 			r.Sites.Peers().Took(health.Segment, time.Since(began))
-			r.hedging.timed.Add(1)
+			r.segmentsTimed.Add(1)
 		}
 		r.ended <- ending{h, extents, err}
 	}()

@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/regrow-archive/regrow/code"
@@ -109,8 +110,7 @@ type Archive struct {
 	smallReads           *buffer.Budget
 	// Reads for other gateways do not share the clients' budgets, or two busy gateways would wait for each other.
 	smallPeerReads, largePeerReads *buffer.Budget
-	impatience                     health.Budget
-	hedging                        hedging
+	segmentsTimed                  atomic.Int64 // see hedgeAfterTiming
 
 	mu         sync.Mutex
 	choices    [2]choices // by kind
@@ -161,6 +161,8 @@ func New(c Config) *Archive {
 	}
 	return a
 }
+
+func (a *Archive) budget() *health.Budget { return &a.Sites.Peers().Budget }
 
 // found gives the positions of a volume whose nodes this gateway's own calls have just found in that state, or a worse one.
 func (a *Archive) found(v *volume.Volume, state health.State) code.Set {

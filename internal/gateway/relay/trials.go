@@ -57,7 +57,9 @@ func (r *Relay) sendTrials(ctx context.Context, wg *sync.WaitGroup) {
 	for _, id := range view.Down() {
 		r.near.Nodes.Forget(id)
 	}
-	listed := func(t health.Trial[topology.NodeID]) (time.Duration, bool) { return 0, c.Node(t.Peer) != nil }
+	listed := func(t health.Trial[topology.NodeID]) (time.Duration, bool) {
+		return 0, c.Node(t.Peer) != nil && r.table.Budget.Trial(time.Now())
+	}
 	for _, t := range r.near.Nodes.Trials(time.Now(), protocol.MostBallast, listed) {
 		wg.Go(func() {
 			refused := r.try(ctx, c.Node(t.Peer), t.Bytes)
@@ -67,7 +69,7 @@ func (r *Relay) sendTrials(ctx context.Context, wg *sync.WaitGroup) {
 	// These are billed. None is needed where probes show a gateway to be late, and none shows much while all probes are noisy.
 	noisy := health.Noisy(r.table.Noise(time.Now()))
 	prompt := func(t health.Trial[string]) (time.Duration, bool) {
-		if noisy || c.Process(t.Peer) == nil || !r.Answers(t.Peer) || r.lateBy(t.Peer) > 0 {
+		if noisy || c.Process(t.Peer) == nil || !r.Answers(t.Peer) || r.lateBy(t.Peer) > 0 || !r.table.Budget.Trial(time.Now()) {
 			return 0, false
 		}
 		return r.crossing(c.Process(t.Peer), t.Bytes), true

@@ -30,6 +30,7 @@ func (c *Core) stateOf(n *node) health.Node {
 	return health.Node{
 		Disk: n.disk, Absent: !s.Present(), Fault: n.Fault(), Dead: s == health.Dead, Slow: s == health.Slow, Weak: s == health.Weak,
 		Flapping: n.Flapping() && !c.siteFlaps, Unverified: n.marks > 0, Draining: c.world.Draining[n.ID], Maintenance: c.world.Maintenance[n.ID],
+		Lasting: (s == health.Slow || s == health.Weak) && n.Ailed(c.now) >= health.Lasting,
 	}
 }
 
@@ -69,7 +70,7 @@ func (c *Core) View() (v placement.View) {
 		state := c.stateOf(n)
 		switch {
 		case n.Stalling():
-			state = health.Node{Slow: true, Maintenance: state.Maintenance}
+			state = health.Node{Slow: true, Fault: health.Hung, Maintenance: state.Maintenance}
 		case n.Missed():
 			state = health.Node{Absent: true, Maintenance: state.Maintenance}
 		default: // also if it has yet to be polled, so that a new leader stops no request

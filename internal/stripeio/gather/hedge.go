@@ -1,6 +1,7 @@
 package gather
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -58,4 +59,31 @@ func (r *run) leaves(source *code.Source) bool {
 	}
 	r.Slow = r.Slow.Union(site)
 	return true
+}
+
+// roundSlow plans without the slow helpers, as far as that is worth it and can be afforded.
+func (r *run) roundSlow(planner Planner, s code.Situation) (*code.Plan, error) {
+	free, err := planner.AvoidSlow(s, r.Slow.Minus(r.Charged), r.Batch.Class)
+	if err != nil {
+		return nil, err
+	}
+	helpers := Helpers(free.Sources...)
+	if r.result.Least = cmp.Or(r.result.Least, helpers.Len()); r.Charged.Intersect(helpers).Empty() {
+		return free, nil
+	}
+	charged := r.Charged
+	r.Charged = code.Set{} // a read pays once
+	round, err := planner.AvoidSlow(s, r.Slow, r.Batch.Class)
+	if err != nil {
+		return nil, err
+	}
+	added := Helpers(round.Sources...).Len() - helpers.Len()
+	if round.Cost.CrossSite > free.Cost.CrossSite+1e-9 {
+		added = max(added, 1)
+	}
+	if added <= 0 || r.Detour(added) {
+		return round, nil
+	}
+	r.Slow, r.Patient = r.Slow.Minus(charged), true
+	return free, nil
 }

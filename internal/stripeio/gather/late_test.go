@@ -52,3 +52,22 @@ func TestAReadLeavesASiteOnlyIfItsProbesAreOverdueToo(t *testing.T) {
 		})
 	}
 }
+
+// The first data part lies on a node that is called slow.
+func TestAReadGoesRoundASlowNodeOnlyIfThatIsPaidFor(t *testing.T) {
+	for _, granted := range []bool{false, true} {
+		var asked code.Set
+		var charges []int
+		err := readParts(t, defaultVolume(), 0, code.Set{}, 1, func(_ *gather.Gatherer, task *gather.Task) {
+			task.Slow, task.Charged = code.SetOf(0), code.SetOf(0)
+			task.Asking = func(helpers code.Set) func() { return func() { asked = asked.Union(helpers) } }
+			task.Detour = func(calls int) bool {
+				charges = append(charges, calls)
+				return granted
+			}
+		})
+		if err != nil || asked.Has(0) == granted || len(charges) != 1 || granted && charges[0] != asked.Len()-1 {
+			t.Errorf("granted %t: the read asked %v, was charged %v, and gave %v", granted, asked, charges, err)
+		}
+	}
+}
