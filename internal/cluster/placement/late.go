@@ -6,6 +6,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
 
 // Reads and the segments of the log go round any late site, which costs little. An object that goes round one takes more room, and
@@ -61,4 +62,21 @@ func (h *Health) nextDelay() (by time.Duration) {
 		}
 	}
 	return by
+}
+
+// Bypass is the volumes that leave out the latest site.
+type Bypass struct {
+	volumes          []*volume.Volume
+	possible, tooFew bool
+}
+
+// Bypass picks them from all volumes.
+func (h *Health) Bypass(all map[volume.ID]*volume.Volume) Bypass {
+	site, avoided := h.Avoided()
+	others := h.Without(site)
+	if others == nil || h.Refusal() != nil {
+		return Bypass{}
+	}
+	volumes, _ := others.Writable(all)
+	return Bypass{volumes, true, len(volumes) == 0 || volumes[0].Full || avoided && others.Shortfall(all) > 0}
 }

@@ -113,11 +113,11 @@ func (a *Archive) blameOvertaken(overtaken placement.Suspects) {
 
 // prompter gives v, unless one of its nodes has just been late, and no node of another volume has.
 func (r *route) prompter(kind placement.Kind, v *volume.Volume) *volume.Volume {
-	if r.round != nil || r.found(v, health.Slow).Empty() { // a detour knows better
+	if r.Round != nil || r.found(v, health.Slow).Empty() { // a detour knows better
 		return v
 	}
 	volumes, _ := r.usual(kind)
-	prompt := func(v *volume.Volume) bool { return !slices.Contains(r.refused, v) && r.found(v, health.Slow).Empty() }
+	prompt := func(v *volume.Volume) bool { return !slices.Contains(r.Refused, v) && r.found(v, health.Slow).Empty() }
 	if i := slices.IndexFunc(volumes, prompt); i >= 0 {
 		return volumes[i]
 	}
@@ -143,6 +143,6 @@ func (r *route) avoiding(kind placement.Kind, suspects placement.Suspects) *volu
 		}
 	}
 	return suspects.Avoid(slices.DeleteFunc(slices.Clone(volumes), func(v *volume.Volume) bool {
-		return slices.Contains(r.refused, v) || !r.found(v, health.Absent).Empty()
+		return slices.Contains(r.Refused, v) || !r.found(v, health.Absent).Empty()
 	}))
 }

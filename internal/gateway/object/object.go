@@ -115,7 +115,8 @@ type Archive struct {
 	mu         sync.Mutex
 	choices    [2]choices // by kind
 	rotation   [2]placement.Rotation
-	lastDetour detour
+	bypasses   [2]bypass // by kind
+	lastDetour placement.Detour
 	full       bool      // the archive was, when a write last looked
 	roomBy     time.Time // when the room that failed attempts hold should be seen to be back
 }

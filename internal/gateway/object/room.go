@@ -16,7 +16,7 @@ func (a *Archive) AwaitRoom(ctx context.Context, lasts bool) error {
 	if lasts && a.isFull() {
 		writable = a.Writable
 	}
-	_, err := a.chooseFrom(ctx, placement.LogKind(a.Cluster()), placement.Choice{}, nil, a.route(writable, true).writable)
+	_, err := a.chooseFrom(ctx, placement.LogKind(a.Cluster()), placement.Choice{}, nil, a.route(writable, placement.File).writable)
 	return err
 }
 
