@@ -114,7 +114,10 @@ func New(c Config) *Gateway {
 	})
 	g.S3.Gate, g.S3.RoundTrip = admission.New(func() int { return leastAdmitted(c.Cluster()) }), g.clock.RoundTrip
 	g.S3.Gate.Stops = &g.stops
-	g.S3.Held = func() time.Duration { return g.relay.Health().WriteDelay() }
+	g.S3.Held = func() (reads, writes time.Duration) {
+		stop := g.relay.CommonStop()
+		return stop, max(stop, g.relay.Health().WriteDelay())
+	}
 	for _, group := range c.Groups {
 		group.OnStall(func(lasted time.Duration) {
 			if lasted > 4*g.clock.RoundTrip() { // or it may have been one slow commit between far sites

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"slices"
 	"sync"
 	"time"
 )
@@ -12,6 +13,8 @@ const (
 	pulseSlack = 15 * time.Millisecond
 	// stopMemory covers the two answers that a verdict takes.
 	stopMemory = 2 * Memory
+	// longestCommonStop bounds what is excused, since processes that share a machine also stop each other under load.
+	longestCommonStop = time.Second
 )
 
 // Stops are the times for which this process has stood still, as when its host gives the processors to other guests. All that it times then
@@ -61,4 +64,15 @@ func (s *Stops) Longest(now time.Time) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return max(s.longest[0], s.longest[1], s.standing(now))
+}
+
+// CommonStop is the stop that an eighth of so many machines have lately had, and at least two. It is given those that are not zero.
+// A request that needs a dozen machines will probably wait so long for one, whatever the load.
+func CommonStop(stops []time.Duration, machines int) time.Duration {
+	several := max(2, machines/8)
+	if len(stops) < several {
+		return 0
+	}
+	slices.Sort(stops)
+	return min(stops[len(stops)-several], longestCommonStop)
 }

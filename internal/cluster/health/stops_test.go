@@ -58,3 +58,20 @@ func TestAProcessThatStoodStillAccusesNobody(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAStopThatSeveralMachinesHaveIsCommon(t *testing.T) {
+	for name, c := range map[string]struct {
+		stops    []time.Duration
+		machines int
+		want     time.Duration
+	}{
+		"one that was paused": {[]time.Duration{time.Minute}, 4, 0},
+		"two of eight":        {[]time.Duration{300 * ms, 200 * ms}, 8, 200 * ms},
+		"two of many":         {[]time.Duration{300 * ms, 200 * ms}, 64, 0},
+		"very long ones":      {[]time.Duration{time.Minute, time.Minute}, 8, time.Second},
+	} {
+		if got := CommonStop(c.stops, c.machines); got != c.want {
+			t.Errorf("%s: %v, want %v", name, got, c.want)
+		}
+	}
+}

@@ -23,6 +23,8 @@ type View struct {
 	Delay time.Duration `cbor:"23,keyasint,omitzero"`
 	// Access is the site's health.SiteAccess.
 	Access time.Duration `cbor:"22,keyasint,omitzero"`
+	// Stop is only in a gateway's answer to a probe: the longest that it has lately stood still. See health.Stops.
+	Stop time.Duration `cbor:"24,keyasint,omitzero"`
 }
 
 // Set lists a node, unless it is well.

@@ -106,5 +106,7 @@ func (r *Relay) serveProbe(context.Context, *wire.Empty) (*placement.View, error
 	if r.unreached != nil {
 		return nil, errCutOff
 	}
-	return new(r.views[r.Site]), nil
+	view := r.views[r.Site]
+	view.Stop = r.Stops.Longest(time.Now())
+	return &view, nil
 }

@@ -34,6 +34,7 @@ type peer struct {
 	view   placement.View
 	missed *[]string     // of this site's gateways, if it has said
 	late   time.Duration // as clients' calls and trials find it
+	stop   time.Duration // the longest of late, by its own word
 	calls  int           // under way
 	forget context.CancelFunc
 }
@@ -97,6 +98,7 @@ func (r *Relay) probe(ctx context.Context, p *peer) {
 		if err == nil {
 			r.mu.Lock()
 			defer r.mu.Unlock()
+			p.stop, view.Stop = view.Stop, 0
 			p.view = *view
 		}
 		return 0, err
@@ -172,6 +174,7 @@ func (r *Relay) refresh() map[topology.SiteID]placement.View {
 		}
 	}
 	r.addDelays(c, views)
+	r.noteStops()
 	if c != r.basis || !maps.EqualFunc(views, r.views, placement.View.Equal) {
 		r.views, r.basis = views, c
 		r.health.Store(placement.NewHealth(c, views))
@@ -256,6 +259,7 @@ func (r *Relay) pick(site topology.SiteID, choose choice, tried map[*peer]bool) 
 type choice func([]*peer) *peer
 
 func (r *Relay) leastBusy(among []*peer) *peer {
+	among = steadiest(among)
 	return slices.MinFunc(failover.From(among, r.random.IntN(len(among))), func(a, b *peer) int { return a.calls - b.calls })
 }
 

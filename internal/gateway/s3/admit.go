@@ -15,7 +15,7 @@ const (
 	writeAllowance = 600 * time.Millisecond
 	partAllowance  = 4 * time.Second // it is stored with its siblings
 	roundTrips     = 3               // between sites, on top
-	// To wait for a late site is not overload. A write does so for its data, for the segment of the log that is under way, and for its own.
+	// To wait for a late site or a starved machine is not overload. A write does so for its data, for the segment of the log that is under way, and for its own.
 	latePasses = 3
 )
 
@@ -36,8 +36,12 @@ func (s *server) enter(r *request, op *operation) (err error) {
 	} else if op.changes() {
 		allowance = writeAllowance + s.RoundTrip() // for its segment of the log
 	}
-	if op.changes() && s.Held != nil {
-		allowance += latePasses * s.Held()
+	if s.Held != nil {
+		if reads, writes := s.Held(); op.changes() {
+			allowance += latePasses * writes
+		} else {
+			allowance += reads
+		}
 	}
 	r.ticket, err = s.Gate.Enter(r.ctx, admission.Request{
 		Key: r.caller.ID, Allowance: allowance + roundTrips*s.RoundTrip(), Bytes: r.body.size, Sequel: op.selector == "uploadId",

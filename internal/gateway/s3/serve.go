@@ -80,7 +80,8 @@ type Options struct {
 
 	Gate      *admission.Gate
 	RoundTrip func() time.Duration // to the farthest site
-	Held      func() time.Duration // if it is not nil, the delay of a late site that writes cannot go round
+	// Held, if it is not nil, gives the delays that no load has caused, and that requests cannot go round.
+	Held func() (reads, writes time.Duration)
 
 	Cluster                func() *topology.Cluster // for its hosts
 	Region                 string
