@@ -62,6 +62,26 @@ func TestTheMeterSeparatesRepairFromTheRest(t *testing.T) {
 	}
 }
 
+func TestRecodingIsNotChargedToRepair(t *testing.T) {
+	carried := func(requests int, recoding, repair int64) phase {
+		meter := 150e3 + int64(requests)*900 + int64(float64(recoding)*(1+tlsFraming)) + repair
+		return phase{seconds: 3, requests: requests, recoding: recoding, meter: meter}
+	}
+	b := calibrate(carried(0, 7e6, 0), []phase{carried(1200, 20e6, 0), carried(1200, 0, 0)})
+	if m := b.explain(carried(1200, 90e6, 5e6)); math.Abs(float64(m.RepairBytes)-5e6) > 100 || m.RecodingBytes < 90e6 {
+		t.Errorf("got %+v, want 5 MB of repair and 90 of recoding", m)
+	}
+}
+
+func TestAHealThatFitsInItsWorkersMemoryIsCalledShort(t *testing.T) {
+	for rebuilt, short := range map[int64]bool{1200e6: true, 24e9: false} {
+		h := Heal{RebuiltBytes: rebuilt, Download: 5.5, Disks: &Disks{Surviving: 14}}
+		if h.Waves = h.waves(1e9); h.FewWaves() != short {
+			t.Errorf("%d bytes make %.1f waves, and are called short: %t", rebuilt, h.Waves, !short)
+		}
+	}
+}
+
 func TestLeastSecondsIsTheTighterCap(t *testing.T) {
 	after := func(budget int64) *report.Status {
 		s := &report.Status{Sites: []report.Site{{Nodes: []report.Node{

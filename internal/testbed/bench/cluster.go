@@ -121,7 +121,7 @@ func (c *Cluster) snapshot(ctx context.Context) (snapshot, error) {
 	meter, err := c.lab.Links()
 	s := snapshot{at: time.Now(), meter: meter.TotalBytes, meta: meter.MetaBytes}
 	for _, l := range status.Links {
-		s.foreground += l.ForegroundBytes
+		s.foreground, s.recoding = s.foreground+l.ForegroundBytes, s.recoding+l.RecodingBytes
 	}
 	return s, err
 }

@@ -169,12 +169,17 @@ type Disks struct {
 	Time            DiskTime `json:"disk_time"`
 	Seeking         float64  `json:"disk_seeking"` // share of the time, for whomever
 	Busiest         float64  `json:"busiest_disk"` // share of the time for which it worked
+	// Waves is how often the heal filled its workers' memory. See FewWaves.
+	Waves float64 `json:"waves"`
 	// Streaming is the share, of the time that clients left, that went on moving repair's bytes.
 	Streaming float64 `json:"repair_streaming_share"`
 	// QuietBusy is the clients' share of a healthy disk: before the loss, and with the scrub paused.
 	QuietBusy    float64 `json:"disk_busy_quiet"`
 	QuietBusiest float64 `json:"busiest_disk_quiet"`
 }
+
+// FewWaves says that the heal was mostly start and tail, so that its rate is far below a long one's.
+func (d *Disks) FewWaves() bool { return d.Waves < 4 }
 
 func summarize(logs []diskLog, from, to time.Time, rebuiltBytes int64) *Disks {
 	w, mb := workBetween(logs, from, to), max(float64(rebuiltBytes), 1)/1e6

@@ -80,8 +80,6 @@ type Processor struct {
 	// Repair is what the damaged site's nodes took beyond as many of the others, which have the same clients and scrub. It includes
 	// the reads of lost fragments, and the model of the disks. It is absent if other sites helped, since they are then no yardstick.
 	Repair *float64 `json:"repair,omitempty"`
-	// Warm is Repair over the second half of the bytes. A lab's heal is short, and its first batches fill new memory.
-	Warm *float64 `json:"warm,omitempty"`
 }
 
 // perGB gives the seconds of all nodes, and those of some beyond as many others.

@@ -3,7 +3,9 @@ package network
 import (
 	"context"
 	"net"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
@@ -20,6 +22,7 @@ type Host struct {
 	conns        map[*conn]bool
 	withheld     map[*pipe]bool // that have missed their turn in a pause. Their connections may have been closed since
 	paused, dead bool
+	starved      atomic.Bool     // and so paused
 	barred       map[string]bool // addresses that it cannot reach
 	silently     bool
 }
@@ -73,6 +76,15 @@ func (h *Host) SetPaused(paused bool) {
 		c.in.readable.ring()
 	}
 	h.release()
+}
+
+// Starve pauses the host for a while. Those who write to it meanwhile block, once its sockets are full.
+func (h *Host) Starve(d time.Duration) {
+	h.starved.Store(true)
+	h.SetPaused(true)
+	time.Sleep(d)
+	h.starved.Store(false)
+	h.SetPaused(false)
 }
 
 // Bar ends the host's connections to some addresses, and fails new ones: at once, or with no answer. It replaces the last call.
