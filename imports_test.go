@@ -67,7 +67,7 @@ var layers = []struct {
 	{scaffolding, "test/labtest"},
 	{scaffolding, "testbed/bench testbed/bench/faults"},
 	{scaffolding, "test/fixture"},
-	{command, "cmd/regrow testbed/mutate"},
+	{command, "cmd/regrow testbed/mutate testbed/stock"},
 }
 
 // impure is what a pure package may not import, with all that lies under it.

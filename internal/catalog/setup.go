@@ -12,15 +12,16 @@ import (
 // that no node holds any data, since the groups will call every stripe dead. It can be repeated.
 func (c *Catalog) Format(ctx context.Context) error {
 	return c.eachGroup(func(g *group) error {
-		_, _, err := g.repeat(ctx, txn{
-			when: []clientv3.Cmp{unchanged(stampKey, nil)},
-			then: []clientv3.Op{clientv3.OpPut(stampKey, g.stamp), clientv3.OpPut(exactSinceKey, timeKey("", time.Time{})), clientv3.OpPut(accountedKey, "")},
-		})
+		_, _, err := g.repeat(ctx, txn{when: []clientv3.Cmp{unchanged(stampKey, nil)}, then: formatting(g.stamp)})
 		if err == nil {
 			_, err = g.read(ctx, linearizable, one(stampKey))
 		}
 		return err
 	})
+}
+
+func formatting(stamp string) []clientv3.Op {
+	return []clientv3.Op{clientv3.OpPut(stampKey, stamp), clientv3.OpPut(exactSinceKey, timeKey("", time.Time{})), clientv3.OpPut(accountedKey, "")}
 }
 
 // Lost says which groups are empty.
