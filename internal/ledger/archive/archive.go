@@ -40,7 +40,8 @@
 // A ledger notes on its disk the latest generation in which it has had a safe entry. Its log wins over any earlier one.
 //
 // A backup or an accepted loss is an opening whose first file is a checkpoint. Its epoch is the root of all that follows, and
-// files of any other root are no part of that history. Files from before generations have their own rules: see generation_zero.go.
+// files of any other root are no part of that history. Files from before generations have their own rules: see generation_zero.go
+// and trace.go.
 //
 // # Invariants
 //

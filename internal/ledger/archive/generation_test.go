@@ -259,3 +259,41 @@ func TestAHigherGenerationThatCannotBeReadIsADoubt(t *testing.T) {
 		t.Errorf("a survey gives %v", err)
 	}
 }
+
+// The abandoned history has names that vouch for it, and all its files end before the live one does. Its segments reach
+// further from the fork than the live ones, or its merged segment or its checkpoint has their indexes.
+func TestAnAbandonedHistoryOfGenerationZeroIsPassedOverOnceAGenerationHasBegun(t *testing.T) {
+	for name, abandon := range map[string]func(*world){
+		"segments":   func(lost *world) { lost.extend(4); lost.grow(1) },
+		"merged":     func(lost *world) { lost.grow(3); lost.mustTidy() },
+		"checkpoint": func(lost *world) { lost.extend(4); must(lost.t, lost.checkpoint()) },
+	} {
+		for _, segments := range []int{1, 4} {
+			t.Run(fmt.Sprint(name, segments), func(t *testing.T) {
+				t.Parallel()
+				w := newWorld(t, 50)
+				w.grow(2)
+				lost, shared := w.fork(51), w.Files()
+				late := w.hidden(func() { abandon(lost) })
+				w.SetFiles(shared)
+				for range 3 {
+					w.extend(2)
+				}
+				w.open()
+				for range segments {
+					w.extend(20 / segments)
+				}
+				w.Add(late)
+				must(t, w.restore())
+
+				survey, err := w.Survey(t.Context())
+				must(t, err)
+				must(t, survey.Rehearse(t.Context()))
+				err = survey.Replay(t.Context(), lost.entries[12].Position, func([]consensus.Entry) error { return nil })
+				if !errors.Is(err, consensus.ErrDiverged) {
+					t.Errorf("a ledger of the abandoned history is told: %v", err)
+				}
+			})
+		}
+	}
+}

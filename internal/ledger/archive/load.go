@@ -37,7 +37,7 @@ func (s *Survey) Load(ctx context.Context, fs vfs.FS, dir string, log *slog.Logg
 	l := loader{s.archive, fs, dir, log, byName(s.files.pieces)}
 	failures, unsure := fmt.Errorf("%w: it does not reach back to the start, and there is no checkpoint that can be read", ErrGap), 0
 	for _, f := range slices.Backward(s.files.checkpoints) {
-		if !s.mayLeadOn(f) || !f.Sure && unsure == mostUnsure {
+		if !s.mayLeadOn(f) || !f.Sure && unsure == mostUnsure || s.abandoned(ctx, f) {
 			continue
 		} else if !f.Sure {
 			unsure++
@@ -63,10 +63,13 @@ func (s *Survey) Load(ctx context.Context, fs vfs.FS, dir string, log *slog.Logg
 func (s *Survey) Rehearse(ctx context.Context) (err error) {
 	l := loader{Archive: s.archive, pieces: byName(s.files.pieces)}
 	var c checkpoint
-	if usable := those(those(s.files.checkpoints, isSure), s.mayLeadOn); len(usable) > 0 {
-		if c, err = l.getCheckpoint(ctx, usable[len(usable)-1], l.pieces); err != nil {
+	for _, f := range slices.Backward(s.files.checkpoints) {
+		if !f.Sure || !s.mayLeadOn(f) || s.abandoned(ctx, f) {
+			continue
+		} else if c, err = l.getCheckpoint(ctx, f, l.pieces); err != nil {
 			return err
 		}
+		break
 	}
 	// The segments come first, since they are soon merged, while the pieces stay until two more checkpoints are stored.
 	if err := s.Replay(ctx, c.At, func([]consensus.Entry) error { return nil }); err != nil {

@@ -66,7 +66,7 @@ func (s *Survey) Loss(ctx context.Context) error {
 // Salvage gives the entries from a position up to the first gap, or else to the End. gap says why it has stopped short.
 // Nothing after a gap may be applied, since its conditions assume what is missing.
 func (s *Survey) Salvage(ctx context.Context, from consensus.Position, take func([]consensus.Entry) error) (gap, _ error) {
-	w := s.walkFrom(from)
+	w := s.walkFrom(ctx, from)
 	for pause := time.Second; w.at.Index < s.Anchor.Index; {
 		entries, err := w.next(ctx, true) // only the lost file may have vouched for the last ones before it
 		switch {

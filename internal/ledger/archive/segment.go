@@ -30,6 +30,14 @@ func (s Segment) End() consensus.Position {
 	return s.Entries[len(s.Entries)-1].Position
 }
 
+// at gives its position at an index, from After to End.
+func (s Segment) at(index uint64) consensus.Position {
+	if index == s.After.Index {
+		return s.After
+	}
+	return s.Entries[index-s.After.Index-1].Position
+}
+
 // Secures says that its entries, and all before them, are safe once it is stored and confirmed.
 func (s Segment) Secures() bool {
 	if s.Of.isZero() {

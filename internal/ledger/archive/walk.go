@@ -13,7 +13,7 @@ import (
 
 // Replay gives the entries from a position to the anchor, in order. The error is consensus.ErrDiverged if the position is of another history.
 func (s *Survey) Replay(ctx context.Context, from consensus.Position, take func([]consensus.Entry) error) error {
-	w := s.walkFrom(from)
+	w := s.walkFrom(ctx, from)
 	for w.at.Index < s.Anchor.Index {
 		// No name vouches for the end of generation zero.
 		entries, err := w.next(ctx, !s.Of.isZero())
@@ -38,22 +38,24 @@ type walk struct {
 	ahead   []file // the segments that begin after the next entry
 	current []file // those that have it
 	vouched vouched
+	traced  []step
 }
 
-func (s *Survey) walkFrom(p consensus.Position) *walk {
-	return &walk{Survey: s, at: p, ahead: s.files.segments, vouched: s.files.vouched()}
+func (s *Survey) walkFrom(ctx context.Context, p consensus.Position) *walk {
+	traced, _ := s.trace(ctx, p.Index)
+	return &walk{Survey: s, at: p, ahead: s.files.segments, vouched: s.files.vouched(), traced: traced}
 }
 
 // rank decides between segments that have the same index. A merged one has only entries that were safe.
-func (w *walk) rank(f file) consensus.Epoch {
-	if f.kind() == mergedKind && !w.Of.isZero() {
+func (s *Survey) rank(f file) consensus.Epoch {
+	if f.kind() == mergedKind && !s.Of.isZero() {
 		return math.MaxUint64
 	}
 	return f.of.Epoch
 }
 
-// next gives the entries that follow, from the segment of the highest rank that leads furthest. If no name vouches for any of
-// generation zero, it may take them all the same.
+// next gives the entries that follow: from the segment that a trace has found, or else from the one of the highest rank that leads
+// furthest. If no name vouches for any of generation zero, it may take them all the same.
 func (w *walk) next(ctx context.Context, orUnvouched bool) ([]consensus.Entry, error) {
 	for len(w.ahead) > 0 && w.ahead[0].index() <= w.at.Index {
 		w.current, w.ahead = append(w.current, w.ahead[0]), w.ahead[1:]
@@ -62,11 +64,33 @@ func (w *walk) next(ctx context.Context, orUnvouched bool) ([]consensus.Entry, e
 	slices.SortFunc(w.current, func(a, b file) int {
 		return cmp.Or(cmp.Compare(w.rank(b), w.rank(a)), order(b.Sure, a.Sure), cmp.Compare(b.last(), a.last()))
 	})
+	for len(w.traced) > 0 && w.traced[0].through <= w.at.Index {
+		w.traced = w.traced[1:]
+	}
+	if len(w.traced) > 0 && w.traced[0].index() <= w.at.Index {
+		return w.readStep(ctx, w.traced[0])
+	}
 	entries, err := w.read(ctx, false)
 	if orUnvouched && errors.Is(err, ErrGap) && slices.ContainsFunc(w.current, func(f file) bool { return w.rank(f) == 0 }) {
 		return w.read(ctx, true)
 	}
 	return entries, err
+}
+
+func (w *walk) readStep(ctx context.Context, next step) ([]consensus.Entry, error) {
+	s, err := w.archive.getSegment(ctx, next.file)
+	if err != nil {
+		return nil, fmt.Errorf("%w after %v: %w", ErrGap, w.at, err)
+	}
+	return w.joining(next.file, s.Entries[w.at.Index-s.After.Index:next.through-s.After.Index])
+}
+
+// joining gives some entries of a segment, if they go on from where the walk is.
+func (w *walk) joining(f file, entries []consensus.Entry) ([]consensus.Entry, error) {
+	if !entries[0].Follows(w.at) {
+		return nil, fmt.Errorf("%w: %v does not go on from %v", consensus.ErrDiverged, f, w.at)
+	}
+	return entries, nil
 }
 
 func (w *walk) read(ctx context.Context, unvouched bool) ([]consensus.Entry, error) {
@@ -89,10 +113,8 @@ func (w *walk) read(ctx context.Context, unvouched bool) ([]consensus.Entry, err
 		if w.rank(f) == 0 && !unvouched {
 			entries = w.vouched.prefix(entries)
 		}
-		if len(entries) > 0 && !entries[0].Follows(w.at) {
-			return nil, fmt.Errorf("%w: %v does not go on from %v", consensus.ErrDiverged, f, w.at)
-		} else if len(entries) > 0 {
-			return entries, nil
+		if len(entries) > 0 {
+			return w.joining(f, entries)
 		}
 	}
 	return nil, failures
