@@ -935,3 +935,4 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [room-on-too-few-nodes](bug-room-on-too-few-nodes.md) | fixed | Before rebalancing, a site refused writes while the status showed room. |
 | [emptied-site-has-no-bytes-left](bug-emptied-site-has-no-bytes-left.md) | fixed | The status had no bytes left to rebuild in a site whose disks were all emptied. |
 | [abandoned-history-closes-empty-ledgers](bug-abandoned-history-closes-empty-ledgers.md) | fixed | An abandoned history of generation zero kept empty ledgers closed. |
+| [bench-charges-recoding](bug-bench-charges-recoding.md) | fixed | The heal's benchmark charged recoding to repair. |
