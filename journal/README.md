@@ -95,6 +95,7 @@ These twelve decisions shape the rest. In this order they take about two hours.
 | [late-by-real-calls](late-by-real-calls.md) | Real calls less their wait for a disk, and trials, find starved nodes, gateways and links. Access times find a site of slow disks. Lookups and reads are hedged. |
 | [saturated-processors](saturated-processors.md) | While most peers are late now and then, rates, blames and trials do not count, since acting on them adds to the load. |
 | [bounded-verdicts](bounded-verdicts.md) | At most a sixth of a site is slow, and a weak disk is emptied only after an hour. |
+| [budget-for-going-round](budget-for-going-round.md) | Going round a part that answers is paid from one budget, and a process that stood still blames nobody. |
 | [deposing-a-late-leader](deposing-a-late-leader.md) | Followers whose commits are late time trials of every member, and elect a prompter one without the leader's help. |
 | [slow-peers](slow-peers.md) | One estimate of each peer's delay, from probes that need no disk, sends reads, writes and the log round late sites, gateways and ledgers. |
 | [recoding](recoding.md) | What was written on three sites during an outage is copied to four, one write at a time. |

@@ -15,10 +15,6 @@ The rule that should replace today's separate budgets is: *of a peer that answer
 
 **Tests:** `TestOnlyTheWorstFewOfAGroupAreSlow`, `TestAVerdictHasLastedOnlySinceItsLastBreak` and `TestADiskThatWasLatelyWellIsNotDrained`.
 
-## Not built yet
-
-- Going round a node that is *called* slow is still free, and its extra calls still earn hedges (`gather.plan`, `decodeAs`). By arithmetic one slow node of 64 adds 14% to the calls of ranges, so today's share of a tenth would not pay for even one. The share must be chosen from `bench slow`.
-- Three-site writes and new volumes still follow a verdict of three seconds.
-- The three budgets and the four measures of noise are still apart, and labs still have ten cores.
+[The budget itself](budget-for-going-round.md) came later.
 
 **Why three, and not two.** With two, a site of five whose gateway could not reach three nodes kept opening volumes on the third. Writes then paused for 11 s on most seeds, against 5 to 7 s (virtual time). With three, the pauses are those of 0.3.0 on eight seeds of eight. Two of those take 12.6 s, where the test allows 12 s, as they do in 0.3.0.

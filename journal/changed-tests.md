@@ -945,3 +945,7 @@ A second model read the tests that changed with the one format and with recovery
 Another read those of the import, the keys and the clients, and found none weaker for what 0.3.1 serves. It noted that the checks of 501 and 404 in a lab without encryption are gone.
 
 A third read those of the leaders. Only the holder's are weaker, by design: they call `Flush`, since `Take` no longer waits for the disk.
+
+## With one budget
+
+`TestAPackOutwaitsOrdinaryFaults` has moved with its code from gateway/object to cluster/placement. It passes the time in, where it slept, and demands the same.

@@ -32,6 +32,7 @@ A fault is KIND[=AMOUNT][@SITE]. These take a delay: site-late, nodes-late, node
 These take a factor: disk-slow, site-disks-slow, disks-slow and load. These take the bytes a second: node-narrow,
 gateway-narrow and site-narrow. A node, gateway, ledger or etcd can be -paused, or -starved, so that it runs a fifth
 of the time. The rest are disk-hung, link-cut, link-cut-one-way, link-flaps, site-flaps, site-cut and site-killed.
+With many-starved=200ms, a fifth of all nodes and gateways at a time stop again and again, for about so long.
 With clients-stay, the gateways that are hit keep their load, which is checked but not timed.
 
 ` + example("regrow bench slow", "regrow bench slow site-late=150ms@a ledger-late=2s+link-flaps --json")

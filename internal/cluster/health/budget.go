@@ -25,7 +25,7 @@ const (
 )
 
 // Budget bounds the work that a process adds by going round peers that answer. That work makes others late, so without a bound
-// a false verdict or an overload would feed itself. See journal/one-budget.md.
+// a false verdict or an overload would feed itself. See journal/budget-for-going-round.md.
 //
 // There is one income. Each kind of work may run ahead of it by a burst, so none can use up another's.
 // The zero value owes nothing, and is safe for concurrent use.
