@@ -46,6 +46,13 @@ func (s *Stops) Ran(now time.Time) {
 	s.stood, s.longest[0], s.ranAt = s.stood+stop, max(s.longest[0], stop), now
 }
 
+// Rest takes in that no pulse follows for now.
+func (s *Stops) Rest() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.ranAt = time.Time{}
+}
+
 // Total is for how long the process has stood still in all.
 func (s *Stops) Total(now time.Time) time.Duration {
 	if s == nil {
