@@ -6,6 +6,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/health"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
 
 // Reads and the segments of the log go round any late site, which costs little. An object that goes round one takes more room, and
@@ -47,15 +48,35 @@ func (h *Health) ForObjects() *Health {
 
 // WriteDelay is that of the latest site that writes of objects wait for all the same.
 func (h *Health) WriteDelay() time.Duration {
-	site, by := h.Latest()
-	if by < worthRecoding || len(h.in) <= h.least {
+	if _, by := h.Latest(); by < worthRecoding || len(h.in) <= h.least {
 		return by
 	}
-	by = 0
-	for other, view := range h.reachable {
-		if other != site {
+	return h.nextDelay()
+}
+
+// nextDelay is that of the latest site but one.
+func (h *Health) nextDelay() (by time.Duration) {
+	for site, view := range h.reachable {
+		if site != h.latest {
 			by = max(by, view.Delay)
 		}
 	}
 	return by
+}
+
+// Bypass is the volumes that leave out the latest site.
+type Bypass struct {
+	volumes          []*volume.Volume
+	possible, tooFew bool
+}
+
+// Bypass picks them from all volumes.
+func (h *Health) Bypass(all map[volume.ID]*volume.Volume) Bypass {
+	site, avoided := h.Avoided()
+	others := h.Without(site)
+	if others == nil || h.Refusal() != nil {
+		return Bypass{}
+	}
+	volumes, _ := others.Writable(all)
+	return Bypass{volumes, true, len(volumes) == 0 || volumes[0].Full || avoided && others.Shortfall(all) > 0}
 }
