@@ -75,6 +75,7 @@ These twelve decisions shape the rest. In this order they take about two hours.
 | [s3-tests](s3-tests.md) | Which of Ceph's s3-tests pass, and why the others are left to fail. |
 | [site-out](site-out.md) | With a site out, a serpentine code, short turns and a scrub that gives way let the disks carry more of the peak. |
 | [heal-on-machines](heal-on-machines.md) | Separate machines carried four fifths of the simulated rate of a rack's heal, and refused no request meanwhile. |
+| [defaults-on-machines](defaults-on-machines.md) | Heals with spares and encryption on separate machines, and what broke when they were pushed. |
 | [shared-syncs](shared-syncs.md) | Writes go to a few volumes at a time, and are committed in rounds. |
 | [small-objects](small-objects.md) | Small objects are kept as whole copies, because coding them used most of the disks' time. |
 | [crowds](crowds.md) | In a busy bucket, chunks wait for a crowd and are coded at once, which saves a third of their bytes between sites. |
@@ -200,6 +201,7 @@ These twelve decisions shape the rest. In this order they take about two hours.
 | [reprieves-at-scale](reprieves-at-scale.md) | Reprieves are kept on the healers' disks, copied between them, and examined a pack at a time. |
 | [write-once](write-once.md) | A site waits out the grace period before it erases write-once data, whatever the metadata says. |
 | [cost-of-a-byte](cost-of-a-byte.md) | Inside a site, ciphertext skips a second cipher, and is received where it belongs. Ranges stay off lines, and a read of 2 MB waits for packing. |
+| [ranges-beside-0.2.1](ranges-beside-0.2.1.md) | Ranges are no slower than in 0.2.1. The 15% was probably a starved host. |
 | [transport](transport.md) | Data moves over plain TLS connections with one call at a time, in place of HTTP/1.1. |
 | [tls-handshakes](tls-handshakes.md) | Servers keep TLS sessions themselves, because stateless tickets cost more bytes than they saved. |
 
@@ -383,6 +385,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [import-hangs](bug-import-hangs.md) | fixed | An import waited for an hour if its gateway froze in the middle of an object. |
 | [absent-spare-called-lost](bug-absent-spare-called-lost.md) | fixed | Objects were called unreadable while the nodes with their spares were only absent. |
 | [spares-in-one-rack](bug-spares-in-one-rack.md) | fixed | Spares that shared a rack counted as ready, although a rack and a node beside a lost site took every object. |
+| [spares-fall-behind](bug-spares-fall-behind.md) | fixed | Spares were made more slowly than clients wrote, since a batch that waited also rested longer. |
 
 ## After a restore of the metadata
 

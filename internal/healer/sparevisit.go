@@ -189,7 +189,7 @@ func (r *sparesRound) order(
 	ctx context.Context, t spares.Task, worker topology.NodeID, indexes []int, b spares.Batch, check bool,
 ) (*protocol.SparesMade, error) {
 	began := time.Now()
-	defer func() { pace.Sleep(ctx, min(r.pace.Rest(time.Since(began)), spareRound)) }()
+	defer func() { pace.Sleep(ctx, min(r.pace.Rest(b, time.Since(began)), spareRound)) }()
 	q := &protocol.SparesRequest{Volume: t.Volume.Volume, Helpers: slices.Sorted(slices.Values(indexes)), Stripes: b.Stripes, Check: check}
 	for _, spare := range b.Spares {
 		to := protocol.SpareHolder{Spare: spare, Node: t.Homes[spare]}

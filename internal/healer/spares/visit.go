@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/regrow-archive/regrow/internal/cluster/disktime"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 )
@@ -18,7 +19,7 @@ const (
 // Pace is how fast a site makes spares.
 type Pace struct {
 	Lanes int     // batches at a time
-	rest  float64 // after each, over its time
+	every float64 // a lane begins one in so many times the disks' work for it
 }
 
 // PaceFor is given the share of the disks' time that clients take.
@@ -28,11 +29,16 @@ func PaceFor(nodes int, clients float64) Pace {
 	if clients > idleClients {
 		slower = besideClients
 	}
-	return Pace{lanes, float64(lanes*nodesOfBatch*slower)/float64(nodes) - 1}
+	return Pace{lanes, float64(lanes*nodesOfBatch*slower) / float64(nodes)}
 }
 
-// Rest is for a lane whose batch took so long.
-func (p Pace) Rest(took time.Duration) time.Duration { return time.Duration(p.rest * float64(took)) }
+// Rest is for a lane whose batch took so long. What it took beyond a spinning disk's time was spent waiting for clients, the network
+// or a starved machine, and counts as rest. Otherwise spares would fall behind the writes wherever those are busy.
+func (p Pace) Rest(b Batch, took time.Duration) time.Duration {
+	disk, bytes := disktime.Reference, float64(b.bytes())
+	work := min(took.Seconds(), disk.RunSeconds(disktime.Work{}, bytes, false)+disk.RunSeconds(disktime.Work{}, bytes, true))
+	return max(0, time.Duration(p.every*work*float64(time.Second))-took)
+}
 
 // RunBytes is the most that a batch reads of each helper, so that it leaves half of a worker's memory to repair.
 func RunBytes(workMemory int64) int64 { return min(usualRun, workMemory/2/nodesOfBatch) }
@@ -47,6 +53,14 @@ type Lists struct {
 type Batch struct {
 	Spares  []int
 	Stripes []stripe.Entry
+}
+
+// bytes is what each helper reads.
+func (b Batch) bytes() (bytes int64) {
+	for _, e := range b.Stripes {
+		bytes += int64(e.Length)
+	}
+	return bytes
 }
 
 // Compare gives, for each spare with a home, the stripes that none of the holders has. And it gives batches, the latest first, of
@@ -91,11 +105,7 @@ func (t *Task) Compare(l Lists, runBytes int64, mostStripes int) (dead [volume.M
 
 // Admit leaves in a batch the spares whose homes have room for it, and takes that off. It says whether any is left.
 func (t *Task) Admit(b *Batch) bool {
-	var bytes int64
-	for _, e := range b.Stripes {
-		bytes += int64(e.Length)
-	}
-	size := Footprint(int64(len(b.Stripes)), bytes)
+	size := Footprint(int64(len(b.Stripes)), b.bytes())
 	b.Spares = slices.DeleteFunc(b.Spares, func(spare int) bool { return t.Room[spare] < size })
 	for _, spare := range b.Spares {
 		t.Room[spare] -= size

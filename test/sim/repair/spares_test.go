@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/report"
 	"github.com/regrow-archive/regrow/internal/testbed/bench/load"
@@ -95,4 +96,22 @@ func rackAndNode(c *labtest.Cluster, site string) []string {
 		}
 	}
 	return append(rack, slices.MaxFunc(c.Nodes(site), func(a, b string) int { return thirds[a] - thirds[b] }))
+}
+
+// While a batch waits for the network the disks are free, so the wait must not make its rest longer.
+func TestLateNodesDoNotMultiplyTheRestsBetweenSpares(t *testing.T) {
+	labtest.Simulate(t, sparedSites+" --copies-up-to 0 --pack-up-to 0 --disk hdd", func(t *testing.T, c *labtest.Cluster) {
+		const delay = 200 * time.Millisecond
+		c.Run("repair", "pause")
+		c.Fill(48e6, load.Sizes{Large: 1e6})
+		c.Lab("slow", append(c.Nodes(""), "--by", delay.String())...)
+		reads := c.Clients.Start(t.Context(), load.Mix{Seed: 1, ReadRate: 20, Objects: c.Stored, Range: labtest.Ranges})
+		time.Sleep(5 * time.Second) // for the healers to hear that clients use the disks
+		began := time.Now()
+		c.Run("repair", "resume")
+		volumes := c.SparesReady().Sites[0].Volumes
+		// A site this small visits one volume at a time. A visit is two lists, an order, its reads and its delivery, and each is late both ways.
+		fixture.AtMost(t, "delays for each volume", time.Since(began).Seconds()/delay.Seconds()/float64(volumes), 12)
+		c.Must(reads.Stop().Err())
+	})
 }
