@@ -119,6 +119,8 @@ func (s *server) serve(r *request) {
 	if n := r.http.Request.Header.ContentLength(); r.hasBody() && (n < 0 || n > prefetched) && !r.body.complete() {
 		r.response.SetConnectionClose()
 		r.conn.unread.Store(true)
+	} else if r.conn.watched.dropped.Load() {
+		r.response.SetConnectionClose()
 	}
 	if s.Record != nil && r.op != "" {
 		s.record(r, id, result, time.Since(start))

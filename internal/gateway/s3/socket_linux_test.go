@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/md5"
@@ -34,9 +35,13 @@ func (f *fixture) hangUp(c net.Conn) {
 	if secure, is := c.(*tls.Conn); is {
 		c = secure.NetConn()
 	}
+	f.awaitArrival(c)
+}
+
+func (f *fixture) awaitArrival(c net.Conn) {
 	socket, err := c.(*net.TCPConn).SyscallConn()
 	f.must(err)
-	f.eventually("the close has arrived", func() bool {
+	f.eventually("all that was sent has arrived", func() bool {
 		var unacknowledged int
 		f.must(socket.Control(func(fd uintptr) { unacknowledged, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) }))
 		return unacknowledged == 0
@@ -121,9 +126,6 @@ func TestNoChangeIsMadeOnceItsClientHasClosed(t *testing.T) {
 			for _, place := range []string{"the start", "the catalog"} {
 				// Behind it come more bytes than the HTTP server and the watch together have read.
 				for _, pipelined := range []int{0, 3} {
-					if pipelined > 0 && scheme == "TLS alone" {
-						continue // its close lies beyond what is read ahead
-					}
 					requests := []*http.Request{f.request(change[0], change[1], []byte(change[2]), change[3:]...)}
 					for range pipelined {
 						requests = append(requests, f.request("DELETE", "/k", nil, "Padding", strings.Repeat("x", maxHeaderBytes/2)))
@@ -133,6 +135,9 @@ func TestNoChangeIsMadeOnceItsClientHasClosed(t *testing.T) {
 					<-stalled
 					f.hangUp(c)
 					resume <- struct{}{}
+					if scheme == "TLS alone" {
+						requests = requests[:1] // the others are dropped on the way to its close
+					}
 					for range requests {
 						if status := <-answered; status != 499 && change[1] != "?delete" || records() != before {
 							t.Fatalf("%s %q, stalled at %s with %d requests behind it: got %d, or something was changed", scheme, change, place, pipelined, status)
@@ -141,6 +146,29 @@ func TestNoChangeIsMadeOnceItsClientHasClosed(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestRequestsThatAreDroppedToLookForACloseOfTLSAreLeftUnanswered(t *testing.T) {
+	arrived := make(chan struct{})
+	f := start(t, func(o *Options) {
+		o.Cluster = func() *topology.Cluster { <-arrived; return new(topology.Cluster) }
+		file := filepath.Join(t.TempDir(), "s3.pem")
+		writeCertificate(file, 1)
+		o.Certificate = loadCertificate(t, file)
+	})
+	c, err := tls.Dial("tcp", f.addr, &tls.Config{InsecureSkipVerify: true})
+	f.must(err)
+	defer c.Close()
+	f.must(f.request("PUT", "/first", []byte("kept")).Write(c))
+	f.must(f.request("PUT", "/second", make([]byte, 2*maxHeaderBytes)).Write(c))
+	f.awaitArrival(c.NetConn())
+	close(arrived)
+	answers := bufio.NewReader(c)
+	if first, err := http.ReadResponse(answers, nil); err != nil || first.StatusCode != 200 || !first.Close {
+		t.Fatalf("the first got %+v, %v", first, err)
+	} else if rest, err := io.ReadAll(answers); err != nil || len(rest) > 0 {
+		t.Errorf("then came %q, %v", rest, err)
 	}
 }
 

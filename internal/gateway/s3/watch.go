@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,6 +15,8 @@ import (
 const (
 	watchAfter = 200 * time.Millisecond
 	watchBytes = 4 << 10
+
+	mostArrived = 64 << 20 // is more than a socket's receive buffer holds
 )
 
 var passedDeadline = time.Unix(1, 0) // ends a read that has taken what has arrived
@@ -27,10 +30,14 @@ type watchedConn struct {
 	mu      sync.Mutex
 	unwatch func() // nil unless it is being watched
 	early   []byte // what the watch has read
+
+	dropped atomic.Bool // some pipelined bytes, so the connection ends with the answer under way
 }
 
 func (c *watchedConn) Read(b []byte) (int, error) {
-	if len(c.early) == 0 {
+	if c.dropped.Load() {
+		return 0, io.EOF
+	} else if len(c.early) == 0 {
 		return c.Conn.Read(b)
 	}
 	n := copy(b, c.early)
@@ -92,14 +99,28 @@ func (c *watchedConn) present() error {
 	return context.Cause(c.client.ctx)
 }
 
-// catchUp has the watch read what has arrived. Only then does TLS show its close.
+// catchUp has the watch read all that has arrived. Only then does TLS show its close. Requests that are pipelined beyond
+// watchBytes are dropped on the way, and HTTP has their client send them again (RFC 9112, section 9.3.2).
 func (c *watchedConn) catchUp() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.unwatch != nil {
 		c.unwatch()
 		c.SetReadDeadline(passedDeadline)
-		c.readAhead()
+		if c.readAhead(); len(c.early) == watchBytes {
+			c.dropArrived()
+		}
 		c.startWatching()
+	}
+}
+
+func (c *watchedConn) dropArrived() {
+	n, err := io.CopyN(io.Discard, c.Conn, mostArrived)
+	if n > 0 {
+		c.dropped.Store(true)
+		c.client.unread.Store(true)
+	}
+	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+		c.client.gone(errClientGone)
 	}
 }
