@@ -83,23 +83,32 @@ func TestACopyStatesWhatItWasPlannedBy(t *testing.T) {
 }
 
 func TestACopyAsksForTheLockThatIsInForce(t *testing.T) {
-	asked := make(chan string, 1)
+	now := time.Now().UTC().Truncate(time.Hour).Add(-time.Hour) // by the gateway's clock, which alone counts
+	taken := make(chan string, 1)
 	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		lock := func(name string) string { return r.Header.Get("X-Amz-Object-Lock-" + name) }
-		asked <- lock("Legal-Hold") + " " + lock("Mode") + " " + lock("Retain-Until-Date")
+		if until, err := time.Parse(time.RFC3339, lock("Retain-Until-Date")); err == nil && !until.After(now) {
+			http.Error(w, "<Error><Code>InvalidArgument</Code><Message>"+catalog.ErrPastDate.Error()+"</Message></Error>", http.StatusBadRequest)
+			return
+		}
+		taken <- lock("Legal-Hold") + " " + lock("Mode") + " " + lock("Retain-Until-Date")
 		http.Error(w, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
 	}))
 	defer gateway.Close()
 	c := newCopier(func(_ context.Context, call func(*s3.Client) error) error {
 		return call(s3.New(s3.Options{BaseEndpoint: &gateway.URL, UsePathStyle: true, Region: "any"}))
 	}, bucket)
-	for year, want := range map[int]string{2999: "ON COMPLIANCE 2999-01-01T00:00:00Z", 2001: "ON  "} {
-		until := time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC).UnixMilli()
+	for _, until := range []time.Time{now.AddDate(900, 0, 0), now.Add(time.Second), now, now.AddDate(-20, 0, 0)} {
+		want := "ON  "
+		if until.After(now) {
+			want = "ON COMPLIANCE " + until.Format(time.RFC3339)
+		}
 		for _, parts := range [][]catalog.PartSize{nil, {{Number: 1}}} {
-			o := &catalog.Object{Key: "k", Parts: parts, Lock: catalog.Lock{Hold: catalog.HoldOn, Retention: catalog.Retention{Mode: catalog.Compliance, Until: until}}}
-			if err := c.copy(t.Context(), o, o); err == nil {
-				t.Error("the refusal is lost")
-			} else if got := <-asked; got != want {
+			retention := catalog.Retention{Mode: catalog.Compliance, Until: until.UnixMilli()}
+			o := &catalog.Object{Key: "k", Parts: parts, Lock: catalog.Lock{Hold: catalog.HoldOn, Retention: retention}}
+			if err := c.copy(t.Context(), o, o); err == nil || len(taken) == 0 {
+				t.Errorf("until %v: got %v", until, err)
+			} else if got := <-taken; got != want {
 				t.Errorf("it asks for %q, want %q", got, want)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -41,11 +42,16 @@ func newCopier(gateways Gateways, bucket string) copier {
 func (c copier) copy(ctx context.Context, o, over *catalog.Object) error {
 	condition := s3.WithAPIOptions(
 		smithyhttp.SetHeaderValue(catalog.NewestHeader, over.Stamp()), smithyhttp.SetHeaderValue(catalog.KeptHeader, o.Stamp()))
-	return c.gateways(ctx, func(client *s3.Client) (err error) {
-		if len(o.Parts) > 0 {
-			err = c.inParts(ctx, client, o, condition)
-		} else {
-			err = c.whole(ctx, client, o, condition)
+	write := c.whole
+	if len(o.Parts) > 0 {
+		write = c.inParts
+	}
+	return c.gateways(ctx, func(client *s3.Client) error {
+		err := write(ctx, client, o, condition)
+		if hasEnded(err) { // which only the gateway's clock can say
+			unretained := *o
+			unretained.Lock.Retention = catalog.Retention{}
+			err = write(ctx, client, &unretained, condition)
 		}
 		if refusal, ok := errors.AsType[smithy.APIError](err); ok {
 			switch refusal.ErrorCode() {
@@ -61,19 +67,24 @@ func (c copier) copy(ctx context.Context, o, over *catalog.Object) error {
 	})
 }
 
+// hasEnded says that a gateway has refused a retention for its date.
+func hasEnded(err error) bool {
+	refusal, is := errors.AsType[smithy.APIError](err)
+	return is && strings.Contains(refusal.ErrorMessage(), catalog.ErrPastDate.Error())
+}
+
 type option = func(*s3.Options)
 
 func withHeader(name, value string) option {
 	return s3.WithAPIOptions(smithyhttp.SetHeaderValue(name, value))
 }
 
-// withLock asks for as much of a lock as is in force. A gateway refuses a date that has passed by its clock, or on the way.
 func withLock(l catalog.Lock) option {
 	return func(o *s3.Options) {
 		if l.Hold == catalog.HoldOn {
 			withHeader("X-Amz-Object-Lock-Legal-Hold", string(l.Hold))(o)
 		}
-		if time.Until(l.Date()) > time.Minute {
+		if l.Mode != "" {
 			withHeader("X-Amz-Object-Lock-Mode", string(l.Mode))(o)
 			withHeader("X-Amz-Object-Lock-Retain-Until-Date", l.Date().UTC().Format(time.RFC3339Nano))(o)
 		}
