@@ -101,7 +101,7 @@ func (t transfer) whole(ctx context.Context, sum []byte) (byETag bool, _ error) 
 				return err
 			}
 		}
-		kept, err := t.Source.headersFor(ctx, t.version, from)
+		kept, err := t.Source.headersFor(ctx, t.version, from, t.catalog.Now())
 		if err != nil {
 			return err
 		}
@@ -197,7 +197,7 @@ func evenParts(size int64) (spans []span) {
 }
 
 func (t transfer) begin(ctx context.Context, from http.Header) (upload *string, _ error) {
-	kept, err := t.Source.headersFor(ctx, t.version, from)
+	kept, err := t.Source.headersFor(ctx, t.version, from, t.catalog.Now())
 	if err != nil {
 		return nil, err
 	}

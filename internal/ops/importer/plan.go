@@ -202,21 +202,22 @@ type amendment struct {
 // It never weakens a lock.
 func compareProperties(there properties, here *catalog.Object, takeSource bool) (a amendment) {
 	source, now, given := catalog.DigestsOf(there.tags, there.lock), catalog.DigestsOf(here.Tags, here.Lock), here.AsImported
-	mayTake := func(source, now, given uint32) bool {
+	shared := given.Shared()
+	mayTake := func(source, now, given, shared uint32) bool {
 		switch {
 		case now == given || takeSource:
 			return true
-		case source == given:
+		case source == shared:
 			a.newerHere = true
 		default:
 			a.err = errAmended
 		}
 		return false
 	}
-	a.tags = !slices.Equal(there.tags, here.Tags) && mayTake(source.Tags, now.Tags, given.Tags)
+	a.tags = !slices.Equal(there.tags, here.Tags) && mayTake(source.Tags, now.Tags, given.Tags, shared.Tags)
 
 	switch stricter := there.lock.Mode == catalog.Compliance && here.Lock.Mode != catalog.Compliance; {
-	case !stricter && there.lock.Until <= here.Lock.Until, !mayTake(source.Retention, now.Retention, given.Retention):
+	case !stricter && there.lock.Until <= here.Lock.Until, !mayTake(source.Retention, now.Retention, given.Retention, shared.Retention):
 	case there.lock.Until < here.Lock.Until:
 		a.err = errShorter
 	default:
@@ -226,8 +227,8 @@ func compareProperties(there properties, here *catalog.Object, takeSource bool) 
 	switch {
 	case source.Hold == now.Hold:
 	case there.lock.Hold == catalog.HoldOn:
-		a.hold = mayTake(source.Hold, now.Hold, given.Hold)
-	case source.Hold == given.Hold:
+		a.hold = mayTake(source.Hold, now.Hold, given.Hold, shared.Hold)
+	case source.Hold == shared.Hold:
 		a.newerHere = true
 	default:
 		a.gone = true

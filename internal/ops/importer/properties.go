@@ -25,14 +25,14 @@ type properties struct {
 	lock catalog.Lock // without a retention that has ended
 }
 
-// properties takes "not implemented" for no tags, unless the version is known to have had some.
-func (s *Source) properties(ctx context.Context, v version, tagged bool) (p properties, err error) {
+// properties takes "not implemented" for no tags, unless the version is known to have had some. now is the cluster's time.
+func (s *Source) properties(ctx context.Context, v version, tagged bool, now time.Time) (p properties, err error) {
 	if p.tags, err = s.tags(ctx, v); err != nil && (tagged || !hasCode(err, notImplemented)) {
 		return p, fmt.Errorf("cannot read its tags: %w", err)
 	} else if !s.locking {
 		return p, nil
 	}
-	if p.lock.Retention, err = s.retention(ctx, v); err != nil && !hasCode(err, noLock...) {
+	if p.lock.Retention, err = s.retention(ctx, v, now); err != nil && !hasCode(err, noLock...) {
 		return p, fmt.Errorf("cannot read its retention: %w", err)
 	}
 	if p.lock.Hold, err = s.hold(ctx, v); err != nil && !hasCode(err, noLock...) {
@@ -55,14 +55,14 @@ func (s *Source) tags(ctx context.Context, v version) (tags catalog.Tags, _ erro
 	return tags, nil
 }
 
-func (s *Source) retention(ctx context.Context, v version) (none catalog.Retention, _ error) {
+func (s *Source) retention(ctx context.Context, v version, now time.Time) (none catalog.Retention, _ error) {
 	out, err := s.client.GetObjectRetention(ctx, &s3.GetObjectRetentionInput{Bucket: &s.Bucket, Key: &v.Key, VersionId: v.id()}, expect("Retention", nil))
 	if err != nil {
 		return none, fromSource(err)
 	}
 	const roundUp = time.Millisecond - 1 // as the gateway does
 	switch mode, until := catalog.LockMode(out.Retention.Mode), out.Retention.RetainUntilDate; {
-	case until == nil && mode == "", until != nil && !until.After(time.Now()): // one that has ended would be refused
+	case until == nil && mode == "", until != nil && !until.After(now): // one that has ended would be refused
 		return none, nil
 	case until != nil && (mode == catalog.Governance || mode == catalog.Compliance):
 		return catalog.Retention{Mode: mode, Until: until.Add(roundUp).UnixMilli()}, nil
@@ -89,8 +89,8 @@ func (s *Source) hold(ctx context.Context, v version) (catalog.LegalHold, error)
 var contentHeaders = []string{"Content-Type", "Content-Encoding", "Content-Disposition", "Content-Language", "Cache-Control", "Expires"}
 
 // headersFor gives those with which a copy gets a version's metadata and properties. from are those of its GET or HEAD.
-func (s *Source) headersFor(ctx context.Context, v version, from http.Header) (http.Header, error) {
-	p, err := s.properties(ctx, v, cmp.Or(from.Get("X-Amz-Tagging-Count"), "0") != "0")
+func (s *Source) headersFor(ctx context.Context, v version, from http.Header, now time.Time) (http.Header, error) {
+	p, err := s.properties(ctx, v, cmp.Or(from.Get("X-Amz-Tagging-Count"), "0") != "0", now)
 	if err != nil {
 		return nil, err
 	}
@@ -118,14 +118,14 @@ func (s *Source) headersFor(ctx context.Context, v version, from http.Header) (h
 
 // amend brings the tags and the lock of a version that is here already up to date.
 func (j *Job) amend(ctx context.Context, c copyOf) (outcome, error) {
-	there, err := j.Source.properties(ctx, c.original, len(c.Tags) > 0)
+	there, err := j.Source.properties(ctx, c.original, len(c.Tags) > 0, j.catalog.Now())
 	if err != nil {
 		return outcome{}, err
 	}
 	a := compareProperties(there, c.Object, j.TakeSource)
 	step := transfer{j, c.original, catalog.Import{Imported: c.Headers.Imported, Overrides: j.TakeSource}}.withStep
 	bucket, key, id := &j.Bucket, &c.Key, orNil(c.VersionID)
-	errs := []error{a.err}
+	errs := []error{cmp.Or(j.catalog.NoteShared(ctx, j.Bucket, c.Object, catalog.DigestsOf(there.tags, there.lock)), a.err)}
 	set := func(wanted bool, put func(*s3.Client) error) {
 		if wanted {
 			errs = append(errs, j.call(ctx, put))

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 )
@@ -51,7 +52,7 @@ func findsAll(t *testing.T, s *Source) (bool, error) {
 	if err := s.Open(t.Context()); err != nil {
 		return false, err
 	}
-	p, err := s.properties(t.Context(), version{Key: "k", VersionId: "v"}, true)
+	p, err := s.properties(t.Context(), version{Key: "k", VersionId: "v"}, true, time.Now())
 	return s.versioned && len(p.tags) == 1 && p.lock.Mode != "" && p.lock.Hold != "", err
 }
 
@@ -101,6 +102,13 @@ func TestOnlyKnownAnswersMeanNone(t *testing.T) {
 		if all, err := findsAll(t, lockedSource(c.question, tries, c.status, c.body)); all || (err == nil) != c.isNone {
 			t.Errorf("%+v: got %v", c, err)
 		}
+	}
+}
+
+func TestARetentionEndsByTheClustersTimeAndNotByThisMachines(t *testing.T) {
+	s := lockedSource("retention", 1, 200, "<Retention><Mode>COMPLIANCE</Mode><RetainUntilDate>1999-01-01T00:00:00Z</RetainUntilDate></Retention>")
+	if r, err := s.retention(t.Context(), version{Key: "k"}, time.Date(1998, 1, 1, 0, 0, 0, 0, time.UTC)); err != nil || r.Mode == "" {
+		t.Errorf("got %+v, %v", r, err)
 	}
 }
 

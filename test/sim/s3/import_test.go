@@ -20,7 +20,6 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/catalog"
 	"github.com/regrow-archive/regrow/internal/ops/importer"
-	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/test/fixture"
 	"github.com/regrow-archive/regrow/test/labtest"
 )
@@ -204,7 +203,6 @@ func TestAnImportReplacesNoObjectThatAClientHasTagged(t *testing.T) {
 }
 
 func TestAnImportPutsBackNoHoldThatWasSetOnBothSidesAndLiftedHere(t *testing.T) {
-	bug.Known(t, "import_puts_back_what_both_sides_had")
 	simulateMove(t, true, func(m *move) {
 		m.put(there, "held", "held")
 		m.run("copied 1 amended 0")
@@ -213,6 +211,32 @@ func TestAnImportPutsBackNoHoldThatWasSetOnBothSidesAndLiftedHere(t *testing.T) 
 		m.run("copied 0 amended 0")
 		m.hold(here, "held", "OFF")
 		m.run("copied 0 amended 0, newer here held")
+	})
+}
+
+func TestAnImportUndoesNoChangeThatLeftAVersionAsItWasImported(t *testing.T) {
+	simulateMove(t, true, func(m *move) {
+		keys := []string{"raced", "retagged", "unseen"}
+		for _, key := range keys {
+			m.put(there, key, key)
+			m.tag(there, key, "first")
+		}
+		m.run("copied 3 amended 0")
+		for _, bucket := range []*string{there, here} {
+			m.hold(bucket, "raced", "ON")
+			m.hold(bucket, "unseen", "ON")
+			m.tag(bucket, "retagged", "second")
+		}
+		m.hold(here, "unseen", "OFF")
+		m.beforeRead = func(r *http.Request) { // after the run has listed the archive
+			if strings.HasSuffix(r.URL.Path, "/raced") && r.URL.Query().Has("tagging") {
+				m.hold(here, "raced", "OFF")
+			}
+		}
+		m.run("copied 0 amended 0, failed unseen")
+		m.beforeRead = nil
+		m.tag(there, "retagged", "third") // the sides were seen to agree, so this change is the source's alone
+		m.run("copied 0 amended 1, failed unseen, newer here raced")
 	})
 }
 
