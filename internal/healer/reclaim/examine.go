@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
+	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
 	"github.com/regrow-archive/regrow/internal/rpc/wire"
 )
@@ -64,6 +66,7 @@ func (e *examiner) round(ctx context.Context) error {
 	if time.Since(e.retried) >= grace/retrialsPerGrace {
 		upTo, e.retried = protocol.Unexplained, time.Now()
 	}
+	e.explainFreed(ctx, e.Reprieves.toExamine(upTo, false))
 	var all errgroup.Group
 	all.SetLimit(examinedAtOnce)
 	failed := new(sync.Map)
@@ -79,6 +82,29 @@ func (e *examiner) round(ctx context.Context) error {
 		}
 	}
 	return all.Wait()
+}
+
+// explainFreed takes two other sites' freeing of a stripe for the record that released it. This site may have been away for longer
+// than the log remembers.
+func (r *Reclaimer) explainFreed(ctx context.Context, silent []protocol.QuarantinedStripe) {
+	byVolume := make(map[volume.ID][]quarantinedStripe)
+	for _, s := range silent {
+		byVolume[s.Ref.Volume] = append(byVolume[s.Ref.Volume], quarantinedStripe{ID: s.Ref.ID, Length: s.Length})
+	}
+	var asking errgroup.Group
+	asking.SetLimit(listsAtOnce)
+	for _, id := range slices.Sorted(maps.Keys(byVolume)) {
+		asking.Go(func() error {
+			freed := r.freedElsewhere(ctx, id, byVolume[id])
+			for _, s := range byVolume[id] {
+				if freed[s.ID] {
+					r.Reprieves.explain(stripe.Ref{ID: s.ID, Volume: id}, byRecord)
+				}
+			}
+			return nil
+		})
+	}
+	_ = asking.Wait()
 }
 
 func windowOf(s protocol.QuarantinedStripe) uint64 {

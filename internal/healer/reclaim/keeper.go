@@ -134,13 +134,13 @@ func (k *keeper) explain(ctx context.Context, found map[volume.ID][]quarantinedS
 	return err
 }
 
-func (k *keeper) freedElsewhere(ctx context.Context, id volume.ID, stripes []quarantinedStripe) (freed map[stripe.ID]bool) {
+func (r *Reclaimer) freedElsewhere(ctx context.Context, id volume.ID, stripes []quarantinedStripe) (freed map[stripe.ID]bool) {
 	var entries []stripe.Entry
 	for _, s := range stripes {
 		entries = append(entries, stripe.Entry{ID: s.ID, Length: s.Length})
 	}
-	if v := k.Map.Snapshot().Volumes[id]; v != nil {
-		_, freed = k.hearOthers(ctx, v, entries)
+	if v := r.Map.Snapshot().Volumes[id]; v != nil {
+		_, freed = r.hearOthers(ctx, v, entries)
 	}
 	return freed
 }

@@ -116,7 +116,8 @@ func (r *Reclaimer) misfits(
 	return misfits, nil
 }
 
-// Kept tells another site which of some stripes this one has in most of a volume's positions.
+// Kept tells another site which of some stripes this one has in most of a volume's positions. One that only waits for the
+// end of its reprieve counts as freed.
 func (r *Reclaimer) Kept(ctx context.Context, q *protocol.KeptRequest) (*[]stripe.ID, error) {
 	v := r.Map.Snapshot().Volumes[q.Volume]
 	r.mu.Lock()
@@ -135,7 +136,7 @@ func (r *Reclaimer) Kept(ctx context.Context, q *protocol.KeptRequest) (*[]strip
 	misfits, err := r.misfits(ctx, v, q.Stripes, copies)
 	var kept []stripe.ID
 	for e, at := range copies {
-		if onMost(v, r.withoutMissed(v, at)) || misfits[e.ID] {
+		if (onMost(v, r.withoutMissed(v, at)) || misfits[e.ID]) && !r.Reprieves.harmless(stripe.Ref{ID: e.ID, Volume: v.ID}) {
 			kept = append(kept, e.ID)
 		}
 	}

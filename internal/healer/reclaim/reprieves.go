@@ -43,7 +43,7 @@ type evidence uint8
 
 const (
 	bySilence  evidence = iota // nothing refers to it, as when its record was lost
-	byRecord                   // the log has released it, or its writer has given it up
+	byRecord                   // the log has released it, its writer has given it up, or two other sites have freed it
 	byOperator                 // nothing refers to it, and an operator has said that it is not wanted
 	byReprieve                 // it was recorded as dead when that began
 )
