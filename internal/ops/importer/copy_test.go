@@ -16,6 +16,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/regrow-archive/regrow/internal/catalog"
 )
 
 // server answers with no network.
@@ -45,7 +47,7 @@ func rounds(t *testing.T, objects, parts int, partBytes int64) int {
 			answer.Header.Set("ETag", fmt.Sprintf("%x", sum))
 			return "<Result><UploadId>u</UploadId></Result>"
 		})}})
-	j := &Job{Source: source, Bucket: "b", seats: semaphore.NewWeighted(bytesAtOnce),
+	j := &Job{Source: source, Bucket: "b", catalog: catalog.New(nil), seats: semaphore.NewWeighted(bytesAtOnce),
 		Gateways: func(_ context.Context, call func(*s3.Client) error) error { return call(gateway) }}
 	v := version{Key: "k", Size: size, ETag: fmt.Sprintf("%x-%d", md5.Sum(bytes.Repeat(sum[:], parts)), parts)}
 	var all errgroup.Group
