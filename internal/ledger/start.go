@@ -65,6 +65,9 @@ func Start(ctx context.Context, config Config) (*Ledger, error) {
 		return nil, err
 	}
 	l.machine.Heed(claimed)
+	if config.Consent {
+		l.machine.Heed(survey.MayBeClaimed())
+	}
 	l.heeded.Store(uint64(max(claimed, config.Heeded)))
 	// What it has trimmed was safe then. If the archive has lost that, a checkpoint falls due.
 	stored, err := l.log.Position(max(survey.Durable, l.log.Trimmed()))

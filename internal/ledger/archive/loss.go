@@ -30,6 +30,16 @@ func Lost(err error) bool { return errors.Is(err, ErrGap) || errors.As(err, new(
 // shown that. But they may be on old copies of their disks, so an empty ledger goes by them only with an operator's consent.
 func (s *Survey) Unproven() *stripe.Doubtful { return s.all.doubtful }
 
+// MayBeClaimed is Claimed for a ledger that does without the Unproven holders. They may have later claims, and an opening that
+// took such an epoch again would give one generation two histories.
+func (s *Survey) MayBeClaimed() consensus.Epoch {
+	const unseenRounds = 256 // far fewer than epochAt leaves room for
+	if s.Unproven() == nil {
+		return s.Claimed
+	}
+	return s.Claimed + unseenRounds<<16
+}
+
 // AskConsent is what an empty ledger says that waits only because the log's end is Unproven.
 const AskConsent = "start those nodes on their own disks; or, to open on the word of the log's other holders, run `regrow restore`"
 

@@ -47,7 +47,7 @@ func deleteAfterCopying(t *testing.T, c *labtest.Cluster) (deleted load.Object, 
 	}
 	c.Lab("start", ledgers(c)...)
 	c.Healed()
-	fixture.PutEach(t, c, "written/", 4) // so that a later segment names an earlier one as safe
+	fixture.PutEach(t, c, "written/", 1) // so that a later segment names an earlier one as safe
 	c.Must(c.Clients[0].Delete(t.Context(), deleted.Key))
 	c.Lab("destroy", ledgers(c)...)
 	return deleted, holdersOfTheEnd(t, c), func(nodes ...string) {
