@@ -116,6 +116,9 @@ func (c *Clock) Run(ctx context.Context) {
 func (c *Clock) Set(ctx context.Context) bool {
 	var votes []time.Time // c.mu guards them
 	var gateways map[string]time.Time
+	c.mu.Lock()
+	carried := c.origin
+	c.mu.Unlock()
 	if c.Self != nil {
 		votes = append(votes, c.Wall.now().Add(-time.Since(c.began)))
 	}
@@ -128,7 +131,7 @@ func (c *Clock) Set(ctx context.Context) bool {
 				c.mu.Lock()
 				defer c.mu.Unlock()
 				votes = append(votes, origin)
-				c.adopt(votes) // at once, since a site that is out takes seconds not to answer
+				c.adopt(votes, carried) // at once, since a site that is out takes seconds not to answer
 			}
 		})
 	}
@@ -176,7 +179,11 @@ func (c *Clock) RoundTrip() (longest time.Duration) {
 	return longest
 }
 
-func (c *Clock) adopt(votes []time.Time) {
+// adopt counts each site that has not voted for the time that was carried so far. So only most of all sites can move that forward.
+func (c *Clock) adopt(votes []time.Time, carried time.Time) {
+	if missing := len(c.Cluster().LiveSites()) - len(votes); missing > 0 && !carried.IsZero() {
+		votes = slices.Concat(votes, slices.Repeat([]time.Time{carried}, missing))
+	}
 	origin, ok := agree(votes)
 	if !ok {
 		return

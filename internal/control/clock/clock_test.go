@@ -76,6 +76,32 @@ func TestNoOneSiteMovesTheTimeEvenWithAnotherCutOff(t *testing.T) {
 	})
 }
 
+func TestOnlyMostOfAllSitesMoveTheTimeForward(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, cut := range []bool{false, true} {
+			w := newWorld()
+			c := w.clock(0)
+			c.Set(t.Context())
+			w.ahead[0].Store(int64(day))
+			w.ahead[1].Store(int64(day))
+			w.cut[3].Store(cut)
+			done := make(chan bool)
+			go func() { done <- c.Set(t.Context()) }()
+			for range 10 { // while the votes come in
+				time.Sleep(50 * time.Millisecond)
+				wantRight(t, c)
+			}
+			<-done
+			wantRight(t, c)
+
+			w.ahead[2].Store(int64(day))
+			if c.Set(t.Context()); time.Until(c.Now()) != day {
+				t.Errorf("three sites have moved the time by %v", time.Until(c.Now()))
+			}
+		}
+	})
+}
+
 func TestASiteThatIsAloneKeepsTheTimeWhenItsClockSteps(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld()
