@@ -97,11 +97,11 @@ func (h *leader) mendLog(ctx context.Context) error {
 	return h.saveDoubt(ctx, func(d *logDoubt) { d.settled = doubt.raised })
 }
 
-// proveLog clears the marks that this site's swaps have left for want of a later end of the log.
+// proveLog clears the marks that swaps have left in this site's volumes for want of a later end of the log.
 func (h *leader) proveLog(ctx context.Context) error {
 	var marked []*volume.Volume
 	for _, v := range h.Map.Snapshot().Volumes {
-		if !v.Unproven.Empty() && !v.Unproven.Intersect(v.Positions(h.site)).Empty() {
+		if !v.Unproven.Empty() && v.Index(h.site) >= 0 {
 			marked = append(marked, v)
 		}
 	}
@@ -112,7 +112,7 @@ func (h *leader) proveLog(ctx context.Context) error {
 	}
 	slices.SortFunc(marked, func(a, b *volume.Volume) int { return cmp.Compare(a.ID, b.ID) })
 	for _, seen := range marked {
-		err := h.term.Update(ctx, seen.ID, func(v *volume.Volume) (*volume.Volume, error) { return v.Proven(h.site, seen.Epoch), nil })
+		err := h.term.Update(ctx, seen.ID, func(v *volume.Volume) (*volume.Volume, error) { return v.Proven(seen.Epoch), nil })
 		if err != nil {
 			return err
 		}

@@ -13,8 +13,11 @@ func (v *Volume) Unused() bool {
 }
 
 // Follows says that one step of a site can have made v of old. Both have passed Check. A site changes nothing that concerns
-// another, but that it may take one share if it has none. It moves a slot only under a new epoch.
+// another, but that it may take one share if it has none, and find the volume Proven. It moves a slot only under a new epoch.
 func (v *Volume) Follows(old *Volume, site topology.SiteID) bool {
+	if v.Unproven.Union(v.Heirs).Empty() {
+		old = old.Proven(old.Epoch)
+	}
 	return v.equal(old) || old.Index(site) >= 0 && v.followsRepair(old, site) || v.followsTakeover(old, site)
 }
 

@@ -36,6 +36,25 @@ func TestEveryStepOfASiteFollowsAndIsNoOtherSites(t *testing.T) {
 	}
 }
 
+// Each site's healer can see to a later end of the log. One of 0.3.0 drops the marks with any step, since it does not know them.
+func TestAnySiteMayClearAllMarksButChangeOnlyItsOwn(t *testing.T) {
+	const own = 2 // with positions 0 to 9
+	old := example()
+	old.Unproven, old.Heirs = code.SetOf(10, 20), code.SetOf(10)
+	for _, next := range []*Volume{old.Proven(old.Epoch), old.Seal(own, nil), old.WithFull(true)} {
+		next.Unproven, next.Heirs = code.Set{}, code.Set{}
+		if !next.Follows(old, own) {
+			t.Errorf("%+v is refused", next)
+		}
+	}
+	for unproven, follows := range map[code.Set]bool{code.SetOf(0, 10, 20): true, code.SetOf(10, 11, 20): false, code.SetOf(10): false} {
+		next := old.Seal(own, nil)
+		if next.Unproven = unproven; next.Follows(old, own) != follows {
+			t.Errorf("marks on %v: it follows is %v", unproven, !follows)
+		}
+	}
+}
+
 func TestASiteChangesNothingThatConcernsAnother(t *testing.T) {
 	const own, other = 2, 3 // with positions 0 to 9, and 10 to 19
 	old := example().WithGuessed(code.SetOf(19)).Seal(other, []Move{{Position: 10, To: 100}}).Seal(other, nil)
