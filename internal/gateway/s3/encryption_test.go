@@ -114,4 +114,7 @@ func TestALabThatDoesNotEncryptPromisesNoEncryption(t *testing.T) {
 	f.want(501, "PUT", "/k", nil, encryptionHeader, aes256)
 	f.want(501, "DELETE", "?encryption", nil)
 	f.want(404, "GET", "?encryption", nil)
+	f.refused("ServerSideEncryptionConfigurationNotFoundError", second(f.as(root).GetBucketEncryption(t.Context(), &sdk.GetBucketEncryptionInput{Bucket: new(bucket)})))
+	f.want(501, "PUT", "?encryption", []byte("<ServerSideEncryptionConfiguration><Rule><ApplyServerSideEncryptionByDefault><SSEAlgorithm>AES256"+
+		"</SSEAlgorithm></ApplyServerSideEncryptionByDefault></Rule></ServerSideEncryptionConfiguration>"))
 }
