@@ -28,8 +28,8 @@ const (
 
 // serveFiles lets the ledgers keep their log and checkpoints on the nodes. background is for what no client waits for.
 func (g *Gateway) serveFiles(background *object.Archive) {
-	end := new(logEnd)
-	protocol.RememberedEnd.Handle(g.server, func(context.Context, *wire.Empty) (*stripe.LogEnd, error) { return new(end.get()), nil })
+	end := newLogEnd()
+	protocol.RememberedEnd.Handle(g.server, func(context.Context, *wire.Empty) (*stripe.LogEnd, error) { return new(end.surveyed()), nil })
 	protocol.PutFile.HandleApart(g.server, filesMemory, func(ctx context.Context, q *protocol.PutFileRequest) (*protocol.FileStored, error) {
 		to := background
 		if q.Weigh {
@@ -40,10 +40,13 @@ func (g *Gateway) serveFiles(background *object.Archive) {
 			to = g.archive
 		}
 		stored, err := to.WriteFile(ctx, q)
-		if err == nil && !stored.TwoSites { // by which no change is acknowledged
+		if err != nil {
+			return stored, err
+		} else if !stored.TwoSites { // by which no change is acknowledged
 			end.raise(q.Ends)
 		}
-		return stored, err
+		stored.Tokens.Sum = end.withToken(stored.Tokens.Sum)
+		return stored, nil
 	})
 	protocol.GetFile.Handle(g.server, func(ctx context.Context, q *protocol.GetFileRequest) (*protocol.FileContent, error) {
 		content, err := g.archive.ReadFile(ctx, q)

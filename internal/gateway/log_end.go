@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -19,19 +20,34 @@ const rememberedLimit = time.Second
 type logEnd struct {
 	mu  sync.Mutex
 	end stripe.LogEnd
+	// token joins the holders' own, and changes with each survey. One that follows an accepted loss may reach none of the holders.
+	token stripe.LogToken
 }
 
-// raise gives the furthest so far.
-func (l *logEnd) raise(to stripe.LogEnd) stripe.LogEnd {
+func newLogEnd() *logEnd { return &logEnd{token: stripe.LogToken(rand.Uint64() | 1)} }
+
+// surveyed gives the furthest end to a survey.
+func (l *logEnd) surveyed() stripe.LogEnd {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.token += 2
+	return l.end
+}
+
+// withToken comes after the write, as a node's does.
+func (l *logEnd) withToken(holders stripe.LogToken) stripe.LogToken {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return stripe.SumOfTokens([]stripe.LogToken{holders, l.token})
+}
+
+func (l *logEnd) raise(to stripe.LogEnd) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.end.Before(to) {
 		l.end = to
 	}
-	return l.end
 }
-
-func (l *logEnd) get() stripe.LogEnd { return l.raise(stripe.LogEnd{}) }
 
 // rememberedEnd asks every other gateway that answers its probes.
 func (g *Gateway) rememberedEnd(ctx context.Context, own *logEnd) stripe.LogEnd {
@@ -51,5 +67,5 @@ func (g *Gateway) rememberedEnd(ctx context.Context, own *logEnd) stripe.LogEnd 
 		}
 	}
 	asking.Wait()
-	return own.get()
+	return own.surveyed()
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
 	"github.com/regrow-archive/regrow/internal/ops/recovery"
 	"github.com/regrow-archive/regrow/internal/rpc/protocol"
@@ -51,6 +52,13 @@ func TestAVolumesTokensChangeOnlyWithASurveyOrARestart(t *testing.T) {
 			}
 			if list(stripe.ForSurvey); !changed() {
 				t.Error("a survey has not changed them")
+			}
+			identity, file := fixture.Stolen(c, cluster.File.Sites[1].Gateways[0].Name)
+			surveyor := wire.NewClient(func() *topology.Cluster { return file }, gateway.Site, identity)
+			defer surveyor.Close()
+			_, err := protocol.RememberedEnd.Call(t.Context(), surveyor, wire.Control, gateway, new(wire.Empty))
+			if c.Must(err); !changed() {
+				t.Error("a survey that has reached the gateway and none of the holders has not changed them")
 			}
 			c.Lab("kill", c.Nodes(c.Sites[1])...)
 			c.Lab("start", c.Nodes(c.Sites[1])...)
