@@ -154,6 +154,21 @@ func (c *Catalog) LostChangesSince(ctx context.Context, id stripe.Group, t time.
 	return err == nil && markedSince(seen.first(0), t), err
 }
 
+// BeforeLoss gives a test for the stripes whose records a loaded backup or an accepted loss may have left out.
+func (c *Catalog) BeforeLoss(ctx context.Context) (func(stripe.ID) bool, error) {
+	losses := make([]*keyValue, len(c.groups))
+	for i, g := range c.groups {
+		seen, err := g.read(ctx, linearizable, one(marksSinceKey))
+		if err != nil {
+			return nil, err
+		}
+		losses[i] = seen.first(0)
+	}
+	return func(id stripe.ID) bool {
+		return slices.ContainsFunc(losses, func(loss *keyValue) bool { return markedSince(loss, id.Blob().Time()) })
+	}, nil
+}
+
 // dateMarks is for a group that 0.2.0 loaded from a backup, without saying when. Its marks count from now on.
 func (c *Catalog) dateMarks(ctx context.Context, g *group) error {
 	seen, err := g.read(ctx, local, one(marksSinceKey), one(stampKey))

@@ -144,7 +144,7 @@ func (d *Doomed) Report(ctx context.Context, sites []*protocol.SiteReport, s *re
 		s.Add(report.Problem{
 			Kind: report.UnreferencedObjects, Severity: report.Warning,
 			Text: "Objects that are whole on the nodes, and that no record says were deleted or given up, are not in the catalog. " +
-				"They are erased when their grace period ends, unless their bucket is write-once." + among(names),
+				"They are erased when their grace period ends, unless their bucket is write-once or they are older than an accepted loss." + among(names),
 			Action: unreferencedAction,
 		})
 	}

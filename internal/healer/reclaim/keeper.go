@@ -65,6 +65,8 @@ type keeper struct {
 	last       progress     // as saved. Grace periods end by this, so a leader that was deposed ends none
 	unreviewed []stripe.Ref // while the status warns
 	unmappedAt time.Time    // when eraseUnmapped last had work
+
+	beforeLoss func(stripe.ID) bool // as the catalog last said, or nil
 }
 
 func (k *keeper) round(ctx context.Context) error {
@@ -352,7 +354,11 @@ func (k *keeper) mayStop() bool {
 func (k *keeper) expire(ctx context.Context, due time.Duration) error {
 	refs, why := k.stripesSince(min(due, k.last.Accepted-1), perRound, k.mostAnswerFor), byOperator
 	if len(refs) == 0 {
-		refs, why = k.stripesSince(due, perRound, k.mostAnswerFor), bySilence
+		var err error
+		if refs, err = k.dueBySilence(ctx, due); err != nil {
+			return err
+		}
+		why = bySilence
 	}
 	missed, err := k.erase(ctx, refs, k.abandoned(), why)
 	if err != nil || len(refs) == 0 {
@@ -362,4 +368,21 @@ func (k *keeper) expire(ctx context.Context, due time.Duration) error {
 	k.Log.Info("the grace period of some stripes is over, and those that nothing refers to are erased", "stripes", len(refs))
 	k.forget(refs)
 	return nil
+}
+
+// dueBySilence leaves to an operator what is whole and older than an accepted loss, since the catalog is known to lack such objects.
+// It asks the catalog only if there is something to erase by its last answer.
+func (k *keeper) dueBySilence(ctx context.Context, due time.Duration) ([]stripe.Ref, error) {
+	unheld := func() []stripe.Ref {
+		return k.stripesSinceBut(due, perRound, k.mostAnswerFor, func(id stripe.ID) bool { return k.beforeLoss != nil && k.beforeLoss(id) })
+	}
+	if len(unheld()) == 0 {
+		return nil, nil
+	}
+	beforeLoss, err := k.Catalog.BeforeLoss(ctx)
+	if err != nil {
+		return nil, err
+	}
+	k.beforeLoss = beforeLoss
+	return unheld(), nil
 }

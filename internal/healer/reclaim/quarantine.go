@@ -142,13 +142,18 @@ func (q *quarantine) forgetMovedAway(volumes map[volume.ID]*volume.Volume, site 
 }
 
 // stripesSince gives up to limit of those that have been quarantined since through or earlier, in the volumes that pass the test.
-func (q *quarantine) stripesSince(through time.Duration, limit int, test func(volume.ID) bool) (refs []stripe.Ref) {
+func (q *quarantine) stripesSince(through time.Duration, limit int, test func(volume.ID) bool) []stripe.Ref {
+	return q.stripesSinceBut(through, limit, test, func(stripe.ID) bool { return false })
+}
+
+// stripesSinceBut leaves out those that are held, if they could be objects.
+func (q *quarantine) stripesSinceBut(through time.Duration, limit int, test func(volume.ID) bool, held func(stripe.ID) bool) (refs []stripe.Ref) {
 	for id, rec := range q.volumes {
 		if len(rec.Stripes) == 0 || rec.Stripes[0].Since > through || !test(id) {
 			continue
 		}
 		for _, s := range rec.Stripes {
-			if s.Since <= through && len(refs) < limit {
+			if s.Since <= through && len(refs) < limit && !(s.Whole && held(s.ID)) {
 				refs = append(refs, stripe.Ref{ID: s.ID, Volume: id})
 			}
 		}

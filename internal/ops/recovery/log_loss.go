@@ -87,7 +87,7 @@ func (c Cluster) giveUpLostLog(ctx context.Context, o Options, report *Report) (
 	report.LogEntries, report.Doubts = last, append(report.Doubts, loss.Error())
 	report.Warnings = append(report.Warnings,
 		fmt.Sprintf("the catalog is as it was after entry %d of its log. Objects that were replaced or deleted later are back, and may be unreadable. "+
-			"For those that were written, packed or recoded later, run `regrow restore --lost-objects` within the grace period", last),
+			"For those that were written, packed or recoded later, run `regrow restore --lost-objects`", last),
 		"no S3 key works, and buckets refuse overwrites and deletes, since any may have been restricted later. See `regrow key confirm` and `regrow bucket confirm`")
 	return nil
 }

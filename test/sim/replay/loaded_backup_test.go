@@ -46,6 +46,27 @@ func TestABackupsSmallObjectsArePacked(t *testing.T) {
 	})
 }
 
+func TestObjectsFromAfterALoadedBackupAreErasedOnlyOnAnOperatorsWord(t *testing.T) {
+	labtest.Simulate(t, tiny+" --reclaim-after 1s --abandon-after 5s --audit-every 10s --grace-period 10s", func(t *testing.T, c *labtest.Cluster) {
+		backup := filepath.Join(t.TempDir(), "backup")
+		c.Run("backup", backup)
+		c.Stored = fixture.PutEach(t, c, "later", 1)
+		ref := fixture.StoredStripes(t, c)[0]
+		fragments := func() int { return fixture.FragmentsOf(t, c, ref, c.Map().Volumes[ref.Volume]) }
+		stored := fragments()
+		loseAllOfTheLog(t, c)
+		time.Sleep(20 * time.Second)
+		_, err := fixture.LoadBackup(t, c, backup)
+		c.Must(err)
+		time.Sleep(time.Minute)
+		if left, s := fragments(), c.Status(); left != stored || !fixture.Warns(s, report.UnreferencedObjects) {
+			t.Fatalf("%d of %d fragments are left, and the status says %v", left, stored, s.Problems)
+		}
+		c.Run("reclaim", "resume")
+		c.Await("it is erased", func(*report.Status) bool { return fragments() == 0 })
+	})
+}
+
 func TestALimitOutlivesTheMapAndTheLogInABackup(t *testing.T) {
 	labtest.Simulate(t, fixture.SmallSites, func(t *testing.T, c *labtest.Cluster) {
 		fixture.PutEach(t, c, "tile", 1)
