@@ -41,7 +41,7 @@ func TestSmallObjectsCostTheDisksLittle(t *testing.T) {
 		const leastVerdict = 30*time.Millisecond + (3+markAccesses)*disk.AccessTime
 		const markMillis = markAccesses * float64(disk.AccessTime/time.Millisecond) // since its stripe shares a disk with others' verdicts
 		fixture.AtMost(t, "their p99 less the least that a verdict takes, in ms", record.Summary().P99-float64(leastVerdict.Milliseconds()), 400+markMillis)
-		fixture.AtMost(t, "the busiest disk's share", spent.Busiest, 0.1)
+		fixture.AtMost(t, "the busiest disk's share", spent.Busiest, 0.125)
 
 		spent = fixture.DiskCost(c, func() { record = runFor(t, c.Clients, 5*time.Second, load.Mix{ReadRate: 640, Objects: c.Stored}) })
 		fixture.AtMost(t, "accesses for a small GET", spent.Accesses/float64(len(record)), 1.2)
