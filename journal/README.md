@@ -377,7 +377,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [import-loses-dates](bug-import-loses-dates.md) | fixed | An import took its own aborted uploads for deletes, and gave objects a recent date in silence. |
 | [import-guesses-at-answers](bug-import-guesses-at-answers.md) | fixed | An import took odd answers for "no locks", skipped keys of an older Ceph, and refused sound sources. |
 | [import-drops-clients-tags](bug-import-drops-clients-tags.md) | fixed | Without versioning, a later import erased a client's tags with the object that it replaced. |
-| [import-puts-back-what-both-sides-had](bug-import-puts-back-what-both-sides-had.md) | open | A later import puts back a tag or hold that both stores had, and a client took off. |
+| [import-puts-back-what-both-sides-had](bug-import-puts-back-what-both-sides-had.md) | fixed | A later import put back a tag or hold that both stores had, and a client took off. |
 | [narrow-node-delays-a-later-write](bug-narrow-node-delays-a-later-write.md) | open | A node with a narrow port can hold up a PUT well after the fault began. |
 | [import-hangs](bug-import-hangs.md) | fixed | An import waited for an hour if its gateway froze in the middle of an object. |
 | [absent-spare-called-lost](bug-absent-spare-called-lost.md) | fixed | Objects were called unreadable while the nodes with their spares were only absent. |
@@ -547,7 +547,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [forged-moves-hide-lost-objects](bug-forged-moves-hide-lost-objects.md) | fixed | A healer's certificate could keep the warning about an object that the catalog had lost from being raised, by forging moves of its slots. |
 | [forged-date-undoes-deletes](bug-forged-date-undoes-deletes.md) | fixed | After a healer's certificate had dated one token ahead, the restore of a group that had gone back brought deleted objects back. |
 | [returning-node-stops-erasing](bug-returning-node-stops-erasing.md) | fixed | After many moves in one volume, a former holder's copy raised a false `unreferenced-data`, and the erasing stopped. |
-| [long-outage-calls-locked-deletes-lost](bug-long-outage-calls-locked-deletes-lost.md) | open | A site that was out for over a day calls a locked bucket's lawful deletes lost. |
+| [long-outage-calls-locked-deletes-lost](bug-long-outage-calls-locked-deletes-lost.md) | fixed | A site that was out for over a day called a locked bucket's lawful deletes lost. |
 | [removed-healer-leads](bug-removed-healer-leads.md) | fixed | A stolen healer could leave its site without a leader for good, even after it had been removed. |
 | [log-hides-lost-pack](bug-log-hides-lost-pack.md) | fixed | The release of one part could pass for the delete of a stripe that it shared, if the catalog then lost the object. |
 | [backdated-tokens](bug-backdated-tokens.md) | fixed | A stolen healer that turned verdicts off and backdated a group's tokens had a restore repeat an old delete. |
@@ -859,6 +859,14 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [restore-believes-old-holders](bug-restore-believes-old-holders.md) | fixed | A plain restore opened on two old disks. |
 | [rot-after-a-power-cut](bug-rot-after-a-power-cut.md) | fixed | Old ledgers opened past a segment that rotted after a power cut. |
 | [backup-passes-firewalled-ledgers](bug-backup-passes-firewalled-ledgers.md) | fixed | A backup was loaded beside ledgers behind a firewall. |
+| [restored-memory-forgets-votes](bug-restored-memory-forgets-votes.md) | open | A machine that is restored with its memory forgets its votes. |
+| [restore-forgets-late-settings](bug-restore-forgets-late-settings.md) | open | A restore of the map forgets what was set while the ledgers were down. |
+| [objects-after-a-loss-expire](bug-objects-after-a-loss-expire.md) | fixed | Objects that an accepted loss left out were erased unless someone looked for them. |
+| [survey-misses-all-holders](bug-survey-misses-all-holders.md) | fixed | A replaced ledger could acknowledge beside holders whose loss had been accepted. |
+| [two-fast-clocks-move-the-time](bug-two-fast-clocks-move-the-time.md) | fixed | Two fast clocks of four moved the cluster's time. |
+| [restore-reuses-a-generation](bug-restore-reuses-a-generation.md) | fixed | A restore without some holders opened the same generation again, and `log-undone` stayed silent. |
+| [old-healer-is-refused-a-marked-volume](bug-old-healer-is-refused-a-marked-volume.md) | fixed | A healer of 0.3.0 was refused a volume that another site had marked. |
+| [undelete-drops-a-short-retention](bug-undelete-drops-a-short-retention.md) | fixed | `undelete` dropped a retention that had under a minute left. |
 | [completion-beside-down-holders](bug-completion-beside-down-holders.md) | fixed | A completion got 200 while its holders were known to be down. |
 | [swap-waits-for-the-log](bug-swap-waits-for-the-log.md) | fixed | Repair waited for a log that waited for repair. |
 | [ledgers-and-repair-wait](bug-ledgers-and-repair-wait.md) | fixed | Empty ledgers and repair waited for each other. |

@@ -14,3 +14,5 @@
 | `regrow undelete` brought an overwritten object back with no hold and no retention. | Its copy asked for no lock. | It asks for what is in force of the original's. | `TestACopyAsksForTheLockThatIsInForce` |
 
 **Cost.** A plain filter with `+` also matches a space there. An undeleted object that is under a compliance lock now keeps two versions until that ends.
+
+**Not a bug here.** `s3cmd del --recursive` leaves keys with a line break. s3cmd cuts a key at its first line feed, and sends a carriage return raw, which XML reads as a line feed. So it asks to delete other keys.

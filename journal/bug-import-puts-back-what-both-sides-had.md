@@ -1,8 +1,10 @@
-# An import puts back a tag or hold that both stores had
+# An import put back a tag or hold that both stores had
 
-**Open.** A tag or hold is set on both stores, and a run finds them equal. A client then takes it off here. The next run puts it back, exits with 0, and names no key.
+**Fixed.** A tag or hold was set on both stores, and a client then took it off here. The next run put it back, exited with 0, and named no key.
 
 - **Found by:** a tester (a model), with MinIO as the source.
-- **Cause:** `Object.AsImported` moves only when an import changes something. So it still says "none", and the client's removal looks like a version that nobody has touched.
-- **A lead:** a run that finds both sides equal, and the record different, must write the record. Its step has to name the digests that it saw, or a client's change in between would pass for the import's.
-- **Test:** `TestAnImportPutsBackNoHoldThatWasSetOnBothSidesAndLiftedHere`.
+- **Cause:** `Object.AsImported` moved only when an import changed something. So it still said "none", and a client's change back to that looked like a version that nobody had touched.
+- **Fix:** a client's change sets a bit in that record, so a change back is still a change. A run that finds both sides equal writes what it saw into the record, and nothing else. A client's change in between then differs from it.
+- **Not enough:** the second step alone. It misses a hold that is set and lifted between two runs. That is now a failure which names the key.
+- **Tests:** `TestAnImportPutsBackNoHoldThatWasSetOnBothSidesAndLiftedHere` and `TestAnImportUndoesNoChangeThatLeftAVersionAsItWasImported` in test/sim/s3.
+- **Cost:** one write to the catalog for each version on which the sides have come to agree. No format changes.

@@ -945,3 +945,16 @@ A second model read the tests that changed with the one format and with recovery
 Another read those of the import, the keys and the clients, and found none weaker for what 0.3.1 serves. It noted that the checks of 501 and 404 in a lab without encryption are gone.
 
 A third read those of the leaders. Only the holder's are weaker, by design: they call `Flush`, since `Take` no longer waits for the disk.
+
+## With the last wrong answers of 0.3.1
+
+| test | change |
+|---|---|
+| `TestNoChangeIsMadeOnceItsClientHasClosed` | Stricter: it no longer leaves out pipelining over TLS alone. It expects no answer to the dropped requests there. |
+| `TestHoldersThatReturnWithChanges…` and the others that share its fixture | Back to two lost changes from five. |
+| `TestACopyAsksForTheLockThatIsInForce` | Its gateway now refuses dates that have passed, by a clock of its own. It has two more dates. |
+| `TestSmallObjectsCostTheDisksLittle` | The busiest disk may take 0.125, not 0.167. Seeds 0 and 1 gave 0.086 and 0.102. The p99 still allows for the second sync twice: seed 0 takes 410 ms beyond a verdict, and once would allow 400. |
+| `TestSyncsHangAndAreSlow…` | It skips only if the kernel lacks the means, and fails otherwise. |
+| `TestALabThatDoesNotEncrypt…` | It checks the 501 of a rule, and the code of the 404, again. |
+| `TestAVolumesTokensChangeOnly…` | One more step. |
+| The import's unit tests | They pass a time, and give the job a catalog for its clock. |

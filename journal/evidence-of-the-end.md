@@ -34,7 +34,7 @@ No later swap takes a marked holder for verified. Those that have only what repa
 | The site's `log-doubt` record | No snapshot of the map has it, and each torn write raises it. |
 | Volumes of the log's own, never repaired | It needs a new format. The small steps held in the model and on real processes. |
 
-The marks are two new fields of a volume. A process of 0.3.0 ignores them, and may drop them when it rewrites that volume. They protect in full once every process runs 0.3.1.
+The marks are two new fields of a volume. A process of 0.3.0 ignores them, and [may drop them](bug-old-healer-is-refused-a-marked-volume.md) when it rewrites that volume. They protect in full once every process runs 0.3.1.
 
 ## The gateways
 
@@ -50,7 +50,7 @@ Each segment passes through a gateway, which now keeps the furthest generation a
 ## Holders that return
 
 If no gateway knew, a restore may have gone by old disks. Each segment names an entry that was safe when it was written. So tidying reads the furthest one of an abandoned generation, and raises `log-undone` if the ledger's log has another entry there.
-A single lost segment leaves no such proof: it is the same as a write that reached ten holders of twelve. A simulation that lost only two changes raised nothing either, which was not traced. One that lost five did.
+A single lost segment leaves no such proof: it is the same as a write that reached ten holders of twelve. Two lost changes once raised nothing either, because [their generation was opened again](bug-restore-reuses-a-generation.md).
 
 ## Wrong guesses
 

@@ -41,4 +41,4 @@ A lone write logs one entry where it logged two (`TestOnlyNewTokensCostABarrier`
 
 - A ledger's first segment in a volume waits for etcd, as does the first after a holder's restart, a repair, an election or a survey. A backup makes a survey. While etcd has no leader, the keys in such a segment get 503.
 - Until `regrow upgrade finish` there are no tokens, so every segment waits for a barrier.
-- If an operator accepts the loss of a whole volume whose holders in fact run, no survey reaches them. A replaced ledger beside them can then acknowledge the changes that were stable when it was cut off. It can make no new ones stable.
+- If an operator accepts the loss of a whole volume whose holders in fact run, no survey reaches them. A replaced ledger beside them can then acknowledge the changes that were stable when it was cut off. It can make no new ones stable. [Gateways' tokens](bug-survey-misses-all-holders.md) now stop that.
