@@ -950,7 +950,7 @@ A third read those of the leaders. Only the holder's are weaker, by design: they
 
 | test | change |
 |---|---|
-| `TestNoChangeIsMadeOnceItsClientHasClosed` | Stricter: it no longer leaves out pipelining over TLS alone. It expects no answer to the dropped requests there. |
+| `TestNoChangeIsMadeOnceItsClientHasClosed` | Stricter: it no longer leaves out pipelining over TLS alone. |
 | `TestHoldersThatReturnWithChanges…` and the others that share its fixture | Back to two lost changes from five. |
 | `TestACopyAsksForTheLockThatIsInForce` | Its gateway now refuses dates that have passed, by a clock of its own. It has two more dates. |
 | `TestSmallObjectsCostTheDisksLittle` | The busiest disk may take 0.125, not 0.167. Seeds 0 and 1 gave 0.086 and 0.102. The p99 still allows for the second sync twice: seed 0 takes 410 ms beyond a verdict, and once would allow 400. |

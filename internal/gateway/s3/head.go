@@ -6,6 +6,8 @@ import (
 	"crypto/tls"
 	"net"
 	"slices"
+
+	"golang.org/x/sync/semaphore"
 )
 
 // headConn leaves out a Content-Length that only repeats the request's first, as rclone's presigned uploads have.
@@ -92,6 +94,7 @@ func (c secureConn) ConnectionState() tls.ConnectionState { return c.secure.Conn
 type headListener struct {
 	net.Listener
 	handshakes context.Context // ends them. When fasthttp stops it closes other silent connections, but waits for those
+	pipelined  *semaphore.Weighted
 }
 
 func (l headListener) Accept() (net.Conn, error) {
@@ -105,7 +108,7 @@ func (l headListener) Accept() (net.Conn, error) {
 		beneath = secure.NetConn()
 	}
 	client := beneath.(*clientConn)
-	client.watched = &watchedConn{Conn: conn, client: client}
+	client.watched = &watchedConn{Conn: conn, client: client, pipelined: l.pipelined}
 	c := &headConn{Conn: client.watched, expecting: true}
 	if isSecure {
 		return secureConn{c, secure, l.handshakes}, nil

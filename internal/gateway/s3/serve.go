@@ -102,6 +102,7 @@ type Options struct {
 	Log         *slog.Logger
 
 	timeout, idle time.Duration // for tests
+	pipelined     int64         // likewise
 }
 
 const (
@@ -173,7 +174,9 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 	handshakes, endHandshakes := context.WithCancel(work)
 	defer endHandshakes()
 	failed := make(chan error, 1)
-	go func() { failed <- http.Serve(headListener{l, handshakes}) }()
+	go func() {
+		failed <- http.Serve(headListener{l, handshakes, semaphore.NewWeighted(cmp.Or(o.pipelined, mostPipelined))})
+	}()
 	select {
 	case err := <-failed:
 		return fmt.Errorf("s3: %w", cmp.Or(err, net.ErrClosed))

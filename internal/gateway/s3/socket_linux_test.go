@@ -135,9 +135,6 @@ func TestNoChangeIsMadeOnceItsClientHasClosed(t *testing.T) {
 					<-stalled
 					f.hangUp(c)
 					resume <- struct{}{}
-					if scheme == "TLS alone" {
-						requests = requests[:1] // the others are dropped on the way to its close
-					}
 					for range requests {
 						if status := <-answered; status != 499 && change[1] != "?delete" || records() != before {
 							t.Fatalf("%s %q, stalled at %s with %d requests behind it: got %d, or something was changed", scheme, change, place, pipelined, status)
@@ -149,27 +146,47 @@ func TestNoChangeIsMadeOnceItsClientHasClosed(t *testing.T) {
 	}
 }
 
-func TestRequestsThatAreDroppedToLookForACloseOfTLSAreLeftUnanswered(t *testing.T) {
-	arrived := make(chan struct{})
+func TestPipelinedRequestsAreDroppedOnlyWithoutRoomAndHideNoCloseOfTLS(t *testing.T) {
+	const room = maxHeaderBytes
+	arrived := make(chan struct{}, 1)
 	f := start(t, func(o *Options) {
-		o.Cluster = func() *topology.Cluster { <-arrived; return new(topology.Cluster) }
+		o.Cluster = func() *topology.Cluster { <-arrived; arrived <- struct{}{}; return new(topology.Cluster) }
 		file := filepath.Join(t.TempDir(), "s3.pem")
 		writeCertificate(file, 1)
-		o.Certificate = loadCertificate(t, file)
+		o.Certificate, o.pipelined = loadCertificate(t, file), room
 	})
-	c, err := tls.Dial("tcp", f.addr, &tls.Config{InsecureSkipVerify: true})
-	f.must(err)
-	defer c.Close()
-	f.must(f.request("PUT", "/first", []byte("kept")).Write(c))
-	f.must(f.request("PUT", "/second", make([]byte, 2*maxHeaderBytes)).Write(c))
-	f.awaitArrival(c.NetConn())
-	close(arrived)
-	answers := bufio.NewReader(c)
-	if first, err := http.ReadResponse(answers, nil); err != nil || first.StatusCode != 200 || !first.Close {
-		t.Fatalf("the first got %+v, %v", first, err)
-	} else if rest, err := io.ReadAll(answers); err != nil || len(rest) > 0 {
-		t.Errorf("then came %q, %v", rest, err)
+	arrived <- struct{}{}
+	answers := func(behind int, closes bool) string {
+		conn, err := tls.Dial("tcp", f.addr, &tls.Config{InsecureSkipVerify: true})
+		f.must(err)
+		defer conn.Close()
+		<-arrived
+		var both bytes.Buffer
+		f.must(f.request("PUT", "/first", []byte("kept")).Write(&both))
+		f.must(f.request("PUT", "/second", make([]byte, behind), "Connection", "close").Write(&both))
+		f.must(second(conn.Write(both.Bytes())))
+		if closes {
+			f.must(conn.CloseWrite())
+		}
+		f.awaitArrival(conn.NetConn())
+		arrived <- struct{}{}
+		var got []string
+		for from, last := bufio.NewReader(conn), false; !last; {
+			r := f.read(http.ReadResponse(from, nil))
+			got, last = append(got, fmt.Sprint(r.StatusCode)), r.Close
+		}
+		return strings.Join(got, " ")
 	}
+	for _, c := range []struct {
+		behind int
+		closes bool
+		want   string
+	}{{room, false, "200 200"}, {room * 5 / 2, false, "200"}, {room * 5 / 2, true, "499"}, {room, true, "499 499"}} {
+		if got := answers(c.behind, c.closes); got != c.want {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+	f.eventually("the last one has given its room back", func() bool { return answers(room, false) == "200 200" })
 }
 
 // The gateway has stood still for longer than it waits for a client, whose bytes have arrived meanwhile.

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 // A request that takes longer than watchAfter has its connection watched, for up to watchBytes.
@@ -16,7 +18,8 @@ const (
 	watchAfter = 200 * time.Millisecond
 	watchBytes = 4 << 10
 
-	mostArrived = 64 << 20 // is more than a socket's receive buffer holds
+	mostPipelined = 16 << 20 // is what all connections together may keep beyond watchBytes
+	mostArrived   = 64 << 20 // is more than a socket's receive buffer holds
 )
 
 var passedDeadline = time.Unix(1, 0) // ends a read that has taken what has arrived
@@ -31,7 +34,9 @@ type watchedConn struct {
 	unwatch func() // nil unless it is being watched
 	early   []byte // what the watch has read
 
-	dropped atomic.Bool // some pipelined bytes, so the connection ends with the answer under way
+	pipelined *semaphore.Weighted // has mostPipelined
+	borrowed  atomic.Int64        // of that, for early
+	dropped   atomic.Bool         // some pipelined bytes, so the connection ends with the answer under way
 }
 
 func (c *watchedConn) Read(b []byte) (int, error) {
@@ -41,8 +46,20 @@ func (c *watchedConn) Read(b []byte) (int, error) {
 		return c.Conn.Read(b)
 	}
 	n := copy(b, c.early)
-	c.early = c.early[n:]
+	if c.early = c.early[n:]; len(c.early) == 0 {
+		c.forgetEarly()
+	}
 	return n, nil
+}
+
+func (c *watchedConn) forgetEarly() {
+	c.early = nil
+	c.pipelined.Release(c.borrowed.Swap(0))
+}
+
+func (c *watchedConn) Close() error {
+	defer c.pipelined.Release(c.borrowed.Swap(0))
+	return c.Conn.Close()
 }
 
 // watch listens for the client's close, until stopWatching. Nobody else may read meanwhile.
@@ -99,26 +116,36 @@ func (c *watchedConn) present() error {
 	return context.Cause(c.client.ctx)
 }
 
-// catchUp has the watch read all that has arrived. Only then does TLS show its close. Requests that are pipelined beyond
-// watchBytes are dropped on the way, and HTTP has their client send them again (RFC 9112, section 9.3.2).
+// catchUp has the watch read all that has arrived. Only then does TLS show its close.
 func (c *watchedConn) catchUp() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.unwatch != nil {
 		c.unwatch()
 		c.SetReadDeadline(passedDeadline)
-		if c.readAhead(); len(c.early) == watchBytes {
-			c.dropArrived()
+		if c.readAhead(); len(c.early) >= watchBytes {
+			c.readPipelined()
 		}
 		c.startWatching()
 	}
 }
 
-func (c *watchedConn) dropArrived() {
-	n, err := io.CopyN(io.Discard, c.Conn, mostArrived)
-	if n > 0 {
-		c.dropped.Store(true)
-		c.client.unread.Store(true)
+// readPipelined keeps the requests that it passes while there is room. Otherwise it drops them, and HTTP has their client send
+// them again (RFC 9112, section 9.3.2).
+func (c *watchedConn) readPipelined() {
+	var err error
+	some := make([]byte, maxHeaderBytes)
+	for read, n := 0, 0; err == nil && read < mostArrived; read += n {
+		if n, err = c.Conn.Read(some); n == 0 || c.dropped.Load() {
+			continue
+		} else if c.pipelined.TryAcquire(int64(n)) {
+			c.borrowed.Add(int64(n))
+			c.early = append(c.early, some[:n]...)
+		} else {
+			c.dropped.Store(true)
+			c.client.unread.Store(true)
+			c.forgetEarly()
+		}
 	}
 	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 		c.client.gone(errClientGone)
