@@ -958,3 +958,7 @@ A third read those of the leaders. Only the holder's are weaker, by design: they
 | `TestALabThatDoesNotEncrypt…` | It checks the 501 of a rule, and the code of the 404, again. |
 | `TestAVolumesTokensChangeOnly…` | One more step. |
 | The import's unit tests | They pass a time, and give the job a catalog for its clock. |
+
+## With one budget
+
+`TestAPackOutwaitsOrdinaryFaults` has moved with its code from gateway/object to cluster/placement. It passes the time in, where it slept, and demands the same.
