@@ -10,3 +10,5 @@ No heal with spares or with encrypted data had run on separate machines, and the
 4. What breaks first beyond that: at twice the load, with a second rack, with a site out, and after a site's power cut?
 
 The scripts are first rehearsed on one machine, and then on 4 × 32 nodes, which also shows what a machine's disk and network carry, and so how few machines the full size needs.
+
+A second cluster of 4 × 32 then asks whether the fixes that the first one led to hold, and whether five ledgers of eight cores bear 2,000 PUTs, 2,000 DELETEs and 9,000 GETs a second with packing and pruning. That load alone takes 75 cores.
