@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -23,13 +22,11 @@ const (
 // The floor had passed the blobs by the revision since. It is not done if another process has changed some of them meanwhile.
 //
 // A blob may have one reference or a thousand, so the readers hand full transactions to writers of their own.
-func (g *group) forget(ctx context.Context, since int64, blobs []stripe.Blob, now time.Time) (done bool, err error) {
-	var contested atomic.Bool
+func (p pruning) forget(ctx context.Context, since int64, blobs []stripe.Blob, now time.Time) (done bool, err error) {
 	var reads errgroup.Group
-	writes, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(readsAtOnce)
-	writes.SetLimit(writesAtOnce)
-	send := func(t txn) { writes.Go(func() error { return g.writeOrNote(ctx, &contested, t) }) }
+	writes, ctx := p.newWrites(ctx)
+	send := func(t txn) { writes.add(ctx, t) }
 	shares := make([][]stripe.Blob, (len(blobs)+rowsPerWrite-1)/rowsPerWrite)
 	for i, b := range blobs { // packs are made in bursts, and one reader would else get all of those
 		shares[i%len(shares)] = append(shares[i%len(shares)], b)
@@ -39,7 +36,7 @@ func (g *group) forget(ctx context.Context, since int64, blobs []stripe.Blob, no
 			c := clearing{send: send}
 			defer c.flush()
 			for some := range slices.Chunk(share, blobsPerCall) {
-				if err := g.clear(ctx, since, some, now, &c); err != nil {
+				if err := p.clear(ctx, since, some, now, &c); err != nil {
 					return err
 				}
 			}
@@ -47,8 +44,8 @@ func (g *group) forget(ctx context.Context, since int64, blobs []stripe.Blob, no
 		})
 	}
 	unread := reads.Wait()
-	err = errors.Join(writes.Wait(), unread)
-	return err == nil && !contested.Load(), err
+	done, err = writes.wait()
+	return done && unread == nil, errors.Join(err, unread)
 }
 
 // clearing gathers deletes into transactions.

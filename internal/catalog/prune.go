@@ -9,7 +9,6 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 )
@@ -19,9 +18,8 @@ const (
 	keepLog     = 24 * time.Hour
 	keepUploads = 7 * 24 * time.Hour // since their last part
 
-	prunePage  = 8000 // whose floor and marks take a write each, one after the other
-	mostSpared = 500  // slow writes that the floor passes. It waits for any more
-	prunePages = 100  // in one call
+	mostSpared = 500 // slow writes that the floor passes. It waits for any more
+	prunePages = 96  // of each kind, in one call
 )
 
 // ErrMoreToPrune is no failure. It says that Prune has done as much as one call may, and should be called again.
@@ -39,7 +37,7 @@ func (c *Catalog) WithReclaimAfter(wait time.Duration) *Catalog {
 func (c *Catalog) Prune(ctx context.Context) error { return c.prune(ctx, prunePages) }
 
 func (c *Catalog) prune(ctx context.Context, pages int) error {
-	now := c.now()
+	now, pace := c.now(), newPrunePace()
 	var unfinished atomic.Bool
 	err := c.eachGroup(func(g *group) error {
 		ctx := withReadCursor(ctx)
@@ -49,18 +47,23 @@ func (c *Catalog) prune(ctx context.Context, pages int) error {
 		if err := c.dateMarks(ctx, g); err != nil {
 			return err
 		}
-		trimLog := func(ctx context.Context, now time.Time) (bool, error) {
-			return g.trimLog(ctx, now.Add(-c.reclaimAfter))
-		}
-		forgetRemovals := func(ctx context.Context, _ time.Time) (bool, error) { return c.forgetRemovals(ctx, g) }
-		for _, prune := range []func(context.Context, time.Time) (bool, error){trimLog, g.raiseFloor, g.forgetLaterLocks, forgetRemovals} {
-			for page, more := 0, true; more; page++ {
-				if page == pages {
+		p, together := pruning{g, pace}, min(pages, pagesPerStep)
+		for _, kind := range []struct {
+			pagesAtOnce int
+			step        func() (more bool, _ error)
+		}{
+			{together, func() (bool, error) { return p.trimLog(ctx, now.Add(-c.reclaimAfter), together) }},
+			{together, func() (bool, error) { return p.raiseFloor(ctx, now, together) }},
+			{1, func() (bool, error) { return g.forgetLaterLocks(ctx, now) }},
+			{1, func() (bool, error) { return c.forgetRemovals(ctx, g) }},
+		} {
+			for done, more := 0, true; more; done += kind.pagesAtOnce {
+				if done >= pages {
 					unfinished.Store(true)
 					break
 				}
 				var err error
-				if more, err = prune(ctx, now); err != nil {
+				if more, err = kind.step(); err != nil {
 					return err
 				}
 			}
@@ -120,49 +123,42 @@ func (g *group) activeSince(ctx context.Context, u *Upload, t time.Time) (active
 	return active, err
 }
 
-// trimLog deletes a page of old log entries, after the part keys that they stand for.
-func (g *group) trimLog(ctx context.Context, now time.Time) (more bool, err error) {
-	seen, err := g.read(ctx, local, span{from: logSpace, to: timeKey(logSpace, now.Add(-keepLog)), limit: prunePage}, anyHold)
-	if err != nil || seen.first(0) == nil || seen.first(1) != nil {
+// trimLog deletes some pages of old log entries, after the part keys that they stand for.
+func (p pruning) trimLog(ctx context.Context, now time.Time, pages int) (more bool, err error) {
+	seen, entries, more, err := p.readPages(ctx, pages, span{from: logSpace, to: timeKey(logSpace, now.Add(-keepLog))}, anyHold)
+	if err != nil || len(entries) == 0 || seen.first(1) != nil {
 		return false, err
 	}
 	uploads := make(map[string]bool)
-	for _, kv := range seen.all(0) {
+	for _, kv := range entries {
 		if r, _ := decode[logRecord](kv.Value); validUploadID(r.Upload) { // an unreadable entry stands for nothing
 			uploads[r.Upload] = true
 		}
 	}
-	var contested atomic.Bool
-	var all errgroup.Group
-	all.SetLimit(writesAtOnce)
+	parts, partsCtx := p.newWrites(ctx)
 	for _, upload := range slices.Sorted(maps.Keys(uploads)) {
-		all.Go(func() error {
-			if unused, err := g.unusedParts(ctx, seen.revision, upload); err != nil || !unused {
-				return err
+		parts.start(partsCtx, func() (txn, error) {
+			if unused, err := p.unusedParts(partsCtx, seen.revision, upload); err != nil || !unused {
+				return txn{}, err
 			}
-			return g.writeOrNote(ctx, &contested, txn{
+			return txn{
 				when: []clientv3.Cmp{
 					unwrittenSince(under(floorSpace), seen.revision),       // or a restore may have a use for them
 					unwrittenSince(under(partSpace+upload), seen.revision), // or they are not the parts that were judged
 				},
 				then: []clientv3.Op{clientv3.OpDelete(partSpace+upload, clientv3.WithPrefix())},
-			})
+			}, nil
 		})
 	}
-	if err := all.Wait(); err != nil || contested.Load() {
+	if done, err := parts.wait(); !done {
 		return err == nil, err
 	}
-	last := seen.all(0)[len(seen.all(0))-1].Key
-	return seen.more(0), g.writeAll(ctx, []clientv3.Op{clientv3.OpDelete(logSpace, clientv3.WithRange(after(string(last))))})
-}
-
-// writeOrNote notes a transaction whose conditions do not hold.
-func (g *group) writeOrNote(ctx context.Context, contested *atomic.Bool, t txn) error {
-	r, err := g.write(ctx, t)
-	if err == nil && !r.Succeeded {
-		contested.Store(true)
+	deletes, ctx := p.newWrites(ctx)
+	for _, some := range rangesOver(entries) {
+		deletes.add(ctx, txn{then: []clientv3.Op{deleteRange(some)}})
 	}
-	return err
+	_, err = deletes.wait()
+	return more, err
 }
 
 // unusedParts says that an upload has part keys, and that neither it nor an object needs them. The log is only a hint, so
@@ -191,54 +187,50 @@ func (g *group) unusedParts(ctx context.Context, since int64, upload string) (bo
 	return found, nil
 }
 
-// raiseFloor forgets a page of old marks, and the spent references of their blobs. The floor rises only to the last
+// raiseFloor forgets some pages of old marks, and the spent references of their blobs. The floor rises only to the last
 // blob forgotten, never to the time on this clock, so a clock that is years ahead fails just the writes under way.
-func (g *group) raiseFloor(ctx context.Context, now time.Time) (more bool, err error) {
-	old := span{from: markSpace, to: timeKey(markSpace, now.Add(-keepMarks)), limit: prunePage}
-	seen, err := g.read(ctx, local, old, under(floorSpace), anyHold)
+func (p pruning) raiseFloor(ctx context.Context, now time.Time, pages int) (more bool, err error) {
+	old := span{from: markSpace, to: timeKey(markSpace, now.Add(-keepMarks))}
+	seen, marks, more, err := p.readPages(ctx, pages, old, under(floorSpace), anyHold)
 	if err != nil || seen.first(2) != nil { // a search may have written references whose owner is yet to come
 		return false, err
 	}
-	page := sortMarks(seen.all(0), seen.more(0), seen.all(1), now)
+	page := sortMarks(marks, more, seen.all(1), now)
 	if len(page.forgotten) == 0 {
 		return false, nil
 	}
-	last, raised := page.forgotten[len(page.forgotten)-1], seen.revision
+	raised := seen.revision
 	if raise := page.floor(seen.all(1)); len(raise) > 0 { // burials must look again after each
-		r, err := g.write(ctx, txn{when: []clientv3.Cmp{unwrittenSince(under(floorSpace), seen.revision), unwrittenSince(under(holdSpace), 0)}, then: raise})
+		r, err := p.write(ctx, txn{when: []clientv3.Cmp{unwrittenSince(under(floorSpace), seen.revision), unwrittenSince(under(holdSpace), 0)}, then: raise})
 		if err != nil || !r.Succeeded {
 			return err == nil, err
 		}
 		raised = r.Header.Revision
 	}
-	if done, err := g.forget(ctx, raised, page.buried, now); !done {
+	if done, err := p.forget(ctx, raised, page.buried, now); !done {
 		return false, err
 	}
-	for spans := range slices.Chunk(marksAround(page.spared, last), maxOps/2) {
-		var t txn
-		for _, marks := range spans {
-			// A tombstone that came meanwhile has references still to be deleted, so it must be read first.
-			t.when = append(t.when, unwrittenSince(marks, seen.revision))
-			t.then = append(t.then, clientv3.OpDelete(marks.from, clientv3.WithRange(marks.to)))
-		}
-		if r, err := g.write(ctx, t); err != nil || !r.Succeeded {
-			return err == nil, err
-		}
+	deletes, ctx := p.newWrites(ctx)
+	for _, marks := range rangesOver(page.runs...) {
+		// A tombstone that came meanwhile has references still to be deleted, so it must be read first.
+		deletes.add(ctx, txn{when: []clientv3.Cmp{unwrittenSince(marks, seen.revision)}, then: []clientv3.Op{deleteRange(marks)}})
 	}
-	return page.more, nil
+	done, err := deletes.wait()
+	return err == nil && (page.more || !done), err
 }
 
 // marksPage is the blobs of a page of marks, in order.
 type marksPage struct {
 	forgotten, buried []stripe.Blob // the latter are those of the former that have a tombstone
 	spared            []stripe.Blob // writes that are still going
+	runs              [][]*keyValue // the marks of the forgotten, with a spared blob between each run and the next
 	more              bool
 }
 
 func sortMarks(marks []*keyValue, more bool, floors []*keyValue, now time.Time) (p marksPage) {
-	p.more = more
+	p.more, p.runs = more, make([][]*keyValue, 1)
 	for len(marks) > 0 {
-		b := blobOf(marks[0].Key)
+		b, own := blobOf(marks[0].Key), marks
 		var buried, going bool
 		for ; len(marks) > 0 && blobOf(marks[0].Key) == b; marks = marks[1:] {
 			switch key := string(marks[0].Key); key {
@@ -255,11 +247,13 @@ func sortMarks(marks []*keyValue, more bool, floors []*keyValue, now time.Time) 
 			p.more = false
 			return p
 		case going:
-			p.spared = append(p.spared, b)
-		case buried:
-			p.forgotten, p.buried = append(p.forgotten, b), append(p.buried, b)
+			p.spared, p.runs = append(p.spared, b), append(p.runs, nil)
 		default:
-			p.forgotten = append(p.forgotten, b)
+			run := &p.runs[len(p.runs)-1]
+			p.forgotten, *run = append(p.forgotten, b), append(*run, own[:len(own)-len(marks)]...)
+			if buried {
+				p.buried = append(p.buried, b)
+			}
 		}
 	}
 	return p
@@ -283,17 +277,6 @@ func (p marksPage) floor(floors []*keyValue) []clientv3.Op {
 	}
 	spared = slices.DeleteFunc(spared, func(b stripe.Blob) bool { return blobKey(floorSpace, b) > key })
 	return []clientv3.Op{putFloor(key, spared), clientv3.OpDelete(floorSpace, clientv3.WithRange(key))}
-}
-
-// marksAround gives the marks of all blobs up to last, but for the spared ones, which ascend.
-func marksAround(spared []stripe.Blob, last stripe.Blob) (spans []span) {
-	from, end := markSpace, beyond(blobKey(markSpace, last))
-	for _, b := range spared {
-		if own := blobKey(markSpace, b); own < end {
-			spans, from = append(spans, span{from: from, to: own}), beyond(own)
-		}
-	}
-	return append(spans, span{from: from, to: end})
 }
 
 func blobsOf(extents []stripe.Extent) (blobs []stripe.Blob) {

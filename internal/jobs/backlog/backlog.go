@@ -100,8 +100,9 @@ func (c Counter) unpruned(ctx context.Context) (int64, time.Time, error) {
 	return n, time.Time{}, err
 }
 
-// ForPruning gives the catalog, set to keep its log of released stripes until two sites have read it. Stripes whose entries went
-// unread would look like lost objects. Any other site can go by the word of those two. lag is how far behind the second is.
+// ForPruning gives the catalog, set to keep its log of released stripes until all sites but one have read it. Stripes whose entries went
+// unread would look like lost objects. The last site can go by the word of two others, and every stripe lies on three or more.
+// lag is how far behind the last but one is.
 func (c Counter) ForPruning(ctx context.Context) (_ *catalog.Catalog, lag time.Duration, _ error) {
 	var lags []time.Duration
 	for _, site := range c.Cluster().LiveSites() {
@@ -113,7 +114,8 @@ func (c Counter) ForPruning(ctx context.Context) (_ *catalog.Catalog, lag time.D
 		lags = append(lags, now.Sub(cmp.Or(due, now)))
 	}
 	slices.Sort(lags)
-	return c.Catalog.WithReclaimAfter(c.Cluster().Timing.ReclaimAfter + lags[1]), lags[1], nil
+	lag = lags[len(lags)-2]
+	return c.Catalog.WithReclaimAfter(c.Cluster().Timing.ReclaimAfter + lag), lag, nil
 }
 
 // undelivered leaves out the events that are merely on their way.
