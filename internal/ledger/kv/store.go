@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/zstd"
+	"github.com/minio/minlz"
 
 	"github.com/regrow-archive/regrow/internal/base/versioned"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
@@ -50,11 +51,13 @@ func (o Options) pebble() *pebble.Options {
 		CompactionConcurrencyRange:  func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/3) },
 	}
 	for i := range p.Levels {
-		p.Levels[i] = pebble.LevelOptions{BlockSize: 16 << 10, IndexBlockSize: 32 << 10, FilterPolicy: bloom.FilterPolicy(10)}
+		p.Levels[i] = pebble.LevelOptions{BlockSize: 8 << 10, IndexBlockSize: 32 << 10, FilterPolicy: bloom.FilterPolicy(10)}
 	}
-	// The last level has nine tenths of the rows. Its filters would not fit in memory, and its bytes are worth the time of zstd.
-	last := &p.Levels[len(p.Levels)-1]
-	last.FilterPolicy, last.Compression = pebble.NoFilterPolicy, func() *sstable.CompressionProfile { return sstable.ZstdCompression }
+	// The last level has nine tenths of the rows, so its filters would not fit in memory. Each lookup of a scattered key unpacks one of
+	// its blocks. zstd would save a fifth of the disk, and take several times as long: see journal/ledger-cpu.md.
+	last, packing := &p.Levels[len(p.Levels)-1], *sstable.MinLZCompression
+	packing.DataBlocks.Level = minlz.LevelBalanced
+	last.FilterPolicy, last.Compression = pebble.NoFilterPolicy, func() *sstable.CompressionProfile { return &packing }
 	return p
 }
 
