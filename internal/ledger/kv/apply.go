@@ -2,7 +2,6 @@ package kv
 
 import (
 	"errors"
-	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -22,11 +21,10 @@ type Result struct {
 // batch is the store while commands are applied: a view, and what has changed since.
 type batch struct {
 	state
+	writes
 	base          *view
 	prefetched    prefetched // for the entry that runs
 	readInTurn    int        // spans, from Pebble
-	written       tree
-	events        []event
 	leases        leases
 	leasesChanged bool
 	fault         error // of this ledger's disk, so no result can be trusted
@@ -40,10 +38,8 @@ func (b *batch) apply(c Command) (result Result) {
 		result.Txn = t.run(c.Txn)
 	}
 	if t.err != nil {
-		for _, e := range slices.Backward(b.events[first:]) {
-			b.written.ReplaceOrInsert(string(e.key), e.before)
-		}
-		b.events, b.leases = slices.Delete(b.events, first, len(b.events)), leases
+		b.undo(first)
+		b.leases = leases
 		return Result{Err: t.err, Revision: b.Revision}
 	}
 	for _, e := range b.events[first:] {
@@ -59,24 +55,28 @@ func (s *Store) commit(b *batch) error {
 	if b.fault != nil {
 		return b.fault
 	}
-	var unsettled pending
-	var noting sync.WaitGroup // which takes as long as saving, and the next batch waits for both
-	noting.Go(func() { unsettled = b.base.pending.next(s.settled.Load(), b.events) })
-	err := b.save(s.db)
+	next, latest := &view{state: b.state, leases: b.leases, residentSpans: b.base.residentSpans, superseded: make(chan struct{})}, b.latest()
+	var recent *step
+	var noting sync.WaitGroup // which takes nearly as long as saving, and the next batch waits for both
+	noting.Go(func() {
+		next.pending, next.resident = b.base.pending.next(s.settled.Load(), latest), b.base.residentAfter(latest)
+		recent = newStep(b.events)
+	})
+	err := b.save(s.db, latest)
 	noting.Wait()
 	if err == nil {
-		s.publish(b, unsettled)
+		s.publish(b.base, next, recent)
 	}
 	return err
 }
 
-func (b *batch) save(db *lsm.DB) (err error) {
+func (b *batch) save(db *lsm.DB, latest []*event) (err error) {
 	to := db.NewBatch()
 	defer to.Close()
 	var onDisk, stored []byte
-	for key, r := range b.written.within(everything) {
-		onDisk = append(append(onDisk[:0], keySpace...), key...)
-		if r == nil {
+	for _, e := range latest {
+		onDisk = append(append(onDisk[:0], keySpace...), e.key...)
+		if r := e.after; r == nil {
 			err = errors.Join(err, to.Delete(onDisk, nil))
 		} else {
 			stored = append(r.appendHead(stored[:0]), r.Value...)
@@ -97,26 +97,13 @@ func (b *batch) save(db *lsm.DB) (err error) {
 	return db.Commit(to, pebble.NoSync)
 }
 
-func (s *Store) publish(b *batch, unsettled pending) {
-	old := b.base
-	v := &view{
-		state: b.state, disk: s.db.NewSnapshot(), leases: b.leases, superseded: make(chan struct{}),
-		resident: tree{old.resident.Clone()}, residentSpans: old.residentSpans, pending: unsettled,
-	}
+func (s *Store) publish(old, v *view, recent *step) {
+	v.disk = s.db.NewSnapshot()
 	v.users.Add(1)
-	for _, keys := range v.residentSpans {
-		for key, r := range b.written.within(keys) {
-			if r == nil {
-				v.resident.Delete(key)
-			} else {
-				v.resident.ReplaceOrInsert(key, r)
-			}
-		}
-	}
 	s.mu.Lock()
 	s.current = v
-	if len(b.events) > 0 {
-		s.history.add(newStep(b.events))
+	if len(recent.events) > 0 {
+		s.history.add(recent)
 	}
 	s.mu.Unlock()
 	close(old.superseded)

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -98,19 +99,20 @@ func (s *Store) Apply(entries []consensus.Entry) ([]Outcome, error) {
 			_ = all[i].wait() // after an error, later entries may still be reading the view
 		}
 	}()
-	b := &batch{state: v.state, base: v, written: newTree(), leases: v.leases}
+	b := &batch{state: v.state, base: v, leases: v.leases}
 	outcomes := make([]Outcome, len(entries))
 	for i, e := range entries {
 		p := &all[i]
 		if err := p.wait(); err != nil {
 			return nil, err
 		}
+		b.events = slices.Grow(b.events, p.lookups*2/3) // about so many of those are written
 		results := make([]Result, len(p.commands))
 		b.Applied, b.prefetched, b.readInTurn = b.Applied.With(e), p.prefetched, 0
 		for j, c := range p.commands {
 			results[j] = b.apply(c)
 		}
-		outcomes[i] = Outcome{results, b.digest(), len(p.rows), b.readInTurn}
+		outcomes[i] = Outcome{results, b.digest(), p.lookups, b.readInTurn}
 	}
 	if err := s.commit(b); err != nil {
 		return nil, err

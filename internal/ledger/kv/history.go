@@ -1,9 +1,9 @@
 package kv
 
 import (
-	"bytes"
 	"slices"
 	"sort"
+	"strings"
 	"sync"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -21,10 +21,14 @@ const changesBytes = 1 << 20 // about the most that Changes gives at once
 
 // event is one change of one key.
 type event struct {
-	key           []byte
+	key           string
 	entry         uint64
 	revision      int64
 	before, after *row
+
+	// In its batch: see writes.
+	hides  int32 // one more than the place of the key's event before it, or zero
+	hidden bool
 }
 
 func (e event) memory() (bytes int64) {
@@ -33,10 +37,10 @@ func (e event) memory() (bytes int64) {
 			bytes += int64(rowOverhead + r.size())
 		}
 	}
-	return eventOverhead + bytes
+	return eventOverhead + int64(len(e.key)) + bytes
 }
 
-// step has the events of one Apply, and at least one.
+// step has the events of one Apply. The history has only steps with some.
 type step struct {
 	events []event
 	byKey  func() []event // sorted only if someone reads the past, which is rare
@@ -46,7 +50,7 @@ type step struct {
 func newStep(events []event) *step {
 	s := &step{events: events, memory: stepOverhead}
 	s.byKey = sync.OnceValue(func() []event {
-		return slices.SortedStableFunc(slices.Values(events), func(a, b event) int { return bytes.Compare(a.key, b.key) })
+		return slices.SortedStableFunc(slices.Values(events), func(a, b event) int { return strings.Compare(a.key, b.key) })
 	})
 	for _, e := range events {
 		s.memory += e.memory()
@@ -116,10 +120,10 @@ func (s *Store) asOf(revision int64, keys span, v *view) (tree, error) {
 	rows := newTree()
 	for _, step := range steps {
 		events := step.byKey()
-		i := sort.Search(len(events), func(i int) bool { return string(events[i].key) >= keys.from })
-		for ; i < len(events) && keys.contains(string(events[i].key)); i++ {
-			if e := events[i]; e.revision > revision && !rows.Has(string(e.key)) {
-				rows.ReplaceOrInsert(string(e.key), e.before)
+		i := sort.Search(len(events), func(i int) bool { return events[i].key >= keys.from })
+		for ; i < len(events) && keys.contains(events[i].key); i++ {
+			if e := events[i]; e.revision > revision && !rows.Has(e.key) {
+				rows.ReplaceOrInsert(e.key, e.before)
 			}
 		}
 	}
@@ -144,7 +148,7 @@ func (s *Store) Changes(from, end []byte, after, until int64) (events []*mvccpb.
 			if e.revision > until {
 				return events, until, nil
 			}
-			if e.revision <= after || !keys.contains(string(e.key)) {
+			if e.revision <= after || !keys.contains(e.key) {
 				continue
 			}
 			events, size = append(events, e.forWatch()), size+rowOverhead+e.before.size()+e.after.size()
@@ -158,7 +162,7 @@ func (s *Store) Changes(from, end []byte, after, until int64) (events []*mvccpb.
 
 func (e event) forWatch() *mvccpb.Event {
 	if e.after == nil {
-		return &mvccpb.Event{Type: mvccpb.Event_DELETE, Kv: &mvccpb.KeyValue{Key: e.key, ModRevision: e.revision}, PrevKv: e.before.keyValue()}
+		return &mvccpb.Event{Type: mvccpb.Event_DELETE, Kv: &mvccpb.KeyValue{Key: []byte(e.key), ModRevision: e.revision}, PrevKv: e.before.keyValue()}
 	}
 	return &mvccpb.Event{Kv: e.after.keyValue(), PrevKv: e.before.keyValue()}
 }

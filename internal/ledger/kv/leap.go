@@ -31,7 +31,7 @@ func (s *Store) Leap(to consensus.Prefix, time int64, commands ...Command) error
 		return err
 	}
 	defer s.release(v)
-	b := &batch{state: v.state, base: v, written: newTree(), leases: v.leases}
+	b := &batch{state: v.state, base: v, leases: v.leases}
 	b.Applied, b.Revision = to, revisionAfterLeap(b.Revision, time)
 	for _, c := range commands {
 		if err := b.apply(c).Err; err != nil {

@@ -83,7 +83,7 @@ func (s *Store) Begin(ctx context.Context, at consensus.Prefix, count func(key [
 	defer s.release(v)
 	loaded := &view{disk: s.db.NewSnapshot()}
 	defer loaded.disk.Close()
-	b := &batch{state: state{Revision: 1}, base: v, written: newTree()}
+	b := &batch{state: state{Revision: 1}, base: v}
 	var mu sync.Mutex
 	shared := make(map[string]ledgerapi.Total)
 	err = s.inPieces(ctx, runtime.GOMAXPROCS(0), func(ctx context.Context, piece span) error {

@@ -1,9 +1,10 @@
 package kv
 
 import (
+	"slices"
+	"sort"
 	"strings"
 
-	"github.com/RaduBerinde/btreemap"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
@@ -16,68 +17,87 @@ const (
 
 // pending says which keys the entries that are not yet settled have changed, and the last entry that changed each. It has
 // deleted keys too, since an answer shows those by leaving them out. It may name too many, and never too few.
-type pending struct {
-	settled uint64 // this entry and those before it are left out
-	unknown uint64 // this entry and those before it may have changed any key
-	keys    *btreemap.BTreeMap[string, uint64]
-	ranges  map[span]uint64 // only from Recall, so later views share it
-	bytes   int
-	kept    int // its bytes when it was last rid of the settled keys
-}
-
-func newPending(settled, unknown uint64) pending {
-	return pending{settled: settled, unknown: unknown, keys: btreemap.New[string, uint64](8, strings.Compare), ranges: map[span]uint64{}}
-}
-
-// add takes entries in any order.
-func (p *pending) add(s span, entry uint64) {
-	if entry <= max(p.settled, p.unknown) {
-		return
-	}
-	earlier := p.ranges[s]
-	if s.single() {
-		if _, earlier, _ = p.keys.ReplaceOrInsert(s.from, entry); earlier > entry {
-			p.keys.ReplaceOrInsert(s.from, earlier)
-		}
-	} else {
-		p.ranges[s] = max(earlier, entry)
-	}
-	if earlier == 0 {
-		p.bytes += pendingOverhead + len(s.from) + len(s.end)
-	}
-	if p.bytes > mostPendingBytes {
-		*p = newPending(p.settled, p.last(everything))
-	}
-}
-
-// next gives what is pending after some more events. It leaves p as it is, for the readers of an earlier view.
 //
-// Dropping the settled keys means copying all the others. So that waits until their bytes have doubled, or room is short.
-func (p pending) next(settled uint64, events []event) pending {
-	next := p
-	if settled == p.settled || p.bytes < min(2*p.kept, mostPendingBytes/2) {
-		next.keys = p.keys.Clone()
-	} else {
-		next = newPending(settled, p.unknown)
-		for key, entry := range p.keys.Ascend(btreemap.Min[string](), btreemap.Max[string]()) {
-			next.add(span{from: key}, entry)
-		}
-		for s, entry := range p.ranges {
-			next.add(s, entry)
-		}
-		next.kept = next.bytes
+// The keys are in sorted runs, which never change, so that views share them. Each is over twice as long as the next.
+type pending struct {
+	unknown uint64 // this entry and those before it may have changed any key
+	runs    []run
+	ranges  map[span]uint64 // only from Recall
+}
+
+type run struct {
+	changes []change // one for each key
+	last    uint64   // the latest entry among those
+	bytes   int
+}
+
+type change struct {
+	key   string
+	entry uint64
+}
+
+// add takes ascending keys, and leaves out the changes of one entry and of those before it.
+func (r *run) add(c change, settled uint64) {
+	if c.entry > settled {
+		r.changes, r.last, r.bytes = append(r.changes, c), max(r.last, c.entry), r.bytes+pendingOverhead+len(c.key)
 	}
+}
+
+func merge(older, newer run, settled uint64) run {
+	a, b := older.changes, newer.changes
+	both := run{changes: make([]change, 0, len(a)+len(b))}
+	for _, c := range b {
+		for ; len(a) > 0 && a[0].key <= c.key; a = a[1:] {
+			if a[0].key != c.key {
+				both.add(a[0], settled)
+			}
+		}
+		both.add(c, settled)
+	}
+	for _, c := range a {
+		both.add(c, settled)
+	}
+	return both
+}
+
+// next gives what is pending after some more events, whose keys ascend. It leaves p as it is, for the readers of an earlier view.
+func (p pending) next(settled uint64, events []*event) pending {
+	settled = max(settled, p.unknown)
+	fresh, bytes := run{changes: make([]change, 0, len(events))}, 0
 	for _, e := range events {
-		next.add(span{from: string(e.key)}, e.entry)
+		fresh.add(change{e.key, e.entry}, settled)
 	}
-	return next
+	runs := slices.DeleteFunc(slices.Clone(p.runs), func(r run) bool { return r.last <= settled })
+	for _, r := range runs {
+		bytes += r.bytes
+	}
+	for ; len(runs) > 0; runs = runs[:len(runs)-1] {
+		older := runs[len(runs)-1]
+		if len(older.changes) > 2*len(fresh.changes) && bytes+fresh.bytes <= mostPendingBytes {
+			break
+		}
+		fresh, bytes = merge(older, fresh, settled), bytes-older.bytes
+	}
+	if p.runs = append(runs, fresh); fresh.bytes > mostPendingBytes {
+		return pending{unknown: p.last(everything)}
+	}
+	for _, entry := range p.ranges {
+		if entry > settled {
+			return p
+		}
+	}
+	p.ranges = nil
+	return p
 }
 
 // last gives the last entry that may have changed a key in the span. It may be a settled one.
 func (p pending) last(s span) uint64 {
 	last := p.unknown
-	for _, entry := range p.keys.Ascend(btreemap.GE(s.from), s.upper()) {
-		last = max(last, entry)
+	for _, r := range slices.Backward(p.runs) {
+		i := sort.Search(len(r.changes), func(i int) bool { return r.changes[i].key >= s.from })
+		for ; last < r.last && i < len(r.changes) && s.contains(r.changes[i].key); i++ {
+			last = max(last, r.changes[i].entry)
+		}
 	}
 	for changed, entry := range p.ranges {
 		if changed.contains(s.from) || s.contains(changed.from) {
@@ -103,7 +123,7 @@ func (s *Store) Settle(entry uint64) { s.settled.Store(max(s.settled.Load(), ent
 func (s *Store) Recall(next func(after uint64) ([]consensus.Entry, error)) error {
 	v := s.latest()
 	at := s.settled.Load()
-	recalled := newPending(at, 0)
+	recalled, ranges, rangeBytes := pending{}, make(map[span]uint64), 0
 	for at < v.Applied.Index {
 		entries, err := next(at)
 		if err != nil || len(entries) == 0 {
@@ -114,16 +134,27 @@ func (s *Store) Recall(next func(after uint64) ([]consensus.Entry, error)) error
 			if err != nil {
 				return err
 			}
+			var keys []*event
 			for _, c := range commands {
 				if c.Lease != nil && (c.Lease.Action == Revoke || c.Lease.Action == Expire) { // whose keys are not known any more
 					recalled.unknown = e.Index
 				}
-				eachWrite(c.Txn, func(written span) { recalled.add(written, e.Index) })
+				eachWrite(c.Txn, func(written span) {
+					if written.single() {
+						keys = append(keys, &event{key: written.from, entry: e.Index})
+					} else {
+						ranges[written], rangeBytes = e.Index, rangeBytes+pendingOverhead+len(written.from)+len(written.end)
+					}
+				})
 			}
-			at = e.Index
+			if rangeBytes > mostPendingBytes {
+				recalled.unknown, ranges, rangeBytes = e.Index, make(map[span]uint64), 0
+			}
+			slices.SortFunc(keys, func(a, b *event) int { return strings.Compare(a.key, b.key) })
+			recalled, at = recalled.next(0, slices.CompactFunc(keys, func(a, b *event) bool { return a.key == b.key })), e.Index
 		}
 	}
-	v.pending = recalled
+	v.pending, v.pending.ranges = recalled, ranges
 	return nil
 }
 

@@ -3,6 +3,8 @@ package kv
 import (
 	"cmp"
 	"fmt"
+	"slices"
+	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/errgroup"
@@ -17,20 +19,42 @@ const (
 	mostPreparers      = 4 // entries. With more, the first would be ready no sooner than the last
 	mostPrefetchers    = 32
 	spansPerPrefetcher = 16
-	mostPrefetchedRows = 16 // in one span. Any more are read when its turn comes
+	// A range's rows are prefetched up to a full pack's references, and any more are read when its turn comes. Beyond each range's
+	// first few, the entries of one Apply share so many bytes.
+	firstPrefetchedRows, mostPrefetchedRows = 16, 1100
+	mostPrefetchedBytes                     = 32 << 20
 )
 
-// prefetched has a view's first rows in some spans.
+// prefetched has what a view has under some keys, and its first rows in some ranges.
 type prefetched struct {
-	places map[span]int // in rows
-	rows   [][]*row
+	keys    map[string]*fetch
+	ranges  map[span]*fetch
+	lookups int // those of them that are not resident
 }
 
-func (p prefetched) in(s span) (_ []*row, found bool) {
-	if i, found := p.places[s]; found {
-		return p.rows[i], true
+type fetch struct {
+	span
+	row  *row   // of a key
+	rows []*row // of a range
+	more bool   // the range may go on after those
+}
+
+// readers limits the prefetching of one Apply.
+type readers struct {
+	turns semaphore
+	bytes atomic.Int64
+}
+
+func (f *fetch) read(v *view, all *readers) (err error) {
+	if f.single() {
+		f.row, err = v.get(f.from)
+		return err
 	}
-	return nil, false
+	return v.scan(f.span, func(r *row) bool {
+		f.rows = append(f.rows, r)
+		f.more = len(f.rows) == mostPrefetchedRows || len(f.rows) >= firstPrefetchedRows && all.bytes.Add(int64(rowOverhead+r.size())) > mostPrefetchedBytes
+		return !f.more
+	})
 }
 
 // prepared is an entry that may run once wait has returned.
@@ -54,7 +78,7 @@ func (s *Store) prepare(v *view, entries []consensus.Entry) []prepared {
 		all[i].begun = make(chan struct{})
 	}
 	go func() {
-		preparers, prefetchers := make(semaphore, mostPreparers), make(semaphore, mostPrefetchers)
+		preparers, prefetchers := make(semaphore, mostPreparers), &readers{turns: make(semaphore, mostPrefetchers)}
 		position := v.Applied.Position
 		for i, e := range entries {
 			p, previous := &all[i], position
@@ -81,30 +105,40 @@ type semaphore chan struct{}
 func (s semaphore) acquire() { s <- struct{}{} }
 func (s semaphore) release() { <-s }
 
-// prefetch begins to read what the commands may look at.
-func (p *prepared) prefetch(v *view, prefetchers semaphore) {
-	var spans []span
-	p.places = make(map[span]int)
+// prefetch begins to read what the commands may look at. It finds the resident keys too, since a large tree misses the processor's caches.
+func (p *prepared) prefetch(v *view, prefetchers *readers) {
+	const usualKeys = 8 // of a command
+	p.keys, p.ranges = make(map[string]*fetch, usualKeys*len(p.commands)), make(map[span]*fetch)
+	var spans []*fetch
 	for _, c := range p.commands {
 		eachSpan(c.Txn, func(from, end []byte) {
-			s := spanOf(from, end)
-			if _, listed := p.places[s]; !listed && !v.isResident(s) {
-				p.places[s], spans = len(spans), append(spans, s)
+			if len(end) == 0 && p.keys[string(from)] != nil {
+				return
+			}
+			switch s := spanOf(from, end); {
+			case s.single() && v.isResident(s):
+				r, _ := v.resident.get(s.from)
+				p.keys[s.from] = &fetch{row: r}
+			case s.single():
+				spans = append(spans, &fetch{span: s})
+				p.keys[s.from] = spans[len(spans)-1]
+			case !v.isResident(s) && p.ranges[s] == nil:
+				spans = append(spans, &fetch{span: s})
+				p.ranges[s] = spans[len(spans)-1]
 			}
 		})
 	}
-	p.rows = make([][]*row, len(spans))
-	for first := 0; first < len(spans); first += spansPerPrefetcher {
-		prefetchers.acquire()
-		p.reads.Go(func() (err error) {
-			defer prefetchers.release()
-			for i := first; i < min(first+spansPerPrefetcher, len(spans)) && err == nil; i++ {
-				err = v.scan(spans[i], func(r *row) bool {
-					p.rows[i] = append(p.rows[i], r)
-					return len(p.rows[i]) < mostPrefetchedRows
-				})
+	p.lookups = len(spans)
+	for some := range slices.Chunk(spans, spansPerPrefetcher) {
+		prefetchers.turns.acquire()
+		p.reads.Go(func() error {
+			defer prefetchers.turns.release()
+			for _, f := range some {
+				if err := f.read(v, prefetchers); err != nil {
+					return err
+				}
 			}
-			return err
+			return nil
 		})
 	}
 }
@@ -133,14 +167,12 @@ func eachSpan(request *pb.TxnRequest, visit func(from, end []byte)) {
 	}
 }
 
-func (b *batch) getBase(key string) (r *row) {
-	rows, prefetched := b.prefetched.in(span{from: key})
-	if len(rows) > 0 {
-		return rows[0]
-	}
-	if !prefetched && b.fault == nil {
-		b.noteRead(span{from: key})
-		r, b.fault = b.base.get(key)
+func (b *batch) getBase(key []byte) (r *row) {
+	if f := b.prefetched.keys[string(key)]; f != nil {
+		return f.row
+	} else if s := spanOf(key, nil); b.fault == nil {
+		b.noteRead(s)
+		r, b.fault = b.base.get(s.from)
 	}
 	return r
 }
@@ -148,16 +180,18 @@ func (b *batch) getBase(key string) (r *row) {
 // scanBase goes on from the last row that was prefetched. The start of a queue that is being pruned lies behind all
 // that was deleted from it lately, and Pebble steps over each of those keys.
 func (b *batch) scanBase(s span, visit func(*row) bool) {
-	rows, prefetched := b.prefetched.in(s)
-	for _, r := range rows {
-		if !visit(r) {
+	if f := b.prefetched.keys[s.from]; f != nil && s.single() {
+		if f.row != nil {
+			visit(f.row)
+		}
+		return
+	} else if f := b.prefetched.ranges[s]; f != nil {
+		if slices.ContainsFunc(f.rows, func(r *row) bool { return !visit(r) }) || !f.more {
 			return
 		}
+		s.from = string(f.rows[len(f.rows)-1].Key) + "\x00"
 	}
-	if len(rows) == mostPrefetchedRows {
-		s.from, prefetched = string(rows[len(rows)-1].Key)+"\x00", false
-	}
-	if !prefetched && b.fault == nil {
+	if b.fault == nil {
 		b.noteRead(s)
 		b.fault = b.base.scan(s, visit)
 	}

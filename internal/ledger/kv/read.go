@@ -49,11 +49,14 @@ func (t *txn) charge(r *row) bool {
 
 // get is scan for one key, which is most of what a commit does.
 func (t *txn) get(key []byte) *row {
-	name := string(key)
-	t.consult(span{from: name})
-	r, written := t.written.get(name)
-	if !written {
-		r = t.getBase(name)
+	if t.past != nil {
+		t.consult(spanOf(key, nil))
+	}
+	var r *row
+	if i, written := t.last[string(key)]; written {
+		r = t.events[i].after
+	} else {
+		r = t.getBase(key)
 	}
 	if r == nil || !t.charge(r) {
 		return nil
@@ -61,8 +64,8 @@ func (t *txn) get(key []byte) *row {
 	return r
 }
 
-// scan visits a span's rows in order. Those in overlay take the place of the view's.
-func (t *txn) scan(s span, overlay tree, visit func(*row) bool) {
+// scan visits a span's rows in order.
+func (t *txn) scan(s span, overlay overlay, visit func(*row) bool) {
 	more, visited := t.err == nil, s
 	emit := func(r *row) bool {
 		if more && r != nil && !(t.charge(r) && visit(r)) {
@@ -93,7 +96,7 @@ func (t *txn) holds(c *pb.Compare) bool {
 		return compare(c, t.get(c.Key).keyValue())
 	}
 	all, empty := true, true
-	t.scan(spanOf(c.Key, c.RangeEnd), t.written, func(r *row) bool {
+	t.scan(spanOf(c.Key, c.RangeEnd), t.batch, func(r *row) bool {
 		all, empty = compare(c, r.keyValue()), false
 		return all
 	})
@@ -133,10 +136,10 @@ func compare(c *pb.Compare, kv *mvccpb.KeyValue) bool {
 }
 
 // overlayAt gives the rows that differed from the view's at a revision. Zero stands for now.
-func (t *txn) overlayAt(revision int64, s span) tree {
+func (t *txn) overlayAt(revision int64, s span) overlay {
 	switch {
 	case revision <= 0:
-		return t.written
+		return t.batch
 	case t.past == nil:
 		t.fail(ErrPastInWrite)
 	case revision > t.Revision:

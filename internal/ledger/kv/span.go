@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"iter"
 	"strings"
 
 	"github.com/RaduBerinde/btreemap"
@@ -85,13 +84,10 @@ func (t tree) each(s span, visit func(string, *row) bool) {
 	}
 }
 
-func (t tree) within(s span) iter.Seq2[string, *row] {
-	return func(visit func(string, *row) bool) { t.each(s, visit) }
-}
-
 func (t tree) collect(s span) (keys []string, rows []*row) {
-	for key, r := range t.within(s) {
+	t.each(s, func(key string, r *row) bool {
 		keys, rows = append(keys, key), append(rows, r)
-	}
+		return true
+	})
 	return keys, rows
 }

@@ -98,7 +98,7 @@ func Open(fs vfs.FS, dir string, log *slog.Logger, options Options) (*Store, err
 		v.drop()
 		return nil, errors.Join(fmt.Errorf("open %s: %w", dir, err), db.Close())
 	}
-	v.pending = newPending(0, v.Applied.Index)
+	v.pending = pending{unknown: v.Applied.Index}
 	past := history{oldest: v.Revision, room: cmp.Or(options.HistoryBytes, 64<<20)}
 	return &Store{db: db, fs: fs, dir: dir, log: log, unpacker: newUnpacker(), current: v, history: past}, nil
 }

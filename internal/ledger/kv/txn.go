@@ -110,10 +110,14 @@ func (t *txn) put(q *pb.PutRequest) *pb.PutResponse {
 
 func (t *txn) delete(q *pb.DeleteRangeRequest) *pb.DeleteRangeResponse {
 	var doomed []*row
-	t.scan(spanOf(q.Key, q.RangeEnd), t.written, func(r *row) bool {
-		doomed = append(doomed, r)
-		return true
-	})
+	if len(q.RangeEnd) > 0 {
+		t.scan(spanOf(q.Key, q.RangeEnd), t.batch, func(r *row) bool {
+			doomed = append(doomed, r)
+			return true
+		})
+	} else if r := t.get(q.Key); r != nil {
+		doomed = []*row{r}
+	}
 	answer := &pb.DeleteRangeResponse{Header: t.header, Deleted: int64(len(doomed))}
 	for _, r := range doomed {
 		t.write(r.Key, r, nil)
@@ -126,7 +130,7 @@ func (t *txn) delete(q *pb.DeleteRangeRequest) *pb.DeleteRangeResponse {
 
 func (t *txn) write(key []byte, before, after *row) {
 	if t.err == nil {
-		t.written.ReplaceOrInsert(string(key), after)
-		t.events, t.wrote = append(t.events, event{key, t.entry, t.Revision + 1, before, after}), true
+		t.add(event{key: string(key), entry: t.entry, revision: t.Revision + 1, before: before, after: after})
+		t.wrote = true
 	}
 }

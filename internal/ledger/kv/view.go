@@ -34,6 +34,21 @@ func (v *view) isResident(s span) bool {
 	return later > 0 && v.residentSpans[later-1].covers(s)
 }
 
+// residentAfter leaves the view's own rows as they are.
+func (v *view) residentAfter(events []*event) tree {
+	rows := tree{v.resident.Clone()}
+	for _, e := range events {
+		switch {
+		case !v.isResident(span{from: e.key}):
+		case e.after == nil:
+			rows.Delete(e.key)
+		default:
+			rows.ReplaceOrInsert(e.key, e.after)
+		}
+	}
+	return rows
+}
+
 func (v *view) get(key string) (*row, error) {
 	if v.isResident(span{from: key}) {
 		r, _ := v.resident.get(key)
