@@ -198,9 +198,10 @@ func (g *group) repeat(ctx context.Context, t txn) (_ *clientv3.TxnResponse, los
 	defer copies.Wait()
 	ctx, cancel := g.within(ctx, g.patience)
 	defer cancel()
-	late := 2*g.patience + access.ArchiveLimit // which is never: a ledger does not lose a read
+	// A ledger does not lose a read, so that is never late, and needs no goroutine.
+	late, send := 2*g.patience+access.ArchiveLimit, func(call func()) { call() }
 	if slices.ContainsFunc(slices.Concat(t.then, t.otherwise), func(op clientv3.Op) bool { return !op.IsGet() }) {
-		late = g.patience / mostCopies
+		late, send = g.patience/mostCopies, copies.Go
 	}
 	answers, awaited, backOff := make(chan answer, mostCopies), 0, retryAfter
 	for ctx.Err() == nil || awaited > 0 {
@@ -211,7 +212,7 @@ func (g *group) repeat(ctx context.Context, t txn) (_ *clientv3.TxnResponse, los
 				}
 			}
 			awaited++
-			copies.Go(func() {
+			send(func() {
 				r, err := cmp.Or(t.via, g.kv).Txn(readCursorIn(ctx).call(ctx)).If(t.when...).Then(t.then...).Else(t.otherwise...).Commit()
 				answers <- answer{r, err}
 			})

@@ -22,6 +22,10 @@ import (
 	"github.com/regrow-archive/regrow/internal/ledger/etcdapi"
 )
 
+// callWorkers are about as many as the calls that wait in a ledger at the target's load. Any more get goroutines of their own, and to
+// grow a new one's stack is a sixth of a lookup's work.
+const callWorkers = 512
+
 // serveCatalog serves the catalog port until ctx ends. Calls under way then fail, and their clients turn to another ledger.
 func (s *server) serveCatalog(ctx context.Context, l net.Listener) error {
 	door := s.door()
@@ -31,7 +35,7 @@ func (s *server) serveCatalog(ctx context.Context, l net.Listener) error {
 		}
 		return s.checkPosition(ctx, request, handle)
 	}
-	port := s.port(grpc.UnaryInterceptor(check), grpc.StreamInterceptor(door.CheckStream))
+	port := s.port(grpc.UnaryInterceptor(check), grpc.StreamInterceptor(door.CheckStream), grpc.NumStreamWorkers(callWorkers))
 	etcdapi.Register(port, showing{s.ledger})
 	pb.RegisterMaintenanceServer(port, probed{server: s})
 	port.RegisterService(&peerService, s)

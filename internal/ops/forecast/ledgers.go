@@ -7,10 +7,10 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 )
 
-// What an object takes on each ledger's SSD, as measured in journal/ledger-role.md and rounded up.
+// What an object takes on each ledger's SSD, as measured in journal/ledger-cpu.md and rounded up.
 const (
 	ledgerBytesWhole   = 170 // if it came in one PUT
-	ledgerBytesInParts = 280 // if it came in eight parts, as a large one is taken to have
+	ledgerBytesInParts = 360 // if it came in eight parts, as a large one is taken to have
 )
 
 const catalogFill = 0.8 // of the capacity, from which the status warns
