@@ -32,13 +32,28 @@ func (c Command) Encode() []byte {
 	return protowire.AppendBytes([]byte{txnCommand}, content)
 }
 
-func decode(joined []byte) (commands []Command, _ error) {
+// split cuts joined commands into slices of about so many bytes. What is malformed is left to decode.
+func split(joined []byte, bytes int) (slices [][]byte) {
+	for len(joined) > 0 {
+		end := 0
+		for end < min(bytes, len(joined)) {
+			_, size := protowire.ConsumeBytes(joined[end+1:])
+			if end += 1 + size; size < 0 {
+				end = len(joined)
+			}
+		}
+		slices, joined = append(slices, joined[:end]), joined[end:]
+	}
+	return slices
+}
+
+func decode(joined []byte, entry uint64) (commands []Command, _ error) {
 	for len(joined) > 0 {
 		content, size := protowire.ConsumeBytes(joined[1:])
 		if size < 0 {
 			return nil, errors.New("a command is cut short")
 		}
-		var c Command
+		c := Command{entry: entry}
 		var err error
 		switch kind := joined[0]; kind {
 		case txnCommand:

@@ -2,7 +2,6 @@ package kv
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -41,22 +40,15 @@ func newUnpacker() *zstd.Decoder {
 	return decoder
 }
 
-func (s *Store) unpack(e consensus.Entry) ([]Command, error) {
+// unpack gives an entry's commands, still joined.
+func (s *Store) unpack(e consensus.Entry) ([]byte, error) {
 	data := e.Data
 	if len(data) == 0 {
 		return nil, nil
 	} else if data[0] != entryFormat {
 		return nil, fmt.Errorf("it has format %d, and this version of regrow reads only %d; use the one that wrote it", data[0], entryFormat)
 	}
-	joined, err := s.unpacker.DecodeAll(data[1:], nil)
-	if err != nil {
-		return nil, err
-	}
-	commands, err := decode(joined)
-	for i := range commands {
-		commands[i].entry = e.Index
-	}
-	return commands, err
+	return s.unpacker.DecodeAll(data[1:], nil)
 }
 
 // firstFew gives as many entries as may be unpacked together.
@@ -93,26 +85,27 @@ func (s *Store) Apply(entries []consensus.Entry) ([]Outcome, error) {
 		return nil, err
 	}
 	defer s.release(v)
-	all := s.prepare(v, entries)
+	ahead := s.prepare(v, entries)
 	defer func() {
-		for i := range all {
-			_ = all[i].wait() // after an error, later entries may still be reading the view
+		for p := range ahead {
+			_ = p.wait() // after an error, later parts may still be reading the view
 		}
 	}()
 	b := &batch{state: v.state, base: v, leases: v.leases}
 	outcomes := make([]Outcome, len(entries))
-	for i, e := range entries {
-		p := &all[i]
+	for p := range ahead {
 		if err := p.wait(); err != nil {
-			return nil, err
+			return nil, fmt.Errorf("%v: %w", entries[p.entry].Position, err)
 		}
-		b.events = slices.Grow(b.events, p.lookups*2/3) // about so many of those are written
-		results := make([]Result, len(p.commands))
-		b.Applied, b.prefetched, b.readInTurn = b.Applied.With(e), p.prefetched, 0
-		for j, c := range p.commands {
-			results[j] = b.apply(c)
+		o := &outcomes[p.entry]
+		b.prefetched, b.readInTurn = p.prefetched, 0
+		for _, c := range p.commands {
+			o.Results = append(o.Results, b.apply(c))
 		}
-		outcomes[i] = Outcome{results, b.digest(), p.lookups, b.readInTurn}
+		o.Digest, o.ReadAhead, o.ReadInTurn = b.digest(), o.ReadAhead+p.lookups, o.ReadInTurn+b.readInTurn
+	}
+	for _, e := range entries {
+		b.Applied = b.Applied.With(e)
 	}
 	if err := s.commit(b); err != nil {
 		return nil, err

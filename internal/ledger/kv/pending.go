@@ -130,7 +130,11 @@ func (s *Store) Recall(next func(after uint64) ([]consensus.Entry, error)) error
 			return err
 		}
 		for _, e := range entries[:min(uint64(len(entries)), v.Applied.Index-at)] {
-			commands, err := s.unpack(e)
+			joined, err := s.unpack(e)
+			if err != nil {
+				return err
+			}
+			commands, err := decode(joined, e.Index)
 			if err != nil {
 				return err
 			}

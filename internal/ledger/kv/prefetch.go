@@ -12,11 +12,13 @@ import (
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 )
 
-// Commands run one after another, but to unpack one and to read its rows from an SSD takes ten times as long as to run it. So
-// that is done side by side, for the later entries while the earlier run. It reads the view that the batch began with,
-// which the batch's own writes hide. See journal/apply-loop.md.
+// Commands run one after another, but to decode one and to read its rows from an SSD takes ten times as long as to run it. So
+// that is done side by side, for the later commands while the earlier run. It reads the view that the batch began with,
+// which the batch's own writes hide. See journal/apply-loop.md and journal/ledger-cpu.md.
 const (
-	mostPreparers      = 4 // entries. With more, the first would be ready no sooner than the last
+	partBytes          = 2 << 10 // of an entry's commands, which are prepared together. Nothing runs until the first part is ready
+	mostPreparers      = 4       // parts. With more, the first would be ready no sooner than the last
+	mostPartsAhead     = 256
 	mostPrefetchers    = 32
 	spansPerPrefetcher = 16
 	// A range's rows are prefetched up to a full pack's references, and any more are read when its turn comes. Beyond each range's
@@ -57,12 +59,13 @@ func (f *fetch) read(v *view, all *readers) (err error) {
 	})
 }
 
-// prepared is an entry that may run once wait has returned.
+// prepared is a part of an entry, which may run once wait has returned.
 type prepared struct {
 	prefetched
+	entry    int // its place among those of the Apply
 	commands []Command
 	err      error
-	begun    chan struct{} // closed once it is unpacked, and all its reads are under way
+	begun    chan struct{} // closed once it is decoded, and all its reads are under way
 	reads    errgroup.Group
 }
 
@@ -71,33 +74,43 @@ func (p *prepared) wait() error {
 	return cmp.Or(p.err, p.reads.Wait())
 }
 
-// prepare begins on the entries that follow a view, in their order. The view is in use until all have been waited for.
-func (s *Store) prepare(v *view, entries []consensus.Entry) []prepared {
-	all := make([]prepared, len(entries))
-	for i := range all {
-		all[i].begun = make(chan struct{})
-	}
+// prepare gives the parts of the entries that follow a view, in their order, and at least one of each. The view is in use until all
+// have been waited for.
+func (s *Store) prepare(v *view, entries []consensus.Entry) <-chan *prepared {
+	ahead := make(chan *prepared, mostPartsAhead)
 	go func() {
+		defer close(ahead)
 		preparers, prefetchers := make(semaphore, mostPreparers), &readers{turns: make(semaphore, mostPrefetchers)}
-		position := v.Applied.Position
+		previous := v.Applied.Position
 		for i, e := range entries {
-			p, previous := &all[i], position
-			position = e.Position
-			preparers.acquire()
-			go func() {
-				defer preparers.release()
-				defer close(p.begun)
-				if !e.Follows(previous) {
-					p.err = fmt.Errorf("%v is damaged, or does not follow %v", e.Position, previous)
-				} else if p.commands, p.err = s.unpack(e); p.err != nil {
-					p.err = fmt.Errorf("%v: %w", e.Position, p.err)
-				} else {
-					p.prefetch(v, prefetchers)
-				}
-			}()
+			var joined []byte
+			var err error
+			if e.Follows(previous) {
+				joined, err = s.unpack(e)
+			} else {
+				err = fmt.Errorf("it is damaged, or does not follow %v", previous)
+			}
+			if previous = e.Position; err != nil || len(joined) == 0 {
+				p := &prepared{entry: i, err: err, begun: make(chan struct{})}
+				close(p.begun)
+				ahead <- p
+				continue
+			}
+			for _, part := range split(joined, partBytes) {
+				p := &prepared{entry: i, begun: make(chan struct{})}
+				preparers.acquire()
+				go func() {
+					defer preparers.release()
+					defer close(p.begun)
+					if p.commands, p.err = decode(part, e.Index); p.err == nil {
+						p.prefetch(v, prefetchers)
+					}
+				}()
+				ahead <- p
+			}
 		}
 	}()
-	return all
+	return ahead
 }
 
 type semaphore chan struct{}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -12,9 +14,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
+	"github.com/regrow-archive/regrow/internal/ledger/ledgertest"
 )
 
 // Only a range's first rows are prefetched, and from the store as it was before the entries that are applied with it.
@@ -88,5 +92,45 @@ func TestTheReadsOfManySmallEntriesWaitForTheDiskTogether(t *testing.T) {
 	s.apply(log...)
 	if !errors.Is(gate.Err(), context.Canceled) {
 		t.Errorf("of %d reads, fewer than %d were under way at once", waiting.Load(), together)
+	}
+}
+
+// A pack has a thousand references, and every other change would wait while those of a burial or of pruning were read.
+func TestALongRangeIsReadAheadAndIsWholeWhereverThatEnds(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ rows, valueBytes, inTurn int }{{1024, 0, 0}, {1099, 0, 0}, {1100, 0, 1}, {1101, 0, 1}, {40, 1 << 20, 0}, {60, 1 << 20, 1}} {
+		s := empty(t)
+		var puts []kv.Command
+		for i := range c.rows {
+			puts = append(puts, kv.Command{Txn: txn(put(fmt.Sprintf("k%04d", i), strings.Repeat("v", c.valueBytes)))})
+		}
+		for some := range slices.Chunk(puts, 8) {
+			s.apply(s.log.Append(some...))
+		}
+		o := s.apply(s.log.Append(kv.Command{Txn: txn(&pb.DeleteRangeRequest{Key: []byte("k"), RangeEnd: []byte("l")})}))[0]
+		if deleted := o.Results[0].Txn.Responses[0].GetResponseDeleteRange().Deleted; deleted != int64(c.rows) || o.ReadInTurn != c.inTurn {
+			t.Errorf("of %+v, %d rows are deleted after %d reads in turn", c, deleted, o.ReadInTurn)
+		}
+		s.close()
+	}
+}
+
+// Its parts are prepared side by side, each from the store as it was before all of them.
+func TestALongEntryDoesWhatItsCommandsWouldOneByOne(t *testing.T) {
+	t.Parallel()
+	r, alone := ledgertest.Requests{Rand: rand.New(rand.NewPCG(2, 0))}, empty(t)
+	var commands []kv.Command
+	var want kv.Outcome
+	for range 2000 {
+		r.Revision = alone.Revision()
+		commands = append(commands, r.Command())
+		want.Results = append(want.Results, alone.command(commands[len(commands)-1]))
+	}
+	want.Digest = alone.Digest()
+	for _, resident := range [][]string{nil, {"a", "\xff"}} {
+		s := open(t, vfs.NewMem(), kv.Options{Resident: resident})
+		if !sameOutcome(s.apply(s.log.Append(commands...))[0], want) || !proto.Equal(s.get(everything()), alone.get(everything())) {
+			t.Errorf("with %q resident, it has other results or leaves other rows", resident)
+		}
 	}
 }
