@@ -50,9 +50,10 @@ type sparedVolume struct {
 	entries   []stripe.Entry
 	mishaps   map[topology.NodeID][sparedStripes]mishap
 
-	mu      sync.Mutex
-	crossed int // fragments' worth, beside the odd byte that fetches a fingerprint
-	calls   map[topology.NodeID]int
+	mu          sync.Mutex
+	firstSpares code.SpareSet // that the healer names
+	crossed     int           // fragments' worth, beside the odd byte that fetches a fingerprint
+	calls       map[topology.NodeID]int
 
 	tamperings int
 }
@@ -143,6 +144,7 @@ func (v *sparedVolume) rebuild(t *testing.T, unusable code.Set, step int) (*rebu
 	n := &node{near: gather.NewSite(v.help)}
 	n.Config = Config{Cluster: func() *topology.Cluster { return cluster }, Self: cluster.Sites[0].Nodes[0], Log: slog.New(slog.DiscardHandler)}
 	q := &protocol.RebuildRequest{Volume: v.Volume, Stripes: v.entries, Unusable: unusable, SpareNodes: volume.SpareNodes{firstSpareNode, secondSpareNode}}
+	q.FirstSpares = v.firstSpares
 	for p := range unusable.Intersect(v.Positions(0)).All() {
 		q.Wanted = append(q.Wanted, protocol.Holder{Position: p})
 	}
@@ -231,6 +233,17 @@ func TestABatchTakesFromSparesWhatTheyCanGive(t *testing.T) {
 					}
 				})
 			})
+		}
+	}
+}
+
+func TestTheSpareThatTheHealerNamesIsReadAndTheOtherOnlyToSaveTheLinks(t *testing.T) {
+	for fate, others := range map[mishap]int{sound: 0, missed: 1, refusing: 1} {
+		v := newSparedVolume(t)
+		v.firstSpares, v.mishaps = 0b10, map[topology.NodeID][sparedStripes]mishap{secondSpareNode: {fate}}
+		_, result := v.rebuild(t, code.SetOf(1, 4, 10), 0)
+		if errors.Join(result.Errs...) != nil || v.crossed > 0 || v.calls[secondSpareNode] != 1 || v.calls[firstSpareNode] != others {
+			t.Errorf("with mishap %v, %d fragments crossed, the calls are %v, and the errors %v", fate, v.crossed, v.calls, result.Errs)
 		}
 	}
 }

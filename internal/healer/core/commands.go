@@ -122,6 +122,7 @@ type Rebuild struct {
 	Urgent   bool     // a helper that fails may be replaced even by bytes from other sites
 
 	SpareNodes volume.SpareNodes // whose spare parities the worker may use
+	SparesRead code.SpareSet     // those that it is to use while they suffice
 
 	Via     *code.Via     // the relay to ask first, if any
 	InSteps bool          // see takesSteps

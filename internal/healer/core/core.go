@@ -52,6 +52,7 @@ type Core struct {
 	relayed   [256]int64    // the part of that which the sender relays, and so takes in on each of its own links
 	ahead     float64       // the bytes by which the batches sent so far are ahead of the operator's limit
 	seeks     bool          // the site's disks do, as of the last Tick
+	effort    float64       // the mean node's, likewise
 	burst     bool          // more than one node's slots are being rebuilt, likewise
 	siteFlaps bool          // most nodes do, so the fault is none of their own; likewise
 	access    time.Duration // see health.SiteAccess; likewise
@@ -127,6 +128,7 @@ func (e MapChanged) applyTo(c *Core) {
 func (Tick) applyTo(c *Core) {
 	c.stale = false
 	c.judge()
+	c.effort = c.meanEffort()
 	c.judgeGateways()
 	c.noteReturns()
 	// Until each peer has been polled, it would look absent, and the last leader's targets would be given up.

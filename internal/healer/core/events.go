@@ -54,6 +54,7 @@ type NodePolled struct {
 	LateNodes  []topology.NodeID    // the helpers that it finds late
 	Kept       []stripe.ID          // what it has made as one, and could not deliver
 	Owed       int64                // the bytes that it has been asked to read for repair, and has not yet sent
+	Swept      int64                // those that it has sent or written, since it started
 	KeptBytes  int64
 }
 

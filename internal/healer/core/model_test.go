@@ -60,6 +60,7 @@ type modelNode struct {
 	junk          bool // in its spares
 	full          bool // its disk has no room at all
 	owed          int64
+	sweeps        int64 // bytes, in each second
 	slots         map[volume.Slot]map[byte]bool
 	damage        map[volume.ID]uint64
 	batches       map[volume.ID]int // that it says it has, if not those that were sent to it
@@ -185,7 +186,7 @@ func (m *model) poll() {
 		maps.DeleteFunc(n.damage, func(v volume.ID, count uint64) bool { return mended[v] == count })
 		e := core.NodePolled{Node: p.ID, Observation: n.Observation, Boot: n.boot, Room: 1 << 39, Damage: maps.Clone(n.damage)}
 		e.ReadOnly, e.Seeks, e.Rebuilding = n.broken, n.seeks, m.batchesOf(p.ID)
-		e.Owed = n.owed
+		e.Owed, e.Swept = n.owed, int64(float64(n.sweeps)*m.now.Seconds())
 		if n.full {
 			e.Room = 0
 		}

@@ -30,8 +30,8 @@ type node struct {
 	spares  []Usage
 	blames  []topology.NodeID // for being late
 
-	owed, askedSince int64     // see backlog
-	missedAt         time.Time // when its last absence began
+	workload
+	missedAt time.Time // when its last absence began
 
 	kept      []stripe.ID
 	keptBytes int64
@@ -132,7 +132,7 @@ func (e NodePolled) applyTo(c *Core) {
 		n.beside -= s.Bytes
 	}
 	c.noteBatches(n, e.Rebuilding)
-	n.owed, n.askedSince = min(max(e.Owed, 0), c.diskQueue()*2), 0
+	c.noteWorkload(n, e)
 	c.noteKept(n, e.Kept, e.KeptBytes)
 	c.noteSlots(n, e.Slots)
 	c.noteSpares(n, e.Spares)

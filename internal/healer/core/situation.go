@@ -87,7 +87,7 @@ func (c *Core) situation(elsewhere troubles) *schedule.Site {
 			ID: n.ID, Rack: n.Rack, Machine: n.Machine(), State: n.State(), Leaving: c.leaving(n), Flapping: c.leaving(n) && !c.retiring(n),
 			Room: n.room, Capacity: n.Capacity, Rate: rate * max(1-n.clients, leastShare),
 			LatelyWell: n.Ailed(c.now) < time.Duration(c.tuning.DrainAfter)*c.deadAfter(),
-			LongAbsent: c.longAbsent(n),
+			LongAbsent: c.longAbsent(n), KeepsPace: c.keepsPace(n),
 		})
 	}
 	volumes := c.volumes()

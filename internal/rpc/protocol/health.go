@@ -72,7 +72,7 @@ type NodeState struct {
 	Damage      Damage
 	DiskTime    DiskTime
 	Scrub       report.Scrub
-	Swept       int64         // bytes of whole fragments that repair has read from or written, since the node started
+	Swept       int64         // bytes of whole fragments that repair has read from and sent, or written, since the node started
 	DiskLatency time.Duration // what a client's call takes the disk just now, leaving out its wait behind others
 	StreamRate  float64       // the bytes a second at which the disk has lately read long runs, or zero
 	Processors  float32       // the share of the last second for which they were busy

@@ -387,6 +387,8 @@ type RebuildRequest struct {
 	Stray topology.NodeID `cbor:",omitzero"`
 	// SpareNodes hold the site's spare parities of the volume.
 	SpareNodes volume.SpareNodes `cbor:",omitzero"`
+	// FirstSpares are the only ones to be read, as long as no link is needed.
+	FirstSpares code.SpareSet `cbor:",omitzero"`
 }
 
 // Rebuilt lists the stripes that could not be rebuilt. All others are durable on their holders.

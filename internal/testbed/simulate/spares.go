@@ -42,7 +42,13 @@ func (b *batch) holder(p code.Position) (*node, volume.Slot) {
 // cheapest is the plan that does without some helpers and spares.
 func (b *batch) cheapest(unusable code.Set) *schedule.Plan {
 	spares := b.SpareNodes.Set() &^ b.sparesAmong(unusable)
-	return b.planner.With(spares).Plan(b.wanted, unusable.Minus(b.positionsOf(b.sparesAmong(unusable))))
+	unusable = unusable.Minus(b.positionsOf(b.sparesAmong(unusable)))
+	if first := spares & b.SparesRead; first != 0 && first != spares {
+		if plan := b.planner.With(first).Plan(b.wanted, unusable); plan != nil && plan.CrossSite == 0 {
+			return plan
+		}
+	}
+	return b.planner.With(spares).Plan(b.wanted, unusable)
 }
 
 // makeSpares replaces a site's spares. Each goes to a node outside its volume, in the rack that has least of that.
