@@ -236,7 +236,7 @@ func (p *Process) node(ctx context.Context) error {
 	}
 	return node.Run(ctx, l, node.Config{
 		Cluster: p.Cluster, Self: p.Self, Identity: p.Identity, Dir: p.Dir, FS: p.FS, Log: p.Log, SetHealth: p.Metrics.SetHealth,
-		Inventory: p.Inventory, ProcessorUse: p.ProcessorUse,
+		Inventory: p.Inventory, ProcessorUse: p.ProcessorUse, Runs: p.Runs,
 	})
 }
 

@@ -20,7 +20,10 @@ func (q *Queue) watchStops() time.Duration {
 // pulse needs the mutex.
 func (q *Queue) pulse() {
 	q.pulsing = true
-	q.stops.Ran(time.Now())
+	if now := time.Now(); q.Runs == nil || q.Runs() {
+		q.stops.Ran(now)
+		q.starvation.note(now, q.stops.Total(now))
+	}
 	time.AfterFunc(health.Pulse, func() {
 		q.mu.Lock()
 		defer q.mu.Unlock()

@@ -60,6 +60,15 @@ func uncache(file vfs.File, offset, length int64) {
 	}
 }
 
+// prefetch hands the disk all of a range at once. A plain read asks for one part after another, and so stops with its process.
+// The kernel takes only so much of each piece of advice as the device does in one request.
+func prefetch(file vfs.File, offset, length int64) {
+	const step = 512 << 10
+	for at := int64(0); at < length && file.Fd() != vfs.InvalidFd; at += step {
+		_ = unix.Fadvise(int(file.Fd()), offset+at, min(step, length-at), unix.FADV_WILLNEED) // it is only advice
+	}
+}
+
 // writeOut returns when the disk has taken the file up to end, which does not yet make that durable. If it only began that, the
 // queue would think the disk free, and clients would wait behind two slices. Pebble's SyncTo is a whole fdatasync except on ext4.
 func writeOut(file vfs.File, end int64) error {

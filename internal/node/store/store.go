@@ -188,11 +188,12 @@ func Open(dir string, o Options) (*Store, error) {
 	if o.Cluster == "" || o.Node == "" || o.Capacity <= 0 {
 		return nil, errors.New("a store needs a cluster, a node and a capacity")
 	}
+	o.Queue = cmp.Or(o.Queue, queue.New(0))
 	s := &Store{
-		folder:   folder{fs: cmp.Or(o.FS, vfs.Default), dir: dir, sliceBytes: o.SliceBytes},
+		folder:   folder{fs: cmp.Or(o.FS, vfs.Default), dir: dir, sliceBytes: o.SliceBytes, stretch: o.Queue.Stretch},
 		capacity: o.Capacity, patience: o.Patience, indexMemory: o.IndexMemory,
 		logger: cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
-		queue:  cmp.Or(o.Queue, queue.New(0)),
+		queue:  o.Queue,
 		upkeep: make(lock, 1), sparing: make(lock, 1), installing: make(lock, 1), turn: make(lock, 1), reserving: make(lock, 1),
 		rounds: rounds{underWay: map[volume.Slot]company{}, open: map[volume.Slot]*round{}},
 		damage: make(Damage), lost: make(map[volume.ID]key),
