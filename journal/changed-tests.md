@@ -949,3 +949,8 @@ A third read those of the leaders. Only the holder's are weaker, by design: they
 ## With one budget
 
 `TestAPackOutwaitsOrdinaryFaults` has moved with its code from gateway/object to cluster/placement. It passes the time in, where it slept, and demands the same.
+
+## With starved nodes
+
+- `TestAFingerprintIsRememberedOnlyWhileItsFragmentStays` sees from the bytes that a node owes whether its disk was asked. It used the bytes swept, which now count only once they are sent.
+- The row "the gateway is overloaded" of `TestWhenAReadIsNotOffloaded` sets `Crowded`, where it set `Patient`. A read is also patient when the budget for going round is spent, and such a read is now offloaded.

@@ -52,14 +52,32 @@ func TestAFingerprintIsRememberedOnlyWhileItsFragmentStays(t *testing.T) {
 			if err := c.change(n); err != nil {
 				t.Fatal(err)
 			}
-			swept := n.swept.Load()
+			owed := n.owed.Load() // for what the disk has read, until the answer is released
 			answer := ask(v.Code().Sample(0), 1, true)
 			if lacks := len(answer.Lacks) > 0; lacks != (c.want == nil) || !lacks && !bytes.Equal(answer.Manifests[0], stripe.Fingerprint(c.want)) {
 				t.Errorf("the answer has the fingerprints %x, and lacks %v", answer.Manifests, answer.Lacks)
 			}
-			if reads := n.swept.Load() > swept; reads != c.reads {
+			if reads := n.owed.Load() > owed; reads != c.reads {
 				t.Errorf("the disk was asked: %v", reads)
 			}
 		})
+	}
+}
+
+// Or a node whose port is narrow would seem to keep pace with the others.
+func TestARunCountsAsSweptOnlyOnceItIsSent(t *testing.T) {
+	shape := code.Shape{Profile: "local", Sites: 3, PerSite: 4}
+	v := &volume.Volume{ID: 1, Epoch: 1, Shape: shape, Sites: []topology.SiteID{0, 1, 2}, Nodes: make([]topology.NodeID, 18)}
+	n, _, _ := alone(t, v)
+	helper, _ := v.Code().Copy(0).Helpers[0].MarshalBinary()
+	pieces, err := n.help(t.Context(), &protocol.HelpRequest{Helper: helper, Batch: protocol.Batch{
+		Class: pace.Repair, Volume: v.ID, Parts: v.Code().Parts(), Cuts: []protocol.Cut{{Stripe: stripe.ID{1}, PartSize: 2, Length: 2}},
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	before := n.swept.Load()
+	if pieces.Release(); before != 0 || n.swept.Load() == 0 {
+		t.Errorf("%d bytes were swept before the answer was sent, and %d after", before, n.swept.Load())
 	}
 }

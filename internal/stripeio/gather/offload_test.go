@@ -100,7 +100,7 @@ func TestWhenAReadIsNotOffloaded(t *testing.T) {
 		"the allowance was earned in another":  {lapsed, nil},
 		"the total only came back":             {rolledBack, nil},
 		"another site is strained too":         {bothStrained, nil},
-		"the gateway is overloaded":            {earned(plenty), func(_ *gather.Gatherer, t *gather.Task) { t.Patient = true }},
+		"the gateway is overloaded":            {earned(plenty), func(_ *gather.Gatherer, t *gather.Task) { t.Crowded = true }},
 		"it is not a client's":                 {earned(plenty), func(_ *gather.Gatherer, t *gather.Task) { t.Batch.Class = pace.Recode }},
 		"it names no holders":                  {earned(plenty), func(_ *gather.Gatherer, t *gather.Task) { t.Holders = code.Set{} }},
 		"another site is out":                  {earned(plenty), func(_ *gather.Gatherer, t *gather.Task) { t.Down = t.Down.Union(v.Positions(3)) }},
@@ -110,6 +110,14 @@ func TestWhenAReadIsNotOffloaded(t *testing.T) {
 		if got := readLost(t, v, 0, 64, c.allowance, c.adjust); got.crossed > 0 || got.counted != (report.Totals{}) {
 			t.Errorf("%s, yet: %+v", why, got)
 		}
+	}
+}
+
+func TestAReadIsOffloadedThoughTheBudgetForGoingRoundIsSpent(t *testing.T) {
+	v := defaultVolume()
+	got := readLost(t, v, 1, 8, earned(plenty), func(_ *gather.Gatherer, t *gather.Task) { t.Patient = true })
+	if got.in(v, 0) > 0 || got.counted.OffloadedReads != 1 {
+		t.Errorf("it took %+v", got)
 	}
 }
 
