@@ -120,6 +120,7 @@ func (h *leader) pollNode(ctx context.Context, w *polled) {
 		e.Seeks, e.Access, e.Took = state.Seeks, state.DiskLatency, e.Took+state.DiskLatency // a client waits for both
 		e.LatestAccess, e.LateNodes = state.LatestAccess, state.LateNodes
 		e.Rate, e.Clients, e.Owed = state.StreamRate, float64(w.disk.Clients), state.Owed
+		e.Swept = state.Swept
 		e.Slots, e.Spares = usages(state.Slots), usages(state.Spares)
 	}
 	h.step(e)

@@ -14,9 +14,10 @@ import (
 
 // Core is one healer's knowledge, for one term as its site's leader. It is not safe for concurrent use.
 type Core struct {
-	site   topology.SiteID
-	tuning Tuning
-	plans  schedule.Plans
+	usualRate float64
+	site      topology.SiteID
+	tuning    Tuning
+	plans     schedule.Plans
 
 	// What it has been told.
 	world      MapChanged

@@ -55,6 +55,7 @@ type NodePolled struct {
 	Kept       []stripe.ID          // what it has made as one, and could not deliver
 	Owed       int64                // the bytes that it has been asked to read for repair, and has not yet sent
 	KeptBytes  int64
+	Swept      int64
 }
 
 // Usage is what a node has in one slot.

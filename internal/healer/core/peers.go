@@ -3,6 +3,7 @@ package core
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -30,7 +31,10 @@ type node struct {
 	spares  []Usage
 	blames  []topology.NodeID // for being late
 
-	owed, askedSince int64     // see backlog
+	owed, askedSince int64 // see backlog
+	swept            int64
+	polledAt         time.Time
+	busy, moved      float64
 	missedAt         time.Time // when its last absence began
 
 	kept      []stripe.ID
@@ -132,6 +136,19 @@ func (e NodePolled) applyTo(c *Core) {
 		n.beside -= s.Bytes
 	}
 	c.noteBatches(n, e.Rebuilding)
+	if dt := c.now.Sub(n.polledAt).Seconds(); dt < 5 {
+		keep := math.Exp(-dt / paceTau)
+		n.busy, n.moved = n.busy*keep, n.moved*keep
+		if n.owed > 0 && e.Owed > 0 {
+			n.busy, n.moved = n.busy+dt, n.moved+float64(e.Swept-n.swept)
+		}
+	}
+	n.swept, n.polledAt = e.Swept, c.now
+	var busy, moved float64
+	for _, n := range c.nodes {
+		busy, moved = busy+n.busy, moved+n.moved
+	}
+	c.usualRate = moved / (busy + 1e-9)
 	n.owed, n.askedSince = min(max(e.Owed, 0), c.diskQueue()*2), 0
 	c.noteKept(n, e.Kept, e.KeptBytes)
 	c.noteSlots(n, e.Slots)

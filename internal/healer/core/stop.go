@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/regrow-archive/regrow/internal/base/sx"
 )
 
 // Reason is why a job stops before its swap.
@@ -119,6 +121,7 @@ func (c *Core) stop(j *job, why Reason, detail string) {
 		if detail != "" {
 			args, j.trouble = append(args, "detail", detail), reason.text+": "+detail
 		}
+		sx.Log("stop", c.site, c.now, j.id, j.order.Bytes, why, detail)
 		c.send(Log{reason.backsOff, "a repair stops", args})
 		if reason.backsOff {
 			c.backOff(&j.backoff)
