@@ -241,56 +241,58 @@ func TestWritesGoOnWhenTheLedgerThatStoresThemDies(t *testing.T) {
 // Every other history begins in generation zero, and ends its upgrade at some point.
 func TestWhatWasAcknowledgedOutlivesAnyLossOfLedgers(t *testing.T) {
 	for seed := range uint64(*vaultSeeds) {
-		simulateUpgraded(t, seed%2 == 0, func(t *testing.T, v *vault) {
-			r, stop := rand.New(rand.NewPCG(seed, 0)), v.load(30*time.Millisecond)
-			old := make(map[*machine]vfs.FS)
-			for round := range 4 {
-				if uint64(round) == (1+3*(seed/2))%5 {
-					v.upgraded.Store(true)
-				}
-				for _, m := range v.machines {
-					if old[m] == nil || r.IntN(2) == 0 {
-						old[m] = m.image()
-					}
-				}
-				time.Sleep(time.Duration(r.IntN(1500)) * time.Millisecond)
-				hidden := v.hideLate(r.IntN(2) == 0, time.Duration(r.IntN(300))*time.Millisecond)
-				var struck, away []*machine
-				for _, i := range r.Perm(5)[:[]int{1, 3, 4, 5, 5}[r.IntN(5)]] {
-					struck = append(struck, v.machines[i])
-				}
-				for _, i := range r.Perm(5)[:r.IntN(3)] {
-					away = append(away, v.machines[i])
-					v.machines[i].cut.Store(true)
-				}
-				v.destroy(struck...)
-				arrive := hidden()
-				for _, m := range struck {
-					if r.IntN(2) == 0 {
-						m.config.FS = old[m].(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: r})
-					}
-				}
-				if r.IntN(3) > 0 {
-					v.replaceEtcd(v.machines...)
-				}
-				t.Logf("seed %d, round %d: %d are struck, and %d away", seed, round, len(struck), len(away))
-				v.start(struck...)
-				time.Sleep(time.Duration(r.IntN(8000)) * time.Millisecond)
-				arrive()
-				for _, m := range away {
-					m.cut.Store(false)
-				}
-				for _, m := range v.machines {
-					v.mustWrite(m, "v")
-				}
-			}
-			stop()
-			v.verify(v.machines...)
-			v.destroy(v.machines...)
-			v.start(v.machines...)
-			v.verify(v.machines...)
-		})
+		simulateUpgraded(t, seed%2 == 0, func(t *testing.T, v *vault) { v.loseAtRandom(seed) })
 	}
+}
+
+func (v *vault) loseAtRandom(seed uint64) {
+	r, stop := rand.New(rand.NewPCG(seed, 0)), v.load(30*time.Millisecond)
+	old := make(map[*machine]vfs.FS)
+	for round := range 4 {
+		if uint64(round) == (1+3*(seed/2))%5 {
+			v.upgraded.Store(true)
+		}
+		for _, m := range v.machines {
+			if old[m] == nil || r.IntN(2) == 0 {
+				old[m] = m.image()
+			}
+		}
+		time.Sleep(time.Duration(r.IntN(1500)) * time.Millisecond)
+		hidden := v.hideLate(r.IntN(2) == 0, time.Duration(r.IntN(300))*time.Millisecond)
+		var struck, away []*machine
+		for _, i := range r.Perm(5)[:[]int{1, 3, 4, 5, 5}[r.IntN(5)]] {
+			struck = append(struck, v.machines[i])
+		}
+		for _, i := range r.Perm(5)[:r.IntN(3)] {
+			away = append(away, v.machines[i])
+			v.machines[i].cut.Store(true)
+		}
+		v.destroy(struck...)
+		arrive := hidden()
+		for _, m := range struck {
+			if r.IntN(2) == 0 {
+				m.config.FS = old[m].(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: r})
+			}
+		}
+		if r.IntN(3) > 0 {
+			v.replaceEtcd(v.machines...)
+		}
+		v.t.Logf("seed %d, round %d: %d are struck, and %d away", seed, round, len(struck), len(away))
+		v.start(struck...)
+		time.Sleep(time.Duration(r.IntN(8000)) * time.Millisecond)
+		arrive()
+		for _, m := range away {
+			m.cut.Store(false)
+		}
+		for _, m := range v.machines {
+			v.mustWrite(m, "v")
+		}
+	}
+	stop()
+	v.verify(v.machines...)
+	v.destroy(v.machines...)
+	v.start(v.machines...)
+	v.verify(v.machines...)
 }
 
 // hideLate has segments fail for a while, though they are stored. Once hide is called they are out of sight, until arrive is.

@@ -37,6 +37,7 @@ type digests struct {
 type comparison struct {
 	peer    consensus.ID
 	pending digest // until this ledger has come as far
+	index   uint64 // of the last entry that was compared
 	differs bool
 	made    time.Time
 }
@@ -74,18 +75,23 @@ func (d *digests) compare(c *comparison) {
 		return
 	}
 	if own := d.own[c.pending.Index%keptDigests]; own.Index == c.pending.Index && (own.Entry == c.pending.Entry || c.pending.Entry == 0) {
-		c.differs, c.made = own.Sum != c.pending.Sum, time.Now()
+		c.index, c.differs, c.made = own.Index, own.Sum != c.pending.Sum, time.Now()
 	}
 	c.pending = digest{}
 }
 
 // vote sorts the voters that have been compared lately by whether their stores differ from this one.
 func (d *digests) vote(voters []consensus.ID) (agreeing, differing []consensus.ID) {
+	return d.voteFrom(0, voters)
+}
+
+// voteFrom is vote without the comparisons at entries before an index.
+func (d *digests) voteFrom(index uint64, voters []consensus.ID) (agreeing, differing []consensus.ID) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for _, c := range d.peers {
 		switch {
-		case !slices.Contains(voters, c.peer) || time.Since(c.made) > comparisonLasts:
+		case !slices.Contains(voters, c.peer) || time.Since(c.made) > comparisonLasts || c.index < index:
 		case c.differs:
 			differing = append(differing, c.peer)
 		default:

@@ -64,20 +64,39 @@ func replace(ctx context.Context, c Config, survey *archive.Survey, differs bool
 	beside := c
 	beside.Dir = c.path(loadingFolder)
 	err := inTurn(
-		func() error { return errors.Join(c.FS.RemoveAll(c.path(checkpointFolder)), c.FS.RemoveAll(beside.Dir)) },
+		func() error { return removeScratch(c, "") },
 		func() error { return survey.Load(ctx, c.FS, beside.path(StoreFolder), c.Log) },
 		func() error { return catchUpLoaded(ctx, beside, survey) },
 	)
 	if errors.Is(err, syscall.ENOSPC) && (othersServe(ctx, c) || survey.Rehearse(ctx) == nil) {
-		// Then they are no last copy, and the next try needs their room.
-		err = errors.Join(err, c.FS.RemoveAll(beside.Dir), discard(c, differs))
-		if kept, _ := isThere(c, asideFolder); kept {
-			err = fmt.Errorf("%w; move %s to another disk, or delete it", err, c.path(asideFolder))
-		}
-	}
-	if err != nil {
+		return makeRoom(c, differs, err)
+	} else if err != nil {
 		return errors.Join(err, c.FS.RemoveAll(beside.Dir))
 	}
+	return install(c, beside, differs)
+}
+
+// removeScratch removes the folders that only work under way needs, but for one.
+func removeScratch(c Config, except string) (err error) {
+	for _, name := range []string{checkpointFolder, snapshotsFolder, loadingFolder, cloneFolder} {
+		if name != except {
+			err = errors.Join(err, c.FS.RemoveAll(c.path(name)))
+		}
+	}
+	return err
+}
+
+// makeRoom discards a log and a store that are no last copy, since the next try needs their room. It gives this try's error.
+func makeRoom(c Config, differs bool, full error) error {
+	err := errors.Join(full, removeScratch(c, ""), discard(c, differs))
+	if kept, _ := isThere(c, asideFolder); kept {
+		err = fmt.Errorf("%w; move %s to another disk, or delete it", err, c.path(asideFolder))
+	}
+	return err
+}
+
+// install puts the log and the store of another folder in the place of the ledger's own.
+func install(c, beside Config, differs bool) error {
 	return inTurn(
 		func() error { return discard(c, differs) },
 		func() error { return c.FS.Rename(beside.path(logFolder), c.path(logFolder)) },

@@ -16,7 +16,7 @@ const mostSurveys = 4
 // the survey's last segments and delete them. So after a gap it renews the survey, and does not throw its work away.
 func catchUpLoaded(ctx context.Context, c Config, survey *archive.Survey) error {
 	for surveys := 1; ; surveys++ {
-		err := catchUp(ctx, c, survey, true)
+		err := catchUp(ctx, c, survey, true, noDonors)
 		if !errors.Is(err, archive.ErrGap) || surveys == mostSurveys {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/ledger/archive"
 	"github.com/regrow-archive/regrow/internal/ledger/consensus"
 	"github.com/regrow-archive/regrow/internal/ledger/kv"
+	"github.com/regrow-archive/regrow/internal/ledger/lsm"
 	"github.com/regrow-archive/regrow/internal/ledger/wal"
 )
 
@@ -35,6 +37,26 @@ var (
 // Start is Open for a ledger with an archive, whose folder may be empty, old, damaged or of a history that was lost. It
 // first gives the folder all that the archive has. It may be broken off at any point, and after an error may be tried again.
 func Start(ctx context.Context, config Config) (*Ledger, error) {
+	donors := sync.OnceValue(func() []consensus.ID { return findDonors(ctx, config) })
+	l, reason := start(ctx, config, donors)
+	if !errors.Is(reason, errWantsClone) {
+		return l, reason
+	}
+	err := clone(ctx, config, donors())
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	} else if kept := config.FS.RemoveAll(config.path(cloneFolder)); kept != nil {
+		return nil, kept
+	} else if lsm.Full(err) && errors.Is(reason, errUnusable) && othersServe(ctx, config) {
+		return nil, makeRoom(config, false, err)
+	} else if err != nil {
+		config.Log.Warn("going by the archive, since no other ledger's store could be copied", "error", err)
+	}
+	return start(ctx, config, noDonors) // with a new survey, since hours may have passed
+}
+
+// start gives errWantsClone if the folder is best replaced by a donor's store.
+func start(ctx context.Context, config Config, donors donors) (*Ledger, error) {
 	condemned, err := isThere(config, condemnedFile)
 	if err != nil {
 		return nil, err
@@ -44,7 +66,9 @@ func Start(ctx context.Context, config Config) (*Ledger, error) {
 		if unproven := survey.Unproven(); unproven != nil && survey.Doubt == nil && survey.Begun() && !config.Consent {
 			survey.Doubt = fmt.Errorf("it cannot be sure where the log ends, because %w; %s", unproven, archive.AskConsent)
 		}
-		err = prepare(ctx, config, survey, condemned)
+		if err = prepare(ctx, config, survey, condemned, donors); errors.Is(err, errWantsClone) {
+			return nil, err
+		}
 	}
 	claimed := config.firstEpoch()
 	if survey != nil {
@@ -58,6 +82,9 @@ func Start(ctx context.Context, config Config) (*Ledger, error) {
 	if survey != nil && archive.Lost(err) {
 		return nil, fmt.Errorf("%w; %s", err, archive.Remedy)
 	} else if err != nil {
+		return nil, err
+	}
+	if err := config.FS.RemoveAll(config.path(cloneFolder)); err != nil {
 		return nil, err
 	}
 	l, err := Open(config)
@@ -81,19 +108,22 @@ func Start(ctx context.Context, config Config) (*Ledger, error) {
 	return l, nil
 }
 
-func prepare(ctx context.Context, c Config, survey *archive.Survey, condemned bool) error {
+func prepare(ctx context.Context, c Config, survey *archive.Survey, condemned bool, donors donors) error {
 	if survey.Doubt != nil && othersServe(ctx, c) {
 		survey.Doubt = nil // they have the rest
 	}
 	unusable := errUnusable
 	if !condemned {
-		unusable = catchUp(ctx, c, survey, false)
+		unusable = catchUp(ctx, c, survey, false, donors)
 	}
 	if !errors.Is(unusable, errUnusable) || ctx.Err() != nil {
 		return unusable
 	}
+	differs := errors.Is(unusable, consensus.ErrDiverged) // which may be the archive's fault, and only a load shows that
+	if !differs && len(donors()) > 0 {
+		return fmt.Errorf("%w: %w", errWantsClone, unusable)
+	}
 	c.Log.Warn("loading the catalog from the archive", "reason", unusable, "end", survey.End())
-	differs := errors.Is(unusable, consensus.ErrDiverged)
 	if err := replace(ctx, c, survey, differs); differs && survey.ForgetFork(err) {
 		c.Log.Warn("keeping this ledger's history, since the archive has two from before format 3", "reason", err)
 	} else if err != nil {
@@ -115,7 +145,7 @@ func damaged(err error) bool {
 }
 
 // catchUp adds to the folder's log what it lacks of the archive's. The error is errUnusable if only replace can help.
-func catchUp(ctx context.Context, c Config, survey *archive.Survey, replaced bool) (err error) {
+func catchUp(ctx context.Context, c Config, survey *archive.Survey, replaced bool, donors donors) (err error) {
 	l, err := Open(c)
 	var refusal syscall.Errno
 	if errors.As(err, &refusal) && refusal != syscall.ENOENT && !damaged(err) { // as when the disk is full, or another process has it
@@ -151,8 +181,16 @@ func catchUp(ctx context.Context, c Config, survey *archive.Survey, replaced boo
 		}
 	}
 	if log.Stable.Index < survey.Anchor.Index {
-		err := survey.Replay(ctx, log.Stable.Position, func(entries []consensus.Entry) error { return l.replay(ctx, &log, entries) })
-		if errors.Is(err, archive.ErrGap) && log.Stable.Index < survey.Checkpointed() && !replaced {
+		clones := l.farBehind(survey, log.Stable.Index) && len(donors()) > 0
+		err := survey.Replay(ctx, log.Stable.Position, func(entries []consensus.Entry) error {
+			if clones { // only now that the archive goes on from this log, since a store that differs must be set aside
+				return errWantsClone
+			}
+			return l.replay(ctx, &log, entries)
+		})
+		if errors.Is(err, archive.ErrGap) && clones && log.Stable.Index == 0 {
+			return errWantsClone
+		} else if errors.Is(err, archive.ErrGap) && log.Stable.Index < survey.Checkpointed() && !replaced {
 			return fmt.Errorf("%w: %w", errUnusable, err)
 		} else if err != nil {
 			return err

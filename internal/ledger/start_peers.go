@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 
@@ -17,6 +18,14 @@ func othersServe(ctx context.Context, c Config) bool {
 	return mostServe(c, askOthers(ctx, c, fetchRequest{}))
 }
 
+// findDonors gives the voters that serve, if they are a majority.
+func findDonors(ctx context.Context, c Config) []consensus.ID {
+	if answers := askOthers(ctx, c, fetchRequest{}); mostServe(c, answers) {
+		return serving(answers)
+	}
+	return nil
+}
+
 // othersStandIn says that a ledger can get from the others all that the archive fails to give it. One is enough if the end
 // of the log is known, and it has that: no ledger recovers before it has caught up with all the others, or with the archive.
 // The survey is nil if there is none.
@@ -28,18 +37,22 @@ func othersStandIn(ctx context.Context, c Config, survey *archive.Survey) bool {
 	hasEnd := func(s consensus.Supply) bool {
 		return s.After == survey.End() && !s.Conflict && s.State.End.Index >= survey.Reach
 	}
-	return mostServe(c, answers) || slices.ContainsFunc(answers, hasEnd)
+	return mostServe(c, answers) || slices.ContainsFunc(slices.Collect(maps.Values(answers)), hasEnd)
 }
 
-func mostServe(c Config, answers []consensus.Supply) bool {
-	serving := slices.DeleteFunc(slices.Clone(answers), func(s consensus.Supply) bool { return s.State.Recovering })
-	return 2*len(serving) > len(c.Voters)
+func mostServe(c Config, answers map[consensus.ID]consensus.Supply) bool {
+	return 2*len(serving(answers)) > len(c.Voters)
+}
+
+func serving(answers map[consensus.ID]consensus.Supply) []consensus.ID {
+	return slices.DeleteFunc(slices.Collect(maps.Keys(answers)), func(id consensus.ID) bool { return answers[id].State.Recovering })
 }
 
 // askOthers gives the answers of the voters that run.
-func askOthers(ctx context.Context, c Config, question fetchRequest) (answers []consensus.Supply) {
+func askOthers(ctx context.Context, c Config, question fetchRequest) map[consensus.ID]consensus.Supply {
 	ctx, cancel := context.WithTimeout(ctx, trustAfter)
 	defer cancel()
+	answers := make(map[consensus.ID]consensus.Supply)
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	for _, id := range c.Voters {
@@ -50,7 +63,7 @@ func askOthers(ctx context.Context, c Config, question fetchRequest) (answers []
 			if supply, err := askOne(ctx, c, id, question); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
-				answers = append(answers, supply)
+				answers[id] = supply
 			}
 		})
 	}

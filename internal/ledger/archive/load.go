@@ -31,6 +31,12 @@ func (s *Survey) Checkpointed() (index uint64) {
 	return index
 }
 
+// Backlog gives about how many bytes of the log come after an index, and says whether the list shows no gap in them.
+func (s *Survey) Backlog(after uint64) (bytes uint64, whole bool) {
+	reached, bytes := s.files.since(after)
+	return bytes, reached >= s.Anchor.Index
+}
+
 // Load replaces a folder with a durable store: the newest checkpoint that can be read, or an empty one if the log reaches
 // back that far. After an error the folder holds no store that may be used.
 func (s *Survey) Load(ctx context.Context, fs vfs.FS, dir string, log *slog.Logger) error {

@@ -67,6 +67,7 @@ func (s *Survey) Loss(ctx context.Context) error {
 // Nothing after a gap may be applied, since its conditions assume what is missing.
 func (s *Survey) Salvage(ctx context.Context, from consensus.Position, take func([]consensus.Entry) error) (gap, _ error) {
 	w := s.walkFrom(ctx, from)
+	defer w.stop()
 	for pause := time.Second; w.at.Index < s.Anchor.Index; {
 		entries, err := w.next(ctx, true) // only the lost file may have vouched for the last ones before it
 		switch {

@@ -254,6 +254,12 @@ func (l listing) sinceCheckpoint() (reached, bytes uint64) {
 	if whole := those(l.checkpoints, isWhole); len(whole) > 0 {
 		reached = whole[len(whole)-1].index()
 	}
+	return l.since(reached)
+}
+
+// since says how far the log goes on from an index without a gap, and in how many bytes.
+func (l listing) since(index uint64) (reached, bytes uint64) {
+	reached = index
 	for _, f := range l.segments {
 		if f.Sure && f.index() <= reached && f.last() > reached {
 			reached, bytes = f.last(), bytes+uint64(f.Bytes)

@@ -14,6 +14,7 @@ import (
 // Replay gives the entries from a position to the anchor, in order. The error is consensus.ErrDiverged if the position is of another history.
 func (s *Survey) Replay(ctx context.Context, from consensus.Position, take func([]consensus.Entry) error) error {
 	w := s.walkFrom(ctx, from)
+	defer w.stop()
 	for w.at.Index < s.Anchor.Index {
 		// No name vouches for the end of generation zero.
 		entries, err := w.next(ctx, !s.Of.isZero())
@@ -39,11 +40,14 @@ type walk struct {
 	current []file // those that have it
 	vouched vouched
 	traced  []step
+	*readAhead
 }
 
 func (s *Survey) walkFrom(ctx context.Context, p consensus.Position) *walk {
 	traced, _ := s.trace(ctx, p.Index)
-	return &walk{Survey: s, at: p, ahead: s.files.segments, vouched: s.files.vouched(), traced: traced}
+	w := &walk{Survey: s, at: p, ahead: s.files.segments, vouched: s.files.vouched(), traced: traced}
+	w.readAhead = newReadAhead(ctx, walk{Survey: s, at: p, ahead: w.ahead})
+	return w
 }
 
 // rank decides between segments that have the same index. A merged one has only entries that were safe.
@@ -57,13 +61,8 @@ func (s *Survey) rank(f file) consensus.Epoch {
 // next gives the entries that follow: from the segment that a trace has found, or else from the one of the highest rank that leads
 // furthest. If no name vouches for any of generation zero, it may take them all the same.
 func (w *walk) next(ctx context.Context, orUnvouched bool) ([]consensus.Entry, error) {
-	for len(w.ahead) > 0 && w.ahead[0].index() <= w.at.Index {
-		w.current, w.ahead = append(w.current, w.ahead[0]), w.ahead[1:]
-	}
-	w.current = slices.DeleteFunc(w.current, func(f file) bool { return f.last() <= w.at.Index })
-	slices.SortFunc(w.current, func(a, b file) int {
-		return cmp.Or(cmp.Compare(w.rank(b), w.rank(a)), order(b.Sure, a.Sure), cmp.Compare(b.last(), a.last()))
-	})
+	w.findCurrent()
+	w.moveTo(w.at.Index)
 	for len(w.traced) > 0 && w.traced[0].through <= w.at.Index {
 		w.traced = w.traced[1:]
 	}
@@ -77,8 +76,19 @@ func (w *walk) next(ctx context.Context, orUnvouched bool) ([]consensus.Entry, e
 	return entries, err
 }
 
+// findCurrent puts the best first.
+func (w *walk) findCurrent() {
+	for len(w.ahead) > 0 && w.ahead[0].index() <= w.at.Index {
+		w.current, w.ahead = append(w.current, w.ahead[0]), w.ahead[1:]
+	}
+	w.current = slices.DeleteFunc(w.current, func(f file) bool { return f.last() <= w.at.Index })
+	slices.SortFunc(w.current, func(a, b file) int {
+		return cmp.Or(cmp.Compare(w.rank(b), w.rank(a)), order(b.Sure, a.Sure), cmp.Compare(b.last(), a.last()))
+	})
+}
+
 func (w *walk) readStep(ctx context.Context, next step) ([]consensus.Entry, error) {
-	s, err := w.archive.getSegment(ctx, next.file)
+	s, err := w.segment(ctx, next.file)
 	if err != nil {
 		return nil, fmt.Errorf("%w after %v: %w", ErrGap, w.at, err)
 	}
@@ -100,7 +110,7 @@ func (w *walk) read(ctx context.Context, unvouched bool) ([]consensus.Entry, err
 		if w.rank(f) < least || !f.Sure && unsure == mostUnsure {
 			continue
 		}
-		s, err := w.archive.getSegment(ctx, f)
+		s, err := w.segment(ctx, f)
 		if err != nil {
 			if failures = errors.Join(failures, err); !f.Sure {
 				unsure++
