@@ -48,6 +48,7 @@ var budgets = map[string]int{
 	"docs/architecture.md":  1200,
 	"docs/codes.md":         1200,
 	"docs/metadata.md":      1600,
+	"docs/new-ledger.md":    450,
 	"docs/reclaim.md":       1200,
 	"docs/spares-repair.md": 600,
 	"docs/repair.md":        1200,

@@ -945,3 +945,5 @@ A second model read the tests that changed with the one format and with recovery
 Another read those of the import, the keys and the clients, and found none weaker for what 0.3.1 serves. It noted that the checks of 501 and 404 in a lab without encryption are gone.
 
 A third read those of the leaders. Only the holder's are weaker, by design: they call `Flush`, since `Take` no longer waits for the disk.
+
+For the cloning of a store, the body of `TestWhatWasAcknowledgedOutlivesAnyLossOfLedgers` moved unchanged into `loseAtRandom`, so that a second test runs it with ledgers that clone.

@@ -28,9 +28,12 @@
 //   - A start takes what the archive has, and stores the end of that again before anything rests on it.
 //   - A store that opens is never erased because the archive differs from it. It is set aside.
 //
+// While a majority serve, a ledger that has far to go takes a peer's store in the place of the archive's: see clone.go.
+//
 // # Formats
 //
 // The folder holds log (see package wal), store (see package kv) and perhaps set-aside, with an earlier pair of those.
+// The folders checkpoint, snapshots, loading and cloning are for work under way, and may be deleted while the ledger is stopped.
 // The value in etcd, and each message between ledgers,
 // is a format byte, CBOR and a CRC-32C.
 //
