@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,7 +16,11 @@ import (
 	"github.com/regrow-archive/regrow/internal/base/diskerr"
 )
 
-var errNoRoomToCompact = errors.New("the disk has too little room left for a compaction")
+// A compaction that fails with one of these is tried again, and is no fault of the disk.
+var (
+	errNoRoomToCompact = errors.New("the disk has too little room left for a compaction")
+	errNotInService    = errors.New("the database is being opened or closed")
+)
 
 // WorkingRoom is how much of a disk a ledger needs beside its rows: for write-ahead files, flushes and compactions.
 func WorkingRoom(disk vfs.DiskUsage) uint64 { return min(disk.TotalBytes/4, 512<<20) }
@@ -46,17 +52,40 @@ func fit(o *pebble.Options, free uint64) {
 
 func tooFullToCompact(disk vfs.DiskUsage) bool { return disk.AvailBytes < WorkingRoom(disk)/4 }
 
-// thriftyFS keeps compactions from a disk's last room, which the log and the flushes need more.
-type thriftyFS struct{ *detach.FS }
+// thriftyFS keeps compactions from a disk's last room, which the log and the flushes need more. It also fails them while the
+// database is opened or closed, since Pebble would wait for each to end, and one can take a minute.
+type thriftyFS struct {
+	*detach.FS
+	inService *atomic.Bool
+}
 
 func (fs thriftyFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if category == detach.Compaction {
-		if disk, err := fs.GetDiskUsage(fs.PathDir(name)); err == nil && tooFullToCompact(disk) {
-			fs.Rest()
-			return nil, errNoRoomToCompact
-		}
+	if category != detach.Compaction {
+		return fs.FS.Create(name, category)
+	} else if !fs.inService.Load() {
+		time.Sleep(stallCheck) // since Pebble tries again at once
+		return nil, errNotInService
+	} else if disk, err := fs.GetDiskUsage(fs.PathDir(name)); err == nil && tooFullToCompact(disk) {
+		fs.Rest()
+		return nil, errNoRoomToCompact
 	}
-	return fs.FS.Create(name, category)
+	file, err := fs.FS.Create(name, category)
+	if err != nil {
+		return nil, err
+	}
+	return compactionFile{file, fs.inService}, nil
+}
+
+type compactionFile struct {
+	vfs.File
+	inService *atomic.Bool
+}
+
+func (f compactionFile) Write(p []byte) (int, error) {
+	if !f.inService.Load() {
+		return 0, errNotInService
+	}
+	return f.File.Write(p)
 }
 
 // watchedFS reports each failure to read. Pebble tells only the reader, and would go on failing the same reads.

@@ -35,6 +35,7 @@ type DB struct {
 
 	mostSublevels int32
 	flushed       atomic.Bool // since the sublevels were last seen to be fewer
+	inService     atomic.Bool // from the end of Open to the start of Close
 }
 
 // Open opens or creates a database. At the first fault of its disk it refuses all use, and leaves its files as a crash would.
@@ -42,11 +43,11 @@ func Open(fs vfs.FS, dir string, log *slog.Logger, options *pebble.Options) (*DB
 	db := &DB{dir: dir, ended: make(chan struct{})}
 	db.disk = detach.New(watchedFS{fs, func(err error) { db.disk.Detach(err) }}, func() { db.refuse(db.disk.Err()) })
 	db.disk.Hints = true
-	options.FS, options.Logger = thriftyFS{db.disk}, logger{log, dir}
+	options.FS, options.Logger = thriftyFS{db.disk, &db.inService}, logger{log, dir}
 	options.FormatMajorVersion = pebble.FormatTableFormatV6 // the first to checksum a table's footer
 	options.EventListener = &pebble.EventListener{
 		BackgroundError: func(err error) {
-			if !errors.Is(err, errNoRoomToCompact) {
+			if !errors.Is(err, errNoRoomToCompact) && !errors.Is(err, errNotInService) {
 				db.disk.Detach(fmt.Errorf("%s: %w", dir, err))
 			}
 		},
@@ -69,6 +70,7 @@ func Open(fs vfs.FS, dir string, log *slog.Logger, options *pebble.Options) (*DB
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", dir, err)
 	}
+	db.inService.Store(true)
 	return db, nil
 }
 
@@ -153,6 +155,7 @@ func (db *DB) Drain() {
 // Close drains the database first. It gives any fault that the database has met.
 func (db *DB) Close() error {
 	db.Drain()
+	db.inService.Store(false)
 	db.disk.Closing()
 	return errors.Join(db.DB.Close(), db.Err())
 }
