@@ -947,3 +947,7 @@ Another read those of the import, the keys and the clients, and found none weake
 A third read those of the leaders. Only the holder's are weaker, by design: they call `Flush`, since `Take` no longer waits for the disk.
 
 For the cloning of a store, the body of `TestWhatWasAcknowledgedOutlivesAnyLossOfLedgers` moved unchanged into `loseAtRandom`, so that a second test runs it with ledgers that clone.
+
+## With one budget
+
+`TestAPackOutwaitsOrdinaryFaults` has moved with its code from gateway/object to cluster/placement. It passes the time in, where it slept, and demands the same.
