@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/md5"
@@ -34,9 +35,13 @@ func (f *fixture) hangUp(c net.Conn) {
 	if secure, is := c.(*tls.Conn); is {
 		c = secure.NetConn()
 	}
+	f.awaitArrival(c)
+}
+
+func (f *fixture) awaitArrival(c net.Conn) {
 	socket, err := c.(*net.TCPConn).SyscallConn()
 	f.must(err)
-	f.eventually("the close has arrived", func() bool {
+	f.eventually("all that was sent has arrived", func() bool {
 		var unacknowledged int
 		f.must(socket.Control(func(fd uintptr) { unacknowledged, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) }))
 		return unacknowledged == 0
@@ -121,9 +126,6 @@ func TestNoChangeIsMadeOnceItsClientHasClosed(t *testing.T) {
 			for _, place := range []string{"the start", "the catalog"} {
 				// Behind it come more bytes than the HTTP server and the watch together have read.
 				for _, pipelined := range []int{0, 3} {
-					if pipelined > 0 && scheme == "TLS alone" {
-						continue // its close lies beyond what is read ahead
-					}
 					requests := []*http.Request{f.request(change[0], change[1], []byte(change[2]), change[3:]...)}
 					for range pipelined {
 						requests = append(requests, f.request("DELETE", "/k", nil, "Padding", strings.Repeat("x", maxHeaderBytes/2)))
@@ -142,6 +144,49 @@ func TestNoChangeIsMadeOnceItsClientHasClosed(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestPipelinedRequestsAreDroppedOnlyWithoutRoomAndHideNoCloseOfTLS(t *testing.T) {
+	const room = maxHeaderBytes
+	arrived := make(chan struct{}, 1)
+	f := start(t, func(o *Options) {
+		o.Cluster = func() *topology.Cluster { <-arrived; arrived <- struct{}{}; return new(topology.Cluster) }
+		file := filepath.Join(t.TempDir(), "s3.pem")
+		writeCertificate(file, 1)
+		o.Certificate, o.pipelined = loadCertificate(t, file), room
+	})
+	arrived <- struct{}{}
+	answers := func(behind int, closes bool) string {
+		conn, err := tls.Dial("tcp", f.addr, &tls.Config{InsecureSkipVerify: true})
+		f.must(err)
+		defer conn.Close()
+		<-arrived
+		var both bytes.Buffer
+		f.must(f.request("PUT", "/first", []byte("kept")).Write(&both))
+		f.must(f.request("PUT", "/second", make([]byte, behind), "Connection", "close").Write(&both))
+		f.must(second(conn.Write(both.Bytes())))
+		if closes {
+			f.must(conn.CloseWrite())
+		}
+		f.awaitArrival(conn.NetConn())
+		arrived <- struct{}{}
+		var got []string
+		for from, last := bufio.NewReader(conn), false; !last; {
+			r := f.read(http.ReadResponse(from, nil))
+			got, last = append(got, fmt.Sprint(r.StatusCode)), r.Close
+		}
+		return strings.Join(got, " ")
+	}
+	for _, c := range []struct {
+		behind int
+		closes bool
+		want   string
+	}{{room, false, "200 200"}, {room * 5 / 2, false, "200"}, {room * 5 / 2, true, "499"}, {room, true, "499 499"}} {
+		if got := answers(c.behind, c.closes); got != c.want {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+	f.eventually("the last one has given its room back", func() bool { return answers(room, false) == "200 200" })
 }
 
 // The gateway has stood still for longer than it waits for a client, whose bytes have arrived meanwhile.

@@ -7,13 +7,19 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 // A request that takes longer than watchAfter has its connection watched, for up to watchBytes.
 const (
 	watchAfter = 200 * time.Millisecond
 	watchBytes = 4 << 10
+
+	mostPipelined = 16 << 20 // is what all connections together may keep beyond watchBytes
+	mostArrived   = 64 << 20 // is more than a socket's receive buffer holds
 )
 
 var passedDeadline = time.Unix(1, 0) // ends a read that has taken what has arrived
@@ -27,15 +33,33 @@ type watchedConn struct {
 	mu      sync.Mutex
 	unwatch func() // nil unless it is being watched
 	early   []byte // what the watch has read
+
+	pipelined *semaphore.Weighted // has mostPipelined
+	borrowed  atomic.Int64        // of that, for early
+	dropped   atomic.Bool         // some pipelined bytes, so the connection ends with the answer under way
 }
 
 func (c *watchedConn) Read(b []byte) (int, error) {
-	if len(c.early) == 0 {
+	if c.dropped.Load() {
+		return 0, io.EOF
+	} else if len(c.early) == 0 {
 		return c.Conn.Read(b)
 	}
 	n := copy(b, c.early)
-	c.early = c.early[n:]
+	if c.early = c.early[n:]; len(c.early) == 0 {
+		c.forgetEarly()
+	}
 	return n, nil
+}
+
+func (c *watchedConn) forgetEarly() {
+	c.early = nil
+	c.pipelined.Release(c.borrowed.Swap(0))
+}
+
+func (c *watchedConn) Close() error {
+	defer c.pipelined.Release(c.borrowed.Swap(0))
+	return c.Conn.Close()
 }
 
 // watch listens for the client's close, until stopWatching. Nobody else may read meanwhile.
@@ -92,14 +116,38 @@ func (c *watchedConn) present() error {
 	return context.Cause(c.client.ctx)
 }
 
-// catchUp has the watch read what has arrived. Only then does TLS show its close.
+// catchUp has the watch read all that has arrived. Only then does TLS show its close.
 func (c *watchedConn) catchUp() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.unwatch != nil {
 		c.unwatch()
 		c.SetReadDeadline(passedDeadline)
-		c.readAhead()
+		if c.readAhead(); len(c.early) >= watchBytes {
+			c.readPipelined()
+		}
 		c.startWatching()
+	}
+}
+
+// readPipelined keeps the requests that it passes while there is room. Otherwise it drops them, and HTTP has their client send
+// them again (RFC 9112, section 9.3.2).
+func (c *watchedConn) readPipelined() {
+	var err error
+	some := make([]byte, maxHeaderBytes)
+	for read, n := 0, 0; err == nil && read < mostArrived; read += n {
+		if n, err = c.Conn.Read(some); n == 0 || c.dropped.Load() {
+			continue
+		} else if c.pipelined.TryAcquire(int64(n)) {
+			c.borrowed.Add(int64(n))
+			c.early = append(c.early, some[:n]...)
+		} else {
+			c.dropped.Store(true)
+			c.client.unread.Store(true)
+			c.forgetEarly()
+		}
+	}
+	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+		c.client.gone(errClientGone)
 	}
 }
