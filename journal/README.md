@@ -129,6 +129,7 @@ These twelve decisions shape the rest. In this order they take about two hours.
 | [busy-or-sick](busy-or-sick.md) | A node is judged beside its peers, so that overload is not taken for failure. |
 | [late-or-gone](late-or-gone.md) | The more bytes a call would have to send again, the longer it waits for a late peer. |
 | [order-of-jobs](order-of-jobs.md) | Jobs begin so that disks end together, and repair uses all of its memory. |
+| [starved-nodes](starved-nodes.md) | Beside starved nodes, a rack heals half as fast again if batches go by backlogs and not by verdicts. |
 | [helpers-backlogs](helpers-backlogs.md) | A batch leaves out the helpers that have most left to send, by their own polls. |
 | [weak-disk](weak-disk.md) | A slow disk is drained when it is found, and repair spares it meanwhile. It goes round it over the links only at a price that the operator sets. |
 

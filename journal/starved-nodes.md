@@ -10,7 +10,31 @@ The middle of the heal fell from 22 to 13.6 MB/s a disk. Five disks at about hal
 
 ## Where the time goes
 
-@TABLE@
+In virtual time, where processors and the network cost nothing. The first rows are seeds 1 and 2, and the rest seed 1. No request failed.
+
+| | 0.3.0 | now |
+|---|---|---|
+| **MB/s a disk in the middle;** the limit is 29.7 | **13.6, 13.6** | **20.7, 20.6** |
+| the whole heal, s | 46.8, 55.6 | 33.5, 31.1 |
+| reads' p99 in the middle, ms; about 80 when quiet | 178, 150 | 191, 171 |
+| the limit, s: the needed bytes, in the 89% of a disk that clients' reads and bytes leave | 18.4 | 18.4 |
+| **seconds until half, 90% and all of the disks had** | | |
+| read all | 41.7, 45.3, 46.3 | 26.9, 30.2, 32.8 |
+| finished | 43.7, 46.3, 46.8 | 28.3, 32.6, 33.5 |
+| **median and p99 in the middle, ms** | | |
+| small PUTs; about 570 and 830 when quiet | 665, 1,445 | 743, 1,569 |
+| images | 1,456, 2,954 | 1,490, 3,023 |
+| **a disk's time until 90% had finished, %** | | |
+| repair's bytes | 39.8 | 50.2 |
+| repair's seeks and syncs | 7.0 | 7.6 |
+| clients | 22.8 | 21.1 |
+| seals, the index, the scrub | 3.8 | 3.0 |
+| idle: between runs | 23.2 | 9.9 |
+| idle: finished | 3.3 | 8.1 |
+| bytes on disks for each rebuilt; between sites for repair | 6.38; 0.000 | 6.03; 0.000 |
+| **why the last were last** | They were 69 to 90% busy, and had written up to 1.8 shares. | They were 87 to 93% busy, and two had written 1.6 shares. |
+
+In 0.3.0 the rates count work that was thrown away as rebuilt.
 
 ## The cause
 
@@ -48,7 +72,7 @@ A real kernel reads a long range one part after another, and would stop with the
 
 ## What failed
 
-The switches are on the branch of commit @SPIKE@.
+The switches are in commit 52bd3ca2.
 
 | tried | rate | |
 |---|---|---|
