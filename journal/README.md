@@ -232,6 +232,8 @@ These twelve decisions shape the rest. In this order they take about two hours.
 | [promise-checks](promise-checks.md) | Someone who did not write the code checks what clients saw against the promises. Every run is listed. |
 | [steady-hour](steady-hour.md) | The target's writes, deletes and reads for an hour on a billion records, and the ceilings that this showed. |
 | [apply-loop](apply-loop.md) | A ledger reads ahead for later entries while it runs the earlier ones. |
+| [ledger-cpu](ledger-cpu.md) | Where a ledger's processor time goes, and why its tables are packed with MinLZ. |
+| [pruning-by-the-clock](pruning-by-the-clock.md) | Pruning's rate no longer follows a write's latency. |
 | [steady-load](steady-load.md) | What levels off in half an hour of overwrites and deletes, and the worst day on 1,200 nodes. |
 | [changed-tests](changed-tests.md) | Every change to what a test demands, with a second person's verdict on it. |
 | [tests-put-back](tests-put-back.md) | Tests that had been loosened have their limits and their faults again. Three limits on speed stay loose. |
@@ -722,6 +724,7 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [s3cmd-echoes-answer-headers](bug-s3cmd-echoes-answer-headers.md) | fixed | s3cmd could not modify an object with a tag or a lifecycle rule. |
 | [clients-that-failed](bug-clients-that-failed.md) | fixed | Event filters, forms, mc, GDAL, OpenTofu and `undelete` did not work as on S3. |
 | [pruning-forgets-unread-deletes](bug-pruning-forgets-unread-deletes.md) | fixed | After a day switched off, deleted objects were called lost. |
+| [two-quickest-sites-lack-the-stripe](bug-two-quickest-sites-lack-the-stripe.md) | fixed | With two sites a day behind, deleted objects were called lost. |
 | [full-fifth-site-stops-writes](bug-full-fifth-site-stops-writes.md) | fixed | A full fifth site made any other site's outage stop all writes. |
 | [slow-clock-raises-theft-alarm](bug-slow-clock-raises-theft-alarm.md) | fixed | One site's slow clock raised the alarm for a theft after a lawful delete. |
 | [repair-throws-a-targets-work-away](bug-repair-throws-a-targets-work-away.md) | fixed | A late or rebooted target lost its work, which crossed the links again. |
