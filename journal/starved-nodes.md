@@ -10,13 +10,13 @@ The middle of the heal fell from 22 to 13.6 MB/s a disk. Five disks at about hal
 
 ## Where the time goes
 
-In virtual time, where processors and the network cost nothing. The first rows are seeds 1 and 2, and the rest seed 1. No request failed.
+In virtual time, where processors and the network cost nothing. The first rows are seeds 1 to 3, and the rest seed 1. No request failed.
 
 | | 0.3.0 | now |
 |---|---|---|
-| **MB/s a disk in the middle;** the limit is 29.7 | **13.6, 13.6** | **20.7, 20.6** |
-| the whole heal, s | 46.8, 55.6 | 33.5, 31.1 |
-| reads' p99 in the middle, ms; about 80 when quiet | 178, 150 | 191, 171 |
+| **MB/s a disk in the middle;** the limit is 29.7 | **13.6, 13.6, 13.3** | **20.7, 20.6, 19.6** |
+| the whole heal, s | 46.8, 55.6, 45.5 | 33.5, 31.1, 33.8 |
+| reads' p99 in the middle, ms; about 80 when quiet | 178, 150, 165 | 191, 171, 169 |
 | the limit, s: the needed bytes, in the 89% of a disk that clients' reads and bytes leave | 18.4 | 18.4 |
 | **seconds until half, 90% and all of the disks had** | | |
 | read all | 41.7, 45.3, 46.3 | 26.9, 30.2, 32.8 |
@@ -34,7 +34,8 @@ In virtual time, where processors and the network cost nothing. The first rows a
 | bytes on disks for each rebuilt; between sites for repair | 6.38; 0.000 | 6.03; 0.000 |
 | **why the last were last** | They were 69 to 90% busy, and had written up to 1.8 shares. | They were 87 to 93% busy, and two had written 1.6 shares. |
 
-In 0.3.0 the rates count work that was thrown away as rebuilt.
+In 0.3.0 the rates count work that was thrown away as rebuilt. The choice of jobs and helpers alone gave 18.0 and 18.6, on seeds 1 and 2.
+With none starved, seed 1 gave 21.8 before and 22.1 now. Its reads' p99 went from 78 to 84 ms before, and from 80 to 88 now.
 
 ## The cause
 
