@@ -303,3 +303,22 @@ func TestAVerdictHasLastedOnlySinceItsLastBreak(t *testing.T) {
 		t.Errorf("it has ailed for %v", lasted)
 	}
 }
+
+// Only the first disk has had enough calls since then for the median of its last fifteen to show it.
+func TestTheBusiestDiskIsNotSlowWhenAllHaveJustTurnedSo(t *testing.T) {
+	const was, is = 8 * time.Millisecond, 320 * time.Millisecond
+	for _, others := range []time.Duration{is, was} {
+		group, now := []*Peer{New(Standing{}), New(Standing{}), New(Standing{})}, time.Unix(1, 0)
+		for range 4 {
+			now = now.Add(time.Second)
+			group[0].Observe(now, Observation{Answered: true, Took: 2 * is, Access: 2 * is, LatestAccess: is}, deadAfter)
+			for _, p := range group[1:] {
+				p.Observe(now, Observation{Answered: true, Took: was, Access: was, LatestAccess: others}, deadAfter)
+			}
+			Judge(now, group, deadAfter)
+		}
+		if state := group[0].State(); state == Slow != (others == was) {
+			t.Errorf("beside disks whose last accesses took %v, it is %v", others, state)
+		}
+	}
+}
