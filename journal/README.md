@@ -952,3 +952,4 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [emptied-site-has-no-bytes-left](bug-emptied-site-has-no-bytes-left.md) | fixed | The status had no bytes left to rebuild in a site whose disks were all emptied. |
 | [abandoned-history-closes-empty-ledgers](bug-abandoned-history-closes-empty-ledgers.md) | fixed | An abandoned history of generation zero kept empty ledgers closed. |
 | [bench-charges-recoding](bug-bench-charges-recoding.md) | fixed | The heal's benchmark charged recoding to repair. |
+| [busiest-disks-called-slow](bug-busiest-disks-called-slow.md) | fixed | When all disks turned slow at once, repair left the busiest in turn. |

@@ -16,6 +16,7 @@ At the peak load, in 15 s, that row had requests refused, sound sites called lat
 | **New volumes need a lasting verdict** | One batch is opened at once, since a slow rack must be left within 3 s. While more than the usual number are open, only a verdict of 30 s opens others. |
 | **A gateway's own stops** | It sleeps 20 ms at a time, and sees how late it wakes (`health.Stops`). No peer is late unless it is well above the longest such stop of the last 3 to 6 s. Admission's clock stands still in a stop. |
 | **Others' stops** | Gateways give their longest stop in each answer to a probe. Calls leave those well above the middle one. The stop that an eighth of them have is added to a request's allowance, up to 1 s for each pass. |
+| **A node's own stops** | It has that pulse while its disk has calls. A call of which over an eighth was a stop says nothing of the disk. The stop cannot be taken off, since the disk may have worked meanwhile. Only a unit test shows this. |
 | **A spell is one relapse** | The hold doubles only if it had run out. A starved peer relapsed many times in one spell, and stayed slow for up to two minutes after it. |
 | **The route is pure** | `placement.Route` decides, and the gateway gives it the time and opens what it asks for. A run before and after that change had the same figures. |
 
@@ -36,6 +37,39 @@ In virtual time, with 64 nodes and 600 requests a second, on seed 0. Pairs are f
 | | and with others' stops | 0 | 40/1,228 | 1,496/4,301 | 45 | 0 |
 
 "After" lacks others' stops. Writes are no quicker: nearly each meets a starved node, in its own volume or in the log's.
+
+With all of it, `many-starved=300ms` had medians of 40/1,129 and a p99 of 959/2,301. With stops of 1.2 s on average, and without others' stops, 105 requests were still refused, and 269 stripes were written again.
+Each row is one run. The simulator's pause holds a process's messages and its pulse, but not its other timers.
+
+## The share
+
+| share | `many-starved=300ms`: p99 | bytes between sites, beside the quiet rate | three disks ten times slower: p99 after 3 s |
+|---|---|---|---|
+| no budget | 1,310/2,740 | 1.22 | 83/679 |
+| a half | 1,163/2,639 | 1.14 | not run |
+| **a tenth** | 959/2,301 | 1.09 | 75/719 |
+| a fiftieth | 874/2,319 | 1.08 | 75/719 |
+
+Where many are starved, going round gains reads nothing: one of the ten helpers is starved too. A few slow disks are paid for even by a fiftieth, in a lab, since each of its gateways also earns 20 calls a second.
+At full size that is not enough. A slow rack adds 30% to the calls of ranges, and by arithmetic a tenth of Tidewater's reads and writes just pays for it. So the share stays a tenth. A load of reads alone then waits for part of such a rack.
+
+## What it costs a truly late site
+
+Nothing that we could measure, since going round it stays free. In `test/sim/grey`, a site 450 ms late had 0/2 bad seconds before and after, and a p99 after 3 s of 77/705 and 79/620.
+At the peak, with a site 700 ms late, that p99 was 917/1,005 before and 999/973 after, and no request failed. Both miss the goal: three sites' disks are too few for that load.
+
+**A wrong guess:** that a read which cannot afford a hedge need only wait. Such a read was not offloaded from a healing site either, and the scale test's heal lost 2.5 MB/s a disk until that was mended.
+
+## Labs keep ten cores
+
+`bench faults --rate=50 --seed=9 --profile=local --rounds=2`, one run each, on a machine whose other cores were busy:
+
+| cores | before | after |
+|---|---|---|
+| 6 | held in 100 s | held in 97 s |
+| 4, side by side | broke **heals** after 309 s | had healed, and was reading back when it was stopped at 330 s |
+
+That does not show that all the fault runs pass on six cores every time, so nothing was changed.
 
 ## What we did not do, and why
 

@@ -969,3 +969,6 @@ For the cloning of a store, the body of `TestWhatWasAcknowledgedOutlivesAnyLossO
 
 - `TestAFingerprintIsRememberedOnlyWhileItsFragmentStays` sees from the bytes that a node owes whether its disk was asked. It used the bytes swept, which now count only once they are sent.
 - The row "the gateway is overloaded" of `TestWhenAReadIsNotOffloaded` sets `Crowded`, where it set `Patient`. A read is also patient when the budget for going round is spent, and such a read is now offloaded.
+
+`TestStatusNamesSaturatedDisksAndKnowsWhenTheyWillBeDone` now slows the disks 2 s after the rack is destroyed, and not just before. Its premise is that repair has the disks to itself. On about one seed in four a segment of the log followed the loss by half a second, met the slow disks, and was hedged for 20 s.
+Repair still begins 5 s after the loss, and the limits are the same. Nobody else has checked this change yet.

@@ -18,10 +18,11 @@ func TestStatusNamesSaturatedDisksAndKnowsWhenTheyWillBeDone(t *testing.T) {
 			c.Lab("slow", append(ledgers, "--by", by)...)
 			c.Status()
 		}
+		c.Lab("destroy", c.Rack("b", 0)...)
+		time.Sleep(2 * time.Second) // on some seeds a segment follows the loss, and repair begins only after 5 s
 		for _, node := range c.Nodes("b") {
 			c.Sim.Disk(node).SetFactor(40) // so that little data takes long
 		}
-		c.Lab("destroy", c.Rack("b", 0)...)
 		c.AwaitState("dead", c.Rack("b", 0)...)
 		time.Sleep(12 * time.Second) // each disk has read a run or two, and hardly a batch has ended
 		s, asked := c.Status(), time.Now()
