@@ -50,22 +50,30 @@ func TestAPeerThatComesAndGoesHidesNoOverloadForLong(t *testing.T) {
 	})
 }
 
-// The host runs the gateway for 100 ms at a time. That is enough for all the work, and fewer requests would be no quicker.
+// The host runs the gateway for 100 ms at a time, between ever longer stops. That is enough for all the work, and fewer requests would be no quicker.
 func TestAGatewaysOwnStopsAreNoSignOfOverload(t *testing.T) {
 	inWorld(t, func(w *world) {
-		const length, stop, period = 20 * time.Second, 400 * time.Millisecond, 500 * time.Millisecond
-		began := time.Now()
-		awaitRunning := func() { time.Sleep(stop - min(time.Since(began)%period, stop)) }
+		const length = 10 * time.Second
+		var resumes atomic.Int64
+		awaitRunning := func() { time.Sleep(time.Until(time.Unix(0, resumes.Load()))) }
 		w.Stops = new(health.Stops)
 		w.running.Go(func() {
-			for ; time.Since(began) < length+time.Second; time.Sleep(health.Pulse) {
-				awaitRunning()
-				w.Stops.Ran(time.Now())
+			for began, stop := time.Now(), 200*time.Millisecond; time.Since(began) < length; stop += 100 * time.Millisecond {
+				for range 5 {
+					w.Stops.Ran(time.Now())
+					time.Sleep(health.Pulse)
+				}
+				resumes.Store(time.Now().Add(stop).UnixNano())
+				time.Sleep(stop)
 			}
+			w.Stops.Ran(time.Now())
+			w.Stops.Rest()
 		})
 		usual := w.send(small, 300, length, func(*Ticket) {
-			awaitRunning()
-			time.Sleep(trip)
+			for range 2 {
+				awaitRunning()
+				time.Sleep(trip)
+			}
 			awaitRunning()
 		})
 		if w.running.Wait(); len(usual.refused) > 0 {
