@@ -953,3 +953,4 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [abandoned-history-closes-empty-ledgers](bug-abandoned-history-closes-empty-ledgers.md) | fixed | An abandoned history of generation zero kept empty ledgers closed. |
 | [bench-charges-recoding](bug-bench-charges-recoding.md) | fixed | The heal's benchmark charged recoding to repair. |
 | [slow-targets-start-over](bug-slow-targets-start-over.md) | fixed | Repair started again whenever a target turned slow. |
+| [busiest-disks-called-slow](bug-busiest-disks-called-slow.md) | fixed | When all disks turned slow at once, repair left the busiest in turn. |
