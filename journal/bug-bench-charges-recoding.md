@@ -11,3 +11,5 @@
 
 Two more of its figures misled. The processor time of the heal's second half (`warm`) is gone: in a short heal 98% of the pieces had been sent when half was rebuilt, so it gave 5.6 s/GB where long heals give 13 to 16.
 And a heal that fits in its workers' memory is one wave, which is all start and tail. The report now gives `waves`, and says when there were too few (`TestAHealThatFitsInItsWorkersMemoryIsCalledShort`).
+
+**Not explained:** with `--disk hdd --dense --data 24GiB` on a machine's own disk, the benchmark has ended in "context deadline exceeded". We had no room to repeat that. A guess: modelled disks pass no syncs on, so tens of gigabytes are dirty, and the real syncs of etcd and the ledgers wait behind them.

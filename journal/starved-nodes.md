@@ -36,6 +36,7 @@ In virtual time, where processors and the network cost nothing. The first rows a
 
 In 0.3.0 the rates count work that was thrown away as rebuilt. The choice of jobs and helpers alone gave 18.0 and 18.6, on seeds 1 and 2.
 With none starved, seed 1 gave 21.8 before and 22.1 now. Its reads' p99 went from 78 to 84 ms before, and from 80 to 88 now.
+With five starved and no spares, in pairs, it gave 14.5 before and 20.2 now.
 
 ## The cause
 
@@ -89,5 +90,5 @@ The switches are in commit 52bd3ca2.
 - **Clients.** With none starved the disks are never idle. Clients take 21% of their time, and repair's seeks 11%, most of them to come back from a client's call. That is the gap from 22 to 29.7.
 - **The starved nodes' own time.** They are idle for about a third of it even with long slices, which is the 7% that is left.
 - **The tail.** Nothing goes round a target, so the last jobs wait for starved ones. That costs seconds, whatever the heal's length.
-- **Without spares** a stripe that has lost a pair needs all ten survivors, and only the choice of job and the long slices help.
+- **Offloading must be earned.** The scale test advances its allowance, as a long heal would have it. A heal of half a minute on real machines offloads next to nothing.
 - **A node with a narrow port** still holds up each volume that needs it, if doing without it would send more between sites. Promise 5 demands that wait, until the helper has failed the job eight times.
