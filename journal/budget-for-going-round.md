@@ -11,7 +11,7 @@ At the peak load, in 15 s, that row had requests refused, sound sites called lat
 
 | change | the rule |
 |---|---|
-| **One budget** | A gateway earns a tenth of the calls that its cheapest plans make, and 20 a second. Hedges of the log, rewrites, trials, reads round slow nodes and hedges of reads are paid in that order. Each may run ahead by a burst. Going round a node that was called slow had been free, and its extra calls had earned hedges. |
+| **One budget** | A gateway earns a tenth of the calls that its cheapest plans make, and 20 a second. Hedges of the log, rewrites, trials, reads round slow nodes and hedges of reads are paid in that order. Each may run ahead by a burst, and what writes earn pays for no reads. Going round a node that was called slow had been free, and its extra calls had earned hedges. |
 | **Writes stay spread** | Verdicts choose among volumes only while those left have a slot for every third node. Otherwise only lasting verdicts count, and then none. |
 | **New volumes need a lasting verdict** | One batch is opened at once, since a slow rack must be left within 3 s. While more than the usual number are open, only a verdict of 30 s opens others. |
 | **A gateway's own stops** | It sleeps 20 ms at a time, and sees how late it wakes (`health.Stops`). No peer is late unless it is well above the longest such stop of the last 3 to 6 s. Admission's clock stands still in a stop. |
@@ -51,7 +51,10 @@ Each row is one run. The simulator's pause holds a process's messages and its pu
 | a fiftieth | 874/2,319 | 1.08 | 75/719 |
 
 Where many are starved, going round gains reads nothing: one of the ten helpers is starved too. A few slow disks are paid for even by a fiftieth, in a lab, since each of its gateways also earns 20 calls a second.
-At full size that is not enough. A slow rack adds 30% to the calls of ranges, and by arithmetic a tenth of Tidewater's reads and writes just pays for it. So the share stays a tenth. A load of reads alone then waits for part of such a rack.
+At full size that is not enough: by arithmetic a slow rack adds 30% to the calls of ranges, and a tenth with the 20 a second pays for 24%. So the share stays a tenth, and **about a fifth of such a rack's reads now wait for it.** That was not run.
+
+In those runs writes also earned for reads. On separate machines clients' reads then made 15 accesses a second on each disk for 7.5 reads, and by arithmetic the budget allowed most of that: a small write's twelve calls share their syncs, and a read's each take a seek.
+Without that income, `many-starved=100ms` made 1,600 fewer accesses for its 7,500 reads, and its p99 fell from 357/1,146 to 343/1,116. The three slow disks gave 76/628.
 
 ## What it costs a truly late site
 

@@ -35,12 +35,9 @@ type Budget struct {
 	at   time.Time
 }
 
-// repay needs the mutex.
-func (b *Budget) repay(now time.Time, income float64) {
-	if now.After(b.at) {
-		income, b.at = income+budgetRate*now.Sub(b.at).Seconds(), now
-	}
-	for e, owed := range b.owed {
+// repay gives some income to the expenses before one. It needs the mutex.
+func (b *Budget) repay(income float64, before expense) {
+	for e, owed := range b.owed[:before] {
 		paid := min(owed, income)
 		b.owed[e], income = owed-paid, income-paid
 	}
@@ -50,19 +47,33 @@ func (b *Budget) repay(now time.Time, income float64) {
 func (b *Budget) spend(now time.Time, e expense, calls int, limit float64) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.repay(now, 0); b.owed[e] >= limit {
+	if b.age(now); b.owed[e] >= limit {
 		return false
 	}
 	b.owed[e] += float64(max(calls, 0))
 	return true
 }
 
-// Earn takes in the calls that a request would have made, had it gone round nobody.
-func (b *Budget) Earn(now time.Time, calls int) {
+// age needs the mutex.
+func (b *Budget) age(now time.Time) {
+	if now.After(b.at) {
+		b.repay(budgetRate*now.Sub(b.at).Seconds(), expenses)
+		b.at = now
+	}
+}
+
+func (b *Budget) earn(now time.Time, calls int, before expense) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.repay(now, budgetShare*float64(calls))
+	b.age(now)
+	b.repay(budgetShare*float64(calls), before)
 }
+
+// Earn takes in the calls that a read would have made, had it gone round nobody.
+func (b *Budget) Earn(now time.Time, calls int) { b.earn(now, calls, expenses) }
+
+// Wrote is the same for a write. Its calls share their syncs, so they pay for no read's, each of which takes a disk a seek.
+func (b *Budget) Wrote(now time.Time, calls int) { b.earn(now, calls, detour) }
 
 // Hedge says whether a read may go round a peer that has held it up, and if so charges the calls that this adds.
 func (b *Budget) Hedge(now time.Time, calls int) bool { return b.spend(now, hedge, calls, budgetBurst) }

@@ -104,3 +104,13 @@ func TestAllGoingRoundTogetherAddsATenth(t *testing.T) {
 		t.Errorf("%d reads added %d calls, with %d hedges of segments", reads, extra, segments)
 	}
 }
+
+func TestWritesPayForNoReads(t *testing.T) {
+	var b Budget
+	now := time.Unix(1e6, 0)
+	b.Detour(now, budgetBurst)
+	b.HedgeSegment(now, budgetBurst)
+	if b.Wrote(now, 100*budgetBurst); b.Detour(now, 9) || !b.HedgeSegment(now, 12) {
+		t.Errorf("after many writes, it owes %v", b.owed)
+	}
+}
