@@ -69,24 +69,27 @@ Five ledgers were stocked with eight million objects each (`internal/testbed/sto
 | after | 7.35, 7.69, 7.49 | 236, 227, 239 | none |
 
 **That is only 6%, and no request was quicker.** The host took more of the machine in two of the later runs. This also has the one change to the port: calls run on 512 standing goroutines, since growing new stacks was 9% of a ledger's time under lookups.
-Applying the log is about a quarter of these ledgers' time, and the run is too short to compact the last level, which took a fifth on a billion records.
+By the figures above, applying the log is about a quarter of these ledgers' time, and the run is too short to compact the last level, which took a fifth on a billion records.
 
 ## What stands in the way
 
-This is one profile of five ledgers on separate machines, from before these changes, with a small catalog and a light load.
+These are single profiles of five ledgers of eight cores, on separate machines.
 
-| of their processor time | |
-|---|---|
-| serving calls, of which the store's reads are a third | 23% |
-| gRPC's readers and writers, for clients and for the other ledgers | 25% |
-| consensus, the log's syncs, and decoding the others' reports | 20% |
-| decoding, prefetching and applying | 25% |
-| across those: searching Pebble's tables in memory, which misses the processor's caches | 10% |
+| of their processor time | a light load, before | the target's load, after |
+|---|---|---|
+| cores of each | 0.6 | 3.5 |
+| Pebble's lookups, for calls and for the log | 14% | 31% |
+| of that, searching its tables in memory | 10% | 7% |
+| of that, finding, reading and unpacking blocks | | 11% |
+| the loop that applies the log | 6% | 8% |
+| decoding the log | 5% | 6% |
+| system calls | 14% | 9% |
+| marking garbage | | 3% |
 
-No part is large any more. Much of the second and third rows is paid for each entry and each poll, of which there are up to a thousand a second whatever they hold.
+So the loop is busy for under a third of the time, and is no longer the limit. Lookups are the largest part. At light loads, much is paid for each entry and each poll, of which there are up to a thousand a second whatever they hold.
 
-- **Batches of 10 ms, and not 5,** should halve that, for 2.5 ms more in each commit and lookup. It was not tried.
+- **Batches of 10 ms, and not 5,** should halve those, for 2.5 ms more in each commit and lookup. It was not tried.
 - **Smaller tables in memory** would be searched sooner, but each flush of scattered keys rewrites the level below. Not tried either.
-- **Keeping the newest references, marks and entries resident** would spare about half of the lookups, which are the cheap ones: 5% of a ledger, by a sum.
+- **Keeping the newest references, marks and entries resident** would spare about half of the lookups, which are the cheap ones: 5 to 10% of a ledger, by a rough sum. Not built.
 
 A lab of 0.3.0 served from a store of the new tables, and a new lab from one of the old.
