@@ -293,7 +293,9 @@ func TestADonorWithADamagedStoreIsPassedOver(t *testing.T) {
 			var offers atomic.Int64
 			k.before = func(donor *machine, request *fetchRequest) error {
 				if read := request.Clone.Read; donor == harmed && request.Clone.Another {
-					v.mustWrite(donor, "so that it has a new table")
+					noise := make([]byte, 64<<10) // so that it has a new table, with blocks that no opening reads
+					rand.NewChaCha8([32]byte{1}).Read(noise)
+					v.mustWrite(donor, string(noise))
 					offers.Add(1)
 				} else if donor == harmed && read != nil && kv.IsTable(read.File) && read.Offset == 0 && offers.CompareAndSwap(nth, 100) {
 					rot(donor, donor.config.FS.PathJoin(donor.config.snapshotPath(read.Snapshot), read.File))
