@@ -230,6 +230,7 @@ These twelve decisions shape the rest. In this order they take about two hours.
 | entry | decision |
 |---|---|
 | [promise-checks](promise-checks.md) | Someone who did not write the code checks what clients saw against the promises. Every run is listed. |
+| [cloning-a-store](cloning-a-store.md) | Why a replaced ledger copies a peer's tables in rounds, and what that gains under load. |
 | [steady-hour](steady-hour.md) | The target's writes, deletes and reads for an hour on a billion records, and the ceilings that this showed. |
 | [apply-loop](apply-loop.md) | A ledger reads ahead for later entries while it runs the earlier ones. |
 | [steady-load](steady-load.md) | What levels off in half an hour of overwrites and deletes, and the worst day on 1,200 nodes. |

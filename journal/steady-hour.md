@@ -44,7 +44,7 @@ Nearly all failures were `SlowDown`. The rest came of our restarting ledgers and
 - **The rack** was healed 28 s after it counted as dead: 1.1 GB, with no repair byte between sites.
 - **Memory was level.** A ledger stayed at its limit of 10.3 GiB. Gateways stayed under 1.2 GiB, nodes under 350 MiB and healers under 100 MiB. A ledger's disk grew from 15.1 to 17.3 GB, with up to 1.9 GB of its own log.
 - **The first checkpoint** of 14 GB took about 13 minutes under the load.
-- **The erased ledger** fetched that in 95 s, and verified two billion rows in 230 s on eight cores. But the checkpoint was by then 25 minutes old. Replaying ran at 0.9 to 2.1 times the live log's pace, so it caught up only 45 minutes after it was erased, when the load had ended. **At the full rate it hardly gained at all,** and a real archive may have nine hours of log to replay.
+- **The erased ledger** fetched that in 95 s, and verified two billion rows in 230 s on eight cores. But the checkpoint was by then 25 minutes old. Replaying ran at 0.9 to 2.1 times the live log's pace, so it caught up only 45 minutes after it was erased, when the load had ended. **At the full rate it hardly gained at all,** and a real archive may have nine hours of log to replay. It now [clones a peer's store](cloning-a-store.md).
 
 ## Freeing could not keep up
 
