@@ -230,6 +230,7 @@ These twelve decisions shape the rest. In this order they take about two hours.
 | entry | decision |
 |---|---|
 | [promise-checks](promise-checks.md) | Someone who did not write the code checks what clients saw against the promises. Every run is listed. |
+| [cloning-a-store](cloning-a-store.md) | Why a replaced ledger copies a peer's tables in rounds, and what that gains under load. |
 | [steady-hour](steady-hour.md) | The target's writes, deletes and reads for an hour on a billion records, and the ceilings that this showed. |
 | [apply-loop](apply-loop.md) | A ledger reads ahead for later entries while it runs the earlier ones. |
 | [ledger-cpu](ledger-cpu.md) | Where a ledger's processor time goes, and why its tables are packed with MinLZ. |
@@ -952,4 +953,5 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [emptied-site-has-no-bytes-left](bug-emptied-site-has-no-bytes-left.md) | fixed | The status had no bytes left to rebuild in a site whose disks were all emptied. |
 | [abandoned-history-closes-empty-ledgers](bug-abandoned-history-closes-empty-ledgers.md) | fixed | An abandoned history of generation zero kept empty ledgers closed. |
 | [bench-charges-recoding](bug-bench-charges-recoding.md) | fixed | The heal's benchmark charged recoding to repair. |
+| [slow-targets-start-over](bug-slow-targets-start-over.md) | fixed | Repair started again whenever a target turned slow. |
 | [busiest-disks-called-slow](bug-busiest-disks-called-slow.md) | fixed | When all disks turned slow at once, repair left the busiest in turn. |
