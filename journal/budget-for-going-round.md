@@ -39,7 +39,7 @@ In virtual time, with 64 nodes and 600 requests a second, on seed 0. Pairs are f
 "After" lacks others' stops. Writes are no quicker: nearly each meets a starved node, in its own volume or in the log's.
 
 With all of it, `many-starved=300ms` had medians of 40/1,129 and a p99 of 959/2,301. With stops of 1.2 s on average, and without others' stops, 105 requests were still refused, and 269 stripes were written again.
-Each row is one run. The simulator's pause holds a process's messages and its pulse, but not its other timers.
+On real processes at 100 requests a second, `many-starved=300ms` failed no request, and had a p99 of 1,726/2,736. Each row is one run. The simulator's pause holds a process's messages and its pulse, but not its other timers.
 
 ## The share
 
