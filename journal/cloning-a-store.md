@@ -47,7 +47,10 @@ and the checkpoint about a minute old, so the old way had little to replay.
 | after (e43965c2) | **15.9, 18.6, 15.8** | 13.8, 16.1, 13.7 | 0, 10, 0 |
 
 No answer was wrong. The causes of the failed requests were not recorded. The vote came after 1.15 times the first copy, which ran at 65 to 75 MB/s. The connection's window would allow 140, and the vote took 2.1 to 2.5 times what that needs.
-Why the copy was slower was not looked into. The target's full load needs separate machines.
+Why the copy was slower was not looked into.
+
+**On separate machines,** with ledgers of eight cores and the target's full load, one ledger was erased once. Its first snapshot of 11.67 GB took 88.3 s from a donor in its own site, and the next two 1.0 and 0.4 s.
+It answered 93.1 s after its start, which is 1.05 times that copy. No bare copy of the same files was timed.
 
 In a lab of 0.3.0, a replaced ledger of 0.3.1 was turned down by all four peers within 0.3 s, and loaded the checkpoint. A second one cloned the first, on the digests of ledgers of 0.3.0. No request failed.
 
