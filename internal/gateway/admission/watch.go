@@ -171,7 +171,15 @@ func JoinDisks(ctx context.Context, nodes []topology.NodeID) (leave func()) {
 	return leave
 }
 
-// JoinWrites is the same for a write of one stripe. That needs most disks, so there is one line for each size.
+// Queued says that the gate of ctx has a line of reads at a node's disk, although it is not crowded. That disk is then the bottleneck.
+func Queued(ctx context.Context, node topology.NodeID) (queued bool) {
+	watched(ctx, func(g *Gate, _ *Watch) {
+		queued = g.disks[node] != nil && g.disks[node].waiting >= leastLine && !g.crowded()
+	})
+	return queued
+}
+
+// JoinWrites is JoinDisks for a write of one stripe. That needs most disks, so there is one line for each size.
 // The write stays in it until Stop, and stored is for the end of its stripe.
 func JoinWrites(ctx context.Context) (stored func()) {
 	stored = func() {}

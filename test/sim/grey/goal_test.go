@@ -1,6 +1,7 @@
 package grey_test
 
 import (
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -30,6 +31,26 @@ func TestClientsFeelOneSlowPartForThreeSecondsAtMost(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Going round takes more calls than a quiet gateway's budget pays for, and to wait takes more than the disk can do.
+func TestAHotRangeOnASlowDiskFailsNoRead(t *testing.T) {
+	labtest.Simulate(t, "--disk hdd --sites 3 --fragments-per-site 8 --nodes-per-site 11 --racks-per-site 11 --gateways-per-site 1 --dead-after 10m --spares 0",
+		func(t *testing.T, c *labtest.Cluster) {
+			const length = 64 << 10
+			objects := c.Fill(12e6, load.Sizes{Large: 12e6})
+			holder := regexp.MustCompile(`[abc]-node\d+`).Find(c.Run("explain", labtest.Bucket+"/"+objects[0].Key))
+			c.Lab("slow-disk", string(holder), "--factor", "50")
+			hot := load.Mix{Seed: 1, ReadRate: 2, Objects: objects, Range: load.Span{Min: length, Max: length}, Align: objects[0].Size}
+			gentle := c.Clients[:1].Start(t.Context(), hot)
+			c.AwaitState("slow", string(holder))
+			c.Must(gentle.Stop().Err())
+			hot.ReadRate = 10
+			reads := c.Clients[:1].SendFor(t.Context(), 40*time.Second, hot)
+			c.Must(reads.Err())
+			fixture.AtMost(t, "the median read, in ms", reads.Summary().P50, 200)
+			fixture.AtMost(t, "the slowest, in ms", reads.Summary().Max, 3000)
+		})
 }
 
 const narrowNode = "node-narrow=20KB"
