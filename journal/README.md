@@ -386,10 +386,15 @@ Each entry says how one bug showed, what caused it, how it was fixed, at what co
 | [import-drops-clients-tags](bug-import-drops-clients-tags.md) | fixed | Without versioning, a later import erased a client's tags with the object that it replaced. |
 | [import-puts-back-what-both-sides-had](bug-import-puts-back-what-both-sides-had.md) | fixed | A later import put back a tag or hold that both stores had, and a client took off. |
 | [narrow-node-delays-a-later-write](bug-narrow-node-delays-a-later-write.md) | open | A node with a narrow port can hold up a PUT well after the fault began. |
+| [lost-completion-expires](bug-lost-completion-expires.md) | open | After a backup is loaded, an upload that was completed later expires in a week. |
+| [status-reads-shards-in-turn](bug-status-reads-shards-in-turn.md) | open | With 96 gateways the status cannot read the jobs' records in time. |
+| [small-rack-takes-a-second-heal](bug-small-rack-takes-a-second-heal.md) | open | With six racks left, the smallest takes most of what is rebuilt. |
+| [log-is-stored-too-slowly](bug-log-is-stored-too-slowly.md) | open | At full size the log grows faster than one segment at a time can store it. |
 | [import-hangs](bug-import-hangs.md) | fixed | An import waited for an hour if its gateway froze in the middle of an object. |
 | [absent-spare-called-lost](bug-absent-spare-called-lost.md) | fixed | Objects were called unreadable while the nodes with their spares were only absent. |
 | [spares-in-one-rack](bug-spares-in-one-rack.md) | fixed | Spares that shared a rack counted as ready, although a rack and a node beside a lost site took every object. |
 | [spares-fall-behind](bug-spares-fall-behind.md) | fixed | Spares were made more slowly than clients wrote, since a batch that waited also rested longer. |
+| [hot-range-waits-for-a-slow-disk](bug-hot-range-waits-for-a-slow-disk.md) | fixed | Reads of a hot range queued at a slow disk once the budget for going round was spent. |
 
 ## After a restore of the metadata
 

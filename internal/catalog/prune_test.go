@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
+	"github.com/regrow-archive/regrow/internal/testbed/bug"
 )
 
 // A gateway whose member lags replaces a large object without knowing of it, and dies before it can log that.
@@ -206,4 +207,14 @@ func TestAnUploadIsNotIdleBeforeALoss(t *testing.T) {
 	w.wantDead(w.Catalog, part, nil)
 	w.must(w.later(14 * day).Prune(ctx))
 	w.wantDead(w.Catalog, part, part)
+}
+
+// The nodes keep the other objects from before a loss until an operator lets them go.
+func TestAnUploadFromBeforeALossWaitsForAnOperator(t *testing.T) {
+	bug.Known(t, "lost_completion_expires")
+	w := start(t, 1)
+	part := ids(w.part(w.upload(key), 1, 2).Extents)
+	w.must(w.DistrustMarks(ctx))
+	w.must(w.later(8 * day).Prune(ctx))
+	w.wantDead(w.Catalog, part, nil)
 }

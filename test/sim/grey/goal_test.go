@@ -1,7 +1,7 @@
 package grey_test
 
 import (
-	"regexp"
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -35,15 +35,18 @@ func TestClientsFeelOneSlowPartForThreeSecondsAtMost(t *testing.T) {
 
 // Going round takes more calls than a quiet gateway's budget pays for, and to wait takes more than the disk can do.
 func TestAHotRangeOnASlowDiskFailsNoRead(t *testing.T) {
-	labtest.Simulate(t, "--disk hdd --sites 3 --fragments-per-site 8 --nodes-per-site 11 --racks-per-site 11 --gateways-per-site 1 --dead-after 10m --spares 0",
+	labtest.Simulate(t, "--disk hdd --sites 3 --fragments-per-site 8 --nodes-per-site 11 --racks-per-site 11 --gateways-per-site 1 --dead-after 10m --spares 0 --scrub-rate 0",
 		func(t *testing.T, c *labtest.Cluster) {
 			const length = 64 << 10
 			objects := c.Fill(12e6, load.Sizes{Large: 12e6})
-			holder := regexp.MustCompile(`[abc]-node\d+`).Find(c.Run("explain", labtest.Bucket+"/"+objects[0].Key))
-			c.Lab("slow-disk", string(holder), "--factor", "50")
 			hot := load.Mix{Seed: 1, ReadRate: 2, Objects: objects, Range: load.Span{Min: length, Max: length}, Align: objects[0].Size}
+			c.Must(c.Clients[:1].SendFor(t.Context(), 5*time.Second, hot).Err())
+			holder := slices.MaxFunc(c.Nodes(""), func(a, b string) int {
+				return cmp.Compare(c.Sim.Disk(a).Counters().Read, c.Sim.Disk(b).Counters().Read)
+			})
+			c.Sim.Disk(holder).SetFactor(50)
 			gentle := c.Clients[:1].Start(t.Context(), hot)
-			c.AwaitState("slow", string(holder))
+			c.AwaitState("slow", holder)
 			c.Must(gentle.Stop().Err())
 			hot.ReadRate = 10
 			reads := c.Clients[:1].SendFor(t.Context(), 40*time.Second, hot)
