@@ -86,6 +86,9 @@ func (f roleFlags) run(ctx context.Context, want topology.Role) error {
 	if err != nil {
 		return err
 	}
+	if err := rig(ctx, p); err != nil {
+		return err
+	}
 	return serve(ctx, p)
 }
 

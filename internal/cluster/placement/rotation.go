@@ -9,6 +9,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/disktime"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/testbed/scalehook"
 )
 
 // A Rotation says at which of the Writable volumes a gateway's writes of one kind start to look.
@@ -30,6 +31,9 @@ func (r *Rotation) Apart() Choice {
 // that only costs syncs. A gateway that has more to write than its share of what their disks can take goes on to the next volumes.
 // It is told whether reads must do without a site, which leaves the disks little time for a burst of writes.
 func (r *Rotation) Together(c *topology.Cluster, fragmentBytes int, now time.Time, siteShort bool) Choice {
+	if r.Kind == Coded && scalehook.Filling.Load() > 0 {
+		return r.Apart()
+	}
 	switch turn := now.UnixNano() / int64(disktime.Turn); turn {
 	case r.turn:
 	case r.turn + 1:
