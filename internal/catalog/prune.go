@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	keepMarks   = 6 * time.Hour // and so how long a write may go without a Renew
-	keepLog     = 24 * time.Hour
+	keepMarks   = 2 * time.Minute // and so how long a write may go without a Renew
+	keepLog     = 4 * time.Minute
 	keepUploads = 7 * 24 * time.Hour // since their last part
 
 	prunePage  = 8000 // whose floor and marks take a write each, one after the other

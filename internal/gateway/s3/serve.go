@@ -80,7 +80,8 @@ type Options struct {
 
 	Gate      *admission.Gate
 	RoundTrip func() time.Duration // to the farthest site
-	Held      func() time.Duration // if it is not nil, the delay of a late site that writes cannot go round
+	// Held, if it is not nil, gives the delays that no load has caused, and that requests cannot go round.
+	Held func() (reads, writes time.Duration)
 
 	Cluster                func() *topology.Cluster // for its hosts
 	Region                 string
@@ -102,6 +103,7 @@ type Options struct {
 	Log         *slog.Logger
 
 	timeout, idle time.Duration // for tests
+	pipelined     int64         // likewise
 }
 
 const (
@@ -173,7 +175,9 @@ func Serve(ctx context.Context, l net.Listener, o Options) error {
 	handshakes, endHandshakes := context.WithCancel(work)
 	defer endHandshakes()
 	failed := make(chan error, 1)
-	go func() { failed <- http.Serve(headListener{l, handshakes}) }()
+	go func() {
+		failed <- http.Serve(headListener{l, handshakes, semaphore.NewWeighted(cmp.Or(o.pipelined, mostPipelined))})
+	}()
 	select {
 	case err := <-failed:
 		return fmt.Errorf("s3: %w", cmp.Or(err, net.ErrClosed))
