@@ -195,13 +195,13 @@ func (c *rigLoadCmd) Run(ctx context.Context) error {
 	}
 	images := load.Dataset("fill", c.Seed, int64(c.Images)*disktime.ImageBytes, load.Sizes{Large: disktime.ImageBytes})
 	mine := images[c.Index*len(images)/c.Of : (c.Index+1)*len(images)/c.Of]
-	churn := &load.Churn{Seed: c.Seed<<8 + uint64(c.Index), Size: 16 << 10}
+	churn := &load.Churn{Seed: 1 + uint64(c.Index), Size: 4 << 10}
 	small := churn.Fresh(c.Small / c.Of)
 	var both sync.WaitGroup
 	var done atomic.Int64
 	both.Go(func() {
 		for i := range small { // slowly, beside the images
-			for done.Load() >= 16 {
+			for done.Load() >= 48 {
 				time.Sleep(10 * time.Millisecond)
 			}
 			done.Add(1)
@@ -233,9 +233,11 @@ func (c *rigLoadCmd) Run(ctx context.Context) error {
 				mixes[i].ReadRate *= set[0] / float64(c.Of)
 				mixes[i].WriteRate *= set[1] / float64(c.Of)
 			}
-			// The dial "churn" is small GETs a second over the peak's.
 			churn.WriteRate, churn.DeleteRate = set[0]*share*2000/1200, set[0]*share*2000/1200
-			churn.ReadRate = set[0] * share * 1.5 * max(set[2], 1)
+			churn.ReadRate = set[0] * share * 1.5
+			if each := set[2] / float64(c.Of); each > 0 { // the whole target's requests, all small
+				churn.WriteRate, churn.DeleteRate, churn.ReadRate = 2000*each, 2000*each, 9000*each
+			}
 			all = append(all, clients.Start(ctx, mixes...), clients.StartChurn(ctx, churn))
 		}
 		var r load.Record

@@ -7,6 +7,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/disktime"
 	"github.com/regrow-archive/regrow/internal/cluster/stripe"
 	"github.com/regrow-archive/regrow/internal/cluster/volume"
+	"github.com/regrow-archive/regrow/internal/testbed/scalehook"
 )
 
 const (
@@ -24,6 +25,9 @@ type Pace struct {
 
 // PaceFor is given the share of the disks' time that clients take.
 func PaceFor(nodes int, clients float64) Pace {
+	if scalehook.Filling.Load() > 0 {
+		return Pace{nodes / 4, 1}
+	}
 	nodes = max(nodes, 1)
 	lanes, slower := (nodes+nodesOfBatch-1)/nodesOfBatch, 1
 	if clients > idleClients {
