@@ -946,6 +946,8 @@ Another read those of the import, the keys and the clients, and found none weake
 
 A third read those of the leaders. Only the holder's are weaker, by design: they call `Flush`, since `Take` no longer waits for the disk.
 
+For the cloning of a store, the body of `TestWhatWasAcknowledgedOutlivesAnyLossOfLedgers` moved unchanged into `loseAtRandom`, so that a second test runs it with ledgers that clone.
+
 ## With the last wrong answers of 0.3.1
 
 | test | change |
@@ -962,3 +964,11 @@ A third read those of the leaders. Only the holder's are weaker, by design: they
 ## With one budget
 
 `TestAPackOutwaitsOrdinaryFaults` has moved with its code from gateway/object to cluster/placement. It passes the time in, where it slept, and demands the same.
+
+## With starved nodes
+
+- `TestAFingerprintIsRememberedOnlyWhileItsFragmentStays` sees from the bytes that a node owes whether its disk was asked. It used the bytes swept, which now count only once they are sent.
+- The row "the gateway is overloaded" of `TestWhenAReadIsNotOffloaded` sets `Crowded`, where it set `Patient`. A read is also patient when the budget for going round is spent, and such a read is now offloaded.
+
+`TestStatusNamesSaturatedDisksAndKnowsWhenTheyWillBeDone` now slows the disks 2 s after the rack is destroyed, and not just before. Its premise is that repair has the disks to itself. On about one seed in four a segment of the log followed the loss by half a second, met the slow disks, and was hedged for 20 s.
+Repair still begins 5 s after the loss, and the limits are the same. Nobody else has checked this change yet.
