@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	pruneEvery      = 10 * time.Minute
+	pruneEvery      = 1 * time.Minute
 	retryPruneAfter = 5 * time.Second
 	mirrorEvery     = 10 * time.Second
 )
