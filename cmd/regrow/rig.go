@@ -101,6 +101,7 @@ func rig(ctx context.Context, p *role.Process) (err error) {
 		for n := 0; ctx.Err() == nil; n++ {
 			panel.SetFactor(dial("disk"))
 			scalehook.Filling.Store(int64(dial("filling")))
+			scalehook.Segment.Store(int64(dial("segment")))
 			if now := dial("profile"); now != profiled {
 				profiled = now
 				f := rigFile(fmt.Sprintf("%s.%v.prof", p.Name, now))
