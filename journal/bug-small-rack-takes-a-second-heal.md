@@ -5,4 +5,4 @@
 - **Found by:** [the run at full size](defaults-on-machines.md#pushing-at-full-size).
 - **Likely cause:** a stripe in pairs needs six racks. With six left, every volume that lacked the small rack must put its lost pair there. That follows from the rule, and was not traced in the code.
 - **A lead:** let a rack take a third fragment at first, where the spares make up for it, and move it later.
-- **Test:** none yet.
+- **Test:** `TestASecondRacksRepairIsSharedAmongTheNodesThatAreLeft`.

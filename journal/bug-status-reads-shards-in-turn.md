@@ -5,4 +5,4 @@
 - **Found by:** [the run at full size](defaults-on-machines.md).
 - **Cause:** packing and recoding have a shard for each gateway, and `jobs.Runner.Shards` reads their records one after another. The command takes the jobs' names from what the status had read by then.
 - **Left to try:** one read of the records' prefix, and names that do not depend on it.
-- **Test:** none yet.
+- **Test:** `TestTheStatusDoesNotWaitForEachShardInTurn`.

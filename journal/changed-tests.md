@@ -972,3 +972,12 @@ For the cloning of a store, the body of `TestWhatWasAcknowledgedOutlivesAnyLossO
 
 `TestStatusNamesSaturatedDisksAndKnowsWhenTheyWillBeDone` now slows the disks 2 s after the rack is destroyed, and not just before. Its premise is that repair has the disks to itself. On about one seed in four a segment of the log followed the loss by half a second, met the slow disks, and was hedged for 20 s.
 Repair still begins 5 s after the loss, and the limits are the same. Nobody else has checked this change yet.
+
+## A second reading of the changes for speed
+
+A tester (a model) read the tests that changed with the one budget, the backlogs and the clone, and ran none. All are as strict or stricter, but for two:
+
+- `TestWhenAReadIsNotOffloaded` is narrower by design, since a patient read is now offloaded. No test checks that the gateway sets `Crowded`.
+- `TestStatusNamesSaturatedDisksAndKnowsWhenTheyWillBeDone` keeps its limits, but no longer has a segment of the log meet the slow disks. It fails on one seed of ten.
+
+The scale model also rescales `runWaitPerByte` now, so its helpers are as patient as the product's.

@@ -17,7 +17,7 @@ A second cluster of 4 × 32 then asks whether the fixes that the first one led t
 
 **Not at full size.** A rack healed at 13.9 MB/s a disk in the middle, for a goal of 20 and a floor of 15, and 39% of the requests were refused meanwhile, for a goal of 0.1%. The run before had made 7.8, without spares or encryption.
 The refusals had one cause, which only the full size shows: [the log cannot be stored as fast as it grows](bug-log-is-stored-too-slowly.md) beside the images. A replaced ledger did vote again within 1.1 times its copy.
-No answer was wrong, of about 18 million in the three clusters.
+No answer was wrong, in about 18 million requests to the three clusters.
 
 ## The clusters
 
@@ -25,7 +25,7 @@ Every figure is from one run. Sites were 30 ms apart. Each node was a process wi
 
 | | first | second | **full size** |
 |---|---|---|---|
-| build | da13f3c7 | 90d64826, with about half of the changes | c15a9eb8, with all but [one](bug-hot-range-waits-for-a-slow-disk.md) |
+| build | da13f3c7 | a merge of about half of the changes | c15a9eb8, with all but [one](bug-hot-range-waits-for-a-slow-disk.md) |
 | nodes; gateways | 4 × 32; 8 | 4 × 32; 12 | 4 × 300; 96 |
 | machines; cores; core-hours | 56; 172; 49 | 60; 258; 91 | 438; 1,478; 665 |
 | made-up records in the ledgers | none | 100 million | 100 million |
@@ -92,16 +92,16 @@ These followed the first heal, with no images, since the machines' disks were ne
 | what was done | refused | what happened |
 |---|---|---|
 | nothing more | 0.16% | A DELETE took 0.7 s. |
-| a second rack of 40 died | 0.2% | 149 GB took 142 s, and the middle made 8.5 MB/s a disk. [The one small rack took over half of all writes.](bug-small-rack-takes-a-second-heal.md) The last 4% took 47 s, most of them beside the next row but one. |
+| a second rack of 40 died | 0.2% | 149 GB took 142 s, and the middle made 8.5 MB/s a disk. [The one small rack took over half of all writes.](bug-small-rack-takes-a-second-heal.md) The last 4% took 47 s, mostly while a site was cut off. |
 | twice the load, for 15 s | 11% | It ended with its cause. |
 | a site was cut off for 30 s | **39% in the other three** | The healing site's disks were 70% busy with decoding, and repair nearly stopped. As the site came back, its own gateways failed 147 reads with "too few fragments". |
 | a site lost its power for 12 s | **32% in the other three** | Under 0.1% were refused from 12 s after its start. |
 
 Afterwards the other three sites' clients read back the ends of their 28,440 images and all 12,877 of their small objects. The fourth site's clients had died with it, so what they wrote was not read back.
 
-**A site out at the peak breaks the promise of serving it,** in all three tries and in both sizes. The tunnels and the two missing racks have a part in that, which we did not separate.
+**A site out at the peak breaks the promise of serving it,** in both tries here, and in two on the first cluster. The tunnels and the two missing racks have a part in that, which we did not separate.
 
-Two more faults showed. With 96 gateways the status often could not read the jobs' records in time, [one shard after another](bug-status-reads-shards-in-turn.md). And after the first heal it said for six minutes that repair could not rebuild some files of the log, while the first checkpoint was still being stored. That was not traced.
+Two more faults showed. With 96 gateways the status often could not read the jobs' records in time, [one shard after another](bug-status-reads-shards-in-turn.md). And after the first heal it said for three minutes that repair could not rebuild some files of the log, while the first checkpoint was still being stored. That was not traced.
 
 ## What stands in the way
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/regrow-archive/regrow/internal/base/pace"
 	"github.com/regrow-archive/regrow/internal/cluster/report"
+	"github.com/regrow-archive/regrow/internal/testbed/bug"
 )
 
 // world is two gateways with one job, whose pass has so many steps.
@@ -229,4 +230,27 @@ func TestSkippedItemsAreShownUntilAPassHasNone(t *testing.T) {
 	if fmt.Sprint(shown) != "[{2 a} {3 a} {3 a} {0 }]" {
 		t.Errorf("the status shows %v", shown)
 	}
+}
+
+// farRecords answers each read after a round trip between sites.
+type farRecords struct{ *world }
+
+func (r farRecords) Read(ctx context.Context, key string, value any) error {
+	time.Sleep(30 * time.Millisecond)
+	return r.world.Read(ctx, key, value)
+}
+
+func TestTheStatusDoesNotWaitForEachShardInTurn(t *testing.T) {
+	bug.Known(t, "status_reads_shards_in_turn")
+	inWorld(t, 1, Rate{}, func(w *world) {
+		r, shards := w.runner("one"), []Shard{}
+		for i := range 96 {
+			shards = append(shards, Shard{Name: fmt.Sprint(i), Candidates: []string{"one"}})
+		}
+		r.Records, r.Jobs[0].Shards = farRecords{w}, func() []Shard { return shards }
+		began := time.Now()
+		if err := r.Report(w.Context(), new(report.Status)); err != nil || time.Since(began) > time.Second {
+			w.Errorf("the report takes %v, and gives %v", time.Since(began), err)
+		}
+	})
 }

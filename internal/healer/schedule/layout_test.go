@@ -10,6 +10,7 @@ import (
 	"github.com/regrow-archive/regrow/internal/cluster/placement"
 	"github.com/regrow-archive/regrow/internal/cluster/topology"
 	. "github.com/regrow-archive/regrow/internal/healer/schedule"
+	"github.com/regrow-archive/regrow/internal/testbed/bug"
 	"github.com/regrow-archive/regrow/internal/testbed/simulate"
 )
 
@@ -174,4 +175,27 @@ func TestPairsFillARackThatIsReplaced(t *testing.T) {
 	set(health.Up)
 	a.expectPlaced(t, "with the new rack")
 	a.expectEven(t, "with the new rack", 0.65, 1.12)
+}
+
+// The site has seven racks of eight nodes, and one of four. A heal lasts as long as its busiest target takes.
+func TestASecondRacksRepairIsSharedAmongTheNodesThatAreLeft(t *testing.T) {
+	bug.Known(t, "small_rack_takes_a_second_heal")
+	a := filled(topology.Pairs, 60, 0.2)
+	lose := func(rack int) {
+		for i := range 8 {
+			a.Nodes[8*rack+i].State = health.Dead
+		}
+		a.Calm = false
+		a.rest()
+	}
+	lose(0)
+	before := a.count(isCoded)
+	lose(1)
+	after, left, all, most := a.count(isCoded), a.Nodes[16:], 0, 0
+	for _, n := range left {
+		all, most = all+after[n.ID]-before[n.ID], max(most, after[n.ID]-before[n.ID])
+	}
+	if most > 2*all/len(left) {
+		t.Errorf("one of %d nodes takes %d of %d slots", len(left), most, all)
+	}
 }
