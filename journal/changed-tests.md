@@ -981,3 +981,5 @@ A tester (a model) read the tests that changed with the one budget, the backlogs
 - `TestStatusNamesSaturatedDisksAndKnowsWhenTheyWillBeDone` keeps its limits, but no longer has a segment of the log meet the slow disks. It fails on one seed of ten.
 
 The scale model also rescales `runWaitPerByte` now, so its helpers are as patient as the product's.
+
+`TestADistrustIsStoredOnceTheDiskTakesIt` failed 81 times of 1,500: the keeper made its folder again between two of the test's own steps. The test now waits until the keeper is idle, and failed in none of 1,500. Its demands are unchanged.

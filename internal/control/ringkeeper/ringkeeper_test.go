@@ -214,6 +214,7 @@ func TestADistrustIsStoredOnceTheDiskTakesIt(t *testing.T) {
 	withGateways(t, func(g *gateways) {
 		stolen, a := g.add(), g.running["a"]
 		g.cutOff("abcd")
+		synctest.Wait() // or the keeper may make its folder again between the two steps
 		g.must(errors.Join(os.Rename(a.Dir, a.Dir+".away"), os.WriteFile(a.Dir, nil, 0o600)))
 		ring, _ := a.now.Load().ring.Distrusting(stolen)
 		answer, err := a.Serve(g.t.Context(), &ring)
@@ -221,6 +222,7 @@ func TestADistrustIsStoredOnceTheDiskTakesIt(t *testing.T) {
 			t.Error("a distrust that was not stored is said to be on disk")
 		}
 		g.want("bcd", stolen, "gateways a.")
+		synctest.Wait()
 		g.must(errors.Join(os.Remove(a.Dir), os.Rename(a.Dir+".away", a.Dir)))
 		g.settle()
 		if g.restart("a"); g.verifies("a", stolen) {
