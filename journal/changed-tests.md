@@ -983,3 +983,5 @@ A tester (a model) read the tests that changed with the one budget, the backlogs
 The scale model also rescales `runWaitPerByte` now, so its helpers are as patient as the product's.
 
 `TestADistrustIsStoredOnceTheDiskTakesIt` failed 81 times of 1,500: the keeper made its folder again between two of the test's own steps. The test now waits until the keeper is idle, and failed in none of 1,500. Its demands are unchanged.
+
+`TestAProbeBehindALongQueueIsNoStall` failed 8 times of 1,000, and 6 times in 0.3.0. Its clients all began at one instant, so the first could reach the disk last, and the queue rightly took that for a stall. They now begin a nanosecond apart, and it failed in none of 6,000. Its demands are unchanged. Neither of these two changes has had a second reading.

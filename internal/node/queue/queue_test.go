@@ -397,7 +397,11 @@ func TestAProbeBehindALongQueueIsNoStall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const each = 500 * time.Millisecond
 		q, disk := New(0), make(arm, 1)
-		run(q, time.Minute, append(clients(q, depth, disk.takes(each)), func(ctx context.Context) {
+		loops := clients(q, depth, disk.takes(each))
+		for i, loop := range loops { // calls that began at one instant could reach the disk in another order, and so overtake each other
+			loops[i] = func(ctx context.Context) { time.Sleep(time.Duration(i)); loop(ctx) }
+		}
+		run(q, time.Minute, append(loops, func(ctx context.Context) {
 			for ctx.Err() == nil {
 				time.Sleep(each / 2)
 				q.Probe(ctx, true, func() { _ = disk.takes(each)() })
